@@ -1,0 +1,16 @@
+package dev.surety.core.port;
+
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.Sender;
+
+/** Messages between the past and present leaders of one partition. Either may be lost. */
+public interface PeerGateway {
+  /**
+   * Asks the node of {@code sender}, which may be this one, for {@code Partition.hasStopped}. Runs
+   * {@code onStopped} later, on the partition's thread, only if the answer is yes.
+   */
+  void probeSender(Sender sender, Runnable onStopped);
+
+  /** Sends {@code request} to the partition's current leader and discards the response. */
+  void forwardToLeader(PartitionRequest request);
+}

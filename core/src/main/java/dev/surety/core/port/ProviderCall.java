@@ -1,0 +1,28 @@
+package dev.surety.core.port;
+
+import dev.surety.protocol.CallKind;
+import dev.surety.protocol.ObligationId;
+import dev.surety.protocol.ObligationRecorded;
+import dev.surety.protocol.ProviderDefinition;
+import java.util.OptionalLong;
+
+/**
+ * One request to a provider.
+ *
+ * @param provider the pinned definition
+ * @param recordedAtMs the obligation's commit time, before which no request for it existed
+ * @param handle the prepared or accepted object at the provider, or empty
+ * @param pageCursor for a lookup, the cursor that the previous page returned, or empty
+ * @param notAfterMs for a send, the attempt's not-after time if the contract has request_lifetime
+ * @param leaseEndNs no byte may be written once {@link Clock#getMonotonicNs} has reached this
+ */
+public record ProviderCall(
+    CallKind kind,
+    ProviderDefinition provider,
+    ObligationId id,
+    ObligationRecorded obligation,
+    long recordedAtMs,
+    String handle,
+    String pageCursor,
+    OptionalLong notAfterMs,
+    long leaseEndNs) {}

@@ -1,0 +1,14 @@
+package dev.surety.core.port;
+
+import dev.surety.protocol.Evidence;
+import java.util.function.Consumer;
+
+/** Makes requests to providers. */
+public interface ProviderGateway {
+  /**
+   * Makes at most one request, and never resends it. Calls {@code onEvidence} exactly once, later,
+   * on the partition's thread, within the provider's call_timeout, and only when nothing more can
+   * be written for the request. The caller fills in call_kind and the attempt numbers.
+   */
+  void startCall(ProviderCall call, Consumer<Evidence> onEvidence);
+}

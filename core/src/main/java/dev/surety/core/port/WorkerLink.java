@@ -1,0 +1,13 @@
+package dev.surety.core.port;
+
+import dev.surety.protocol.Delivery;
+import dev.surety.protocol.WorkerHello;
+import java.util.List;
+
+/** One worker's connection to this node. Compared by identity. */
+public interface WorkerLink {
+  WorkerHello getHello();
+
+  /** Queues {@code deliveries} without blocking. The caller bounds what is unanswered. */
+  void sendDeliveries(List<Delivery> deliveries);
+}

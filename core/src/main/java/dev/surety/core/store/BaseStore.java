@@ -1,0 +1,23 @@
+package dev.surety.core.store;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A partition's key-value storage, ordered by unsigned bytes. Called on the partition's thread. */
+public interface BaseStore {
+  /** A stored key and value. */
+  @SuppressWarnings("ArrayRecordComponent") // Keys and values pass to and from JNI without a copy.
+  record Entry(byte[] key, byte[] value) {}
+
+  byte @Nullable [] get(byte[] key);
+
+  /** Returns, in order, the first {@code limit} entries with {@code from <= key < to}. */
+  List<Entry> scan(byte[] from, byte[] to, int limit);
+
+  /**
+   * Applies {@code changes} atomically, after all earlier ones, on any thread. Need not be durable:
+   * after a crash the store may show any prefix of the writes. Calls {@link ChangeSet#markWritten}
+   * once reads see the changes.
+   */
+  void write(ChangeSet changes);
+}

@@ -1,0 +1,51 @@
+package dev.surety.core.store;
+
+import java.util.Arrays;
+
+/** An immutable store key, ordered by unsigned bytes. */
+public final class Key implements Comparable<Key> {
+  private final byte[] bytes;
+  private final int hash;
+
+  /** Takes ownership of {@code bytes}. */
+  public Key(byte[] bytes) {
+    this.bytes = bytes;
+    this.hash = Arrays.hashCode(bytes);
+  }
+
+  /** The caller must not change the result. */
+  public byte[] getBytes() {
+    return bytes;
+  }
+
+  /** Returns the least key that is greater than this one. */
+  public Key getSuccessor() {
+    return new Key(Arrays.copyOf(bytes, bytes.length + 1));
+  }
+
+  /** Returns the least key that is greater than every key with this prefix. */
+  public Key getPrefixEnd() {
+    int length = bytes.length;
+    while (bytes[length - 1] == (byte) 0xff) {
+      length--;
+    }
+    byte[] end = Arrays.copyOf(bytes, length);
+    end[length - 1]++;
+    return new Key(end);
+  }
+
+  @Override
+  public int compareTo(Key other) {
+    return Arrays.compareUnsigned(bytes, other.bytes);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Key key && hash == key.hash && Arrays.equals(bytes, key.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
+  }
+}

@@ -1,0 +1,42 @@
+package dev.surety.raft;
+
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** This node's replica of one Raft group. Every method is thread-safe and does not block. */
+public interface ReplicatedLog extends AutoCloseable {
+  /**
+   * Appends {@code data} if this replica leads in {@code term}. Entries proposed by one thread in
+   * one term commit in that order, and a committed entry implies that all earlier ones committed.
+   *
+   * <p>The entry arrives at {@link LogListener#onCommitted} with {@code attachment}. If it cannot,
+   * {@link LogListener#onLeaderStop} is called for {@code term}, and the entry may still commit,
+   * without its attachment.
+   */
+  void propose(long term, byte[] data, Object attachment);
+
+  /**
+   * Completes once every entry that committed before this call was passed to {@link
+   * LogListener#onCommitted}. Fails if leadership cannot be confirmed by a quorum.
+   */
+  CompletableFuture<Void> awaitReadBarrier();
+
+  /** Returns the node id of the leader as far as this replica knows, or null. */
+  @Nullable String getLeaderId();
+
+  /** Returns the node ids of the group's voters as far as this replica knows. */
+  Set<String> getVoterIds();
+
+  /** Returns why this replica may not vote yet, in words for an operator, or null if it may. */
+  @Nullable String getQuarantineReason();
+
+  /** Asks the voter {@code nodeId} to take over leadership. Does nothing on a follower. */
+  void transferLeadership(String nodeId);
+
+  /** On the leader: catches new voters up, then commits {@code nodeIds} as the group's voters. */
+  CompletableFuture<Void> changeVoters(Set<String> nodeIds);
+
+  @Override
+  void close();
+}

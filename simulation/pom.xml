@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.surety</groupId>
+    <artifactId>surety-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>surety-simulation</artifactId>
+  <description>Deterministic simulation and exhaustive exploration of the production core.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.surety</groupId>
+      <artifactId>surety-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.surety</groupId>
+      <artifactId>surety-worker</artifactId>
+    </dependency>
+  </dependencies>
+</project>
