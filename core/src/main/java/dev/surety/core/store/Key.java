@@ -18,6 +18,14 @@ public final class Key implements Comparable<Key> {
     return bytes;
   }
 
+  /**
+   * The first byte of a key names its table. Buffered changes are kept sorted for the tables with a
+   * lower-case letter, which are scanned often, and hashed for the others.
+   */
+  boolean isInSortedTable() {
+    return bytes[0] >= 'a';
+  }
+
   /** Returns the least key that is greater than this one. */
   public Key getSuccessor() {
     return new Key(Arrays.copyOf(bytes, bytes.length + 1));

@@ -1,0 +1,100 @@
+package dev.surety.core.effect;
+
+import dev.surety.protocol.Attempt;
+import dev.surety.protocol.AttemptHistory;
+import dev.surety.protocol.Contract;
+import dev.surety.protocol.OpenObligation;
+import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.Sender;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Adds attempts to an obligation, and keeps their list short without forgetting a doubt. */
+public final class Attempts {
+  private static final int MAX_LISTED_COUNT = 8;
+
+  private Attempts() {}
+
+  /** Returns {@code obligation} with a new open attempt as its last. */
+  public static OpenObligation startAttempt(
+      OpenObligation obligation, ProviderDefinition provider, Sender sender, long nowMs) {
+    return addAttempt(obligation, provider, Attempt.newBuilder().setSender(sender), nowMs).build();
+  }
+
+  /**
+   * Returns {@code obligation} with an open attempt that stands for any that a forced recovery at
+   * {@code recoveredAtMs} has forgotten. Their senders stopped before the recovery.
+   */
+  public static OpenObligation assumeForgottenAttempt(
+      OpenObligation obligation, ProviderDefinition provider, long recoveredAtMs) {
+    OpenObligation.Builder result =
+        addAttempt(obligation, provider, Attempt.newBuilder().setCallClosed(true), recoveredAtMs);
+    if (!obligation.hasKeyWindowOpenedAtMs()) {
+      result.setKeyWindowOpenedAtMs(obligation.getSourceTimeMs());
+    }
+    return result.build();
+  }
+
+  /** Returns the open attempts that the provider's own clock shows to have lapsed. */
+  public static List<Integer> listLapsedByProviderClock(
+      OpenObligation obligation, Contract contract, long providerTimeMs) {
+    return obligation.getHistory().getAttemptsList().stream()
+        .filter(attempt -> attempt.getOpen() && attempt.hasNotAfterMs())
+        .filter(attempt -> providerTimeMs > attempt.getNotAfterMs() + contract.getLookupLagMs())
+        .map(Attempt::getNumber)
+        .toList();
+  }
+
+  private static OpenObligation.Builder addAttempt(
+      OpenObligation obligation, ProviderDefinition provider, Attempt.Builder attempt, long nowMs) {
+    AttemptHistory history = obligation.getHistory();
+    int number = history.getAttemptCount() + 1;
+    attempt.setNumber(number).setStartedAtMs(nowMs).setOpen(true);
+    if (provider.getContract().hasRequestLifetimeMs()) {
+      attempt.setNotAfterMs(nowMs + provider.getContract().getRequestLifetimeMs());
+    }
+    AttemptHistory.Builder newHistory = history.toBuilder().setAttemptCount(number);
+    if (history.getAttemptsCount() >= MAX_LISTED_COUNT) {
+      newHistory.clearAttempts().addAllAttempts(trimAttempts(history.getAttemptsList()));
+    }
+    OpenObligation.Builder result =
+        obligation.toBuilder()
+            .setHistory(newHistory.addAttempts(attempt))
+            .setPinnedProviderVersion(provider.getVersion());
+    if (!EffectRules.mayHaveEffect(obligation)) {
+      result.setDoubtStartedAtMs(nowMs);
+    }
+    if (!obligation.hasKeyWindowOpenedAtMs()) {
+      result.setKeyWindowOpenedAtMs(nowMs).setKeyWindowAttemptNumber(number);
+    }
+    return result;
+  }
+
+  private static List<Attempt> trimAttempts(List<Attempt> attempts) {
+    List<Attempt> kept = new ArrayList<>(attempts);
+    int index = 0;
+    while (index < kept.size() && kept.size() >= MAX_LISTED_COUNT) {
+      Attempt attempt = kept.get(index);
+      if (!attempt.getOpen() || kept.stream().anyMatch(other -> outlives(other, attempt))) {
+        kept.remove(index);
+      } else {
+        index++;
+      }
+    }
+    return kept;
+  }
+
+  /**
+   * Whether {@code later} stays open for as long as {@code earlier} would. One sender's calls for
+   * an obligation never overlap, and an attempt that ended without an answer closes only by
+   * lapsing.
+   */
+  private static boolean outlives(Attempt later, Attempt earlier) {
+    return later.getNumber() > earlier.getNumber()
+        && later.getOpen()
+        && later.getCallClosed()
+        && earlier.getCallClosed()
+        && later.getSender().equals(earlier.getSender())
+        && later.getStartedAtMs() >= earlier.getStartedAtMs();
+  }
+}

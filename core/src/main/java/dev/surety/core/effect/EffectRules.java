@@ -1,0 +1,181 @@
+package dev.surety.core.effect;
+
+import dev.surety.protocol.Attempt;
+import dev.surety.protocol.Cause;
+import dev.surety.protocol.Contract;
+import dev.surety.protocol.OpenObligation;
+import dev.surety.protocol.Outcome;
+import dev.surety.protocol.OutcomeKind;
+import dev.surety.protocol.OverduePolicy;
+import dev.surety.protocol.ProviderDefinition;
+import java.util.List;
+
+/**
+ * Rules R1 to R8 of docs/effect-protocol.md, as pure functions. The leader calls them to choose a
+ * step, and the state machine calls them again before it accepts the step.
+ */
+public final class EffectRules {
+  private EffectRules() {}
+
+  /**
+   * Returns the next step for an obligation that {@link #advanceTime} was applied to.
+   *
+   * @param lapsedAttemptNumbers the attempts that have lapsed by the leader's monotonic clock
+   * @param lookedUp whether a lookup was answered since the last attempt
+   */
+  public static Step decideStep(
+      OpenObligation obligation,
+      ProviderDefinition provider,
+      long nowMs,
+      List<Integer> lapsedAttemptNumbers,
+      boolean lookedUp) {
+    Contract contract = provider.getContract();
+    boolean withdrawn = isWithdrawn(obligation);
+    boolean unprepared = contract.getPrepare() && obligation.getHandle().isEmpty();
+    Step send = unprepared ? Step.PREPARE : Step.SEND;
+    if (!mayHaveEffect(obligation)) {
+      if (withdrawn) {
+        return Step.SETTLE_WITHDRAWN; // R1
+      }
+      boolean due = !obligation.hasPreviousOffset() && nowMs >= obligation.getNotBeforeMs();
+      return due ? send : Step.WAIT; // R2
+    }
+    if (obligation.hasPreviousOffset()) {
+      return Step.WAIT; // Only a forced recovery puts a doubt behind the head.
+    }
+    if (shouldGiveUp(obligation, provider, nowMs, lapsedAttemptNumbers)) {
+      return Step.GIVE_UP; // R8
+    }
+    boolean abortable = withdrawn && contract.getAbort() && !unprepared;
+    if (obligation.getAccepted()) {
+      return abortable ? Step.ABORT : Step.LOOKUP;
+    }
+    boolean windowOpen = contract.hasKeyRetentionMs() && !obligation.getKeyWindowClosed();
+    Step resend =
+        contract.getCachesErrors() && contract.hasLookupLagMs() && !lookedUp ? Step.LOOKUP : send;
+    if (windowOpen && (!withdrawn || unprepared) && nowMs >= obligation.getNotBeforeMs()) {
+      return resend; // R3
+    }
+    if (abortable) {
+      return Step.ABORT; // R4
+    }
+    if (Contracts.canProveAbsenceByLookup(contract)) {
+      return Step.LOOKUP; // R5
+    }
+    if (windowOpen && shouldFinishOverdue(obligation, provider)) {
+      return resend; // R6
+    }
+    return contract.hasLookupLagMs() ? Step.LOOKUP : Step.WAIT; // R7
+  }
+
+  /**
+   * Applies the two irreversible changes that time causes: withdrawal at the deadline, and the end
+   * of the key window. Returns the same instance if there is neither.
+   *
+   * @param closeKeyWindow a monotonic clock shows that the window is over, whatever nowMs says
+   */
+  public static OpenObligation advanceTime(
+      OpenObligation obligation, Contract contract, long nowMs, boolean closeKeyWindow) {
+    OpenObligation result = obligation;
+    if (result.hasExpiresAtMs() && nowMs >= result.getExpiresAtMs()) {
+      result = withdraw(result, Cause.CAUSE_DEADLINE, "");
+    }
+    if (contract.hasKeyRetentionMs()
+        && result.hasKeyWindowOpenedAtMs()
+        && !result.getKeyWindowClosed()) {
+      // A clock that is far behind the opening time is as untrustworthy as one far ahead.
+      long distanceMs = Math.abs(nowMs - result.getKeyWindowOpenedAtMs());
+      if (closeKeyWindow || distanceMs >= Contracts.getKeyWindowMs(contract)) {
+        result = result.toBuilder().setKeyWindowClosed(true).build();
+      }
+    }
+    return result;
+  }
+
+  /** The first withdrawal wins. */
+  public static OpenObligation withdraw(OpenObligation obligation, Cause cause, String message) {
+    return isWithdrawn(obligation)
+        ? obligation
+        : obligation.toBuilder().setWithdrawalCause(cause).setWithdrawalMessage(message).build();
+  }
+
+  /** A cancel or supersede is too late unless the contract can still prove absence. */
+  public static boolean canCancel(OpenObligation obligation, Contract contract) {
+    return !mayHaveEffect(obligation)
+        || contract.getAbort()
+        || (!obligation.getAccepted() && Contracts.canProveAbsenceByLookup(contract));
+  }
+
+  /** Returns the outcome of a withdrawn obligation that is proven to have no effect. */
+  public static Outcome getWithdrawalOutcome(OpenObligation obligation) {
+    Cause cause = obligation.getWithdrawalCause();
+    boolean rejected = cause == Cause.CAUSE_INVALID || cause == Cause.CAUSE_DECLINED;
+    return Outcome.newBuilder()
+        .setKind(rejected ? OutcomeKind.OUTCOME_KIND_FAILED : OutcomeKind.OUTCOME_KIND_EXPIRED)
+        .setCause(cause)
+        .setMessage(obligation.getWithdrawalMessage())
+        .build();
+  }
+
+  public static Outcome createFailure(Cause reason, String message) {
+    return Outcome.newBuilder()
+        .setKind(OutcomeKind.OUTCOME_KIND_FAILED)
+        .setCause(reason)
+        .setMessage(message)
+        .build();
+  }
+
+  public static boolean isWithdrawn(OpenObligation obligation) {
+    return obligation.getWithdrawalCause() != Cause.CAUSE_NONE;
+  }
+
+  /** Whether the obligation is accepted or has an open attempt. */
+  public static boolean mayHaveEffect(OpenObligation obligation) {
+    if (obligation.getAccepted()) {
+      return true;
+    }
+    for (int index = 0; index < obligation.getHistory().getAttemptsCount(); index++) {
+      if (obligation.getHistory().getAttempts(index).getOpen()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether later calls must use the pinned provider version instead of the current one. */
+  public static boolean isPinned(OpenObligation obligation) {
+    return mayHaveEffect(obligation) || !obligation.getHandle().isEmpty();
+  }
+
+  private static boolean shouldGiveUp(
+      OpenObligation obligation,
+      ProviderDefinition provider,
+      long nowMs,
+      List<Integer> lapsedAttemptNumbers) {
+    Contract contract = provider.getContract();
+    if (Contracts.offersEvidence(contract)
+        && nowMs - obligation.getDoubtStartedAtMs() < provider.getDoubtTimeoutMs()) {
+      return false;
+    }
+    for (Attempt attempt : obligation.getHistory().getAttemptsList()) {
+      boolean lapsed =
+          contract.hasRequestLifetimeMs()
+              ? lapsedAttemptNumbers.contains(attempt.getNumber())
+              : nowMs - attempt.getStartedAtMs() >= contract.getKeyRetentionMs();
+      if (attempt.getOpen() && !lapsed) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean shouldFinishOverdue(
+      OpenObligation obligation, ProviderDefinition provider) {
+    OverduePolicy policy = obligation.getWhenOverdueInDoubt();
+    if (policy == OverduePolicy.OVERDUE_POLICY_UNSPECIFIED) {
+      policy = provider.getStaleness().getWhenOverdueInDoubt();
+    }
+    return obligation.getWithdrawalCause() == Cause.CAUSE_DEADLINE
+        && policy != OverduePolicy.OVERDUE_POLICY_WAIT;
+  }
+}

@@ -1,0 +1,216 @@
+package dev.surety.core.effect;
+
+import dev.surety.protocol.Attempt;
+import dev.surety.protocol.AttemptHistory;
+import dev.surety.protocol.CallKind;
+import dev.surety.protocol.Cause;
+import dev.surety.protocol.Contract;
+import dev.surety.protocol.Evidence;
+import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.InputValidator;
+import dev.surety.protocol.OpenObligation;
+import dev.surety.protocol.Outcome;
+import dev.surety.protocol.OutcomeKind;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The evidence table of docs/effect-protocol.md, as a pure function. Evidence may arrive late, out
+ * of order or twice.
+ */
+public final class EvidenceRules {
+  private static final int MAX_LISTED_COUNT = 16;
+  private static final int MAX_LISTED_MESSAGE_LENGTH = 256;
+
+  /** The replies to a send that close its attempt. */
+  private static final Set<EvidenceKind> CONCLUSIVE_KINDS =
+      EnumSet.of(
+          EvidenceKind.EVIDENCE_KIND_APPLIED,
+          EvidenceKind.EVIDENCE_KIND_DECLINED,
+          EvidenceKind.EVIDENCE_KIND_ABORTED,
+          EvidenceKind.EVIDENCE_KIND_INVALID,
+          EvidenceKind.EVIDENCE_KIND_THROTTLED,
+          EvidenceKind.EVIDENCE_KIND_NOT_SENT,
+          EvidenceKind.EVIDENCE_KIND_MISCONFIGURED,
+          EvidenceKind.EVIDENCE_KIND_NOT_APPLIED);
+
+  /**
+   * The state after evidence.
+   *
+   * @param outcome the proven outcome, or null if the obligation stays open
+   */
+  public record Transition(OpenObligation obligation, @Nullable Outcome outcome) {}
+
+  private EvidenceRules() {}
+
+  public static Transition applyEvidence(
+      OpenObligation obligation, Contract contract, Evidence evidence) {
+    if (evidence.getCallKind() == CallKind.CALL_KIND_PREPARE) {
+      return applyPrepareReply(obligation, evidence);
+    }
+    boolean answersSend = evidence.getCallKind() == CallKind.CALL_KIND_SEND;
+    // A refusal counts once, for its own attempt, and only while that attempt is open.
+    boolean awaited = answersSend && isAwaitingReply(obligation, evidence.getAttemptNumber());
+    boolean staysOpen = !CONCLUSIVE_KINDS.contains(evidence.getKind());
+    OpenObligation answered =
+        awaited
+            ? updateAttempt(
+                obligation,
+                evidence.getAttemptNumber(),
+                attempt -> attempt.setCallClosed(true).setOpen(staysOpen))
+            : obligation;
+    return switch (evidence.getKind()) {
+      case EVIDENCE_KIND_APPLIED ->
+          new Transition(answered, createFulfilment(evidence, EffectRules.isWithdrawn(obligation)));
+      case EVIDENCE_KIND_DECLINED ->
+          awaited || !answersSend
+              ? new Transition(answered, createRejection(Cause.CAUSE_DECLINED, evidence))
+              : keepOpen(obligation);
+      case EVIDENCE_KIND_ABORTED ->
+          // A key that somebody else barred is a refusal by the provider.
+          new Transition(
+              answered,
+              EffectRules.getWithdrawalOutcome(
+                  EffectRules.withdraw(
+                      obligation, Cause.CAUSE_DECLINED, "The key is barred at the provider")));
+      case EVIDENCE_KIND_INVALID ->
+          awaited ? applyInvalid(answered, evidence) : keepOpen(obligation);
+      case EVIDENCE_KIND_DECLINED_PENDING_ABORT ->
+          keepOpen(
+              contract.getAbort() && (awaited || !answersSend)
+                  ? EffectRules.withdraw(answered, Cause.CAUSE_DECLINED, evidence.getMessage())
+                  : answered);
+      case EVIDENCE_KIND_NOT_SENT ->
+          keepOpen(awaited ? resetUnusedKeyWindow(answered, evidence) : obligation);
+      case EVIDENCE_KIND_THROTTLED, EVIDENCE_KIND_MISCONFIGURED, EVIDENCE_KIND_NOT_APPLIED ->
+          keepOpen(answered);
+      case EVIDENCE_KIND_PENDING ->
+          keepOpen(contract.hasLookupLagMs() ? markAccepted(answered, evidence) : answered);
+      case EVIDENCE_KIND_ABSENT -> keepOpen(applyAbsent(answered, contract, evidence));
+      case EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_PREPARED, EVIDENCE_KIND_MORE_PAGES, UNRECOGNIZED ->
+          keepOpen(answered);
+    };
+  }
+
+  /** Returns {@code history} with a summary of {@code evidence}, for operators to read. */
+  public static AttemptHistory listEvidence(AttemptHistory history, Evidence evidence, long nowMs) {
+    AttemptHistory.Builder result = history.toBuilder();
+    if (result.getEvidenceCount() == MAX_LISTED_COUNT) {
+      result.removeEvidence(0);
+    }
+    String message =
+        InputValidator.truncateMessage(evidence.getMessage(), MAX_LISTED_MESSAGE_LENGTH);
+    return result
+        .addEvidence(evidence.toBuilder().clearResultJson().setMessage(message).setTimeMs(nowMs))
+        .build();
+  }
+
+  public static Outcome createFulfilment(Evidence evidence, boolean late) {
+    return Outcome.newBuilder()
+        .setKind(OutcomeKind.OUTCOME_KIND_FULFILLED)
+        .setResultJson(evidence.getResultJson())
+        .setLate(late)
+        .build();
+  }
+
+  /** A prepare call has no effect, so its rejection is final only while nothing else was tried. */
+  private static Transition applyPrepareReply(OpenObligation obligation, Evidence evidence) {
+    if (!obligation.getHandle().isEmpty()) {
+      return keepOpen(obligation);
+    }
+    EvidenceKind kind = evidence.getKind();
+    boolean pinned = EffectRules.isPinned(obligation);
+    if (kind == EvidenceKind.EVIDENCE_KIND_PREPARED && !evidence.getHandle().isEmpty()) {
+      return pinned && evidence.getProviderVersion() != obligation.getPinnedProviderVersion()
+          ? keepOpen(obligation)
+          : keepOpen(
+              obligation.toBuilder()
+                  .setHandle(evidence.getHandle())
+                  .setPinnedProviderVersion(evidence.getProviderVersion())
+                  .build());
+    }
+    if (!pinned && kind == EvidenceKind.EVIDENCE_KIND_INVALID) {
+      return new Transition(obligation, createRejection(Cause.CAUSE_INVALID, evidence));
+    }
+    if (!pinned && kind == EvidenceKind.EVIDENCE_KIND_DECLINED) {
+      return new Transition(obligation, createRejection(Cause.CAUSE_DECLINED, evidence));
+    }
+    return keepOpen(obligation);
+  }
+
+  private static Transition applyInvalid(OpenObligation answered, Evidence evidence) {
+    if (!EffectRules.mayHaveEffect(answered)) {
+      return new Transition(answered, createRejection(Cause.CAUSE_INVALID, evidence));
+    }
+    return keepOpen(
+        answered.getAccepted()
+            ? answered
+            : EffectRules.withdraw(answered, Cause.CAUSE_INVALID, evidence.getMessage()));
+  }
+
+  private static OpenObligation applyAbsent(
+      OpenObligation obligation, Contract contract, Evidence evidence) {
+    if (obligation.getAccepted()
+        || evidence.getCallKind() != CallKind.CALL_KIND_LOOKUP
+        || !Contracts.canProveAbsenceByLookup(contract)) {
+      return obligation;
+    }
+    OpenObligation result = obligation;
+    for (int number : evidence.getLapsedAttemptNumbersList()) {
+      result = updateAttempt(result, number, attempt -> attempt.setOpen(false));
+    }
+    return result;
+  }
+
+  private static OpenObligation markAccepted(OpenObligation obligation, Evidence evidence) {
+    OpenObligation.Builder result = obligation.toBuilder().setAccepted(true);
+    if (obligation.getHandle().isEmpty()) {
+      result.setHandle(evidence.getHandle());
+    }
+    return result.build();
+  }
+
+  /** The window opens with the first attempt that may have reached the provider. */
+  private static OpenObligation resetUnusedKeyWindow(OpenObligation obligation, Evidence evidence) {
+    int number = evidence.getAttemptNumber();
+    boolean onlyAttemptInWindow =
+        number == obligation.getKeyWindowAttemptNumber()
+            && number == obligation.getHistory().getAttemptCount();
+    return onlyAttemptInWindow && !obligation.getKeyWindowClosed()
+        ? obligation.toBuilder().clearKeyWindowOpenedAtMs().clearKeyWindowAttemptNumber().build()
+        : obligation;
+  }
+
+  private static boolean isAwaitingReply(OpenObligation obligation, int attemptNumber) {
+    for (Attempt attempt : obligation.getHistory().getAttemptsList()) {
+      if (attempt.getNumber() == attemptNumber) {
+        return attempt.getOpen() && !attempt.getCallClosed();
+      }
+    }
+    return false;
+  }
+
+  private static OpenObligation updateAttempt(
+      OpenObligation obligation, int number, UnaryOperator<Attempt.Builder> change) {
+    AttemptHistory history = obligation.getHistory();
+    for (int index = 0; index < history.getAttemptsCount(); index++) {
+      Attempt attempt = history.getAttempts(index);
+      if (attempt.getNumber() == number) {
+        return obligation.toBuilder()
+            .setHistory(history.toBuilder().setAttempts(index, change.apply(attempt.toBuilder())))
+            .build();
+      }
+    }
+    return obligation;
+  }
+
+  private static Outcome createRejection(Cause reason, Evidence evidence) {
+    return EffectRules.createFailure(reason, evidence.getMessage());
+  }
+
+  private static Transition keepOpen(OpenObligation obligation) {
+    return new Transition(obligation, null);
+  }
+}

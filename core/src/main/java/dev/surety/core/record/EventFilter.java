@@ -1,0 +1,35 @@
+package dev.surety.core.record;
+
+import dev.surety.protocol.Limits;
+import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.StreamRecord;
+
+/** Decides which records a processor sees. */
+public final class EventFilter {
+  private EventFilter() {}
+
+  /** A timer goes to its own processor and no other, whatever the patterns are. */
+  public static boolean matches(ProcessorDefinition processor, StreamRecord record) {
+    if (record.hasTimerFired()) {
+      return record.getTimerFired().getProcessorId().equals(processor.getId());
+    }
+    if (processor.getEventTypesCount() == 0) {
+      return record.hasEvent();
+    }
+    String type = RecordEvents.getType(record);
+    for (int index = 0; index < processor.getEventTypesCount(); index++) {
+      String pattern = processor.getEventTypes(index);
+      if ((record.hasEvent() || pattern.startsWith(Limits.RESERVED_PREFIX))
+          && matchesPattern(pattern, type)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean matchesPattern(String pattern, String type) {
+    return pattern.endsWith("*")
+        ? type.regionMatches(0, pattern, 0, pattern.length() - 1)
+        : type.equals(pattern);
+  }
+}

@@ -1,0 +1,201 @@
+package dev.surety.core.record;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.protobuf.ByteString;
+import dev.surety.protocol.Event;
+import dev.surety.protocol.ObligationId;
+import dev.surety.protocol.ObligationRecorded;
+import dev.surety.protocol.ObligationRequest;
+import dev.surety.protocol.ObligationSettled;
+import dev.surety.protocol.OperatorAction;
+import dev.surety.protocol.Outcome;
+import dev.surety.protocol.StreamRecord;
+import dev.surety.protocol.TimerFired;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+
+/** Presents stream records as CloudEvents, for readers and processors alike. */
+public final class RecordEvents {
+  /** The source of the runtime's own records. */
+  public static final String RUNTIME_SOURCE = "surety.runtime";
+
+  private static final JsonFactory JSON = new JsonFactory();
+
+  private RecordEvents() {}
+
+  public static Event toEvent(String stream, long offset, StreamRecord record) {
+    if (record.hasEvent()) {
+      return record.getEvent();
+    }
+    ByteString.Output data = ByteString.newOutput(512);
+    try (JsonGenerator json = JSON.createGenerator(data)) {
+      json.writeStartObject();
+      writeData(json, stream, offset, record);
+      json.writeEndObject();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return Event.newBuilder()
+        .setId(getId(stream, offset, record))
+        .setSource(RUNTIME_SOURCE)
+        .setType(getType(record))
+        .setData(data.toByteString())
+        .build();
+  }
+
+  public static String getType(StreamRecord record) {
+    return switch (record.getBodyCase()) {
+      case EVENT -> record.getEvent().getType();
+      case OBLIGATION_RECORDED -> "surety.obligation.recorded";
+      case OBLIGATION_SETTLED -> "surety.obligation.settled";
+      case OBLIGATION_NOTE -> "surety.obligation.note";
+      case TIMER_FIRED -> "surety.timer.fired";
+      case PROCESSOR_PARKED -> "surety.processor.parked";
+      case OPERATOR_ACTION -> "surety.operator.action";
+      case BODY_NOT_SET -> throw new IllegalArgumentException("record: expected a body");
+    };
+  }
+
+  public static String getSource(StreamRecord record) {
+    return record.hasEvent() ? record.getEvent().getSource() : RUNTIME_SOURCE;
+  }
+
+  /**
+   * Idempotency keys derive from this id. It avoids the offset where it can, because a forced
+   * recovery can give an offset to another record.
+   */
+  public static String getId(String stream, long offset, StreamRecord record) {
+    return switch (record.getBodyCase()) {
+      case EVENT -> record.getEvent().getId();
+      case OBLIGATION_RECORDED -> "recorded-" + record.getObligationRecorded().getIdempotencyKey();
+      case OBLIGATION_SETTLED -> "settled-" + record.getObligationSettled().getIdempotencyKey();
+      case TIMER_FIRED -> "timer-" + record.getTimerFired().getEventId();
+      case OBLIGATION_NOTE, PROCESSOR_PARKED, OPERATOR_ACTION, BODY_NOT_SET ->
+          new ObligationId(stream, offset) + "." + record.getRecoveryCount();
+    };
+  }
+
+  private static void writeData(JsonGenerator json, String stream, long offset, StreamRecord record)
+      throws IOException {
+    switch (record.getBodyCase()) {
+      case OBLIGATION_RECORDED ->
+          writeRecorded(json, stream, offset, record.getObligationRecorded());
+      case OBLIGATION_SETTLED -> writeSettled(json, stream, record.getObligationSettled());
+      case OBLIGATION_NOTE -> {
+        writeId(json, "obligation_id", stream, record.getObligationNote().getObligationOffset());
+        writeOutcome(json, record.getObligationNote().getFinding());
+      }
+      case TIMER_FIRED -> writeTimer(json, record.getTimerFired());
+      case PROCESSOR_PARKED -> {
+        json.writeStringField("processor", record.getProcessorParked().getProcessorId());
+        json.writeNumberField("event_offset", record.getProcessorParked().getEventOffset());
+        json.writeStringField("error", record.getProcessorParked().getError());
+      }
+      case OPERATOR_ACTION -> writeAction(json, stream, record.getOperatorAction());
+      case EVENT, BODY_NOT_SET ->
+          throw new IllegalArgumentException("record: unexpected body " + record.getBodyCase());
+    }
+  }
+
+  private static void writeRecorded(
+      JsonGenerator json, String stream, long offset, ObligationRecorded recorded)
+      throws IOException {
+    ObligationRequest request = recorded.getRequest();
+    writeId(json, "obligation_id", stream, offset);
+    json.writeStringField("idempotency_key", recorded.getIdempotencyKey());
+    json.writeNumberField("source_offset", recorded.getSourceOffset());
+    json.writeStringField("processor", recorded.getProcessorId());
+    json.writeStringField("provider", request.getProvider());
+    json.writeStringField("target", request.getTarget());
+    writeJson(json, "payload", request.getPayloadJson());
+    if (recorded.hasExpiresAtMs()) {
+      writeTime(json, "expires_at", recorded.getExpiresAtMs());
+    } else {
+      json.writeNullField("expires_at");
+    }
+    if (request.getNotBeforeMs() != 0) {
+      writeTime(json, "not_before", request.getNotBeforeMs());
+    }
+    writeUnlessEmpty(json, "account", request.getAccount());
+    writeUnlessEmpty(json, "supersede_key", request.getSupersedeKey());
+    writeUnlessEmpty(json, "tag", request.getTag());
+    if (recorded.hasResubmittedFromOffset()) {
+      writeId(json, "resubmitted_from", stream, recorded.getResubmittedFromOffset());
+    }
+  }
+
+  private static void writeSettled(JsonGenerator json, String stream, ObligationSettled settled)
+      throws IOException {
+    writeId(json, "obligation_id", stream, settled.getObligationOffset());
+    writeOutcome(json, settled.getOutcome());
+    json.writeStringField("idempotency_key", settled.getIdempotencyKey());
+    json.writeStringField("processor", settled.getProcessorId());
+    json.writeStringField("provider", settled.getProvider());
+    json.writeStringField("target", settled.getTarget());
+    writeUnlessEmpty(json, "tag", settled.getTag());
+  }
+
+  /** Writes the fields of {@code outcome} into the current object. */
+  public static void writeOutcome(JsonGenerator json, Outcome outcome) throws IOException {
+    json.writeStringField("outcome", WireNames.getName(outcome.getKind()));
+    switch (outcome.getKind()) {
+      case OUTCOME_KIND_FULFILLED -> {
+        writeJson(json, "result", outcome.getResultJson());
+        json.writeBooleanField("late", outcome.getLate());
+      }
+      case OUTCOME_KIND_EXPIRED ->
+          json.writeStringField("cause", WireNames.getName(outcome.getCause()));
+      case OUTCOME_KIND_FAILED ->
+          json.writeStringField("reason", WireNames.getName(outcome.getCause()));
+      case OUTCOME_KIND_UNSPECIFIED, UNRECOGNIZED ->
+          throw new IllegalArgumentException("outcome: unexpected kind " + outcome.getKind());
+    }
+    writeUnlessEmpty(json, "message", outcome.getMessage());
+    writeUnlessEmpty(json, "operator", outcome.getOperator());
+  }
+
+  private static void writeTimer(JsonGenerator json, TimerFired timer) throws IOException {
+    json.writeStringField("processor", timer.getProcessorId());
+    json.writeStringField("name", timer.getName());
+    writeJson(json, "data", timer.getDataJson());
+    writeTime(json, "due_at", timer.getDueAtMs());
+  }
+
+  private static void writeAction(JsonGenerator json, String stream, OperatorAction action)
+      throws IOException {
+    json.writeStringField("action", action.getAction());
+    json.writeStringField("operator", action.getOperator());
+    writeUnlessEmpty(json, "comment", action.getComment());
+    if (action.hasObligationOffset()) {
+      writeId(json, "obligation_id", stream, action.getObligationOffset());
+    }
+    writeUnlessEmpty(json, "processor", action.getProcessorId());
+    if (action.hasEventOffset()) {
+      json.writeNumberField("event_offset", action.getEventOffset());
+    }
+  }
+
+  private static void writeId(JsonGenerator json, String field, String stream, long offset)
+      throws IOException {
+    json.writeStringField(field, new ObligationId(stream, offset).toString());
+  }
+
+  private static void writeTime(JsonGenerator json, String field, long timeMs) throws IOException {
+    json.writeStringField(field, Instant.ofEpochMilli(timeMs).toString());
+  }
+
+  private static void writeJson(JsonGenerator json, String field, ByteString value)
+      throws IOException {
+    json.writeFieldName(field);
+    json.writeRawValue(value.isEmpty() ? "null" : value.toStringUtf8());
+  }
+
+  private static void writeUnlessEmpty(JsonGenerator json, String field, String value)
+      throws IOException {
+    if (!value.isEmpty()) {
+      json.writeStringField(field, value);
+    }
+  }
+}

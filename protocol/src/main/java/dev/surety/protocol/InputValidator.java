@@ -1,0 +1,163 @@
+package dev.surety.protocol;
+
+import com.google.protobuf.ByteString;
+import java.util.Map;
+
+/** Checks input against {@link Limits}. Each method throws {@link InvalidInputException}. */
+public final class InputValidator {
+  /** The last millisecond of the year 9999, which is the latest time that RFC 3339 can express. */
+  public static final long MAX_TIME_MS = 253_402_300_799_999L;
+
+  private InputValidator() {}
+
+  public static void validateAppend(String stream, AppendRequest request) {
+    validateName("stream", stream);
+    int eventCount = request.getEventsCount();
+    if (eventCount == 0) {
+      throw createInvalid("events: expected at least one event, actual 0");
+    }
+    checkMaximum("events", eventCount, Limits.MAX_BATCH_EVENT_COUNT, "events");
+    if (request.getExpectedOffset() < 0) {
+      throw createInvalid("expected_offset: must not be negative");
+    }
+    for (int index = 0; index < eventCount; index++) {
+      try {
+        Event event = request.getEvents(index);
+        validateName("id", event.getId());
+        validateOptionalName("source", event.getSource());
+        checkNotReserved("source", event.getSource());
+        validateContent(event);
+      } catch (InvalidInputException e) {
+        throw eventCount == 1
+            ? e
+            : new InvalidInputException(e.getCode(), "events[" + index + "]." + e.getMessage());
+      }
+    }
+  }
+
+  public static void validateOutput(EventOutput output) {
+    int outputCount =
+        output.getObligationsCount()
+            + output.getEmittedEventsCount()
+            + output.getTimerChangesCount()
+            + output.getCancelledSupersedeKeysCount();
+    checkMaximum("output of one event", outputCount, Limits.MAX_OUTPUT_COUNT, "items");
+    for (String key : output.getCancelledSupersedeKeysList()) {
+      validateName("supersede_key", key);
+    }
+    for (ObligationRequest obligation : output.getObligationsList()) {
+      validateObligation(obligation);
+    }
+    for (Event event : output.getEmittedEventsList()) {
+      validateContent(event);
+    }
+    for (TimerChange timer : output.getTimerChangesList()) {
+      validateName("timer name", timer.getName());
+      checkTime("timer due_at_ms", timer.getDueAtMs());
+      checkData("timer data", timer.getDataJson());
+    }
+  }
+
+  public static void validateStateChange(StateEntry change) {
+    validateName("state key", change.getKey());
+    checkData("state value", change.getValueJson());
+  }
+
+  /** Requires Unicode text of 1 to {@link Limits#MAX_NAME_BYTES} bytes. */
+  public static void validateName(String field, String value) {
+    if (value.isEmpty()) {
+      throw createInvalid(field + ": is required and must not be empty");
+    }
+    validateOptionalName(field, value);
+  }
+
+  /** Returns {@code message} cut to at most {@code maxLength} characters, between code points. */
+  public static String truncateMessage(String message, int maxLength) {
+    if (message.length() <= maxLength) {
+      return message;
+    }
+    boolean splitsPair = Character.isHighSurrogate(message.charAt(maxLength - 1));
+    return message.substring(0, splitsPair ? maxLength - 1 : maxLength);
+  }
+
+  private static void validateObligation(ObligationRequest obligation) {
+    validateName("provider", obligation.getProvider());
+    validateName("target", obligation.getTarget());
+    validateOptionalName("account", obligation.getAccount());
+    validateOptionalName("supersede_key", obligation.getSupersedeKey());
+    validateOptionalName("tag", obligation.getTag());
+    checkData("payload", obligation.getPayloadJson());
+    checkTime("ttl_ms", obligation.getTtlMs());
+    checkTime("not_before_ms", obligation.getNotBeforeMs());
+  }
+
+  private static void validateContent(Event event) {
+    validateName("type", event.getType());
+    checkNotReserved("type", event.getType());
+    validateOptionalName("datacontenttype", event.getDataContentType());
+    checkData("data", event.getData());
+    if (event.getAttributesCount() > 0) {
+      long byteCount = 0;
+      for (Map.Entry<String, String> attribute : event.getAttributesMap().entrySet()) {
+        byteCount += countUtf8Bytes("attribute name", attribute.getKey());
+        byteCount += countUtf8Bytes("attribute value", attribute.getValue());
+      }
+      checkMaximum("attributes", byteCount, Limits.MAX_ATTRIBUTE_BYTES, "bytes");
+    }
+  }
+
+  private static void validateOptionalName(String field, String value) {
+    long byteCount = countUtf8Bytes(field, value);
+    if (byteCount > Limits.MAX_NAME_BYTES) {
+      throw createInvalid(describeExcess(field, byteCount, Limits.MAX_NAME_BYTES, "bytes"));
+    }
+  }
+
+  /** An unpaired surrogate would be stored as "?", which would merge distinct names. */
+  private static long countUtf8Bytes(String field, String value) {
+    long byteCount = 0;
+    int index = 0;
+    while (index < value.length()) {
+      int codePoint = value.codePointAt(index);
+      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+        throw createInvalid(field + ": unpaired surrogate at index " + index);
+      }
+      byteCount += codePoint < 0x80 ? 1 : codePoint < 0x800 ? 2 : codePoint < 0x10000 ? 3 : 4;
+      index += Character.charCount(codePoint);
+    }
+    return byteCount;
+  }
+
+  private static void checkNotReserved(String field, String value) {
+    if (value.startsWith(Limits.RESERVED_PREFIX)) {
+      throw createInvalid(
+          "%s: the prefix \"%s\" is reserved for the runtime, actual \"%s\""
+              .formatted(field, Limits.RESERVED_PREFIX, value));
+    }
+  }
+
+  private static void checkData(String field, ByteString data) {
+    checkMaximum(field, data.size(), Limits.MAX_DATA_BYTES, "bytes");
+  }
+
+  private static void checkTime(String field, long valueMs) {
+    if (valueMs < 0 || valueMs > MAX_TIME_MS) {
+      throw createInvalid(field + ": expected 0 to " + MAX_TIME_MS + ", actual " + valueMs);
+    }
+  }
+
+  private static void checkMaximum(String field, long actual, long maximum, String unit) {
+    if (actual > maximum) {
+      throw new InvalidInputException(
+          ErrorCode.ERROR_CODE_TOO_LARGE, describeExcess(field, actual, maximum, unit));
+    }
+  }
+
+  private static String describeExcess(String field, long actual, long maximum, String unit) {
+    return field + ": the limit is " + maximum + " " + unit + ", actual " + actual;
+  }
+
+  private static InvalidInputException createInvalid(String message) {
+    return new InvalidInputException(ErrorCode.ERROR_CODE_INVALID, message);
+  }
+}
