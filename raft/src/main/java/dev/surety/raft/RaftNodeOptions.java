@@ -1,0 +1,77 @@
+package dev.surety.raft;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Settings of a {@link RaftNode}.
+ *
+ * @param nodeId this node's id: 1 to 64 letters, digits, dots, underscores and hyphens
+ * @param dataDirectory holds the write-ahead log and the snapshots, and nothing else
+ * @param listenAddress where peers connect, or null for a node that stays alone
+ * @param peerAddresses the initially known nodes by id; may include this node
+ * @param secret shared by all nodes of the cluster; never sent
+ * @param tls mutual TLS between nodes, or null for plain TCP
+ * @param electionTimeout how long a silent, still connected leader keeps its followers
+ * @param snapshots when snapshots are taken, and how much log is kept behind them
+ */
+public record RaftNodeOptions(
+    String nodeId,
+    Path dataDirectory,
+    @Nullable InetSocketAddress listenAddress,
+    Map<String, InetSocketAddress> peerAddresses,
+    String secret,
+    @Nullable PeerTls tls,
+    Duration electionTimeout,
+    SnapshotPolicy snapshots) {
+  public static final Duration DEFAULT_ELECTION_TIMEOUT = Duration.ofSeconds(1);
+
+  /** Returns options with plain TCP and the default timeout and snapshot policy. */
+  public static RaftNodeOptions of(
+      String nodeId,
+      Path dataDirectory,
+      @Nullable InetSocketAddress listenAddress,
+      Map<String, InetSocketAddress> peerAddresses,
+      String secret) {
+    return new RaftNodeOptions(
+        nodeId,
+        dataDirectory,
+        listenAddress,
+        peerAddresses,
+        secret,
+        null,
+        DEFAULT_ELECTION_TIMEOUT,
+        SnapshotPolicy.DEFAULT);
+  }
+
+  public RaftNodeOptions withTls(@Nullable PeerTls newTls) {
+    return new RaftNodeOptions(
+        nodeId,
+        dataDirectory,
+        listenAddress,
+        peerAddresses,
+        secret,
+        newTls,
+        electionTimeout,
+        snapshots);
+  }
+
+  public RaftNodeOptions withElectionTimeout(Duration timeout) {
+    return new RaftNodeOptions(
+        nodeId, dataDirectory, listenAddress, peerAddresses, secret, tls, timeout, snapshots);
+  }
+
+  public RaftNodeOptions withSnapshots(SnapshotPolicy policy) {
+    return new RaftNodeOptions(
+        nodeId, dataDirectory, listenAddress, peerAddresses, secret, tls, electionTimeout, policy);
+  }
+
+  /** Omits the secret. */
+  @Override
+  public String toString() {
+    return "RaftNodeOptions[nodeId=" + nodeId + ", dataDirectory=" + dataDirectory + "]";
+  }
+}

@@ -1,0 +1,19 @@
+package dev.surety.raft;
+
+import java.time.Duration;
+
+/**
+ * When a replica takes a snapshot, and how much log the node keeps behind snapshots.
+ *
+ * @param logBytes a replica takes a snapshot once it has logged this much since its last one, which
+ *     bounds the replay after a restart
+ * @param maxAge a replica with any entry after its last snapshot takes one after this long
+ * @param retainedLogBytes the size of the node's write-ahead log above which entries that snapshots
+ *     cover are deleted; until then a lagging follower catches up from the log
+ * @param installBytesPerSecond the node's limit for sending and receiving snapshots
+ */
+public record SnapshotPolicy(
+    long logBytes, Duration maxAge, long retainedLogBytes, long installBytesPerSecond) {
+  public static final SnapshotPolicy DEFAULT =
+      new SnapshotPolicy(16L << 20, Duration.ofMinutes(5), 1L << 30, 100L << 20);
+}
