@@ -1,0 +1,234 @@
+package dev.surety.core;
+
+import dev.surety.core.leader.CommandBatcher;
+import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.leader.WakeQueue;
+import dev.surety.core.port.LeaderLog;
+import dev.surety.core.port.PartitionPorts;
+import dev.surety.core.port.WorkerLink;
+import dev.surety.core.query.Responses;
+import dev.surety.core.reconcile.Reconciler;
+import dev.surety.core.state.CommandResult;
+import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.StateMachine;
+import dev.surety.core.state.StateObserver;
+import dev.surety.core.store.BaseStore;
+import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.Command;
+import dev.surety.protocol.CommandBatch;
+import dev.surety.protocol.DeliveryResult;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.Sender;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of one partition: the entry point of the core for the node, the simulation and the
+ * test kit. Every call, and every callback of a port, is on the partition's thread. A port never
+ * calls back from inside a call that the partition made.
+ */
+public final class Partition {
+  /** Changes wait this long in the write-back buffer, unless it fills first. */
+  private static final long FLUSH_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
+
+  private final int index;
+  private final PartitionPorts ports;
+  private final PartitionSettings settings;
+
+  /** Whether each connected worker is draining. */
+  private final Map<WorkerLink, Boolean> workers = new LinkedHashMap<>();
+
+  /** By term, the reconcilers that may still have a call in flight. */
+  private final Map<Long, Reconciler> pastReconcilers = new HashMap<>();
+
+  private StateMachine machine;
+  private @Nullable PartitionLeader leader;
+  private ClusterConfiguration offeredConfiguration = ClusterConfiguration.getDefaultInstance();
+  private boolean configuring;
+  private long nextFlushNs;
+
+  public Partition(int index, BaseStore store, PartitionPorts ports) {
+    this(index, store, ports, PartitionSettings.DEFAULT);
+  }
+
+  public Partition(int index, BaseStore store, PartitionPorts ports, PartitionSettings settings) {
+    this.index = index;
+    this.ports = ports;
+    this.settings = settings;
+    machine = new StateMachine(store);
+    nextFlushNs = ports.clock().getMonotonicNs() + FLUSH_INTERVAL_NS;
+  }
+
+  /** Returns this replica's state, which on a follower may be stale. */
+  public PartitionState getState() {
+    return machine.getState();
+  }
+
+  public long getAppliedIndex() {
+    return getState().getAppliedIndex();
+  }
+
+  public ClusterConfiguration getConfiguration() {
+    return getState().getConfiguration();
+  }
+
+  /** Applies a committed entry, unless the state already includes {@code logIndex}. */
+  public void applyBatch(long logIndex, CommandBatch batch, @Nullable Object attachment) {
+    if (logIndex <= getAppliedIndex()) {
+      return;
+    }
+    PartitionLeader current = leader;
+    List<CommandResult> results =
+        machine.applyBatch(logIndex, batch, current == null ? StateObserver.NONE : current);
+    if (current != null && attachment != null) {
+      current.context.batcher().completeBatch(attachment, results);
+    }
+  }
+
+  /** Hands all applied changes to the base store, as a snapshot requires. */
+  public void flushChanges() {
+    machine.flushChanges();
+  }
+
+  /** Continues from an installed snapshot, and discards the changes that were not flushed. */
+  public void replaceStore(BaseStore store) {
+    stopLeading();
+    machine = new StateMachine(store);
+  }
+
+  /** Requires every entry of earlier terms to be applied. */
+  public void startLeading(long term, LeaderLog log) {
+    stopLeading();
+    var batcher = new CommandBatcher(log, ports.clock());
+    var context =
+        new LeaderContext(index, term, getState(), batcher, new WakeQueue(), ports, settings);
+    var started = new PartitionLeader(context, log);
+    workers.forEach(
+        (worker, draining) -> {
+          started.dispatcher.addWorker(worker);
+          if (draining) {
+            started.dispatcher.drainWorker(worker);
+          }
+        });
+    leader = started;
+  }
+
+  /** Fails the pending requests. Calls in flight still finish. */
+  public void stopLeading() {
+    PartitionLeader stopped = leader;
+    leader = null;
+    if (stopped != null) {
+      stopped.close();
+      pastReconcilers.put(stopped.context.term(), stopped.reconciler);
+    }
+  }
+
+  public boolean isLeader() {
+    return leader != null;
+  }
+
+  /**
+   * Calls {@code onResponse} exactly once, possibly before returning. An append must have passed
+   * {@code InputValidator.validateAppend}.
+   */
+  public void handleRequest(PartitionRequest request, Consumer<PartitionResponse> onResponse) {
+    if (leader == null || !isConfigured()) {
+      onResponse.accept(Responses.NOT_LEADER);
+    } else {
+      leader.requests.handleRequest(request, onResponse);
+    }
+  }
+
+  /** Tells the replica the newest configuration that its node knows. A leader commits it. */
+  public void offerConfiguration(ClusterConfiguration configuration) {
+    offeredConfiguration = configuration;
+  }
+
+  public void addWorker(WorkerLink worker) {
+    if (workers.putIfAbsent(worker, false) == null && leader != null) {
+      leader.dispatcher.addWorker(worker);
+    }
+  }
+
+  /** Sends the worker no further delivery, but still accepts its results. */
+  public void drainWorker(WorkerLink worker) {
+    workers.replace(worker, true);
+    if (leader != null) {
+      leader.dispatcher.drainWorker(worker);
+    }
+  }
+
+  /** Reassigns the deliveries of a worker whose connection is closed or silent. */
+  public void removeWorker(WorkerLink worker) {
+    workers.remove(worker);
+    if (leader != null) {
+      leader.dispatcher.removeWorker(worker);
+    }
+  }
+
+  public void handleDeliveryStarted(WorkerLink worker, long epoch) {
+    if (leader != null) {
+      leader.dispatcher.handleStarted(worker, epoch);
+    }
+  }
+
+  public void handleDeliveryResult(WorkerLink worker, DeliveryResult result) {
+    if (leader != null) {
+      leader.dispatcher.handleResult(worker, result);
+    }
+  }
+
+  /** Whether {@code sender}, a leader on this node, will never write another request. */
+  public boolean hasStopped(Sender sender) {
+    if (sender.getBootId() != ports.bootId()) {
+      return true;
+    }
+    Reconciler past = pastReconcilers.get(sender.getTerm());
+    return (leader == null || leader.context.term() != sender.getTerm())
+        && (past == null || !past.hasCallInFlight());
+  }
+
+  /**
+   * Does the queued work: proposes commands, sends deliveries, runs timers and paced scans. Call it
+   * after each burst of inputs, port callbacks included, and at the returned monotonic time.
+   */
+  public long runPending() {
+    long nowNs = ports.clock().getMonotonicNs();
+    if (nowNs >= nextFlushNs) {
+      nextFlushNs = nowNs + FLUSH_INTERVAL_NS;
+      machine.flushChanges();
+      pastReconcilers.values().removeIf(past -> !past.hasCallInFlight());
+    }
+    PartitionLeader current = leader;
+    if (current == null) {
+      return nextFlushNs;
+    }
+    if (!configuring && machine.isNewer(offeredConfiguration)) {
+      configuring = true;
+      current
+          .context
+          .batcher()
+          .submit(
+              Command.newBuilder().setConfigure(offeredConfiguration),
+              result -> configuring = false);
+    }
+    if (!isConfigured()) {
+      current.context.batcher().proposeBatches();
+      return nextFlushNs;
+    }
+    return Math.min(nextFlushNs, current.runPending());
+  }
+
+  /** A leader does nothing before it knows the cluster id and every forced recovery. */
+  private boolean isConfigured() {
+    ClusterConfiguration applied = getConfiguration();
+    return applied.getVersion() > 0
+        && applied.getRecoveryCount() >= offeredConfiguration.getRecoveryCount();
+  }
+}

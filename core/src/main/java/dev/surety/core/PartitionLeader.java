@@ -1,0 +1,93 @@
+package dev.surety.core;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.surety.core.dispatch.Dispatcher;
+import dev.surety.core.leader.BackfillRunner;
+import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.leader.TimerRunner;
+import dev.surety.core.port.LeaderLog;
+import dev.surety.core.query.RequestHandler;
+import dev.surety.core.reconcile.Reconciler;
+import dev.surety.core.state.StateObserver;
+import dev.surety.protocol.OpenObligation;
+
+/** The parts that run on a partition's leader, for one term. A new term builds them anew. */
+final class PartitionLeader implements StateObserver {
+  /** Bounds how late a step of the wall clock is noticed. */
+  private static final long MAX_WALL_WAIT_MS = 1_000;
+
+  final LeaderContext context;
+  final Reconciler reconciler;
+  final Dispatcher dispatcher;
+  final RequestHandler requests;
+
+  private final TimerRunner timers;
+  private final BackfillRunner backfill;
+
+  PartitionLeader(LeaderContext context, LeaderLog log) {
+    this.context = context;
+    reconciler = new Reconciler(context);
+    dispatcher = new Dispatcher(context, reconciler::startAttemptsWithCommit);
+    requests = new RequestHandler(context, log, dispatcher, reconciler);
+    timers = new TimerRunner(context);
+    backfill = new BackfillRunner(context);
+  }
+
+  /** Returns the monotonic time at which there is more to do. */
+  long runPending() {
+    long nowNs = context.getMonotonicNs();
+    long nowMs = context.getWallMs();
+    context.wakes().runDue(nowNs);
+    long nextMs =
+        Math.min(reconciler.withdrawOverdueObligations(nowMs), timers.fireDueTimers(nowMs));
+    backfill.advanceBackfill();
+    boolean unfinished = reconciler.reconcileLanes();
+    context.batcher().proposeBatches();
+    unfinished |= dispatcher.dispatchEvents();
+    context.batcher().proposeBatches();
+    requests.answerWaiters();
+    long waitMs = unfinished ? 0 : Math.min(nextMs, nowMs + MAX_WALL_WAIT_MS) - nowMs;
+    return Math.max(
+        nowNs, Math.min(nowNs + MILLISECONDS.toNanos(waitMs), context.wakes().getNextDueNs()));
+  }
+
+  void close() {
+    reconciler.close();
+    requests.close();
+    context.batcher().close();
+  }
+
+  @Override
+  public void onStreamChanged(String stream, boolean behind) {
+    requests.markStream(stream);
+    if (behind && keepsMark()) {
+      dispatcher.markStream(stream);
+    }
+  }
+
+  @Override
+  public void onObligationChanged(String stream, long offset, OpenObligation obligation) {
+    if (keepsMark()) {
+      reconciler.markObligation(stream, offset, obligation);
+    }
+  }
+
+  @Override
+  public void onObligationSettled(String stream, long offset, OpenObligation obligation) {
+    if (keepsMark()) {
+      reconciler.markSettled(stream, offset, obligation);
+    }
+  }
+
+  @Override
+  public void onTimerSet(long dueAtMs) {
+    if (keepsMark()) {
+      timers.markTimer(dueAtMs);
+    }
+  }
+
+  private boolean keepsMark() {
+    return !context.settings().dropMark().getAsBoolean();
+  }
+}

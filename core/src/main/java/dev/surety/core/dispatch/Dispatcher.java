@@ -1,0 +1,382 @@
+package dev.surety.core.dispatch;
+
+import dev.surety.core.leader.IndexScanner;
+import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.port.WorkerLink;
+import dev.surety.core.state.CommandResult;
+import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.StreamKeys;
+import dev.surety.core.state.Table;
+import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.CheckpointCondition;
+import dev.surety.protocol.Command;
+import dev.surety.protocol.Commit;
+import dev.surety.protocol.Delivery;
+import dev.surety.protocol.DeliveryResult;
+import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.EventOutput;
+import dev.surety.protocol.InputValidator;
+import dev.surety.protocol.Limits;
+import dev.surety.protocol.OffsetValue;
+import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.ProcessorFailure;
+import dev.surety.protocol.RecordFailure;
+import dev.surety.protocol.ResetState;
+import dev.surety.protocol.StateEntry;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pushes committed events to workers and turns their results into atomic commits. A host is always
+ * in exactly one state: ready, delivered, committing, backing off or parked.
+ */
+public final class Dispatcher {
+  /** Further hosts stay in the index of streams that are behind until a rescan has room. */
+  private static final int MAX_READY_COUNT = 100_000;
+
+  /** Records that one processor may read in one call, before other work gets a turn. */
+  private static final int RECORD_BUDGET = 1024;
+
+  private static final long FIRST_BACKOFF_MS = 250;
+  private static final long EMPTY_RESULT_BACKOFF_MS = 10;
+
+  private final LeaderContext context;
+  private final PartitionState state;
+  private final BiConsumer<String, List<EventOutput>> onCommitSubmitted;
+  private final IndexScanner<OffsetValue> scanner;
+  private final SequencedSet<String> markedStreams = new LinkedHashSet<>();
+  private final Map<Host.Id, Host> hosts = new HashMap<>();
+  private final Map<String, ProcessorQueue> queues = new LinkedHashMap<>();
+  private final Map<Long, PendingDelivery> deliveries = new LinkedHashMap<>();
+
+  /** Starts at a random value, so that no two leaders use the same epoch. */
+  private long nextEpoch;
+
+  /**
+   * @param onCommitSubmitted hears a commit's stream and outputs before the commit is proposed
+   */
+  public Dispatcher(
+      LeaderContext context, BiConsumer<String, List<EventOutput>> onCommitSubmitted) {
+    this.context = context;
+    this.state = context.state();
+    this.onCommitSubmitted = onCommitSubmitted;
+    nextEpoch = context.ports().random().nextLong(1, 1L << 62);
+    scanner =
+        new IndexScanner<>(
+            context,
+            Table.BEHIND_STREAMS,
+            OffsetValue.parser(),
+            entry -> addHosts(StreamKeys.parseStream(entry.key())));
+  }
+
+  public IndexScanner<?> getScanner() {
+    return scanner;
+  }
+
+  public int getBehindHostCount() {
+    return hosts.size();
+  }
+
+  public int getParkedHostCount() {
+    return queues.values().stream().mapToInt(queue -> queue.parkedHosts.size()).sum();
+  }
+
+  public void markStream(String stream) {
+    markedStreams.add(stream);
+  }
+
+  public void addWorker(WorkerLink worker) {
+    for (ProcessorDefinition processor : worker.getHello().getProcessorsList()) {
+      ProcessorQueue queue = getQueue(processor.getId());
+      queue.slots.add(new WorkerSlot(worker, processor));
+      List.copyOf(queue.parkedHosts).forEach(this::unparkHost); // Its version may be newer.
+    }
+  }
+
+  public void drainWorker(WorkerLink worker) {
+    for (ProcessorQueue queue : queues.values()) {
+      queue.slots.forEach(slot -> slot.draining |= slot.worker.equals(worker));
+    }
+  }
+
+  public void removeWorker(WorkerLink worker) {
+    queues.values().forEach(queue -> queue.slots.removeIf(slot -> slot.worker.equals(worker)));
+    for (var iterator = deliveries.values().iterator(); iterator.hasNext(); ) {
+      PendingDelivery delivery = iterator.next();
+      if (delivery.slot.worker.equals(worker)) {
+        iterator.remove();
+        Host host = delivery.host;
+        host.tracedUntilOffset = Math.max(host.tracedUntilOffset, delivery.endOffset);
+        if (delivery.started) {
+          submitFailure(delivery, "The worker exited or stopped responding during this event");
+        } else {
+          resumeHost(host);
+        }
+      }
+    }
+  }
+
+  public void handleStarted(WorkerLink worker, long epoch) {
+    PendingDelivery delivery = deliveries.get(epoch);
+    if (delivery != null && delivery.slot.worker.equals(worker)) {
+      delivery.started = true;
+    }
+  }
+
+  public void handleResult(WorkerLink worker, DeliveryResult result) {
+    PendingDelivery delivery = deliveries.get(result.getEpoch());
+    if (delivery == null || !delivery.slot.worker.equals(worker)) {
+      return; // From an earlier term, or the delivery was reassigned.
+    }
+    deliveries.remove(result.getEpoch());
+    delivery.slot.returnCredit(delivery.byteCount);
+    Host host = delivery.host;
+    String resultError = delivery.findResultError(result);
+    if (resultError != null) {
+      handleInvalidResult(delivery, result, resultError);
+    } else if (result.getStateNeeded()) {
+      host.stateNeeded = true;
+      resumeHost(host);
+    } else if (result.getProcessedCount() > 0) {
+      submitCommit(delivery, result);
+    } else if (!result.getError().isEmpty()) {
+      submitFailure(delivery, result.getError());
+    } else {
+      context.scheduleAfter(EMPTY_RESULT_BACKOFF_MS, () -> resumeHost(host));
+    }
+  }
+
+  /** Sends what credit allows. Returns whether it stopped only to give other work a turn. */
+  public boolean dispatchEvents() {
+    while (!markedStreams.isEmpty()) {
+      addHosts(markedStreams.removeFirst());
+    }
+    boolean unfinished = false;
+    for (ProcessorQueue queue : queues.values()) {
+      if (!queue.readyHosts.isEmpty()) {
+        unfinished |= dispatchQueue(queue);
+        queue.slots.forEach(WorkerSlot::sendDeliveries);
+      }
+    }
+    return unfinished;
+  }
+
+  private boolean dispatchQueue(ProcessorQueue queue) {
+    int stateVersion = state.getProcessor(queue.processorId).getStateVersion();
+    long recordCount = 0;
+    // A result returns its credit before its commit is applied, so the log needs its own bound.
+    while (!queue.readyHosts.isEmpty() && !context.batcher().isOverloaded()) {
+      if (recordCount >= RECORD_BUDGET) {
+        return true;
+      }
+      WorkerSlot slot = queue.chooseSlot(queue.readyHosts.getFirst().id.stream(), stateVersion);
+      if (slot == null) {
+        break;
+      }
+      recordCount += 1 + dispatchHost(queue, queue.readyHosts.removeFirst(), slot);
+    }
+    return false;
+  }
+
+  /** Moves a ready host to its next state, and returns how many records that read. */
+  private long dispatchHost(ProcessorQueue queue, Host host, WorkerSlot slot) {
+    var keys = new StreamKeys(host.id.stream());
+    Checkpoint checkpoint = state.findCheckpoint(keys, queue.processorId);
+    if (checkpoint == null || !state.isBehind(checkpoint)) {
+      hosts.remove(host.id);
+      return 0;
+    }
+    if (state.needsRebuild(checkpoint)) {
+      submitReset(host, keys, checkpoint);
+      return checkpoint.getSpilledEntryCount();
+    }
+    ProcessorFailure failure = checkpoint.getFailure();
+    if (failure.getParked() && slot.processor.getVersion() <= failure.getProcessorVersion()) {
+      parkHost(host);
+      return 0;
+    }
+    long cursor = checkpoint.getCursor();
+    boolean traced = cursor < host.tracedUntilOffset;
+    boolean single = traced || cursor < host.singleUntilOffset;
+    Delivery.Builder builder = Delivery.newBuilder();
+    long endOffset = DeliveryReader.readEvents(state, keys, checkpoint, single, builder);
+    CheckpointCondition condition = createCondition(checkpoint);
+    if (builder.getEventsCount() == 0) {
+      Commit.Builder commit =
+          Commit.newBuilder()
+              .setCondition(condition)
+              .setNewCursor(endOffset)
+              .setNewEpoch(checkpoint.getEpoch());
+      submitForHost(host, Command.newBuilder().setCommit(commit));
+      return endOffset - cursor;
+    }
+    if (checkpoint.getSpilledEntryCount() == 0 || host.stateNeeded) {
+      builder.setStateIncluded(true).addAllState(state.getProcessorState(keys, checkpoint));
+    }
+    host.stateNeeded = false;
+    Delivery delivery =
+        builder
+            .setPartition(context.partition())
+            .setEpoch(nextEpoch++)
+            .setBaseEpoch(checkpoint.getEpoch())
+            .setStream(host.id.stream())
+            .setProcessorId(queue.processorId)
+            .setTraced(traced)
+            .setRebuildUntilOffset(checkpoint.getRebuildUntilOffset())
+            .build();
+    slot.addDelivery(delivery);
+    deliveries.put(
+        delivery.getEpoch(), new PendingDelivery(host, slot, condition, delivery, endOffset));
+    return endOffset - cursor;
+  }
+
+  private void addHosts(String stream) {
+    for (Checkpoint checkpoint : state.getHead(new StreamKeys(stream)).getCheckpointsList()) {
+      if (!state.isBehind(checkpoint)) {
+        continue;
+      }
+      var id = new Host.Id(stream, checkpoint.getProcessorId());
+      ProcessorQueue queue = getQueue(id.processorId());
+      Host host = hosts.get(id);
+      if (host != null) {
+        if (!checkpoint.getFailure().getParked() || state.needsRebuild(checkpoint)) {
+          unparkHost(host);
+        }
+      } else if (queue.readyHosts.size() >= MAX_READY_COUNT) {
+        scanner.requestEarlyPass();
+      } else {
+        host = new Host(id);
+        hosts.put(id, host);
+        queue.readyHosts.addLast(host);
+      }
+    }
+  }
+
+  private void submitCommit(PendingDelivery delivery, DeliveryResult result) {
+    long newCursor = delivery.getCursorAfter(result.getProcessedCount());
+    Commit.Builder commit =
+        Commit.newBuilder()
+            .setCondition(delivery.condition)
+            .setNewCursor(newCursor)
+            .setNewEpoch(result.getEpoch())
+            .addAllStateChanges(result.getStateChangesList())
+            .addAllOutputs(result.getOutputsList());
+    String stream = delivery.host.id.stream();
+    context
+        .batcher()
+        .submit(
+            Command.newBuilder().setStream(stream).setCommit(commit),
+            outcome -> {
+              if (outcome instanceof CommandResult.Rejected(ErrorCode code, String message)
+                  && code == ErrorCode.ERROR_CODE_INVALID) {
+                handleInvalidResult(delivery, result, message);
+              } else if (outcome instanceof CommandResult.Applied && !result.getError().isEmpty()) {
+                CheckpointCondition.Builder condition =
+                    delivery.condition.toBuilder().setCursor(newCursor).setEpoch(result.getEpoch());
+                submitFailure(delivery, condition.build(), newCursor, result.getError());
+              } else {
+                resumeHost(delivery.host);
+              }
+            });
+    onCommitSubmitted.accept(stream, result.getOutputsList());
+  }
+
+  private void handleInvalidResult(PendingDelivery delivery, DeliveryResult result, String error) {
+    Host host = delivery.host;
+    if (result.getProcessedCount() > 1
+        && delivery.condition.getCursor() >= host.singleUntilOffset) {
+      host.singleUntilOffset = delivery.endOffset;
+      resumeHost(host);
+    } else {
+      submitFailure(delivery, error);
+    }
+  }
+
+  private void submitFailure(PendingDelivery delivery, String error) {
+    submitFailure(delivery, delivery.condition, delivery.getCursorAfter(0), error);
+  }
+
+  private void submitFailure(
+      PendingDelivery delivery, CheckpointCondition condition, long eventOffset, String error) {
+    Host host = delivery.host;
+    RecordFailure.Builder failure =
+        RecordFailure.newBuilder()
+            .setCondition(condition)
+            .setEventOffset(eventOffset)
+            .setError(InputValidator.truncateMessage(error, Limits.MAX_MESSAGE_LENGTH))
+            .setProcessorVersion(delivery.slot.processor.getVersion());
+    context
+        .batcher()
+        .submit(
+            Command.newBuilder().setStream(host.id.stream()).setRecordFailure(failure),
+            result -> backOffHost(host));
+  }
+
+  private void submitReset(Host host, StreamKeys keys, Checkpoint checkpoint) {
+    List<StateEntry> entries = state.getProcessorState(keys, checkpoint);
+    ResetState.Builder reset =
+        ResetState.newBuilder().setCondition(createCondition(checkpoint)).setNewEpoch(nextEpoch++);
+    entries
+        .subList(checkpoint.getInlineStateCount(), entries.size())
+        .forEach(entry -> reset.addSpilledKeys(entry.getKey()));
+    submitForHost(host, Command.newBuilder().setResetState(reset));
+  }
+
+  private void submitForHost(Host host, Command.Builder command) {
+    context.batcher().submit(command.setStream(host.id.stream()), result -> resumeHost(host));
+  }
+
+  private void backOffHost(Host host) {
+    Checkpoint checkpoint = findCheckpoint(host);
+    ProcessorFailure failure =
+        checkpoint == null ? ProcessorFailure.getDefaultInstance() : checkpoint.getFailure();
+    if (failure.getFailureCount() == 0 || failure.getParked()) {
+      resumeHost(host);
+    } else {
+      long delayMs = FIRST_BACKOFF_MS << (failure.getFailureCount() - 1);
+      context.scheduleAfter(delayMs, () -> resumeHost(host));
+    }
+  }
+
+  /** Makes a host ready again, or forgets it if it has caught up. */
+  private void resumeHost(Host host) {
+    Checkpoint checkpoint = findCheckpoint(host);
+    if (checkpoint != null && state.isBehind(checkpoint)) {
+      getQueue(host.id.processorId()).readyHosts.addLast(host);
+    } else {
+      hosts.remove(host.id);
+    }
+  }
+
+  private void parkHost(Host host) {
+    getQueue(host.id.processorId()).parkedHosts.add(host);
+  }
+
+  private void unparkHost(Host host) {
+    if (getQueue(host.id.processorId()).parkedHosts.remove(host)) {
+      resumeHost(host);
+    }
+  }
+
+  private @Nullable Checkpoint findCheckpoint(Host host) {
+    return state.findCheckpoint(new StreamKeys(host.id.stream()), host.id.processorId());
+  }
+
+  private ProcessorQueue getQueue(String processorId) {
+    return queues.computeIfAbsent(processorId, ProcessorQueue::new);
+  }
+
+  private static CheckpointCondition createCondition(Checkpoint checkpoint) {
+    return CheckpointCondition.newBuilder()
+        .setProcessorId(checkpoint.getProcessorId())
+        .setCursor(checkpoint.getCursor())
+        .setEpoch(checkpoint.getEpoch())
+        .build();
+  }
+}

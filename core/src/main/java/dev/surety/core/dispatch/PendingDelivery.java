@@ -1,0 +1,77 @@
+package dev.surety.core.dispatch;
+
+import dev.surety.protocol.CheckpointCondition;
+import dev.surety.protocol.Delivery;
+import dev.surety.protocol.DeliveryResult;
+import dev.surety.protocol.EventOutput;
+import dev.surety.protocol.InputValidator;
+import dev.surety.protocol.InvalidInputException;
+import dev.surety.protocol.Limits;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader remembers of a delivery until its result arrives. */
+final class PendingDelivery {
+  final Host host;
+  final WorkerSlot slot;
+  final CheckpointCondition condition;
+  final int byteCount;
+  final boolean stateIncluded;
+
+  /** The offset after the last record that was read for the delivery. */
+  final long endOffset;
+
+  /** The worker has called the processor for this traced delivery. */
+  boolean started;
+
+  private final long[] eventOffsets;
+
+  PendingDelivery(
+      Host host,
+      WorkerSlot slot,
+      CheckpointCondition condition,
+      Delivery delivery,
+      long endOffset) {
+    this.host = host;
+    this.slot = slot;
+    this.condition = condition;
+    this.endOffset = endOffset;
+    byteCount = delivery.getSerializedSize();
+    stateIncluded = delivery.getStateIncluded();
+    eventOffsets = new long[delivery.getEventsCount()];
+    Arrays.setAll(eventOffsets, index -> delivery.getEvents(index).getOffset());
+  }
+
+  /** Returns the cursor after the first {@code processedCount} events. */
+  long getCursorAfter(int processedCount) {
+    return processedCount < eventOffsets.length ? eventOffsets[processedCount] : endOffset;
+  }
+
+  /** Returns why {@code result} cannot be committed, or null. Not every SDK is ours. */
+  @Nullable String findResultError(DeliveryResult result) {
+    int processedCount = result.getProcessedCount();
+    int maxCount = eventOffsets.length - (result.getError().isEmpty() ? 0 : 1);
+    if (processedCount < 0 || processedCount > maxCount) {
+      return "processed_count: expected 0 to " + maxCount + ", actual " + processedCount;
+    }
+    if (result.getStateNeeded() && stateIncluded) {
+      return "state_needed: the delivery included the state";
+    }
+    if (result.getSerializedSize() > 2 * Limits.MAX_BATCH_BYTES) {
+      return "result: the limit is %d bytes, actual %d"
+          .formatted(2 * Limits.MAX_BATCH_BYTES, result.getSerializedSize());
+    }
+    try {
+      result.getStateChangesList().forEach(InputValidator::validateStateChange);
+      for (EventOutput output : result.getOutputsList()) {
+        InputValidator.validateOutput(output);
+        if (Arrays.binarySearch(eventOffsets, 0, processedCount, output.getSourceOffset()) < 0) {
+          return "source_offset: " + output.getSourceOffset() + " is not a processed event";
+        }
+      }
+      return null;
+    } catch (InvalidInputException e) {
+      return e.getMessage();
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package dev.surety.core.dispatch;
+
+import dev.surety.core.port.WorkerLink;
+import dev.surety.protocol.Delivery;
+import dev.surety.protocol.ProcessorDefinition;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One processor on one worker, with its credit in one partition. */
+final class WorkerSlot {
+  private static final int MAX_IN_FLIGHT_COUNT = 512;
+  private static final int MAX_IN_FLIGHT_BYTES = 4 << 20;
+
+  final WorkerLink worker;
+  final ProcessorDefinition processor;
+  boolean draining;
+
+  private final int workerHash;
+  private List<Delivery> unsent = new ArrayList<>();
+  private int inFlightCount;
+  private long inFlightBytes;
+
+  WorkerSlot(WorkerLink worker, ProcessorDefinition processor) {
+    this.worker = worker;
+    this.processor = processor;
+    workerHash = worker.getHello().getWorkerId().hashCode();
+  }
+
+  boolean hasCredit() {
+    return inFlightCount < MAX_IN_FLIGHT_COUNT && inFlightBytes < MAX_IN_FLIGHT_BYTES;
+  }
+
+  /** Rendezvous hashing: a stream prefers the worker with the highest weight. */
+  long getWeight(String stream) {
+    long mixed = (((long) workerHash << 32) ^ stream.hashCode()) * 0x9e3779b97f4a7c15L;
+    return (mixed ^ (mixed >>> 29)) * 0xbf58476d1ce4e5b9L;
+  }
+
+  void addDelivery(Delivery delivery) {
+    unsent.add(delivery);
+    inFlightCount++;
+    inFlightBytes += delivery.getSerializedSize();
+  }
+
+  void returnCredit(int deliveryBytes) {
+    inFlightCount--;
+    inFlightBytes -= deliveryBytes;
+  }
+
+  void sendDeliveries() {
+    if (!unsent.isEmpty()) {
+      worker.sendDeliveries(unsent);
+      unsent = new ArrayList<>();
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package dev.surety.core.leader;
+
+import dev.surety.core.port.Clock;
+import dev.surety.core.port.LeaderLog;
+import dev.surety.core.state.CommandResult;
+import dev.surety.protocol.Command;
+import dev.surety.protocol.CommandBatch;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Collects one leader's commands into few log entries, in order. An entry costs far more than a
+ * command, so under load only one entry is in flight and the next grows meanwhile.
+ */
+public final class CommandBatcher {
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+  private static final int MAX_BATCH_COMMAND_COUNT = 2048;
+  private static final int MAX_IN_FLIGHT_COUNT = 3;
+
+  /** While entries stay this small the log is nearly idle, and waiting would only add latency. */
+  private static final int LIGHT_LOAD_COMMAND_COUNT = 2;
+
+  private static final int OVERLOAD_BYTES = 32 << 20;
+  private static final int OVERLOAD_COMMAND_COUNT = 32_768;
+
+  private record Submission(Command command, Consumer<CommandResult> onResult) {}
+
+  private final LeaderLog log;
+  private final Clock clock;
+  private final Deque<Submission> queue = new ArrayDeque<>();
+  private final Deque<List<Submission>> inFlight = new ArrayDeque<>();
+  private long queuedBytes;
+  private double meanCommandCount;
+  private boolean closed;
+
+  public CommandBatcher(LeaderLog log, Clock clock) {
+    this.log = log;
+    this.clock = clock;
+  }
+
+  /**
+   * Calls {@code onResult} exactly once: after the whole entry is applied, or at the term's end.
+   */
+  public void submit(Command.Builder builder, Consumer<CommandResult> onResult) {
+    if (closed) {
+      onResult.accept(CommandResult.UNKNOWN);
+      return;
+    }
+    Command command = builder.build();
+    queue.addLast(new Submission(command, onResult));
+    queuedBytes += command.getSerializedSize();
+  }
+
+  /** Whether clients must be refused. Workers and providers are bounded by credits and permits. */
+  public boolean isOverloaded() {
+    return queuedBytes >= OVERLOAD_BYTES || queue.size() >= OVERLOAD_COMMAND_COUNT;
+  }
+
+  /** Whether a full entry is waiting, so that background work should hold back. */
+  public boolean hasFullBatch() {
+    return queuedBytes >= MAX_BATCH_BYTES || queue.size() >= MAX_BATCH_COMMAND_COUNT;
+  }
+
+  public void proposeBatches() {
+    while (!queue.isEmpty() && inFlight.size() < getInFlightLimit()) {
+      CommandBatch.Builder batch = CommandBatch.newBuilder().setTimeMs(clock.getWallMs());
+      List<Submission> submissions = new ArrayList<>();
+      long batchBytes = 0;
+      while (!queue.isEmpty()
+          && batchBytes < MAX_BATCH_BYTES
+          && submissions.size() < MAX_BATCH_COMMAND_COUNT) {
+        Submission submission = queue.removeFirst();
+        submissions.add(submission);
+        batch.addCommands(submission.command());
+        batchBytes += submission.command().getSerializedSize();
+      }
+      queuedBytes -= batchBytes;
+      meanCommandCount += (submissions.size() - meanCommandCount) / 8;
+      inFlight.addLast(submissions);
+      log.propose(batch.build(), submissions);
+    }
+  }
+
+  /** Passes on the results of an applied entry, if this batcher proposed it. */
+  @SuppressWarnings("ReferenceEquality") // The list is the entry's attachment.
+  public void completeBatch(Object attachment, List<CommandResult> results) {
+    if (inFlight.peekFirst() != attachment) {
+      return;
+    }
+    List<Submission> submissions = inFlight.removeFirst();
+    for (int index = 0; index < submissions.size(); index++) {
+      submissions.get(index).onResult().accept(results.get(index));
+    }
+  }
+
+  public void close() {
+    closed = true;
+    inFlight.addLast(new ArrayList<>(queue));
+    queue.clear();
+    while (!inFlight.isEmpty()) {
+      inFlight.removeFirst().forEach(each -> each.onResult().accept(CommandResult.UNKNOWN));
+    }
+  }
+
+  private int getInFlightLimit() {
+    return meanCommandCount <= LIGHT_LOAD_COMMAND_COUNT || hasFullBatch() ? MAX_IN_FLIGHT_COUNT : 1;
+  }
+}

@@ -1,0 +1,87 @@
+package dev.surety.core.leader;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import dev.surety.core.state.Table;
+import dev.surety.core.store.BufferedStore;
+import dev.surety.core.store.Key;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one index in pages, again and again. The first pass is a new leader's recovery and runs at
+ * full speed between other work; later passes repair lost marks and are paced.
+ */
+public final class IndexScanner<T extends MessageLite> {
+  private static final int PAGE_SIZE = 256;
+  private static final long PAGE_INTERVAL_MS = 5;
+  private static final long EARLY_PASS_DELAY_MS = 1_000;
+
+  private final LeaderContext context;
+  private final Table table;
+  private final Parser<T> parser;
+  private final Consumer<BufferedStore.Entry<T>> visitor;
+  private @Nullable Key nextKey;
+  private WakeQueue.@Nullable Wake nextPass;
+  private boolean earlyPassRequested;
+  private boolean firstPassComplete;
+  private long firstPassReadCount;
+
+  public IndexScanner(
+      LeaderContext context,
+      Table table,
+      Parser<T> parser,
+      Consumer<BufferedStore.Entry<T>> visitor) {
+    this.context = context;
+    this.table = table;
+    this.parser = parser;
+    this.visitor = visitor;
+    context.scheduleAfter(0, this::scanPage);
+  }
+
+  /** Starts the next pass soon, because the leader had no room for an entry. */
+  public void requestEarlyPass() {
+    if (!earlyPassRequested) {
+      earlyPassRequested = true;
+      if (nextPass != null) {
+        context.wakes().cancel(nextPass);
+        nextPass = context.scheduleAfter(EARLY_PASS_DELAY_MS, this::startPass);
+      }
+    }
+  }
+
+  public boolean isFirstPassComplete() {
+    return firstPassComplete;
+  }
+
+  /** Returns how many keys the first pass has read from the base store. */
+  public long getFirstPassReadCount() {
+    return firstPassReadCount;
+  }
+
+  private void startPass() {
+    nextPass = null;
+    earlyPassRequested = false;
+    scanPage();
+  }
+
+  private void scanPage() {
+    long readCountBefore = context.state().getBaseReadCount();
+    BufferedStore.Page<T> page =
+        context.state().scan(table.createKey(), nextKey, PAGE_SIZE, parser);
+    page.entries().forEach(visitor);
+    nextKey = page.nextKey();
+    if (!firstPassComplete) {
+      firstPassReadCount += context.state().getBaseReadCount() - readCountBefore;
+    }
+    if (nextKey != null) {
+      context.scheduleAfter(firstPassComplete ? PAGE_INTERVAL_MS : 0, this::scanPage);
+      return;
+    }
+    firstPassComplete = true;
+    long intervalMs = context.settings().rescanInterval().toMillis();
+    nextPass =
+        context.scheduleAfter(
+            earlyPassRequested ? EARLY_PASS_DELAY_MS : intervalMs, this::startPass);
+  }
+}

@@ -1,0 +1,28 @@
+package dev.surety.core.leader;
+
+import dev.surety.core.PartitionSettings;
+import dev.surety.core.port.PartitionPorts;
+import dev.surety.core.state.PartitionState;
+import java.util.concurrent.TimeUnit;
+
+/** What the parts of one leader share during its term. */
+public record LeaderContext(
+    int partition,
+    long term,
+    PartitionState state,
+    CommandBatcher batcher,
+    WakeQueue wakes,
+    PartitionPorts ports,
+    PartitionSettings settings) {
+  public long getWallMs() {
+    return ports.clock().getWallMs();
+  }
+
+  public long getMonotonicNs() {
+    return ports.clock().getMonotonicNs();
+  }
+
+  public WakeQueue.Wake scheduleAfter(long delayMs, Runnable action) {
+    return wakes.schedule(getMonotonicNs() + TimeUnit.MILLISECONDS.toNanos(delayMs), action);
+  }
+}

@@ -1,0 +1,79 @@
+package dev.surety.core.leader;
+
+import dev.surety.core.state.StreamKeys;
+import dev.surety.core.state.Table;
+import dev.surety.core.store.BufferedStore;
+import dev.surety.core.store.Key;
+import dev.surety.protocol.Command;
+import dev.surety.protocol.FireTimer;
+import dev.surety.protocol.OffsetValue;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** Fires due timers from the index that is ordered by time. A waiting timer costs no memory. */
+public final class TimerRunner {
+  private static final int PAGE_SIZE = 128;
+
+  private final LeaderContext context;
+
+  /** No timer is due earlier. Scans start here, behind the tombstones of fired timers. */
+  private long earliestDueMs;
+
+  private int inFlightCount;
+
+  public TimerRunner(LeaderContext context) {
+    this.context = context;
+    scheduleRescan();
+  }
+
+  public void markTimer(long dueAtMs) {
+    earliestDueMs = Math.min(earliestDueMs, dueAtMs);
+  }
+
+  /** Returns the wall time at which there is more to do. */
+  public long fireDueTimers(long nowMs) {
+    if (inFlightCount == 0 && earliestDueMs <= nowMs) {
+      firePage(nowMs);
+    }
+    return inFlightCount == 0 ? earliestDueMs : Long.MAX_VALUE;
+  }
+
+  private void firePage(long nowMs) {
+    Key from = Table.DUE_TIMERS.createKey(earliestDueMs, new byte[0]);
+    BufferedStore.Page<OffsetValue> page;
+    do {
+      page =
+          context.state().scan(Table.DUE_TIMERS.createKey(), from, PAGE_SIZE, OffsetValue.parser());
+      from = page.nextKey();
+    } while (page.entries().isEmpty() && from != null);
+    earliestDueMs = Long.MAX_VALUE;
+    for (BufferedStore.Entry<OffsetValue> entry : page.entries()) {
+      byte[] key = entry.key().getBytes();
+      long dueAtMs = ByteBuffer.wrap(key).getLong(1);
+      markTimer(dueAtMs);
+      if (dueAtMs > nowMs) {
+        return;
+      }
+      Key timerKey = new Key(Arrays.copyOfRange(key, 1 + Long.BYTES, key.length));
+      FireTimer.Builder fire =
+          FireTimer.newBuilder()
+              .setProcessorId(StreamKeys.parseScope(timerKey))
+              .setName(StreamKeys.parseName(timerKey));
+      inFlightCount++;
+      context
+          .batcher()
+          .submit(
+              Command.newBuilder().setStream(StreamKeys.parseStream(timerKey)).setFireTimer(fire),
+              result -> inFlightCount--);
+    }
+  }
+
+  private void scheduleRescan() {
+    context.scheduleAfter(
+        context.settings().rescanInterval().toMillis(),
+        () -> {
+          markTimer(0);
+          scheduleRescan();
+        });
+  }
+}

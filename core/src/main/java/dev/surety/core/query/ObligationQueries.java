@@ -1,0 +1,183 @@
+package dev.surety.core.query;
+
+import com.google.protobuf.ByteString;
+import dev.surety.core.effect.EffectRules;
+import dev.surety.core.reconcile.Reconciler;
+import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.StreamKeys;
+import dev.surety.core.state.Table;
+import dev.surety.core.store.BufferedStore;
+import dev.surety.core.store.Key;
+import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.LaneEnds;
+import dev.surety.protocol.Limits;
+import dev.surety.protocol.ListObligationsRequest;
+import dev.surety.protocol.ObligationFilter;
+import dev.surety.protocol.ObligationPage;
+import dev.surety.protocol.ObligationRecorded;
+import dev.surety.protocol.ObligationView;
+import dev.surety.protocol.OffsetValue;
+import dev.surety.protocol.OpenObligation;
+import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.StreamRecord;
+import dev.surety.protocol.WaitReason;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Describes obligations, with the reason why each open one is waiting. */
+final class ObligationQueries {
+  /** Entries that one filtered request reads, so that it cannot stall the partition. */
+  private static final int FILTERED_SCAN_COUNT = 4096;
+
+  /** The keys that may match, each ending in an offset, and where the listing continues. */
+  private record Candidates(List<Key> keys, @Nullable Key nextKey) {}
+
+  private final PartitionState state;
+  private final Reconciler reconciler;
+
+  ObligationQueries(PartitionState state, Reconciler reconciler) {
+    this.state = state;
+    this.reconciler = reconciler;
+  }
+
+  PartitionResponse getObligation(StreamKeys keys, long offset) {
+    StreamRecord record = state.findRecord(keys, offset);
+    if (record == null || !record.hasObligationRecorded()) {
+      return Responses.createError(
+          ErrorCode.ERROR_CODE_NOT_FOUND, "No obligation is recorded at offset " + offset);
+    }
+    return PartitionResponse.newBuilder().setObligation(createView(keys, offset, record)).build();
+  }
+
+  PartitionResponse listObligations(StreamKeys keys, ListObligationsRequest request) {
+    ObligationFilter filter = request.getFilter();
+    boolean readsHistory =
+        filter == ObligationFilter.OBLIGATION_FILTER_SETTLED
+            || filter == ObligationFilter.OBLIGATION_FILTER_ALL;
+    if (readsHistory && keys.getStream().isEmpty()) {
+      return Responses.createError(
+          ErrorCode.ERROR_CODE_INVALID, "state: settled obligations are listed by stream");
+    }
+    int limit = Math.clamp(request.getLimit(), 1, Limits.MAX_PAGE_SIZE);
+    Key from = Responses.parsePageToken(request.getPageToken());
+    if (readsHistory && from != null && !isRecordKey(keys, from)) {
+      return Responses.createError(
+          ErrorCode.ERROR_CODE_INVALID, "page token: it belongs to another listing");
+    }
+    Candidates candidates =
+        readsHistory ? listRecords(keys, from) : scanIndex(keys, request, from, limit);
+    ObligationPage.Builder page = ObligationPage.newBuilder();
+    Key nextKey = candidates.nextKey();
+    long readBytes = 0;
+    for (Key key : candidates.keys()) {
+      if (page.getObligationsCount() == limit || readBytes >= Responses.MAX_PAGE_BYTES) {
+        nextKey = key;
+        break;
+      }
+      var streamKeys = new StreamKeys(StreamKeys.parseStream(key));
+      long offset = StreamKeys.parseOffset(key);
+      StreamRecord record = state.getRecord(streamKeys, offset);
+      readBytes += record.getSerializedSize();
+      if (record.hasObligationRecorded()
+          && matchesProvider(request, record.getObligationRecorded().getRequest().getProvider())) {
+        ObligationView view = createView(streamKeys, offset, record);
+        if (matchesFilter(filter, view)) {
+          page.addObligations(view);
+        }
+      }
+    }
+    ByteString token = Responses.createPageToken(nextKey);
+    return PartitionResponse.newBuilder().setObligations(page.setNextPageToken(token)).build();
+  }
+
+  private Candidates scanIndex(
+      StreamKeys keys, ListObligationsRequest request, @Nullable Key from, int limit) {
+    boolean doubtsOnly = request.getFilter() == ObligationFilter.OBLIGATION_FILTER_IN_DOUBT;
+    int scanCount =
+        doubtsOnly || !request.getProvider().isEmpty() ? FILTERED_SCAN_COUNT : limit + 1;
+    if (request.getFilter() == ObligationFilter.OBLIGATION_FILTER_OUTCOME_UNKNOWN) {
+      Key prefix = createPrefix(keys, Table.UNKNOWN_OUTCOMES);
+      var page = state.scan(prefix, from, scanCount, OffsetValue.parser());
+      return new Candidates(
+          page.entries().stream().map(BufferedStore.Entry::key).toList(), page.nextKey());
+    }
+    Key prefix = createPrefix(keys, Table.OPEN_OBLIGATIONS);
+    var page = state.scan(prefix, from, scanCount, OpenObligation.parser());
+    List<Key> matches =
+        page.entries().stream()
+            .filter(entry -> matchesProvider(request, entry.value().getProvider()))
+            .filter(
+                entry ->
+                    !doubtsOnly
+                        || EffectRules.mayHaveEffect(state.accountForRecovery(entry.value())))
+            .map(BufferedStore.Entry::key)
+            .toList();
+    return new Candidates(matches, page.nextKey());
+  }
+
+  private Candidates listRecords(StreamKeys keys, @Nullable Key from) {
+    long endOffset = state.getHead(keys).getNextOffset();
+    long offset = from == null ? 0 : StreamKeys.parseOffset(from);
+    List<Key> recordKeys = new ArrayList<>();
+    for (; offset < endOffset && recordKeys.size() < FILTERED_SCAN_COUNT; offset++) {
+      recordKeys.add(keys.createKey(Table.RECORDS, offset));
+    }
+    return new Candidates(
+        recordKeys, offset < endOffset ? keys.createKey(Table.RECORDS, offset) : null);
+  }
+
+  private ObligationView createView(StreamKeys keys, long offset, StreamRecord record) {
+    ObligationRecorded recorded = record.getObligationRecorded();
+    ObligationView.Builder view =
+        ObligationView.newBuilder()
+            .setStream(keys.getStream())
+            .setOffset(offset)
+            .setRecordedAtMs(record.getTimeMs())
+            .setRecorded(recorded);
+    if (recorded.hasSettledOffset()) {
+      StreamRecord settled = state.getRecord(keys, recorded.getSettledOffset());
+      recorded.getNoteOffsetsList().forEach(note -> view.addNotes(state.getRecord(keys, note)));
+      return view.setSettled(settled.getObligationSettled())
+          .setSettledAtMs(settled.getTimeMs())
+          .build();
+    }
+    OpenObligation open = state.getOpenObligation(keys, offset);
+    WaitReason reason = reconciler.getWaitReason(keys.getStream(), open);
+    LaneEnds lane = state.findLane(keys, open.getProvider(), open.getTarget());
+    if (lane != null && lane.getHeadOffset() != offset) {
+      view.setBlockedByOffset(lane.getHeadOffset());
+    }
+    // An attempt whose own call is in flight is no doubt yet; an earlier unanswered one is.
+    boolean inFlight = reason == WaitReason.WAIT_REASON_CALL_IN_FLIGHT;
+    int lastNumber = open.getHistory().getAttemptCount();
+    boolean inDoubt =
+        !open.getAccepted()
+            && open.getHistory().getAttemptsList().stream()
+                .filter(attempt -> attempt.getOpen())
+                .anyMatch(
+                    attempt ->
+                        !inFlight || attempt.getCallClosed() || attempt.getNumber() != lastNumber);
+    return view.setOpen(open).setWaitReason(reason).setInDoubt(inDoubt).build();
+  }
+
+  private static boolean isRecordKey(StreamKeys keys, Key key) {
+    return key.getBytes().length > Long.BYTES
+        && StreamKeys.parseOffset(key) >= 0
+        && keys.createKey(Table.RECORDS, StreamKeys.parseOffset(key)).equals(key);
+  }
+
+  private static boolean matchesProvider(ListObligationsRequest request, String provider) {
+    return request.getProvider().isEmpty() || request.getProvider().equals(provider);
+  }
+
+  private static boolean matchesFilter(ObligationFilter filter, ObligationView view) {
+    return filter == ObligationFilter.OBLIGATION_FILTER_IN_DOUBT
+        ? view.getInDoubt()
+        : filter != ObligationFilter.OBLIGATION_FILTER_SETTLED || view.hasSettled();
+  }
+
+  static Key createPrefix(StreamKeys keys, Table table) {
+    return keys.getStream().isEmpty() ? table.createKey() : keys.createKey(table);
+  }
+}

@@ -1,0 +1,129 @@
+package dev.surety.core.query;
+
+import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.leader.WakeQueue;
+import dev.surety.core.state.StreamKeys;
+import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.Limits;
+import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.ReadRequest;
+import dev.surety.protocol.ReadResponse;
+import dev.surety.protocol.StreamRecord;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads pages of a stream, and holds the reads of live tails until there is a record. */
+final class RecordReader {
+  private static final int MAX_WAITER_COUNT = 65_536;
+  private static final int MAX_WAIT_MS = 60_000;
+
+  private static final class Waiter {
+    final long fromOffset;
+    final int limit;
+    final Consumer<PartitionResponse> onResponse;
+    WakeQueue.@Nullable Wake timeout;
+
+    Waiter(long fromOffset, int limit, Consumer<PartitionResponse> onResponse) {
+      this.fromOffset = fromOffset;
+      this.limit = limit;
+      this.onResponse = onResponse;
+    }
+  }
+
+  private final LeaderContext context;
+  private final Map<String, Set<Waiter>> waiters = new LinkedHashMap<>();
+  private final SequencedSet<String> markedStreams = new LinkedHashSet<>();
+  private int waiterCount;
+
+  RecordReader(LeaderContext context) {
+    this.context = context;
+  }
+
+  void readRecords(StreamKeys keys, ReadRequest request, Consumer<PartitionResponse> onResponse) {
+    long endOffset = context.state().getHead(keys).getNextOffset();
+    long fromOffset = request.getFromOffset();
+    if (fromOffset < 0) {
+      fromOffset = Math.max(0, endOffset + fromOffset);
+    }
+    int limit = Math.clamp(request.getLimit(), 0, Limits.MAX_PAGE_SIZE);
+    if (fromOffset < endOffset || request.getWaitMs() <= 0) {
+      onResponse.accept(readPage(keys, fromOffset, limit));
+    } else if (waiterCount >= MAX_WAITER_COUNT) {
+      onResponse.accept(
+          Responses.createError(
+              ErrorCode.ERROR_CODE_OVERLOADED,
+              "live tails: the limit is " + MAX_WAITER_COUNT + " for one partition"));
+    } else {
+      var waiter = new Waiter(fromOffset, limit, onResponse);
+      waiters.computeIfAbsent(keys.getStream(), stream -> new LinkedHashSet<>()).add(waiter);
+      waiterCount++;
+      waiter.timeout =
+          context.scheduleAfter(
+              Math.min(request.getWaitMs(), MAX_WAIT_MS),
+              () -> {
+                removeWaiter(keys.getStream(), waiter);
+                onResponse.accept(readPage(keys, waiter.fromOffset, limit));
+              });
+    }
+  }
+
+  void markStream(String stream) {
+    if (waiterCount > 0 && waiters.containsKey(stream)) {
+      markedStreams.add(stream);
+    }
+  }
+
+  void answerWaiters() {
+    while (!markedStreams.isEmpty()) {
+      var keys = new StreamKeys(markedStreams.removeFirst());
+      long endOffset = context.state().getHead(keys).getNextOffset();
+      for (Waiter waiter : List.copyOf(waiters.getOrDefault(keys.getStream(), Set.of()))) {
+        if (waiter.fromOffset < endOffset) {
+          removeWaiter(keys.getStream(), waiter);
+          waiter.onResponse.accept(readPage(keys, waiter.fromOffset, waiter.limit));
+        }
+      }
+    }
+  }
+
+  void close() {
+    waiters.values().forEach(set -> set.forEach(w -> w.onResponse.accept(Responses.NOT_LEADER)));
+    waiters.clear();
+  }
+
+  private void removeWaiter(String stream, Waiter waiter) {
+    Set<Waiter> streamWaiters = waiters.get(stream);
+    if (streamWaiters != null && streamWaiters.remove(waiter)) {
+      waiterCount--;
+      if (streamWaiters.isEmpty()) {
+        waiters.remove(stream);
+      }
+    }
+    if (waiter.timeout != null) {
+      context.wakes().cancel(waiter.timeout);
+    }
+  }
+
+  private PartitionResponse readPage(StreamKeys keys, long fromOffset, int limit) {
+    long endOffset = context.state().getHead(keys).getNextOffset();
+    ReadResponse.Builder page =
+        ReadResponse.newBuilder().setFirstOffset(fromOffset).setEndOffset(endOffset);
+    long pageBytes = 0;
+    for (long offset = fromOffset;
+        offset < endOffset
+            && page.getRecordsCount() < limit
+            && pageBytes < Responses.MAX_PAGE_BYTES;
+        offset++) {
+      StreamRecord record = context.state().getRecord(keys, offset);
+      pageBytes += record.getSerializedSize();
+      page.addRecords(record);
+    }
+    return PartitionResponse.newBuilder().setRead(page).build();
+  }
+}

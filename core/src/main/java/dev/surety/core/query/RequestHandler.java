@@ -1,0 +1,202 @@
+package dev.surety.core.query;
+
+import dev.surety.core.dispatch.Dispatcher;
+import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.port.LeaderLog;
+import dev.surety.core.reconcile.Reconciler;
+import dev.surety.core.state.CommandResult;
+import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.StreamKeys;
+import dev.surety.core.state.Table;
+import dev.surety.protocol.AppendResponse;
+import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.Command;
+import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.FailurePage;
+import dev.surety.protocol.FailureView;
+import dev.surety.protocol.Limits;
+import dev.surety.protocol.ListFailuresRequest;
+import dev.surety.protocol.OffsetValue;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.PartitionStatistics;
+import dev.surety.protocol.ProviderStatistics;
+import dev.surety.protocol.StreamView;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Answers requests: writes through the log, and reads after a quorum has confirmed the leader. */
+public final class RequestHandler {
+  private static final PartitionResponse OVERLOADED =
+      Responses.createError(
+          ErrorCode.ERROR_CODE_OVERLOADED, "The partition has too many writes queued");
+
+  private final LeaderContext context;
+  private final PartitionState state;
+  private final LeaderLog log;
+  private final Dispatcher dispatcher;
+  private final Reconciler reconciler;
+  private final RecordReader records;
+  private final ObligationQueries obligations;
+  private boolean closed;
+
+  public RequestHandler(
+      LeaderContext context, LeaderLog log, Dispatcher dispatcher, Reconciler reconciler) {
+    this.context = context;
+    this.state = context.state();
+    this.log = log;
+    this.dispatcher = dispatcher;
+    this.reconciler = reconciler;
+    records = new RecordReader(context);
+    obligations = new ObligationQueries(state, reconciler);
+  }
+
+  public void handleRequest(PartitionRequest request, Consumer<PartitionResponse> onResponse) {
+    Command.Builder command = Command.newBuilder().setStream(request.getStream());
+    switch (request.getRequestCase()) {
+      case APPEND ->
+          submitCommand(
+              command.setAppend(request.getAppend()),
+              offsets ->
+                  PartitionResponse.newBuilder()
+                      .setAppend(AppendResponse.newBuilder().addAllOffsets(offsets))
+                      .build(),
+              onResponse);
+      case OPERATOR ->
+          submitCommand(
+              command.setOperator(request.getOperator()),
+              offsets -> describeSubject(new StreamKeys(request.getStream()), offsets),
+              onResponse);
+      case LATE_EVIDENCE ->
+          submitCommand(
+              command.setRecordEvidence(request.getLateEvidence()),
+              offsets -> PartitionResponse.getDefaultInstance(),
+              onResponse);
+      case READ, LIST_OBLIGATIONS, GET_OBLIGATION, GET_STREAM, LIST_FAILURES, GET_STATISTICS ->
+          log.confirmLeadership(
+              () -> answerRead(request, onResponse), () -> onResponse.accept(Responses.NOT_LEADER));
+      case REQUEST_NOT_SET ->
+          onResponse.accept(
+              Responses.createError(ErrorCode.ERROR_CODE_INVALID, "request: unknown kind"));
+    }
+  }
+
+  public void markStream(String stream) {
+    records.markStream(stream);
+  }
+
+  public void answerWaiters() {
+    records.answerWaiters();
+  }
+
+  public void close() {
+    closed = true;
+    records.close();
+  }
+
+  private void submitCommand(
+      Command.Builder command,
+      Function<List<Long>, PartitionResponse> createResponse,
+      Consumer<PartitionResponse> onResponse) {
+    if (context.batcher().isOverloaded()) {
+      onResponse.accept(OVERLOADED);
+      return;
+    }
+    context
+        .batcher()
+        .submit(
+            command,
+            result ->
+                onResponse.accept(
+                    switch (result) {
+                      case CommandResult.Applied applied -> createResponse.apply(applied.offsets());
+                      case CommandResult.Rejected rejected ->
+                          Responses.createError(rejected.code(), rejected.message());
+                      case CommandResult.AttemptStarted started ->
+                          throw new IllegalStateException("A request caused " + started);
+                    }));
+  }
+
+  private void answerRead(PartitionRequest request, Consumer<PartitionResponse> onResponse) {
+    var keys = new StreamKeys(request.getStream());
+    if (closed) {
+      onResponse.accept(Responses.NOT_LEADER);
+    } else if (request.hasRead()) {
+      records.readRecords(keys, request.getRead(), onResponse);
+    } else if (request.hasListObligations()) {
+      onResponse.accept(obligations.listObligations(keys, request.getListObligations()));
+    } else if (request.hasGetObligation()) {
+      onResponse.accept(obligations.getObligation(keys, request.getGetObligation().getOffset()));
+    } else if (request.hasGetStream()) {
+      onResponse.accept(getStream(keys, request.getGetStream().getStateProcessorId()));
+    } else if (request.hasListFailures()) {
+      onResponse.accept(listFailures(keys, request.getListFailures()));
+    } else {
+      onResponse.accept(getStatistics());
+    }
+  }
+
+  /** Describes the obligation that an operator acted on, or else the stream. */
+  private PartitionResponse describeSubject(StreamKeys keys, List<Long> offsets) {
+    return offsets.isEmpty()
+        ? getStream(keys, "")
+        : obligations.getObligation(keys, offsets.getFirst());
+  }
+
+  private PartitionResponse getStream(StreamKeys keys, String stateProcessorId) {
+    StreamView.Builder view = StreamView.newBuilder().setHead(state.getHead(keys));
+    Checkpoint checkpoint = state.findCheckpoint(keys, stateProcessorId);
+    if (checkpoint != null) {
+      view.addAllState(state.getProcessorState(keys, checkpoint));
+    }
+    return PartitionResponse.newBuilder().setStream(view).build();
+  }
+
+  private PartitionResponse listFailures(StreamKeys keys, ListFailuresRequest request) {
+    var entries =
+        state.scan(
+            ObligationQueries.createPrefix(keys, Table.FAILURES),
+            Responses.parsePageToken(request.getPageToken()),
+            Math.clamp(request.getLimit(), 1, Limits.MAX_PAGE_SIZE / 10),
+            OffsetValue.parser());
+    FailurePage.Builder page =
+        FailurePage.newBuilder().setNextPageToken(Responses.createPageToken(entries.nextKey()));
+    for (var entry : entries.entries()) {
+      String stream = StreamKeys.parseStream(entry.key());
+      String processorId = StreamKeys.parseScope(entry.key());
+      Checkpoint checkpoint =
+          Objects.requireNonNull(state.findCheckpoint(new StreamKeys(stream), processorId));
+      page.addFailures(
+          FailureView.newBuilder()
+              .setStream(stream)
+              .setProcessorId(processorId)
+              .setFailure(checkpoint.getFailure()));
+    }
+    return PartitionResponse.newBuilder().setFailures(page).build();
+  }
+
+  private PartitionResponse getStatistics() {
+    var behindScanner = dispatcher.getScanner();
+    var openScanner = reconciler.getScanner();
+    PartitionStatistics.Builder statistics =
+        PartitionStatistics.newBuilder()
+            .setBehindHostCount(dispatcher.getBehindHostCount())
+            .setParkedHostCount(dispatcher.getParkedHostCount())
+            .setConfigurationVersion(state.getConfiguration().getVersion())
+            .setRecovered(behindScanner.isFirstPassComplete() && openScanner.isFirstPassComplete())
+            .setRecoveryReadCount(
+                behindScanner.getFirstPassReadCount() + openScanner.getFirstPassReadCount());
+    state
+        .getProviderCounts()
+        .forEach(
+            (name, counts) -> {
+              ProviderStatistics.Builder provider =
+                  ProviderStatistics.newBuilder().setCounts(counts);
+              reconciler.addStatistics(name, provider);
+              statistics.putProviders(name, provider.build());
+            });
+    return PartitionResponse.newBuilder().setStatistics(statistics).build();
+  }
+}

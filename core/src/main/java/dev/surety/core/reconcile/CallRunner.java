@@ -1,0 +1,345 @@
+package dev.surety.core.reconcile;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.surety.core.effect.Attempts;
+import dev.surety.core.effect.Contracts;
+import dev.surety.core.effect.EffectRules;
+import dev.surety.core.effect.EvidenceRules;
+import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.port.Permit;
+import dev.surety.core.port.PermitRequest;
+import dev.surety.core.port.ProviderCall;
+import dev.surety.core.state.CommandResult;
+import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.StreamKeys;
+import dev.surety.protocol.Attempt;
+import dev.surety.protocol.AttemptHistory;
+import dev.surety.protocol.CallKind;
+import dev.surety.protocol.Command;
+import dev.surety.protocol.Contract;
+import dev.surety.protocol.Evidence;
+import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.InputValidator;
+import dev.surety.protocol.Limits;
+import dev.surety.protocol.ObligationId;
+import dev.surety.protocol.OpenObligation;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.RecordEvidence;
+import dev.surety.protocol.Sender;
+import dev.surety.protocol.StartAttempt;
+import dev.surety.protocol.StreamRecord;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** Spends permits: commits an attempt where one is needed, makes the call, commits its evidence. */
+final class CallRunner {
+  /** One call, with the state that it was made from. */
+  private record Call(
+      Lane lane,
+      StreamKeys keys,
+      long offset,
+      OpenObligation obligation,
+      ProviderDefinition provider,
+      CallKind kind,
+      @Nullable Attempt attempt,
+      Permit permit) {}
+
+  private final LeaderContext context;
+  private final PartitionState state;
+  private final LaneTable lanes;
+  private final Sender sender;
+  private boolean closed;
+
+  CallRunner(LeaderContext context, LaneTable lanes) {
+    this.context = context;
+    this.state = context.state();
+    this.lanes = lanes;
+    sender =
+        Sender.newBuilder()
+            .setNodeId(context.ports().nodeId())
+            .setBootId(context.ports().bootId())
+            .setTerm(context.term())
+            .build();
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  PermitRequest createPermitRequest(Lane lane, StreamKeys keys, OpenObligation obligation) {
+    PermitRequest.Purpose purpose =
+        obligation.getAccepted()
+            ? PermitRequest.Purpose.POLL
+            : EffectRules.mayHaveEffect(obligation)
+                ? PermitRequest.Purpose.DOUBT
+                : PermitRequest.Purpose.SEND;
+    return new PermitRequest(
+        lane.id.provider(),
+        obligation.getAccount(),
+        lane.id.stream(),
+        lane.id.target(),
+        purpose,
+        obligation.hasExpiresAtMs() ? obligation.getExpiresAtMs() : Long.MAX_VALUE,
+        Math.max(0, context.getWallMs() - obligation.getRecordedAtMs()),
+        state.getHead(keys).getOpenObligationCount());
+  }
+
+  /**
+   * Commits an attempt for the lane's head and then sends it.
+   *
+   * @param command names the account, and the head unless the attempt rides with the command that
+   *     creates it
+   */
+  void startAttempt(Lane lane, StartAttempt.Builder command, Permit permit) {
+    command.setProvider(lane.id.provider()).setTarget(lane.id.target()).setSender(sender);
+    long leaseStartNs = context.getMonotonicNs();
+    lane.pendingCount++;
+    lane.emptying = false;
+    context
+        .batcher()
+        .submit(
+            Command.newBuilder().setStream(lane.id.stream()).setStartAttempt(command),
+            result -> {
+              if (!(result instanceof CommandResult.AttemptStarted started
+                  && sendAttempt(lane, started, permit, leaseStartNs))) {
+                permit.cancel();
+              }
+              lanes.finishOperation(lane);
+            });
+  }
+
+  /** Makes a call that cannot cause the effect, and so needs no attempt. */
+  void startInertCall(
+      Lane lane,
+      long offset,
+      OpenObligation obligation,
+      CallKind kind,
+      List<Integer> lapsedAttemptNumbers,
+      Permit permit) {
+    HeadProgress progress = lane.getProgress(offset);
+    long nowNs = context.getMonotonicNs();
+    if (kind != CallKind.CALL_KIND_LOOKUP) {
+      progress.lookup = null;
+    } else if (progress.lookup == null) {
+      progress.lookup =
+          new HeadProgress.Lookup(obligation, lapsedAttemptNumbers, "", OptionalLong.empty());
+    }
+    if (kind == CallKind.CALL_KIND_LOOKUP) {
+      progress.lastLookupStartNs = nowNs;
+    }
+    var keys = new StreamKeys(lane.id.stream());
+    ProviderDefinition provider = state.getProvider(obligation);
+    String pageCursor = progress.lookup == null ? "" : progress.lookup.pageCursor();
+    startCall(
+        new Call(lane, keys, offset, obligation, provider, kind, null, permit), pageCursor, nowNs);
+  }
+
+  /** Returns false if a later command of the same entry has closed the attempt. */
+  private boolean sendAttempt(
+      Lane lane, CommandResult.AttemptStarted started, Permit permit, long leaseStartNs) {
+    var keys = new StreamKeys(lane.id.stream());
+    OpenObligation obligation = state.findOpenObligation(keys, started.offset());
+    if (obligation == null) {
+      return false;
+    }
+    Attempt attempt = obligation.getHistory().getAttemptsList().getLast();
+    if (attempt.getNumber() != started.attemptNumber() || !attempt.getOpen()) {
+      return false;
+    }
+    if (lane.progress != null) {
+      lane.progress.lookedUp = false;
+      lane.progress.lookup = null;
+    }
+    ProviderDefinition provider = state.getProvider(obligation);
+    CallKind kind = CallKind.CALL_KIND_SEND;
+    startCall(
+        new Call(lane, keys, started.offset(), obligation, provider, kind, attempt, permit),
+        "",
+        leaseStartNs);
+    return true;
+  }
+
+  private void startCall(Call call, String pageCursor, long leaseStartNs) {
+    StreamRecord record = state.getRecord(call.keys(), call.offset());
+    Attempt attempt = call.attempt();
+    long leaseMs = Contracts.getSendLeaseMs(call.provider().getContract());
+    var request =
+        new ProviderCall(
+            call.kind(),
+            call.provider(),
+            new ObligationId(call.keys().getStream(), call.offset()),
+            record.getObligationRecorded(),
+            // After a forced recovery, a forgotten request can be older than the record.
+            record.getRecoveryCount() == state.getConfiguration().getRecoveryCount()
+                ? record.getTimeMs()
+                : call.obligation().getSourceTimeMs(),
+            call.obligation().getHandle(),
+            pageCursor,
+            attempt != null && attempt.hasNotAfterMs()
+                ? OptionalLong.of(attempt.getNotAfterMs())
+                : OptionalLong.empty(),
+            leaseStartNs + MILLISECONDS.toNanos(leaseMs));
+    call.lane().pendingCount++;
+    call.lane().group.inFlightCount++;
+    call.permit().start();
+    context.ports().providers().startCall(request, reply -> handleReply(call, reply));
+  }
+
+  private void handleReply(Call call, Evidence reply) {
+    Lane lane = call.lane();
+    lane.group.inFlightCount--;
+    Evidence evidence = completeEvidence(call, reply);
+    call.permit().complete(evidence);
+    RecordEvidence command =
+        RecordEvidence.newBuilder().setOffset(call.offset()).setEvidence(evidence).build();
+    if (closed) {
+      forwardEvidence(lane, command);
+      return;
+    }
+    OpenObligation obligation = state.findOpenObligation(call.keys(), call.offset());
+    if (obligation == null) {
+      submitEvidence(lane, command); // It may be worth a note.
+    } else {
+      Contract contract = call.provider().getContract();
+      EvidenceRules.Transition transition =
+          EvidenceRules.applyEvidence(obligation, contract, evidence);
+      if (transition.outcome() != null) {
+        submitEvidence(lane, command);
+        startNextAttempt(lane, call.keys(), obligation);
+      } else {
+        recordReply(call, evidence, obligation, transition.obligation());
+        if (!transition.obligation().equals(obligation) || isNews(obligation, evidence)) {
+          submitEvidence(lane, command);
+        }
+      }
+    }
+    lanes.finishOperation(lane);
+  }
+
+  /** Adds what only the reconciler knows: which attempts the reply speaks for. */
+  private Evidence completeEvidence(Call call, Evidence reply) {
+    Evidence.Builder evidence =
+        reply.toBuilder()
+            .setCallKind(call.kind())
+            .setAttemptNumber(call.attempt() == null ? 0 : call.attempt().getNumber())
+            .clearLapsedAttemptNumbers()
+            .setMessage(
+                InputValidator.truncateMessage(reply.getMessage(), Limits.MAX_MESSAGE_LENGTH));
+    if (reply.getResultJson().size() > Limits.MAX_RESULT_BYTES) {
+      evidence.clearResultJson();
+    }
+    if (call.kind() == CallKind.CALL_KIND_PREPARE) {
+      evidence.setProviderVersion(call.provider().getVersion());
+    } else if (call.kind() == CallKind.CALL_KIND_LOOKUP) {
+      evidence.addAllLapsedAttemptNumbers(advanceLookup(call, reply));
+    }
+    return evidence.build();
+  }
+
+  /** Returns the attempts that the reply proves to have had no effect. */
+  private static List<Integer> advanceLookup(Call call, Evidence reply) {
+    HeadProgress progress = call.lane().getProgress(call.offset());
+    HeadProgress.Lookup lookup = Objects.requireNonNull(progress.lookup);
+    OptionalLong providerTimeMs =
+        lookup.pageCursor().isEmpty() && reply.hasProviderTimeMs()
+            ? OptionalLong.of(reply.getProviderTimeMs())
+            : lookup.providerTimeMs();
+    EvidenceKind kind = reply.getKind();
+    progress.lastReplyWasPage =
+        kind == EvidenceKind.EVIDENCE_KIND_MORE_PAGES && !reply.getHandle().isEmpty();
+    if (progress.lastReplyWasPage) {
+      progress.lookup =
+          new HeadProgress.Lookup(
+              lookup.obligation(),
+              lookup.lapsedAttemptNumbers(),
+              reply.getHandle(),
+              providerTimeMs);
+    } else if (kind != EvidenceKind.EVIDENCE_KIND_THROTTLED || lookup.pageCursor().isEmpty()) {
+      progress.lookup = null;
+    }
+    if (kind != EvidenceKind.EVIDENCE_KIND_ABSENT) {
+      return List.of();
+    }
+    progress.lookedUp = true;
+    Contract contract = call.provider().getContract();
+    if (!contract.getEnforcesDeadline()) {
+      return lookup.lapsedAttemptNumbers();
+    }
+    return providerTimeMs.isEmpty()
+        ? List.of()
+        : Attempts.listLapsedByProviderClock(
+            lookup.obligation(), contract, providerTimeMs.getAsLong());
+  }
+
+  private void recordReply(
+      Call call, Evidence evidence, OpenObligation before, OpenObligation after) {
+    EvidenceKind kind = evidence.getKind();
+    if (kind == EvidenceKind.EVIDENCE_KIND_MORE_PAGES && !evidence.getHandle().isEmpty()) {
+      return;
+    }
+    boolean madeProgress =
+        (kind == EvidenceKind.EVIDENCE_KIND_PREPARED && !after.equals(before))
+            || (kind == EvidenceKind.EVIDENCE_KIND_ABSENT && !EffectRules.mayHaveEffect(after))
+            || EffectRules.isWithdrawn(after) != EffectRules.isWithdrawn(before);
+    call.lane()
+        .getProgress(call.offset())
+        .recordReply(
+            kind, madeProgress, context.getMonotonicNs(), context.ports().random().nextDouble());
+  }
+
+  /** A repeated poll that changes nothing costs no write. */
+  private static boolean isNews(OpenObligation obligation, Evidence evidence) {
+    AttemptHistory history = obligation.getHistory();
+    if (evidence.getKind() == EvidenceKind.EVIDENCE_KIND_MORE_PAGES) {
+      return false;
+    }
+    return history.getEvidenceCount() == 0
+        || history.getEvidenceList().getLast().getKind() != evidence.getKind();
+  }
+
+  private void submitEvidence(Lane lane, RecordEvidence command) {
+    lane.pendingCount++;
+    context
+        .batcher()
+        .submit(
+            Command.newBuilder().setStream(lane.id.stream()).setRecordEvidence(command),
+            result -> {
+              if (result.equals(CommandResult.UNKNOWN)) {
+                forwardEvidence(lane, command);
+              }
+              lane.emptying = false;
+              lanes.finishOperation(lane);
+            });
+  }
+
+  /** Lets the lane's next attempt ride in the same entry as the outcome that was just submitted. */
+  private void startNextAttempt(Lane lane, StreamKeys keys, OpenObligation settling) {
+    lane.setInDoubt(false);
+    if (!settling.hasNextOffset()) {
+      lane.emptying = true;
+      return;
+    }
+    OpenObligation next = state.getOpenObligation(keys, settling.getNextOffset());
+    if (next.getHistory().getAttemptCount() > 0
+        || next.getNotBeforeMs() != 0
+        || state.getProvider(next).getContract().getPrepare()) {
+      return;
+    }
+    Permit permit = context.ports().permits().tryAcquire(createPermitRequest(lane, keys, next));
+    if (permit != null) {
+      startAttempt(lane, StartAttempt.newBuilder().setAccount(next.getAccount()), permit);
+    }
+  }
+
+  private void forwardEvidence(Lane lane, RecordEvidence command) {
+    if (command.getEvidence().getKind() != EvidenceKind.EVIDENCE_KIND_MORE_PAGES) {
+      PartitionRequest.Builder request =
+          PartitionRequest.newBuilder().setStream(lane.id.stream()).setLateEvidence(command);
+      context.ports().peers().forwardToLeader(request.build());
+    }
+  }
+}

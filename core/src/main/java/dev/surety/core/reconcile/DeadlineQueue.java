@@ -1,0 +1,68 @@
+package dev.surety.core.reconcile;
+
+import dev.surety.core.effect.EffectRules;
+import dev.surety.core.leader.LeaderContext;
+import dev.surety.protocol.Command;
+import dev.surety.protocol.OpenObligation;
+import dev.surety.protocol.ReviewObligation;
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/**
+ * Withdraws obligations on time, wherever they are in their lanes. It holds only the deadlines of
+ * the next few rescans, which bring in the later ones.
+ */
+final class DeadlineQueue {
+  private static final int HORIZON_RESCAN_COUNT = 3;
+
+  private record Deadline(long timeMs, long offset, String stream) {}
+
+  private final LeaderContext context;
+  private final long horizonMs;
+  private final NavigableSet<Deadline> deadlines =
+      new TreeSet<>(
+          Comparator.comparingLong(Deadline::timeMs)
+              .thenComparingLong(Deadline::offset)
+              .thenComparing(Deadline::stream));
+
+  DeadlineQueue(LeaderContext context) {
+    this.context = context;
+    horizonMs = HORIZON_RESCAN_COUNT * context.settings().rescanInterval().toMillis();
+  }
+
+  void addDeadline(String stream, long offset, OpenObligation obligation) {
+    if (obligation.hasExpiresAtMs()
+        && !EffectRules.isWithdrawn(obligation)
+        && obligation.getExpiresAtMs() - horizonMs <= context.getWallMs()) {
+      deadlines.add(new Deadline(obligation.getExpiresAtMs(), offset, stream));
+    }
+  }
+
+  void removeDeadline(String stream, long offset, OpenObligation obligation) {
+    if (obligation.hasExpiresAtMs()) {
+      deadlines.remove(new Deadline(obligation.getExpiresAtMs(), offset, stream));
+    }
+  }
+
+  /** Returns the wall time at which there is more to do. */
+  long submitDueReviews(long nowMs) {
+    while (!deadlines.isEmpty()) {
+      if (deadlines.first().timeMs() > nowMs) {
+        return deadlines.first().timeMs();
+      }
+      if (context.batcher().hasFullBatch()) {
+        break; // The next applied entry runs this again.
+      }
+      Deadline deadline = deadlines.removeFirst();
+      context
+          .batcher()
+          .submit(
+              Command.newBuilder()
+                  .setStream(deadline.stream())
+                  .setReviewObligation(ReviewObligation.newBuilder().setOffset(deadline.offset())),
+              result -> {});
+    }
+    return Long.MAX_VALUE;
+  }
+}

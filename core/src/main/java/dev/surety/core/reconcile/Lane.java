@@ -1,0 +1,62 @@
+package dev.surety.core.reconcile;
+
+import dev.surety.core.leader.WakeQueue;
+import dev.surety.core.port.PermitRequest;
+import dev.surety.core.port.PermitSource;
+import org.jspecify.annotations.Nullable;
+
+/** What a leader is doing about one lane. None of it is needed for safety after the term ends. */
+final class Lane {
+  record Id(String stream, String provider, String target) {}
+
+  /** A queued permit request. A grant for any other instance is out of date. */
+  static final class PermitWait {
+    final String account;
+    final PermitRequest.Purpose purpose;
+    PermitSource.@Nullable Ticket ticket;
+
+    PermitWait(PermitRequest request) {
+      account = request.account();
+      purpose = request.purpose();
+    }
+  }
+
+  final Id id;
+  final ProviderLanes group;
+
+  /** Commands and calls that are under way. The lane is looked at again after the last one. */
+  int pendingCount;
+
+  /** The only thing under way is the outcome of the lane's last obligation. */
+  boolean emptying;
+
+  boolean marked;
+  boolean inDoubt;
+  @Nullable PermitWait permitWait;
+  WakeQueue.@Nullable Wake wake;
+  @Nullable HeadProgress progress;
+
+  Lane(Id id, ProviderLanes group) {
+    this.id = id;
+    this.group = group;
+  }
+
+  HeadProgress getProgress(long offset) {
+    if (progress == null || progress.offset != offset) {
+      progress = new HeadProgress(offset);
+    }
+    return progress;
+  }
+
+  void setInDoubt(boolean value) {
+    group.inDoubtCount += Boolean.compare(value, inDoubt);
+    inDoubt = value;
+  }
+
+  void cancelPermitWait() {
+    if (permitWait != null && permitWait.ticket != null) {
+      permitWait.ticket.cancel();
+    }
+    permitWait = null;
+  }
+}

@@ -1,0 +1,88 @@
+package dev.surety.core.reconcile;
+
+import dev.surety.protocol.ProviderStatistics;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The lanes that a leader tracks, and the queue of those that need another look. */
+final class LaneTable {
+  /** Further lanes stay in the open-obligation index until a rescan has room for them. */
+  private static final int MAX_LANE_COUNT_PER_PROVIDER = 200_000;
+
+  private final Map<Lane.Id, Lane> lanes = new LinkedHashMap<>();
+  private final Map<String, ProviderLanes> groups = new HashMap<>();
+  private final Deque<Lane> markedLanes = new ArrayDeque<>();
+
+  @Nullable Lane findLane(String stream, String provider, String target) {
+    return lanes.get(new Lane.Id(stream, provider, target));
+  }
+
+  /** Returns null if the lane is not tracked and there is no room for it. */
+  @Nullable Lane trackLane(String stream, String provider, String target) {
+    ProviderLanes group = groups.computeIfAbsent(provider, ProviderLanes::new);
+    var id = new Lane.Id(stream, group.provider, target);
+    Lane lane = lanes.get(id);
+    if (lane == null && group.laneCount < MAX_LANE_COUNT_PER_PROVIDER) {
+      lane = new Lane(id, group);
+      lanes.put(id, lane);
+      group.laneCount++;
+    }
+    return lane;
+  }
+
+  void removeLane(Lane lane) {
+    lane.cancelPermitWait();
+    lane.setInDoubt(false);
+    if (lanes.remove(lane.id, lane)) {
+      lane.group.laneCount--;
+    }
+  }
+
+  void markLane(Lane lane) {
+    if (!lane.marked && lane.pendingCount == 0) {
+      lane.marked = true;
+      markedLanes.addLast(lane);
+    }
+  }
+
+  /** Ends one of the lane's commands or calls. */
+  void finishOperation(Lane lane) {
+    lane.pendingCount--;
+    markLane(lane);
+  }
+
+  @Nullable Lane pollMarkedLane() {
+    while (!markedLanes.isEmpty()) {
+      Lane lane = markedLanes.removeFirst();
+      lane.marked = false;
+      if (lane.pendingCount == 0 && lane.equals(lanes.get(lane.id))) {
+        return lane;
+      }
+    }
+    return null;
+  }
+
+  void addStatistics(String provider, ProviderStatistics.Builder statistics) {
+    ProviderLanes group = groups.get(provider);
+    if (group != null) {
+      statistics
+          .setInDoubtCount(group.inDoubtCount)
+          .setInFlightCount(group.inFlightCount)
+          .setWaitingLaneCount(group.laneCount - group.inFlightCount);
+    }
+  }
+
+  boolean hasCallInFlight() {
+    return groups.values().stream().anyMatch(group -> group.inFlightCount > 0);
+  }
+
+  void clear() {
+    lanes.values().forEach(Lane::cancelPermitWait);
+    lanes.clear();
+    markedLanes.clear();
+  }
+}

@@ -1,0 +1,295 @@
+package dev.surety.core.reconcile;
+
+import dev.surety.core.effect.EffectRules;
+import dev.surety.core.effect.Step;
+import dev.surety.core.leader.IndexScanner;
+import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.port.Permit;
+import dev.surety.core.port.PermitRequest;
+import dev.surety.core.reconcile.StepPlanner.Decision;
+import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.StreamKeys;
+import dev.surety.core.state.Table;
+import dev.surety.core.store.BufferedStore;
+import dev.surety.protocol.CallKind;
+import dev.surety.protocol.Command;
+import dev.surety.protocol.EventOutput;
+import dev.surety.protocol.LaneEnds;
+import dev.surety.protocol.ObligationRequest;
+import dev.surety.protocol.OpenObligation;
+import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.ProviderStatistics;
+import dev.surety.protocol.ReviewObligation;
+import dev.surety.protocol.StartAttempt;
+import dev.surety.protocol.WaitReason;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives each open obligation of one partition to its outcome. It is level-triggered: commits,
+ * replies, timers and permits only mark a lane, and every decision is made afresh from the
+ * open-obligation index.
+ */
+public final class Reconciler {
+  /** Lanes that one call looks at, before other work gets a turn. */
+  private static final int LANE_BUDGET = 512;
+
+  private final LeaderContext context;
+  private final PartitionState state;
+  private final LaneTable lanes = new LaneTable();
+  private final CallRunner calls;
+  private final StepPlanner planner;
+  private final DeadlineQueue deadlines;
+  private final IndexScanner<OpenObligation> scanner;
+
+  public Reconciler(LeaderContext context) {
+    this.context = context;
+    state = context.state();
+    calls = new CallRunner(context, lanes);
+    planner = new StepPlanner(context);
+    deadlines = new DeadlineQueue(context);
+    scanner =
+        new IndexScanner<>(
+            context, Table.OPEN_OBLIGATIONS, OpenObligation.parser(), this::rescanObligation);
+  }
+
+  public IndexScanner<?> getScanner() {
+    return scanner;
+  }
+
+  public void markObligation(String stream, long offset, OpenObligation obligation) {
+    deadlines.addDeadline(stream, offset, obligation);
+    if (!obligation.hasPreviousOffset()) {
+      Lane lane = lanes.trackLane(stream, obligation.getProvider(), obligation.getTarget());
+      if (lane == null) {
+        scanner.requestEarlyPass();
+      } else {
+        lanes.markLane(lane);
+      }
+    }
+  }
+
+  public void markSettled(String stream, long offset, OpenObligation obligation) {
+    deadlines.removeDeadline(stream, offset, obligation);
+    Lane lane = lanes.findLane(stream, obligation.getProvider(), obligation.getTarget());
+    if (lane != null && !obligation.hasPreviousOffset()) {
+      lanes.markLane(lane);
+    }
+  }
+
+  /** Lets first attempts ride in the same entry as the commit that records their obligations. */
+  public void startAttemptsWithCommit(String stream, List<EventOutput> outputs) {
+    for (EventOutput output : outputs) {
+      for (ObligationRequest request : output.getObligationsList()) {
+        ProviderDefinition provider = state.findProvider(request.getProvider());
+        Lane existing = lanes.findLane(stream, request.getProvider(), request.getTarget());
+        if (provider != null
+            && !provider.getContract().getPrepare()
+            && request.getNotBeforeMs() == 0
+            && (existing == null || existing.emptying)) {
+          startFirstAttempt(stream, request);
+        }
+      }
+    }
+  }
+
+  /** Looks at marked lanes. Returns whether it stopped only to give other work a turn. */
+  public boolean reconcileLanes() {
+    for (int count = 0; count < LANE_BUDGET; count++) {
+      Lane lane = lanes.pollMarkedLane();
+      if (lane == null) {
+        return false;
+      }
+      reconcileLane(lane, null);
+    }
+    return true;
+  }
+
+  /** Returns the wall time at which there is more to do. */
+  public long withdrawOverdueObligations(long nowMs) {
+    return deadlines.submitDueReviews(nowMs);
+  }
+
+  public WaitReason getWaitReason(String stream, OpenObligation obligation) {
+    if (obligation.hasPreviousOffset()) {
+      return WaitReason.WAIT_REASON_BEHIND_EARLIER_OBLIGATION;
+    }
+    Lane lane = lanes.findLane(stream, obligation.getProvider(), obligation.getTarget());
+    if (lane != null && lane.pendingCount > 0) {
+      return WaitReason.WAIT_REASON_CALL_IN_FLIGHT;
+    }
+    if (lane != null && lane.permitWait != null && lane.permitWait.ticket != null) {
+      return lane.permitWait.ticket.getWaitReason();
+    }
+    if (EffectRules.mayHaveEffect(obligation)) {
+      return obligation.getAccepted()
+          ? WaitReason.WAIT_REASON_ACCEPTED
+          : WaitReason.WAIT_REASON_IN_DOUBT;
+    }
+    if (obligation.getNotBeforeMs() > context.getWallMs()) {
+      return WaitReason.WAIT_REASON_NOT_BEFORE;
+    }
+    return lane != null && lane.wake != null
+        ? WaitReason.WAIT_REASON_RETRY_BACKOFF
+        : WaitReason.WAIT_REASON_READY;
+  }
+
+  public void addStatistics(String provider, ProviderStatistics.Builder statistics) {
+    lanes.addStatistics(provider, statistics);
+  }
+
+  public boolean hasCallInFlight() {
+    return lanes.hasCallInFlight();
+  }
+
+  /** Starts no further call. Calls in flight finish, and their evidence goes to the next leader. */
+  public void close() {
+    calls.close();
+    lanes.clear();
+  }
+
+  private void rescanObligation(BufferedStore.Entry<OpenObligation> entry) {
+    String stream = StreamKeys.parseStream(entry.key());
+    long offset = StreamKeys.parseOffset(entry.key());
+    OpenObligation obligation = entry.value();
+    Lane lane =
+        obligation.hasPreviousOffset()
+            ? null
+            : lanes.findLane(stream, obligation.getProvider(), obligation.getTarget());
+    if (lane != null && lane.permitWait != null && !EffectRules.mayHaveEffect(obligation)) {
+      deadlines.addDeadline(stream, offset, obligation); // The grant brings the next look.
+    } else {
+      markObligation(stream, offset, obligation);
+    }
+  }
+
+  private void startFirstAttempt(String stream, ObligationRequest request) {
+    Lane lane = lanes.trackLane(stream, request.getProvider(), request.getTarget());
+    if (lane == null) {
+      return;
+    }
+    OpenObligation.Builder expected =
+        OpenObligation.newBuilder()
+            .setAccount(request.getAccount())
+            .setRecordedAtMs(context.getWallMs());
+    if (request.hasTtlMs()) {
+      expected.setExpiresAtMs(context.getWallMs() + request.getTtlMs());
+    }
+    PermitRequest permitRequest =
+        calls.createPermitRequest(lane, new StreamKeys(stream), expected.build());
+    Permit permit = context.ports().permits().tryAcquire(permitRequest);
+    if (permit != null) {
+      calls.startAttempt(lane, StartAttempt.newBuilder().setAccount(request.getAccount()), permit);
+    } else {
+      lane.emptying = false;
+      lanes.markLane(lane); // The look forgets the lane if the commit is not applied by then.
+    }
+  }
+
+  /** Takes the next step for the lane's head. Returns whether it spent the granted permit. */
+  private boolean reconcileLane(Lane lane, @Nullable Grant grant) {
+    if (lane.wake != null) {
+      context.wakes().cancel(lane.wake);
+      lane.wake = null;
+    }
+    var keys = new StreamKeys(lane.id.stream());
+    LaneEnds ends =
+        state.getHead(keys).getOpenObligationCount() == 0
+            ? null
+            : state.findLane(keys, lane.id.provider(), lane.id.target());
+    if (ends == null) {
+      lanes.removeLane(lane);
+      return false;
+    }
+    long offset = ends.getHeadOffset();
+    OpenObligation obligation = state.getOpenObligation(keys, offset);
+    lane.setInDoubt(EffectRules.mayHaveEffect(obligation) && !obligation.getAccepted());
+    Decision decision = planner.decideStep(lane, offset, obligation);
+    if (decision.review() != null) {
+      submitReview(lane, decision.review());
+      return false;
+    }
+    if (decision.step() == Step.WAIT) {
+      lane.cancelPermitWait();
+      lane.wake = context.wakes().schedule(decision.nextLookNs(), () -> wakeLane(lane));
+      return false;
+    }
+    PermitRequest request = calls.createPermitRequest(lane, keys, obligation);
+    boolean usesGrant = grant != null && grant.account().equals(request.account());
+    Permit permit = grant != null && usesGrant ? grant.permit() : acquirePermit(lane, request);
+    if (permit != null) {
+      startCall(lane, offset, obligation, decision, permit);
+    }
+    return usesGrant;
+  }
+
+  private void wakeLane(Lane lane) {
+    lane.wake = null;
+    lanes.markLane(lane);
+  }
+
+  private void submitReview(Lane lane, ReviewObligation review) {
+    lane.cancelPermitWait();
+    lane.pendingCount++;
+    context
+        .batcher()
+        .submit(
+            Command.newBuilder().setStream(lane.id.stream()).setReviewObligation(review),
+            result -> lanes.finishOperation(lane));
+  }
+
+  /** Returns null if the lane has to wait for a grant. */
+  private @Nullable Permit acquirePermit(Lane lane, PermitRequest request) {
+    Lane.PermitWait existing = lane.permitWait;
+    if (existing != null
+        && existing.account.equals(request.account())
+        && existing.purpose == request.purpose()) {
+      return null; // The lane keeps its position in the queue, even if its head has changed.
+    }
+    lane.cancelPermitWait();
+    Permit permit = context.ports().permits().tryAcquire(request);
+    if (permit == null) {
+      var wait = new Lane.PermitWait(request);
+      lane.permitWait = wait;
+      wait.ticket =
+          context.ports().permits().enqueue(request, granted -> handleGrant(lane, wait, granted));
+    }
+    return permit;
+  }
+
+  private void handleGrant(Lane lane, Lane.PermitWait wait, Permit permit) {
+    if (!wait.equals(lane.permitWait)) {
+      permit.cancel();
+      return;
+    }
+    lane.permitWait = null;
+    if (!reconcileLane(lane, new Grant(permit, wait.account))) {
+      permit.cancel();
+    }
+  }
+
+  private void startCall(
+      Lane lane, long offset, OpenObligation obligation, Decision decision, Permit permit) {
+    CallKind kind =
+        switch (decision.step()) {
+          case SEND -> CallKind.CALL_KIND_SEND;
+          case PREPARE -> CallKind.CALL_KIND_PREPARE;
+          case LOOKUP -> CallKind.CALL_KIND_LOOKUP;
+          case ABORT -> CallKind.CALL_KIND_ABORT;
+          case WAIT, GIVE_UP, SETTLE_WITHDRAWN ->
+              throw new IllegalArgumentException("step: " + decision.step() + " is not a call");
+        };
+    if (kind == CallKind.CALL_KIND_SEND) {
+      StartAttempt.Builder command =
+          StartAttempt.newBuilder()
+              .setAccount(obligation.getAccount())
+              .setOffset(offset)
+              .setExpectedAttemptCount(obligation.getHistory().getAttemptCount());
+      calls.startAttempt(lane, command, permit);
+    } else {
+      calls.startInertCall(lane, offset, obligation, kind, decision.lapsedAttemptNumbers(), permit);
+    }
+  }
+
+  private record Grant(Permit permit, String account) {}
+}

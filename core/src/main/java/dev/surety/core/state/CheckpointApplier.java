@@ -1,0 +1,168 @@
+package dev.surety.core.state;
+
+import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.Commit;
+import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.Event;
+import dev.surety.protocol.EventOutput;
+import dev.surety.protocol.Limits;
+import dev.surety.protocol.ObligationRecorded;
+import dev.surety.protocol.ObligationRequest;
+import dev.surety.protocol.ProcessorFailure;
+import dev.surety.protocol.ProcessorParked;
+import dev.surety.protocol.RecordFailure;
+import dev.surety.protocol.ResetState;
+import dev.surety.protocol.StreamRecord;
+
+/** Applies the commands that move a processor's checkpoint. Each is conditional on the old one. */
+final class CheckpointApplier {
+  /** One version of a processor gets this many tries at an event before its stream is parked. */
+  private static final int MAX_FAILURE_COUNT = 4;
+
+  private CheckpointApplier() {}
+
+  static CommandResult applyCommit(StreamWriter stream, Commit commit) {
+    Checkpoint checkpoint = stream.findCheckpoint(commit.getCondition());
+    if (checkpoint == null
+        || commit.getNewCursor() <= checkpoint.getCursor()
+        || commit.getNewCursor() > checkpoint.getPendingEnd()) {
+      return CommandResult.STALE;
+    }
+    long previousOffset = checkpoint.getCursor() - 1;
+    for (EventOutput output : commit.getOutputsList()) {
+      long offset = output.getSourceOffset();
+      if (offset <= previousOffset || offset >= commit.getNewCursor()) {
+        return rejectAsInvalid("source_offset: " + offset + " is repeated or was not delivered");
+      }
+      previousOffset = offset;
+      for (ObligationRequest request : output.getObligationsList()) {
+        if (offset >= checkpoint.getRebuildUntilOffset()
+            && !ObligationWriter.isProviderAvailable(stream, request.getProvider())) {
+          return rejectAsInvalid(ObligationWriter.describeUnknownProvider(stream, request));
+        }
+      }
+    }
+    var changes = new StateChanges(stream, checkpoint, commit.getStateChangesList());
+    if (changes.getStateBytes() > Limits.MAX_STATE_BYTES) {
+      return rejectAsInvalid(
+          "state: the limit is %d bytes, actual %d"
+              .formatted(Limits.MAX_STATE_BYTES, changes.getStateBytes()));
+    }
+    Checkpoint.Builder result =
+        checkpoint.toBuilder().setCursor(commit.getNewCursor()).setEpoch(commit.getNewEpoch());
+    changes.storeInto(result);
+    if (commit.getNewCursor() > checkpoint.getFailure().getEventOffset()) {
+      result.clearFailure();
+    }
+    stream.setCheckpoint(result);
+    for (EventOutput output : commit.getOutputsList()) {
+      if (output.getSourceOffset() >= checkpoint.getRebuildUntilOffset()) {
+        applyOutput(stream, checkpoint.getProcessorId(), output);
+      }
+    }
+    return CommandResult.APPLIED;
+  }
+
+  static CommandResult applyFailure(StreamWriter stream, RecordFailure command) {
+    Checkpoint checkpoint = stream.findCheckpoint(command.getCondition());
+    if (checkpoint == null) {
+      return CommandResult.STALE;
+    }
+    ProcessorFailure previous = checkpoint.getFailure();
+    boolean repeated =
+        previous.getEventOffset() == command.getEventOffset()
+            && previous.getProcessorVersion() == command.getProcessorVersion();
+    int failureCount = repeated ? previous.getFailureCount() + 1 : 1;
+    stream.setCheckpoint(
+        checkpoint.toBuilder()
+            .setFailure(
+                ProcessorFailure.newBuilder()
+                    .setEventOffset(command.getEventOffset())
+                    .setFailureCount(failureCount)
+                    .setError(command.getError())
+                    .setTimeMs(stream.nowMs)
+                    .setParked(failureCount >= MAX_FAILURE_COUNT)
+                    .setProcessorVersion(command.getProcessorVersion())));
+    if (failureCount == MAX_FAILURE_COUNT) {
+      ProcessorParked.Builder parked =
+          ProcessorParked.newBuilder()
+              .setProcessorId(checkpoint.getProcessorId())
+              .setEventOffset(command.getEventOffset())
+              .setError(command.getError());
+      stream.appendRecord(stream.createRecord().setProcessorParked(parked).build());
+    }
+    return CommandResult.APPLIED;
+  }
+
+  static CommandResult applyReset(StreamWriter stream, ResetState command) {
+    Checkpoint checkpoint = stream.findCheckpoint(command.getCondition());
+    if (checkpoint == null || !stream.state.needsRebuild(checkpoint)) {
+      return CommandResult.STALE;
+    }
+    String processorId = checkpoint.getProcessorId();
+    for (String name : command.getSpilledKeysList()) {
+      stream.store.delete(stream.keys.createKey(Table.SPILLED_STATE, processorId, name));
+    }
+    stream.setCheckpoint(
+        checkpoint.toBuilder()
+            .clearInlineState()
+            .clearSpilledEntryCount()
+            .clearStateBytes()
+            .clearFailure()
+            .setEpoch(command.getNewEpoch())
+            .setCursor(checkpoint.getStartOffset())
+            .setStateVersion(stream.state.getProcessor(processorId).getStateVersion())
+            .setRebuildUntilOffset(
+                Math.max(checkpoint.getCursor(), checkpoint.getRebuildUntilOffset())));
+    return CommandResult.APPLIED;
+  }
+
+  private static void applyOutput(StreamWriter stream, String processorId, EventOutput output) {
+    StreamRecord source = stream.state.getRecord(stream.keys, output.getSourceOffset());
+    var ids = new DerivedIds(stream, processorId, output.getSourceOffset(), source);
+    long sourceTimeMs = source.hasOriginTimeMs() ? source.getOriginTimeMs() : source.getTimeMs();
+    String traceparent = source.getEvent().getAttributesOrDefault("traceparent", "");
+    String tracestate = source.getEvent().getAttributesOrDefault("tracestate", "");
+    for (String key : output.getCancelledSupersedeKeysList()) {
+      ObligationWriter.cancelByKey(stream, processorId, key);
+    }
+    for (int index = 0; index < output.getObligationsCount(); index++) {
+      ObligationRecorded.Builder recorded =
+          ObligationRecorded.newBuilder()
+              .setRequest(output.getObligations(index))
+              .setIdempotencyKey(ids.deriveIdempotencyKey(index))
+              .setProcessorId(processorId)
+              .setSourceOffset(output.getSourceOffset())
+              .setTraceparent(traceparent)
+              .setTracestate(tracestate);
+      ObligationWriter.recordObligation(stream, recorded, sourceTimeMs, source.getRecoveryCount());
+    }
+    for (int index = 0; index < output.getEmittedEventsCount(); index++) {
+      Event.Builder event =
+          output.getEmittedEvents(index).toBuilder()
+              .setId(ids.deriveEventId(index))
+              .setSource("surety.processor");
+      if (!traceparent.isEmpty()) {
+        event.putAttributes("traceparent", traceparent);
+      }
+      stream.appendRecord(
+          stream
+              .createRecord(source.getRecoveryCount())
+              .setOriginTimeMs(sourceTimeMs)
+              .setEvent(event)
+              .build());
+    }
+    for (int index = 0; index < output.getTimerChangesCount(); index++) {
+      TimerApplier.applyChange(
+          stream,
+          processorId,
+          output.getTimerChanges(index),
+          ids.deriveTimerId(index),
+          source.getRecoveryCount());
+    }
+  }
+
+  private static CommandResult rejectAsInvalid(String message) {
+    return new CommandResult.Rejected(ErrorCode.ERROR_CODE_INVALID, message);
+  }
+}

@@ -1,0 +1,102 @@
+package dev.surety.core.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.surety.protocol.AdvanceBackfill;
+import dev.surety.protocol.Backfill;
+import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.PartitionHeader;
+import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.ProviderDefinition;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Applies a new configuration, which is also the registration barrier of its new processors. */
+final class ConfigurationApplier {
+  private ConfigurationApplier() {}
+
+  static CommandResult applyConfiguration(
+      PartitionState state, ClusterConfiguration offered, long nowMs) {
+    ClusterConfiguration old = state.getConfiguration();
+    if (!isNewer(offered, old)) {
+      return CommandResult.STALE;
+    }
+    ClusterConfiguration configuration = mergeConfigurations(old, offered);
+    PartitionHeader.Builder header = state.getHeader().toBuilder().setConfiguration(configuration);
+    if (needsBackfill(old.getProcessorsList(), configuration.getProcessorsList())) {
+      header.setBackfill(Backfill.newBuilder().setConfigurationVersion(offered.getVersion()));
+    }
+    if (offered.getRecoveryCount() > old.getRecoveryCount()) {
+      header.setRecoveredAtMs(nowMs);
+    }
+    for (ProviderDefinition provider : offered.getProvidersList()) {
+      byte[] name = provider.getName().getBytes(UTF_8);
+      state.store.put(Table.PROVIDER_VERSIONS.createKey(provider.getVersion(), name), provider);
+    }
+    state.setHeader(header.build());
+    return CommandResult.APPLIED;
+  }
+
+  static CommandResult applyBackfill(
+      PartitionState state, AdvanceBackfill command, StateObserver observer, long nowMs) {
+    Backfill backfill = state.getBackfill();
+    if (backfill == null
+        || backfill.getConfigurationVersion() != command.getConfigurationVersion()) {
+      return CommandResult.STALE;
+    }
+    for (String name : command.getStreamsList()) {
+      var stream = new StreamWriter(state, name, observer, nowMs);
+      stream.refreshCheckpoints();
+      stream.finish();
+    }
+    PartitionHeader.Builder header = state.getHeader().toBuilder().clearBackfill();
+    if (!command.getNextKey().isEmpty()) {
+      header.setBackfill(backfill.toBuilder().setNextKey(command.getNextKey()));
+    }
+    state.setHeader(header.build());
+    return CommandResult.APPLIED;
+  }
+
+  /** A forced recovery can set the metadata group's version back. */
+  static boolean isNewer(ClusterConfiguration offered, ClusterConfiguration old) {
+    return offered.getRecoveryCount() == old.getRecoveryCount()
+        ? offered.getVersion() > old.getVersion()
+        : offered.getRecoveryCount() > old.getRecoveryCount();
+  }
+
+  /**
+   * Stored checkpoints and obligations refer to every processor and provider that the partition has
+   * known, so it keeps them, in their order, even if a forced recovery made the cluster forget one.
+   */
+  private static ClusterConfiguration mergeConfigurations(
+      ClusterConfiguration old, ClusterConfiguration offered) {
+    Map<String, ProcessorDefinition> processors = new LinkedHashMap<>();
+    old.getProcessorsList().forEach(processor -> processors.put(processor.getId(), processor));
+    offered.getProcessorsList().forEach(processor -> processors.put(processor.getId(), processor));
+    Map<String, ProviderDefinition> providers = new LinkedHashMap<>();
+    for (ProviderDefinition provider : old.getProvidersList()) {
+      providers.put(provider.getName(), provider.toBuilder().setRemoved(true).build());
+    }
+    offered.getProvidersList().forEach(provider -> providers.put(provider.getName(), provider));
+    return offered.toBuilder()
+        .clearProcessors()
+        .addAllProcessors(processors.values())
+        .clearProviders()
+        .addAllProviders(providers.values())
+        .build();
+  }
+
+  private static boolean needsBackfill(
+      List<ProcessorDefinition> oldProcessors, List<ProcessorDefinition> processors) {
+    for (int index = 0; index < processors.size(); index++) {
+      ProcessorDefinition processor = processors.get(index);
+      if (index < oldProcessors.size()
+          ? processor.getStateVersion() > oldProcessors.get(index).getStateVersion()
+          : StreamWriter.startsAtEarliest(processor)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,62 @@
+package dev.surety.core.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.surety.core.record.RecordEvents;
+import dev.surety.protocol.StreamRecord;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+
+/**
+ * The idempotency keys and event ids of one processor's output for one source event: the first 128
+ * bits of a SHA-256 over length-prefixed fields, in hexadecimal. The derivation can never change.
+ */
+final class DerivedIds {
+  private final String[] scope;
+
+  DerivedIds(StreamWriter stream, String processorId, long sourceOffset, StreamRecord source) {
+    String name = stream.keys.getStream();
+    scope =
+        new String[] {
+          stream.state.getConfiguration().getClusterId(),
+          name,
+          processorId,
+          RecordEvents.getSource(source),
+          RecordEvents.getId(name, sourceOffset, source)
+        };
+  }
+
+  String deriveIdempotencyKey(int index) {
+    return deriveId('o', index);
+  }
+
+  String deriveEventId(int index) {
+    return deriveId('e', index);
+  }
+
+  String deriveTimerId(int index) {
+    return deriveId('t', index);
+  }
+
+  private String deriveId(char kind, int index) {
+    MessageDigest digest = createDigest();
+    ByteBuffer number = ByteBuffer.allocate(Integer.BYTES);
+    for (String field : scope) {
+      byte[] bytes = field.getBytes(UTF_8);
+      digest.update(number.putInt(0, bytes.length).array());
+      digest.update(bytes);
+    }
+    digest.update((byte) kind);
+    return HexFormat.of().formatHex(digest.digest(number.putInt(0, index).array()), 0, 16);
+  }
+
+  private static MessageDigest createDigest() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("Every Java platform has SHA-256", e);
+    }
+  }
+}

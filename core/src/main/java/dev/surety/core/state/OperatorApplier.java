@@ -1,0 +1,218 @@
+package dev.surety.core.state;
+
+import dev.surety.core.effect.Contracts;
+import dev.surety.core.effect.EffectRules;
+import dev.surety.protocol.Attempt;
+import dev.surety.protocol.Cause;
+import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.ObligationRecorded;
+import dev.surety.protocol.OpenObligation;
+import dev.surety.protocol.OperatorAction;
+import dev.surety.protocol.OperatorRequest;
+import dev.surety.protocol.Outcome;
+import dev.surety.protocol.OutcomeKind;
+import dev.surety.protocol.ParkedEvent;
+import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.StreamRecord;
+import java.util.List;
+
+/** Applies an operator's decisions, and records each in the stream. */
+final class OperatorApplier {
+  private final StreamWriter stream;
+  private final OperatorRequest request;
+
+  OperatorApplier(StreamWriter stream, OperatorRequest request) {
+    this.stream = stream;
+    this.request = request;
+  }
+
+  CommandResult applyRequest() {
+    return switch (request.getActionCase()) {
+      case CANCEL_OFFSET -> cancelObligation(request.getCancelOffset());
+      case RESOLVE ->
+          resolveDoubt(request.getResolve().getOffset(), request.getResolve().getOutcome());
+      case RESUBMIT_OFFSET -> resubmitObligation(request.getResubmitOffset());
+      case RETRY -> releaseParkedEvent(request.getRetry(), false);
+      case SKIP -> releaseParkedEvent(request.getSkip(), true);
+      case ACTION_NOT_SET -> reject(ErrorCode.ERROR_CODE_INVALID, "action: is required");
+    };
+  }
+
+  private CommandResult cancelObligation(long offset) {
+    OpenObligation obligation = stream.state.findOpenObligation(stream.keys, offset);
+    if (obligation == null) {
+      return rejectUnlessObligation(offset, "The obligation already has an outcome");
+    }
+    if (EffectRules.isWithdrawn(obligation)) {
+      return rejectAsConflict("The obligation is already withdrawn, and waits for proof");
+    }
+    if (!EffectRules.canCancel(obligation, stream.state.getProvider(obligation).getContract())) {
+      return rejectAsConflict(
+          "Too late to cancel: a request may have reached the provider, whose contract cannot"
+              + " prove that it had no effect");
+    }
+    appendAction(createAction("cancel").setObligationOffset(offset));
+    ObligationWriter.updateObligation(
+        stream, offset, EffectRules.withdraw(obligation, Cause.CAUSE_CANCELLED, ""));
+    return new CommandResult.Applied(List.of(offset));
+  }
+
+  private CommandResult resolveDoubt(long offset, Outcome finding) {
+    if (!isWellFormed(finding)) {
+      return reject(
+          ErrorCode.ERROR_CODE_INVALID,
+          "outcome: expected fulfilled, expired with a cause, or failed with a reason");
+    }
+    Outcome outcome = finding.toBuilder().setOperator(request.getOperator()).build();
+    OpenObligation obligation = stream.state.findOpenObligation(stream.keys, offset);
+    if (obligation == null) {
+      if (!ObligationWriter.needsPerson(stream, offset)) {
+        return rejectUnlessObligation(offset, "The obligation has no doubt left to resolve");
+      }
+      appendAction(createAction("resolve").setObligationOffset(offset));
+      ObligationWriter.appendNote(stream, offset, outcome);
+      ObligationWriter.clearNeedsPerson(
+          stream, offset, getRecorded(offset).getRequest().getProvider());
+    } else if (!EffectRules.mayHaveEffect(obligation)) {
+      return rejectAsConflict("The obligation is not in doubt: no request can have taken effect");
+    } else if (hasCallInFlight(obligation)) {
+      return rejectAsConflict(
+          "A call for the obligation is in flight. Try again, or pause the provider first");
+    } else {
+      appendAction(createAction("resolve").setObligationOffset(offset));
+      ObligationWriter.settleObligation(stream, offset, obligation, outcome);
+    }
+    return new CommandResult.Applied(List.of(offset));
+  }
+
+  private CommandResult resubmitObligation(long offset) {
+    if (!isObligation(offset) || !getRecorded(offset).hasSettledOffset()) {
+      return rejectUnlessObligation(offset, "The obligation is still open");
+    }
+    ObligationRecorded original = getRecorded(offset);
+    if (original.hasResubmittedAsOffset()) {
+      return rejectAsConflict(
+          "The obligation was already resubmitted, at offset " + original.getResubmittedAsOffset());
+    }
+    if (isKnownToBeFulfilled(original)) {
+      return rejectAsConflict("The obligation took effect, so resubmitting it would duplicate it");
+    }
+    if (!ObligationWriter.isProviderAvailable(stream, original.getRequest().getProvider())) {
+      return rejectAsConflict(
+          ObligationWriter.describeUnknownProvider(stream, original.getRequest()));
+    }
+    appendAction(createAction("resubmit").setObligationOffset(offset));
+    StreamRecord record = stream.state.getRecord(stream.keys, offset);
+    // An old intent must not supersede a newer one, so the copy has no supersede key.
+    ObligationRecorded.Builder copy =
+        ObligationRecorded.newBuilder()
+            .setRequest(original.getRequest().toBuilder().clearSupersedeKey())
+            .setIdempotencyKey(new DerivedIds(stream, "", offset, record).deriveIdempotencyKey(0))
+            .setProcessorId(original.getProcessorId())
+            .setSourceOffset(original.getSourceOffset())
+            .setResubmittedFromOffset(offset);
+    int recoveryCount = stream.state.getConfiguration().getRecoveryCount();
+    long newOffset = ObligationWriter.recordObligation(stream, copy, stream.nowMs, recoveryCount);
+    stream.replaceRecord(
+        offset,
+        record.toBuilder()
+            .setObligationRecorded(original.toBuilder().setResubmittedAsOffset(newOffset)));
+    ObligationWriter.clearNeedsPerson(stream, offset, original.getRequest().getProvider());
+    return new CommandResult.Applied(List.of(newOffset));
+  }
+
+  private CommandResult releaseParkedEvent(ParkedEvent event, boolean skip) {
+    Checkpoint checkpoint = stream.findCheckpoint(event.getProcessorId());
+    long offset = event.getEventOffset();
+    if (checkpoint == null
+        || !checkpoint.getFailure().getParked()
+        || checkpoint.getFailure().getEventOffset() != offset) {
+      return rejectAsConflict(
+          "Processor \"%s\" is not parked at offset %d".formatted(event.getProcessorId(), offset));
+    }
+    Checkpoint.Builder result = checkpoint.toBuilder().clearFailure();
+    if (skip) {
+      result.setCursor(offset + 1).addSkippedOffsets(offset);
+    }
+    stream.setCheckpoint(result);
+    appendAction(
+        createAction(skip ? "skip" : "retry")
+            .setProcessorId(event.getProcessorId())
+            .setEventOffset(offset));
+    return CommandResult.APPLIED;
+  }
+
+  private boolean hasCallInFlight(OpenObligation obligation) {
+    ProviderDefinition provider = stream.state.getProvider(obligation);
+    long maxCallMs = Contracts.getSendLeaseMs(provider.getContract()) + provider.getCallTimeoutMs();
+    for (Attempt attempt : obligation.getHistory().getAttemptsList()) {
+      if (attempt.getOpen()
+          && !attempt.getCallClosed()
+          && stream.nowMs - attempt.getStartedAtMs() < maxCallMs) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isKnownToBeFulfilled(ObligationRecorded recorded) {
+    Outcome outcome = getRecord(recorded.getSettledOffset()).getObligationSettled().getOutcome();
+    return isFulfilment(outcome)
+        || recorded.getNoteOffsetsList().stream()
+            .anyMatch(offset -> isFulfilment(getRecord(offset).getObligationNote().getFinding()));
+  }
+
+  private static boolean isFulfilment(Outcome outcome) {
+    return outcome.getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED;
+  }
+
+  private static boolean isWellFormed(Outcome outcome) {
+    return switch (outcome.getCause()) {
+      case CAUSE_NONE -> isFulfilment(outcome);
+      case CAUSE_DEADLINE, CAUSE_CANCELLED, CAUSE_SUPERSEDED ->
+          outcome.getKind() == OutcomeKind.OUTCOME_KIND_EXPIRED;
+      case CAUSE_INVALID, CAUSE_DECLINED, CAUSE_OUTCOME_UNKNOWN ->
+          outcome.getKind() == OutcomeKind.OUTCOME_KIND_FAILED;
+      case UNRECOGNIZED -> false;
+    };
+  }
+
+  private boolean isObligation(long offset) {
+    StreamRecord record = stream.state.findRecord(stream.keys, offset);
+    return record != null && record.hasObligationRecorded();
+  }
+
+  private StreamRecord getRecord(long offset) {
+    return stream.state.getRecord(stream.keys, offset);
+  }
+
+  private ObligationRecorded getRecorded(long offset) {
+    return getRecord(offset).getObligationRecorded();
+  }
+
+  private OperatorAction.Builder createAction(String action) {
+    return OperatorAction.newBuilder()
+        .setAction(action)
+        .setOperator(request.getOperator())
+        .setComment(request.getComment());
+  }
+
+  private void appendAction(OperatorAction.Builder action) {
+    stream.appendRecord(stream.createRecord().setOperatorAction(action).build());
+  }
+
+  private CommandResult rejectUnlessObligation(long offset, String conflictMessage) {
+    return isObligation(offset)
+        ? rejectAsConflict(conflictMessage)
+        : reject(ErrorCode.ERROR_CODE_NOT_FOUND, "No obligation is recorded at offset " + offset);
+  }
+
+  private static CommandResult rejectAsConflict(String message) {
+    return reject(ErrorCode.ERROR_CODE_CONFLICT, message);
+  }
+
+  private static CommandResult reject(ErrorCode code, String message) {
+    return new CommandResult.Rejected(code, message);
+  }
+}

@@ -1,0 +1,238 @@
+package dev.surety.core.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import dev.surety.core.effect.Attempts;
+import dev.surety.core.effect.EffectRules;
+import dev.surety.core.store.BaseStore;
+import dev.surety.core.store.BufferedStore;
+import dev.surety.core.store.Key;
+import dev.surety.protocol.Backfill;
+import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.LaneEnds;
+import dev.surety.protocol.OffsetValue;
+import dev.surety.protocol.OpenObligation;
+import dev.surety.protocol.PartitionHeader;
+import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.ProviderCounts;
+import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.StateEntry;
+import dev.surety.protocol.StreamHead;
+import dev.surety.protocol.StreamRecord;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A partition's replicated state. Its public methods only read; this package changes it. */
+public final class PartitionState {
+  final BufferedStore store;
+
+  private final Map<String, ProviderDefinition> providers = new HashMap<>();
+  private final Map<String, ProcessorDefinition> processors = new HashMap<>();
+  private final Map<String, ProviderCounts.Builder> counts = new HashMap<>();
+  private PartitionHeader header;
+  private long appliedIndex;
+  private long bufferedBytes;
+
+  PartitionState(BaseStore base) {
+    store = new BufferedStore(base);
+    OffsetValue index = store.get(Table.APPLIED_INDEX.createKey(), OffsetValue.parser());
+    appliedIndex = index == null ? 0 : index.getOffset();
+    header =
+        Objects.requireNonNullElse(
+            store.get(Table.HEADER.createKey(), PartitionHeader.parser()),
+            PartitionHeader.getDefaultInstance());
+    indexConfiguration();
+  }
+
+  public long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  public ClusterConfiguration getConfiguration() {
+    return header.getConfiguration();
+  }
+
+  public @Nullable Backfill getBackfill() {
+    return header.hasBackfill() ? header.getBackfill() : null;
+  }
+
+  public @Nullable ProviderDefinition findProvider(String name) {
+    return providers.get(name);
+  }
+
+  public ProcessorDefinition getProcessor(String id) {
+    return requireStored(processors.get(id), "processor", id);
+  }
+
+  /** Returns the definition that the obligation's next call uses. */
+  public ProviderDefinition getProvider(OpenObligation obligation) {
+    String name = obligation.getProvider();
+    ProviderDefinition current = requireStored(providers.get(name), "provider", name);
+    long version = obligation.getPinnedProviderVersion();
+    if (version == current.getVersion() || !EffectRules.isPinned(obligation)) {
+      return current;
+    }
+    Key key = Table.PROVIDER_VERSIONS.createKey(version, name.getBytes(UTF_8));
+    return requireStored(store.get(key, ProviderDefinition.parser()), name + " version", version);
+  }
+
+  public Map<String, ProviderCounts> getProviderCounts() {
+    Map<String, ProviderCounts> result = new TreeMap<>();
+    counts.forEach((name, builder) -> result.put(name, builder.build()));
+    return result;
+  }
+
+  /** Returns an empty head for a stream that has no record. */
+  public StreamHead getHead(StreamKeys keys) {
+    return Objects.requireNonNullElse(
+        store.get(keys.createKey(Table.STREAMS), StreamHead.parser()),
+        StreamHead.getDefaultInstance());
+  }
+
+  public @Nullable Checkpoint findCheckpoint(StreamKeys keys, String processorId) {
+    for (Checkpoint checkpoint : getHead(keys).getCheckpointsList()) {
+      if (checkpoint.getProcessorId().equals(processorId)) {
+        return checkpoint;
+      }
+    }
+    return null;
+  }
+
+  /** Whether the checkpoint has events to process or a state to rebuild. */
+  public boolean isBehind(Checkpoint checkpoint) {
+    return checkpoint.getCursor() < checkpoint.getPendingEnd() || needsRebuild(checkpoint);
+  }
+
+  public boolean needsRebuild(Checkpoint checkpoint) {
+    return checkpoint.getStateVersion()
+        < getProcessor(checkpoint.getProcessorId()).getStateVersion();
+  }
+
+  /** Returns the inline entries, then the spilled ones. */
+  public List<StateEntry> getProcessorState(StreamKeys keys, Checkpoint checkpoint) {
+    if (checkpoint.getSpilledEntryCount() == 0) {
+      return checkpoint.getInlineStateList();
+    }
+    List<StateEntry> entries = new ArrayList<>(checkpoint.getInlineStateList());
+    Key prefix = keys.createKey(Table.SPILLED_STATE, checkpoint.getProcessorId(), "");
+    store.scanAll(prefix, StateEntry.parser()).forEach(entry -> entries.add(entry.value()));
+    return entries;
+  }
+
+  public @Nullable StreamRecord findRecord(StreamKeys keys, long offset) {
+    return store.get(keys.createKey(Table.RECORDS, offset), StreamRecord.parser());
+  }
+
+  public StreamRecord getRecord(StreamKeys keys, long offset) {
+    return requireStored(findRecord(keys, offset), "record at offset", offset);
+  }
+
+  public @Nullable LaneEnds findLane(StreamKeys keys, String provider, String target) {
+    return store.get(keys.createKey(Table.LANES, provider, target), LaneEnds.parser());
+  }
+
+  public @Nullable OpenObligation findOpenObligation(StreamKeys keys, long offset) {
+    OpenObligation stored =
+        store.get(keys.createKey(Table.OPEN_OBLIGATIONS, offset), OpenObligation.parser());
+    return stored == null ? null : accountForRecovery(stored);
+  }
+
+  public OpenObligation getOpenObligation(StreamKeys keys, long offset) {
+    return requireStored(findOpenObligation(keys, offset), "open obligation at offset", offset);
+  }
+
+  /** Work that predates a forced recovery may have had attempts that the log has forgotten. */
+  public OpenObligation accountForRecovery(OpenObligation stored) {
+    int recoveryCount = getConfiguration().getRecoveryCount();
+    if (stored.getRecoveryCount() >= recoveryCount) {
+      return stored;
+    }
+    return Attempts.assumeForgottenAttempt(stored, getProvider(stored), header.getRecoveredAtMs())
+        .toBuilder()
+        .setRecoveryCount(recoveryCount)
+        .build();
+  }
+
+  /** Scans the keys with {@code prefix}, starting at {@code from} unless that is null. */
+  public <T extends MessageLite> BufferedStore.Page<T> scan(
+      Key prefix, @Nullable Key from, int limit, Parser<T> parser) {
+    Key end = prefix.getPrefixEnd();
+    Key start = from == null || from.compareTo(prefix) < 0 ? prefix : from;
+    return start.compareTo(end) >= 0
+        ? new BufferedStore.Page<>(List.of(), null)
+        : store.scan(start, end, limit, parser);
+  }
+
+  /** Returns how many keys were read from the base store so far. */
+  public long getBaseReadCount() {
+    return store.getBaseReadCount();
+  }
+
+  PartitionHeader getHeader() {
+    return header;
+  }
+
+  void setHeader(PartitionHeader newHeader) {
+    header = newHeader;
+    store.put(Table.HEADER.createKey(), header);
+    indexConfiguration();
+  }
+
+  ProviderCounts.Builder editCounts(String provider) {
+    return requireStored(counts.get(provider), "provider", provider);
+  }
+
+  void setAppliedIndex(long index) {
+    appliedIndex = index;
+  }
+
+  /** Counts a value that can be large towards the size of the write-back buffer. */
+  void countBufferedBytes(MessageLite value) {
+    bufferedBytes += value.getSerializedSize();
+  }
+
+  long getBufferedBytes() {
+    return bufferedBytes;
+  }
+
+  /** Must be called between log entries, so that the stored index matches the stored state. */
+  void flush() {
+    counts.forEach(
+        (name, value) -> store.put(Table.PROVIDER_COUNTS.createKey(name), value.build()));
+    store.put(
+        Table.APPLIED_INDEX.createKey(), OffsetValue.newBuilder().setOffset(appliedIndex).build());
+    store.flush();
+    bufferedBytes = 0;
+  }
+
+  private void indexConfiguration() {
+    for (ProviderDefinition provider : getConfiguration().getProvidersList()) {
+      providers.put(provider.getName(), provider);
+      counts.computeIfAbsent(provider.getName(), this::loadCounts);
+    }
+    for (ProcessorDefinition processor : getConfiguration().getProcessorsList()) {
+      processors.put(processor.getId(), processor);
+    }
+  }
+
+  private ProviderCounts.Builder loadCounts(String provider) {
+    ProviderCounts stored =
+        store.get(Table.PROVIDER_COUNTS.createKey(provider), ProviderCounts.parser());
+    return stored == null ? ProviderCounts.newBuilder() : stored.toBuilder();
+  }
+
+  private static <T> T requireStored(@Nullable T value, String kind, Object name) {
+    if (value == null) {
+      throw new IllegalStateException("Partition state: expected " + kind + " " + name);
+    }
+    return value;
+  }
+}

@@ -1,0 +1,85 @@
+package dev.surety.core.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.surety.core.store.Key;
+import dev.surety.protocol.StreamHash;
+import java.nio.ByteBuffer;
+
+/**
+ * The store keys of one stream: a table byte, the stream's hash, its length-prefixed name, and then
+ * the table's own fields. docs/storage-format.md lists the tables.
+ */
+public final class StreamKeys {
+  private static final int NAME_START = 1 + Integer.BYTES;
+
+  private final String stream;
+  private final byte[] prefix;
+
+  public StreamKeys(String stream) {
+    this.stream = stream;
+    byte[] name = stream.getBytes(UTF_8);
+    prefix =
+        ByteBuffer.allocate(Integer.BYTES + Short.BYTES + name.length)
+            .putInt(StreamHash.hashStream(name))
+            .putShort((short) name.length)
+            .put(name)
+            .array();
+  }
+
+  public String getStream() {
+    return stream;
+  }
+
+  /** Returns the stream's key in a table with one entry a stream, else its entries' prefix. */
+  public Key createKey(Table table) {
+    return new Key(allocateKey(table, 0).array());
+  }
+
+  public Key createKey(Table table, long offset) {
+    return new Key(allocateKey(table, Long.BYTES).putLong(offset).array());
+  }
+
+  /** With an empty {@code name}, returns the prefix of all keys in {@code scope}. */
+  public Key createKey(Table table, String scope, String name) {
+    byte[] scopeBytes = scope.getBytes(UTF_8);
+    byte[] nameBytes = name.getBytes(UTF_8);
+    return new Key(
+        allocateKey(table, Short.BYTES + scopeBytes.length + nameBytes.length)
+            .putShort((short) scopeBytes.length)
+            .put(scopeBytes)
+            .put(nameBytes)
+            .array());
+  }
+
+  public static String parseStream(Key key) {
+    return readText(ByteBuffer.wrap(key.getBytes()).position(NAME_START));
+  }
+
+  public static long parseOffset(Key key) {
+    return ByteBuffer.wrap(key.getBytes()).getLong(key.getBytes().length - Long.BYTES);
+  }
+
+  public static String parseScope(Key key) {
+    ByteBuffer buffer = ByteBuffer.wrap(key.getBytes()).position(NAME_START);
+    readText(buffer);
+    return readText(buffer);
+  }
+
+  public static String parseName(Key key) {
+    ByteBuffer buffer = ByteBuffer.wrap(key.getBytes()).position(NAME_START);
+    readText(buffer);
+    readText(buffer);
+    return new String(key.getBytes(), buffer.position(), buffer.remaining(), UTF_8);
+  }
+
+  private ByteBuffer allocateKey(Table table, int suffixLength) {
+    return ByteBuffer.allocate(1 + prefix.length + suffixLength).put(table.getTag()).put(prefix);
+  }
+
+  private static String readText(ByteBuffer buffer) {
+    byte[] text = new byte[buffer.getShort()];
+    buffer.get(text);
+    return new String(text, UTF_8);
+  }
+}

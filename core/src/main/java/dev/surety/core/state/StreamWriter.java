@@ -1,0 +1,192 @@
+package dev.surety.core.state;
+
+import dev.surety.core.record.EventFilter;
+import dev.surety.core.store.BufferedStore;
+import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.CheckpointCondition;
+import dev.surety.protocol.OffsetValue;
+import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.StartPosition;
+import dev.surety.protocol.StreamHead;
+import dev.surety.protocol.StreamRecord;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One command's access to one stream. It keeps the head, the checkpoints and their indexes
+ * consistent with the records. A command checks all its preconditions before its first change.
+ */
+final class StreamWriter {
+  /** The value of an index entry whose key says everything. */
+  static final OffsetValue EMPTY_VALUE = OffsetValue.getDefaultInstance();
+
+  final PartitionState state;
+  final BufferedStore store;
+  final StreamKeys keys;
+  final StateObserver observer;
+  final long nowMs;
+
+  private StreamHead.@Nullable Builder head;
+  private boolean changed;
+
+  StreamWriter(PartitionState state, String stream, StateObserver observer, long nowMs) {
+    this.state = state;
+    this.store = state.store;
+    this.keys = new StreamKeys(stream);
+    this.observer = observer;
+    this.nowMs = nowMs;
+  }
+
+  long getNextOffset() {
+    return getHead().getNextOffset();
+  }
+
+  long getOpenObligationCount() {
+    return getHead().getOpenObligationCount();
+  }
+
+  void addOpenObligationCount(int delta) {
+    getHead().setOpenObligationCount(getOpenObligationCount() + delta);
+    changed = true;
+  }
+
+  /** Returns a record with the command's time, for an input from outside the runtime. */
+  StreamRecord.Builder createRecord() {
+    return createRecord(state.getConfiguration().getRecoveryCount());
+  }
+
+  StreamRecord.Builder createRecord(int recoveryCount) {
+    return StreamRecord.newBuilder().setTimeMs(nowMs).setRecoveryCount(recoveryCount);
+  }
+
+  /**
+   * Appends {@code record}, makes it pending for each processor that sees it, returns its offset.
+   */
+  long appendRecord(StreamRecord record) {
+    long offset = getNextOffset();
+    getHead().setNextOffset(offset + 1);
+    changed = true;
+    store.insert(keys.createKey(Table.RECORDS, offset), record);
+    state.countBufferedBytes(record);
+    for (ProcessorDefinition processor : state.getConfiguration().getProcessorsList()) {
+      if (EventFilter.matches(processor, record)) {
+        markPending(processor, offset);
+      }
+    }
+    return offset;
+  }
+
+  /** Replaces the fields of a record that are not part of its CloudEvent. */
+  void replaceRecord(long offset, StreamRecord.Builder builder) {
+    StreamRecord record = builder.build();
+    store.put(keys.createKey(Table.RECORDS, offset), record);
+    state.countBufferedBytes(record);
+  }
+
+  @Nullable Checkpoint findCheckpoint(String processorId) {
+    int index = findCheckpointIndex(processorId);
+    return index < 0 ? null : getHead().getCheckpoints(index);
+  }
+
+  /** Returns the checkpoint only if it is still the one that {@code condition} describes. */
+  @Nullable Checkpoint findCheckpoint(CheckpointCondition condition) {
+    Checkpoint checkpoint = findCheckpoint(condition.getProcessorId());
+    boolean matches =
+        checkpoint != null
+            && checkpoint.getCursor() == condition.getCursor()
+            && checkpoint.getEpoch() == condition.getEpoch();
+    return matches ? checkpoint : null;
+  }
+
+  void setCheckpoint(Checkpoint.Builder checkpoint) {
+    int index = findCheckpointIndex(checkpoint.getProcessorId());
+    boolean hadFailure = index >= 0 && getHead().getCheckpoints(index).hasFailure();
+    if (checkpoint.hasFailure() && !hadFailure) {
+      store.insert(keys.createKey(Table.FAILURES, checkpoint.getProcessorId(), ""), EMPTY_VALUE);
+    } else if (hadFailure && !checkpoint.hasFailure()) {
+      store.delete(keys.createKey(Table.FAILURES, checkpoint.getProcessorId(), ""));
+    }
+    if (index < 0) {
+      getHead().addCheckpoints(checkpoint);
+    } else {
+      getHead().setCheckpoints(index, checkpoint);
+    }
+    changed = true;
+  }
+
+  /** Brings an existing stream up to date with the registered processors. */
+  void refreshCheckpoints() {
+    changed |= getNextOffset() > 0;
+  }
+
+  /** Stores the head if the command changed it. */
+  void finish() {
+    if (!changed) {
+      return;
+    }
+    StreamHead.Builder result = getHead();
+    boolean behind = false;
+    for (int index = 0; index < result.getCheckpointsCount() && !behind; index++) {
+      behind = state.isBehind(result.getCheckpoints(index));
+    }
+    if (behind && !result.getBehind()) {
+      store.insert(keys.createKey(Table.BEHIND_STREAMS), EMPTY_VALUE);
+    } else if (!behind && result.getBehind()) {
+      store.delete(keys.createKey(Table.BEHIND_STREAMS));
+    }
+    store.put(keys.createKey(Table.STREAMS), result.setBehind(behind).build());
+    observer.onStreamChanged(keys.getStream(), behind);
+  }
+
+  private StreamHead.Builder getHead() {
+    if (head == null) {
+      head = state.getHead(keys).toBuilder();
+      addEarliestCheckpoints(head);
+    }
+    return head;
+  }
+
+  /** A processor that was registered after the stream's last change may have to see all of it. */
+  private void addEarliestCheckpoints(StreamHead.Builder builder) {
+    List<ProcessorDefinition> processors = state.getConfiguration().getProcessorsList();
+    for (int index = builder.getKnownProcessorCount(); index < processors.size(); index++) {
+      ProcessorDefinition processor = processors.get(index);
+      if (startsAtEarliest(processor) && builder.getNextOffset() > 0) {
+        builder.addCheckpoints(createCheckpoint(processor).setPendingEnd(builder.getNextOffset()));
+      }
+    }
+    builder.setKnownProcessorCount(processors.size());
+  }
+
+  private void markPending(ProcessorDefinition processor, long offset) {
+    Checkpoint checkpoint = findCheckpoint(processor.getId());
+    Checkpoint.Builder result =
+        checkpoint != null
+            ? checkpoint.toBuilder()
+            : createCheckpoint(processor).setStartOffset(startsAtEarliest(processor) ? 0 : offset);
+    if (result.getCursor() >= result.getPendingEnd()) {
+      result.setCursor(offset); // No record since the cursor concerns this processor.
+    }
+    setCheckpoint(result.setPendingEnd(offset + 1));
+  }
+
+  private int findCheckpointIndex(String processorId) {
+    StreamHead.Builder builder = getHead();
+    for (int index = 0; index < builder.getCheckpointsCount(); index++) {
+      if (builder.getCheckpoints(index).getProcessorId().equals(processorId)) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  private static Checkpoint.Builder createCheckpoint(ProcessorDefinition processor) {
+    return Checkpoint.newBuilder()
+        .setProcessorId(processor.getId())
+        .setStateVersion(processor.getStateVersion());
+  }
+
+  static boolean startsAtEarliest(ProcessorDefinition processor) {
+    return processor.getStartPosition() == StartPosition.START_POSITION_EARLIEST;
+  }
+}

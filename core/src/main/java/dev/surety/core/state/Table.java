@@ -1,0 +1,70 @@
+package dev.surety.core.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.surety.core.store.Key;
+import java.nio.ByteBuffer;
+
+/** The tables of a partition's store. A tag is the first byte of a key and can never change. */
+public enum Table {
+  /** One OffsetValue: the index of the last log entry that the store includes. */
+  APPLIED_INDEX('A'),
+  /** One PartitionHeader. */
+  HEADER('C'),
+  /** Version and provider name to ProviderDefinition. */
+  PROVIDER_VERSIONS('P'),
+  /** Provider name to ProviderCounts. */
+  PROVIDER_COUNTS('N'),
+  /** Stream to StreamHead. */
+  STREAMS('S'),
+  /** Stream and offset to StreamRecord. */
+  RECORDS('R'),
+  /** Stream, source and id to OffsetValue. */
+  EVENT_IDS('I'),
+  /** Stream, provider and target to LaneEnds. */
+  LANES('L'),
+  /** Stream, processor and supersede key to the OffsetValue of an open obligation. */
+  SUPERSEDE_KEYS('K'),
+  /** Stream, processor and name to PendingTimer. */
+  TIMERS('T'),
+  /** The streams with a processor that is behind. */
+  BEHIND_STREAMS('b'),
+  /** Due time, then the key in TIMERS. */
+  DUE_TIMERS('d'),
+  /** The streams and processors whose checkpoint has a failure. */
+  FAILURES('f'),
+  /** Stream and offset to OpenObligation. */
+  OPEN_OBLIGATIONS('o'),
+  /** Stream, processor and key to StateEntry, for state that does not fit in the checkpoint. */
+  SPILLED_STATE('s'),
+  /** The streams and offsets of the obligations whose outcome_unknown needs a person. */
+  UNKNOWN_OUTCOMES('u');
+
+  private final byte tag;
+
+  Table(char tag) {
+    this.tag = (byte) tag;
+  }
+
+  byte getTag() {
+    return tag;
+  }
+
+  /** Returns the prefix of all the table's keys, which is the key if it has only one. */
+  public Key createKey() {
+    return new Key(new byte[] {tag});
+  }
+
+  public Key createKey(long number, byte[] suffix) {
+    return new Key(
+        ByteBuffer.allocate(1 + Long.BYTES + suffix.length)
+            .put(tag)
+            .putLong(number)
+            .put(suffix)
+            .array());
+  }
+
+  Key createKey(String name) {
+    return new Key(((char) tag + name).getBytes(UTF_8));
+  }
+}

@@ -1,0 +1,65 @@
+package dev.surety.core.state;
+
+import dev.surety.core.store.Key;
+import dev.surety.protocol.FireTimer;
+import dev.surety.protocol.PendingTimer;
+import dev.surety.protocol.TimerChange;
+import dev.surety.protocol.TimerFired;
+
+/** Sets, cancels and fires the durable timers of processors. */
+final class TimerApplier {
+  private TimerApplier() {}
+
+  static void applyChange(
+      StreamWriter stream,
+      String processorId,
+      TimerChange change,
+      String eventId,
+      int recoveryCount) {
+    Key key = stream.keys.createKey(Table.TIMERS, processorId, change.getName());
+    PendingTimer old = stream.store.get(key, PendingTimer.parser());
+    if (old != null) {
+      deleteTimer(stream, key, old);
+    }
+    if (change.hasDueAtMs()) {
+      PendingTimer timer =
+          PendingTimer.newBuilder()
+              .setDueAtMs(change.getDueAtMs())
+              .setDataJson(change.getDataJson())
+              .setEventId(eventId)
+              .setRecoveryCount(recoveryCount)
+              .build();
+      stream.store.insert(key, timer);
+      stream.store.insert(createDueKey(key, timer), StreamWriter.EMPTY_VALUE);
+      stream.state.countBufferedBytes(timer);
+      stream.observer.onTimerSet(timer.getDueAtMs());
+    }
+  }
+
+  static CommandResult applyFire(StreamWriter stream, FireTimer command) {
+    Key key = stream.keys.createKey(Table.TIMERS, command.getProcessorId(), command.getName());
+    PendingTimer timer = stream.store.get(key, PendingTimer.parser());
+    if (timer == null || timer.getDueAtMs() > stream.nowMs) {
+      return CommandResult.STALE;
+    }
+    deleteTimer(stream, key, timer);
+    TimerFired.Builder fired =
+        TimerFired.newBuilder()
+            .setProcessorId(command.getProcessorId())
+            .setName(command.getName())
+            .setDataJson(timer.getDataJson())
+            .setDueAtMs(timer.getDueAtMs())
+            .setEventId(timer.getEventId());
+    stream.appendRecord(stream.createRecord(timer.getRecoveryCount()).setTimerFired(fired).build());
+    return CommandResult.APPLIED;
+  }
+
+  private static void deleteTimer(StreamWriter stream, Key key, PendingTimer timer) {
+    stream.store.delete(key);
+    stream.store.delete(createDueKey(key, timer));
+  }
+
+  private static Key createDueKey(Key key, PendingTimer timer) {
+    return Table.DUE_TIMERS.createKey(timer.getDueAtMs(), key.getBytes());
+  }
+}
