@@ -1,0 +1,73 @@
+package dev.surety.cli;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The {@code surety} command. */
+@Command(
+    name = "surety",
+    description = "Event streams whose processors cause side effects exactly once.",
+    mixinStandardHelpOptions = true,
+    versionProvider = Main.Version.class,
+    usageHelpAutoWidth = true,
+    scope = ScopeType.INHERIT)
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine(arguments).execute(arguments));
+  }
+
+  /** Returns the subcommands by name. */
+  private static Map<String, Supplier<Object>> listCommands() {
+    Map<String, Supplier<Object>> commands = new TreeMap<>();
+    return commands;
+  }
+
+  /** Loads only the named subcommand if there is one, because reflection slows every start. */
+  static CommandLine createCommandLine(String[] arguments) {
+    Map<String, Supplier<Object>> commands = listCommands();
+    if (arguments.length > 0 && commands.containsKey(arguments[0])) {
+      commands.keySet().removeIf(name -> !name.equals(arguments[0]));
+    }
+    var commandLine = new CommandLine(new Main());
+    commands.forEach((name, factory) -> commandLine.addSubcommand(name, factory.get()));
+    return commandLine
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler((error, ignored) -> reportUsageError(error))
+        .setExecutionExceptionHandler((error, failed, ignored) -> reportFailure(error, failed));
+  }
+
+  private static int reportUsageError(ParameterException error) {
+    CommandLine command = error.getCommandLine();
+    String name = command.getCommandSpec().qualifiedName();
+    command.getErr().println(name + ": " + error.getMessage());
+    UnmatchedArgumentException.printSuggestions(error, command.getErr());
+    command.getErr().println("Run '" + name + " --help' for the options.");
+    return CommandLine.ExitCode.USAGE;
+  }
+
+  private static int reportFailure(Exception error, CommandLine command) {
+    String message = error.getMessage() == null ? error.toString() : error.getMessage();
+    command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + message);
+    if (System.getenv("SURETY_DEBUG") != null) {
+      error.printStackTrace(command.getErr());
+    }
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+
+  /** Reads the version from the jar's manifest. */
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"surety " + Main.class.getPackage().getImplementationVersion()};
+    }
+  }
+}

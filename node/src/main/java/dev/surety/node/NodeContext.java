@@ -1,0 +1,31 @@
+package dev.surety.node;
+
+import dev.surety.core.port.Clock;
+import dev.surety.raft.PeerNetwork;
+import io.vertx.core.Context;
+import io.vertx.core.Vertx;
+import java.util.List;
+
+/**
+ * The services of a running node that its HTTP API and its worker gateway use.
+ *
+ * @param eventLoops one context for each event loop
+ * @param clusterToken the content of the token file, which has every scope
+ */
+public record NodeContext(
+    String nodeId,
+    Vertx vertx,
+    List<Context> eventLoops,
+    Clock clock,
+    PeerNetwork network,
+    RequestRouter router,
+    MetadataService metadata,
+    StatusService status,
+    WorkerRegistry workers,
+    String clusterToken) {
+  /** Omits the token. */
+  @Override
+  public String toString() {
+    return "NodeContext[nodeId=" + nodeId + "]";
+  }
+}
