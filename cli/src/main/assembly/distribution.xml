@@ -5,13 +5,6 @@
     <format>dir</format>
   </formats>
   <includeBaseDirectory>false</includeBaseDirectory>
-  <files>
-    <file>
-      <!-- Rewritten by every build, so bin/surety compares the sources with its time. -->
-      <source>src/main/assembly/VERSION</source>
-      <filtered>true</filtered>
-    </file>
-  </files>
   <fileSets>
     <fileSet>
       <directory>src/main/distribution/bin</directory>
