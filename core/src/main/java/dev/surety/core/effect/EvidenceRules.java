@@ -53,6 +53,11 @@ public final class EvidenceRules {
     boolean answersSend = evidence.getCallKind() == CallKind.CALL_KIND_SEND;
     // A refusal counts once, for its own attempt, and only while that attempt is open.
     boolean awaited = answersSend && isAwaitingReply(obligation, evidence.getAttemptNumber());
+    // A provider can forget a decline with its key, so it says nothing about a later attempt.
+    boolean declineCounts =
+        answersSend
+            ? awaited
+            : evidence.getAttemptNumber() == obligation.getHistory().getAttemptCount();
     boolean staysOpen = !CONCLUSIVE_KINDS.contains(evidence.getKind());
     OpenObligation answered =
         awaited
@@ -65,7 +70,7 @@ public final class EvidenceRules {
       case EVIDENCE_KIND_APPLIED ->
           new Transition(answered, createFulfilment(evidence, EffectRules.isWithdrawn(obligation)));
       case EVIDENCE_KIND_DECLINED ->
-          awaited || !answersSend
+          declineCounts
               ? new Transition(answered, createRejection(Cause.CAUSE_DECLINED, evidence))
               : keepOpen(obligation);
       case EVIDENCE_KIND_ABORTED ->
@@ -79,7 +84,7 @@ public final class EvidenceRules {
           awaited ? applyInvalid(answered, evidence) : keepOpen(obligation);
       case EVIDENCE_KIND_DECLINED_PENDING_ABORT ->
           keepOpen(
-              contract.getAbort() && (awaited || !answersSend)
+              contract.getAbort() && declineCounts
                   ? EffectRules.withdraw(answered, Cause.CAUSE_DECLINED, evidence.getMessage())
                   : answered);
       case EVIDENCE_KIND_NOT_SENT ->

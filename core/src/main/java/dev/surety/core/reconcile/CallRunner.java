@@ -225,7 +225,7 @@ final class CallRunner {
     Evidence.Builder evidence =
         reply.toBuilder()
             .setCallKind(call.kind())
-            .setAttemptNumber(call.attempt() == null ? 0 : call.attempt().getNumber())
+            .setAttemptNumber(call.obligation().getHistory().getAttemptCount())
             .clearLapsedAttemptNumbers()
             .setMessage(
                 InputValidator.truncateMessage(reply.getMessage(), Limits.MAX_MESSAGE_LENGTH));

@@ -1,0 +1,257 @@
+package dev.surety.simulation.explore;
+
+import dev.surety.core.effect.Attempts;
+import dev.surety.core.effect.EffectRules;
+import dev.surety.core.effect.EvidenceRules;
+import dev.surety.core.effect.Step;
+import dev.surety.protocol.CallKind;
+import dev.surety.protocol.Cause;
+import dev.surety.protocol.Contract;
+import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.OpenObligation;
+import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.Sender;
+import dev.surety.simulation.explore.World.Item;
+import dev.surety.simulation.explore.World.KeyRecord;
+import dev.surety.simulation.explore.World.Message;
+import dev.surety.simulation.explore.World.Remote;
+import dev.surety.simulation.explore.World.Reply;
+import dev.surety.simulation.explore.World.Request;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Explores every interleaving of the production effect rules with a provider, within bounds. Any
+ * request or reply can be lost or delayed without limit, and a reply can be applied twice, which
+ * also covers crashed and paused leaders.
+ */
+public final class Explorer {
+  private static final long DEADLINE_MS = 1_000;
+  private static final long FAR_FUTURE_MS = 1L << 50;
+
+  /**
+   * @param attemptCount for the head of the lane; the obligation behind it gets one
+   * @param messageCount requests and replies in flight at once
+   */
+  public record Bounds(int attemptCount, int messageCount) {}
+
+  /**
+   * @param violation the broken promise and the shortest trace to it, or null
+   */
+  public record Result(int stateCount, @Nullable String violation) {}
+
+  private final Contract contract;
+  private final ProviderDefinition provider;
+  private final ProviderModel providerModel;
+  private final Bounds bounds;
+
+  /** The durations in {@code contract} must be longer than one second. */
+  public Explorer(Contract contract, Bounds bounds) {
+    this.contract = contract;
+    this.bounds = bounds;
+    provider =
+        ProviderDefinition.newBuilder().setContract(contract).setDoubtTimeoutMs(1L << 40).build();
+    providerModel = new ProviderModel(contract);
+  }
+
+  public Result explore() {
+    OpenObligation head = OpenObligation.newBuilder().setExpiresAtMs(DEADLINE_MS).build();
+    OpenObligation second = head.toBuilder().setPreviousOffset(0).build();
+    var initial =
+        new World(
+            List.of(
+                new Item(head, null, 0, Remote.UNTOUCHED),
+                new Item(second, null, 0, Remote.UNTOUCHED)),
+            Set.of(),
+            false);
+    Map<World, World> parents = new HashMap<>(Map.of(initial, initial));
+    Deque<World> queue = new ArrayDeque<>(List.of(initial));
+    while (!queue.isEmpty()) {
+      World world = queue.removeFirst();
+      String violation = world.findViolation();
+      if (violation != null) {
+        return new Result(parents.size(), violation + " after " + getTrace(parents, world));
+      }
+      listSteps(
+          world,
+          (label, next) -> {
+            if (next.messages().size() <= bounds.messageCount()
+                && parents.putIfAbsent(next, world) == null) {
+              queue.addLast(next);
+            }
+          });
+    }
+    return new Result(parents.size(), null);
+  }
+
+  private void listSteps(World world, BiConsumer<String, World> steps) {
+    for (int index = 0; index < world.lane().size(); index++) {
+      OpenObligation open = world.lane().get(index).open();
+      if (open != null) {
+        listReconcilerSteps(world, index, open, steps);
+        listClockSteps(world, index, open, steps);
+      }
+      providerModel.listOwnSteps(world, index, steps);
+    }
+    for (Message message : world.messages()) {
+      World rest = world.removeMessage(message);
+      steps.accept("network loses a message", rest);
+      switch (message) {
+        case Request request -> {
+          providerModel.listDeliveries(rest, request, steps);
+          listSenderReports(world, request, steps);
+        }
+        case Reply reply -> {
+          steps.accept("reply is applied", applyReply(rest, reply));
+          steps.accept("reply is applied and stays in flight", applyReply(world, reply));
+        }
+      }
+    }
+  }
+
+  private void listReconcilerSteps(
+      World world, int index, OpenObligation open, BiConsumer<String, World> steps) {
+    Item item = world.lane().get(index);
+    List<Integer> lapsed = IntStream.rangeClosed(1, item.lapsedThrough()).boxed().toList();
+    int attemptCount = open.getHistory().getAttemptCount();
+    // doubt_timeout, and without request_lifetime key_retention, outlast every request.
+    boolean quiet = item.lapsedThrough() == attemptCount && item.remote().workingCount() == 0;
+    if (EffectRules.decideStep(open, provider, quiet ? FAR_FUTURE_MS : 0, lapsed, true)
+        == Step.GIVE_UP) {
+      steps.accept(
+          "give up " + index,
+          world.settle(index, EffectRules.createFailure(Cause.CAUSE_OUTCOME_UNKNOWN, "")));
+    }
+    for (boolean lookedUp : new boolean[] {true, false}) {
+      Step step = EffectRules.decideStep(open, provider, 0, lapsed, lookedUp);
+      String label = step + " " + index;
+      String handle = open.getHandle();
+      switch (step) {
+        case SETTLE_WITHDRAWN ->
+            steps.accept(label, world.settle(index, EffectRules.getWithdrawalOutcome(open)));
+        case SEND -> {
+          if (attemptCount < (index == 0 ? bounds.attemptCount() : 1)) {
+            OpenObligation started =
+                Attempts.startAttempt(open, provider, Sender.getDefaultInstance(), 0);
+            Remote remote = item.remote();
+            // The new attempt's effect can lag, but an earlier one stays visible.
+            boolean visible =
+                remote.visible() && (remote.effectCount() > 0 || remote.key() != KeyRecord.NONE);
+            var lagging =
+                new Remote(
+                    remote.key(),
+                    remote.effectCount(),
+                    remote.workingCount(),
+                    visible,
+                    remote.handle());
+            steps.accept(
+                label,
+                world
+                    .withItem(index, item.withOpen(started).withRemote(lagging))
+                    .addMessage(
+                        new Request(index, CallKind.CALL_KIND_SEND, attemptCount + 1, 0, handle)));
+          }
+        }
+        case LOOKUP ->
+            steps.accept(
+                label,
+                world.addMessage(
+                    new Request(
+                        index,
+                        CallKind.CALL_KIND_LOOKUP,
+                        attemptCount,
+                        item.lapsedThrough(),
+                        handle)));
+        case ABORT ->
+            steps.accept(
+                label,
+                world.addMessage(
+                    new Request(index, CallKind.CALL_KIND_ABORT, attemptCount, 0, handle)));
+        case PREPARE ->
+            steps.accept(
+                label, world.addMessage(new Request(index, CallKind.CALL_KIND_PREPARE, 0, 0, "")));
+        case GIVE_UP, WAIT -> {}
+      }
+    }
+  }
+
+  private void listClockSteps(
+      World world, int index, OpenObligation open, BiConsumer<String, World> steps) {
+    Item item = world.lane().get(index);
+    BiConsumer<String, OpenObligation> change =
+        (label, next) -> steps.accept(label, world.withItem(index, item.withOpen(next)));
+    change.accept("deadline passes", EffectRules.advanceTime(open, contract, DEADLINE_MS, false));
+    if (index == 0) {
+      change.accept("key window closes", EffectRules.advanceTime(open, contract, 0, true));
+      if (EffectRules.canCancel(open, contract)) {
+        change.accept("cancel", EffectRules.withdraw(open, Cause.CAUSE_CANCELLED, ""));
+      }
+    }
+    int attemptCount = open.getHistory().getAttemptCount();
+    if (item.lapsedThrough() < attemptCount && !world.hasSendInFlight(index)) {
+      Remote remote = item.remote();
+      var visible =
+          new Remote(
+              remote.key(), remote.effectCount(), remote.workingCount(), true, remote.handle());
+      steps.accept(
+          "attempts lapse", world.withItem(index, new Item(open, null, attemptCount, visible)));
+    }
+  }
+
+  /** A timeout leaves the request in flight. A request that was never written is gone. */
+  private void listSenderReports(World world, Request request, BiConsumer<String, World> steps) {
+    if (request.kind() == CallKind.CALL_KIND_SEND) {
+      for (boolean written : new boolean[] {true, false}) {
+        EvidenceKind kind =
+            written ? EvidenceKind.EVIDENCE_KIND_UNKNOWN : EvidenceKind.EVIDENCE_KIND_NOT_SENT;
+        var report =
+            new Reply(request.index(), ProviderModel.createEvidence(request, kind).build());
+        steps.accept(
+            "sender reports " + kind,
+            applyReply(written ? world : world.removeMessage(request), report));
+      }
+    }
+  }
+
+  private World applyReply(World world, Reply reply) {
+    Item item = world.lane().get(reply.index());
+    OpenObligation open = item.open();
+    if (open == null) {
+      return world;
+    }
+    EvidenceRules.Transition transition =
+        EvidenceRules.applyEvidence(open, contract, reply.evidence());
+    return transition.outcome() != null
+        ? world.settle(reply.index(), transition.outcome())
+        : world.withItem(reply.index(), item.withOpen(transition.obligation()));
+  }
+
+  private List<String> getTrace(Map<World, World> parents, World last) {
+    List<String> labels = new ArrayList<>();
+    World world = last;
+    for (World parent = parents.get(world);
+        parent != null && !parent.equals(world);
+        parent = parents.get(world)) {
+      World child = world;
+      List<String> candidates = new ArrayList<>();
+      listSteps(
+          parent,
+          (label, next) -> {
+            if (next.equals(child)) {
+              candidates.add(label);
+            }
+          });
+      labels.addFirst(candidates.getFirst());
+      world = parent;
+    }
+    return labels;
+  }
+}

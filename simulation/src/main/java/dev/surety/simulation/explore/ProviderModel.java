@@ -1,0 +1,173 @@
+package dev.surety.simulation.explore;
+
+import dev.surety.protocol.Contract;
+import dev.surety.protocol.Evidence;
+import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.OpenObligation;
+import dev.surety.simulation.explore.World.Item;
+import dev.surety.simulation.explore.World.KeyRecord;
+import dev.surety.simulation.explore.World.Remote;
+import dev.surety.simulation.explore.World.Reply;
+import dev.surety.simulation.explore.World.Request;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** Everything that a provider may do without breaking its contract. */
+final class ProviderModel {
+  private final Contract contract;
+
+  ProviderModel(Contract contract) {
+    this.contract = contract;
+  }
+
+  /** Lists the ways to handle {@code request}, which {@code world} no longer has in flight. */
+  void listDeliveries(World world, Request request, BiConsumer<String, World> steps) {
+    Remote remote = world.lane().get(request.index()).remote();
+    BiConsumer<EvidenceKind, Remote> answer =
+        (kind, after) ->
+            steps.accept(
+                "provider answers " + request + " with " + kind,
+                updateRemote(world, request.index(), after)
+                    .addMessage(new Reply(request.index(), createEvidence(request, kind).build())));
+    switch (request.kind()) {
+      case CALL_KIND_SEND -> listSendReplies(selectObject(remote, request), answer);
+      case CALL_KIND_LOOKUP -> listLookupReplies(remote, answer);
+      case CALL_KIND_ABORT -> listAbortReplies(selectObject(remote, request), answer);
+      case CALL_KIND_PREPARE -> {
+        answer.accept(EvidenceKind.EVIDENCE_KIND_INVALID, remote);
+        for (String handle : List.of("first", "second")) {
+          Evidence.Builder prepared =
+              createEvidence(request, EvidenceKind.EVIDENCE_KIND_PREPARED).setHandle(handle);
+          steps.accept(
+              "provider prepares " + handle,
+              world.addMessage(new Reply(request.index(), prepared.build())));
+        }
+      }
+      case UNRECOGNIZED -> throw new IllegalArgumentException("kind: " + request.kind());
+    }
+  }
+
+  /** Lists what the provider does by itself: finish accepted work and prune keys. */
+  void listOwnSteps(World world, int index, BiConsumer<String, World> steps) {
+    Item item = world.lane().get(index);
+    Remote remote = item.remote();
+    if (remote.workingCount() > 0) {
+      for (KeyRecord result : List.of(KeyRecord.APPLIED, KeyRecord.DECLINED)) {
+        int effectCount = remote.effectCount() + (result == KeyRecord.APPLIED ? 1 : 0);
+        var after =
+            new Remote(
+                result, effectCount, remote.workingCount() - 1, remote.visible(), remote.handle());
+        steps.accept(
+            "provider finishes " + index + " as " + result, updateRemote(world, index, after));
+      }
+    }
+    OpenObligation open = item.open();
+    boolean prunable = remote.key() == KeyRecord.APPLIED || remote.key() == KeyRecord.DECLINED;
+    // The margin of half of key_retention outlasts every request.
+    if (contract.hasKeyRetentionMs()
+        && prunable
+        && (open == null || open.getKeyWindowClosed())
+        && !world.hasSendInFlight(index)) {
+      steps.accept(
+          "provider prunes key " + index,
+          updateRemote(world, index, remote.withKey(KeyRecord.NONE)));
+    }
+  }
+
+  private void listSendReplies(Remote remote, BiConsumer<EvidenceKind, Remote> answer) {
+    answer.accept(EvidenceKind.EVIDENCE_KIND_THROTTLED, remote);
+    answer.accept(EvidenceKind.EVIDENCE_KIND_INVALID, remote);
+    boolean deduplicates = contract.hasKeyRetentionMs();
+    if (remote.key() == KeyRecord.ABORTED || (deduplicates && remote.key() != KeyRecord.NONE)) {
+      answer.accept(toEvidenceKind(remote.key()), remote);
+      return;
+    }
+    answer.accept(
+        EvidenceKind.EVIDENCE_KIND_DECLINED,
+        deduplicates ? remote.withKey(KeyRecord.DECLINED) : remote);
+    answer.accept(
+        EvidenceKind.EVIDENCE_KIND_APPLIED,
+        new Remote(
+            KeyRecord.APPLIED,
+            remote.effectCount() + 1,
+            remote.workingCount(),
+            remote.visible(),
+            remote.handle()));
+    if (contract.getAbort()) {
+      answer.accept(EvidenceKind.EVIDENCE_KIND_DECLINED_PENDING_ABORT, remote);
+    }
+    if (contract.hasLookupLagMs()) {
+      answer.accept(
+          EvidenceKind.EVIDENCE_KIND_PENDING,
+          new Remote(
+              KeyRecord.PENDING,
+              remote.effectCount(),
+              remote.workingCount() + 1,
+              remote.visible(),
+              remote.handle()));
+    }
+  }
+
+  private static void listLookupReplies(Remote remote, BiConsumer<EvidenceKind, Remote> answer) {
+    KeyRecord state = remote.effectCount() > 0 ? KeyRecord.APPLIED : remote.key();
+    answer.accept(toEvidenceKind(state), remote);
+    if (!remote.visible() && state != KeyRecord.NONE) {
+      answer.accept(EvidenceKind.EVIDENCE_KIND_ABSENT, remote);
+    }
+  }
+
+  private static void listAbortReplies(Remote remote, BiConsumer<EvidenceKind, Remote> answer) {
+    if (remote.effectCount() > 0) {
+      answer.accept(EvidenceKind.EVIDENCE_KIND_APPLIED, remote);
+      return;
+    }
+    if (remote.key() == KeyRecord.PENDING || remote.key() == KeyRecord.DECLINED) {
+      answer.accept(toEvidenceKind(remote.key()), remote);
+    }
+    answer.accept(
+        EvidenceKind.EVIDENCE_KIND_ABORTED,
+        new Remote(KeyRecord.ABORTED, 0, 0, remote.visible(), remote.handle()));
+  }
+
+  /** Another prepared object knows nothing of the first one's key. */
+  private static Remote selectObject(Remote remote, Request request) {
+    boolean sameObject = remote.handle().isEmpty() || remote.handle().equals(request.handle());
+    return new Remote(
+        sameObject ? remote.key() : KeyRecord.NONE,
+        remote.effectCount(),
+        remote.workingCount(),
+        remote.visible(),
+        request.handle());
+  }
+
+  private static World updateRemote(World world, int index, Remote after) {
+    Item item = world.lane().get(index);
+    boolean overtaken =
+        index == 0
+            && after.effectCount() > item.remote().effectCount()
+            && world.lane().get(1).remote().effectCount() > 0;
+    return new World(world.lane(), world.messages(), world.reordered() || overtaken)
+        .withItem(index, item.withRemote(after));
+  }
+
+  static Evidence.Builder createEvidence(Request request, EvidenceKind kind) {
+    Evidence.Builder evidence = Evidence.newBuilder().setKind(kind).setCallKind(request.kind());
+    evidence.setAttemptNumber(request.number());
+    if (kind == EvidenceKind.EVIDENCE_KIND_ABSENT) {
+      for (int number = 1; number <= request.lapsedThrough(); number++) {
+        evidence.addLapsedAttemptNumbers(number);
+      }
+    }
+    return evidence;
+  }
+
+  private static EvidenceKind toEvidenceKind(KeyRecord key) {
+    return switch (key) {
+      case NONE -> EvidenceKind.EVIDENCE_KIND_ABSENT;
+      case PENDING -> EvidenceKind.EVIDENCE_KIND_PENDING;
+      case APPLIED -> EvidenceKind.EVIDENCE_KIND_APPLIED;
+      case DECLINED -> EvidenceKind.EVIDENCE_KIND_DECLINED;
+      case ABORTED -> EvidenceKind.EVIDENCE_KIND_ABORTED;
+    };
+  }
+}
