@@ -1,0 +1,227 @@
+package dev.surety.connectors;
+
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_NOT_SENT;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_UNKNOWN;
+
+import dev.surety.core.port.Clock;
+import dev.surety.core.port.ProviderCall;
+import dev.surety.protocol.Evidence;
+import dev.surety.protocol.ObligationRecorded;
+import dev.surety.sdk.connector.Exchange;
+import dev.surety.sdk.connector.ProviderRequest;
+import dev.surety.sdk.connector.ProviderResponse;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpVersion;
+import io.vertx.core.http.RequestOptions;
+import io.vertx.core.internal.ContextInternal;
+import java.util.Locale;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** One exchange, from the wait for a connection to its evidence. Confined to one event loop. */
+final class ActiveCall implements ConnectionPool.Waiter {
+  static final int MAX_RESPONSE_BYTES = 8 << 20;
+
+  private static final Pattern TRACEPARENT =
+      Pattern.compile("[0-9a-f]{2}-[0-9a-f]{32}-[0-9a-f]{16}-[0-9a-f]{2}");
+  private static final Pattern TRACESTATE = Pattern.compile("[!-~][ -~]{0,511}");
+  private static final RequestOptions NO_REDIRECTS = new RequestOptions().setFollowRedirects(false);
+
+  private final ContextInternal context;
+  private final Clock clock;
+  private final ConnectionPool pool;
+  private final ProviderCall call;
+  private final Endpoint endpoint;
+  private final Exchange exchange;
+  private final Consumer<Evidence> onEvidence;
+  private final long startNs;
+  private @Nullable ScheduledFuture<?> timeout;
+  private @Nullable PooledConnection connection;
+  private @Nullable Future<Void> requestWritten;
+  private @Nullable Buffer responseBody;
+  private boolean writeStarted;
+  private boolean finished;
+
+  ActiveCall(
+      ContextInternal context,
+      Clock clock,
+      ConnectionPool pool,
+      ProviderCall call,
+      Endpoint endpoint,
+      Exchange exchange,
+      Consumer<Evidence> onEvidence) {
+    this.context = context;
+    this.clock = clock;
+    this.pool = pool;
+    this.call = call;
+    this.endpoint = endpoint;
+    this.exchange = exchange;
+    this.onEvidence = onEvidence;
+    startNs = clock.getMonotonicNs();
+  }
+
+  void start() {
+    long timeoutMs = call.provider().getCallTimeoutMs();
+    timeout =
+        context
+            .nettyEventLoop()
+            .schedule(
+                () -> fail("call_timeout of " + timeoutMs + "ms elapsed"),
+                timeoutMs,
+                TimeUnit.MILLISECONDS);
+    pool.acquireConnection(this, startNs);
+  }
+
+  @Override
+  public void onConnection(PooledConnection acquired) {
+    connection = acquired;
+    acquired
+        .createRequest(context, NO_REDIRECTS)
+        .onComplete(request -> writeRequest(acquired, request), this::onError);
+  }
+
+  @Override
+  public void onConnectionFailure(String message) {
+    fail(message);
+  }
+
+  private void writeRequest(PooledConnection acquired, HttpClientRequest request) {
+    request.exceptionHandler(this::onError);
+    if (finished) {
+      return;
+    }
+    try {
+      ProviderRequest source = exchange.request();
+      request.setMethod(HttpMethod.valueOf(source.getMethod()));
+      request.setURI(endpoint.resolvePath(source.getPath()));
+      request.putHeader(HttpHeaders.USER_AGENT, "surety");
+      source.getHeaders().forEach(request::putHeader);
+      addTraceContext(request, call.obligation());
+      request.response().onComplete(this::readResponse, this::onError);
+      boolean bodyless = source.getBody().isEmpty() && source.getMethod().equals("GET");
+      Buffer body = bodyless ? null : Buffer.buffer(source.getBody());
+
+      long nowNs = clock.getMonotonicNs();
+      if (!acquired.isOpen()) {
+        fail("the connection closed");
+      } else if (nowNs >= call.leaseEndNs()) {
+        fail("the send lease ended");
+      } else if ((nowNs - startNs) / 1_000_000 > call.provider().getCallTimeoutMs() / 2) {
+        // A request without time for its response would only create a doubt.
+        fail("no connection was available within half of call_timeout");
+      } else {
+        writeStarted = true;
+        requestWritten = body == null ? request.end() : request.end(body);
+      }
+    } catch (RuntimeException e) {
+      onError(e);
+    }
+  }
+
+  /** A client supplied these values, and a malformed one must not fail the call. */
+  private static void addTraceContext(HttpClientRequest request, ObligationRecorded obligation) {
+    String traceparent = obligation.getTraceparent();
+    if (!traceparent.isEmpty() && TRACEPARENT.matcher(traceparent).matches()) {
+      request.putHeader("traceparent", traceparent);
+      if (TRACESTATE.matcher(obligation.getTracestate()).matches()) {
+        request.putHeader("tracestate", obligation.getTracestate());
+      }
+    }
+  }
+
+  private void readResponse(HttpClientResponse response) {
+    response.exceptionHandler(this::onError);
+    response.handler(
+        chunk -> {
+          responseBody = responseBody == null ? chunk : responseBody.appendBuffer(chunk);
+          if (responseBody.length() > MAX_RESPONSE_BYTES) {
+            responseBody = null;
+            complete(response, false);
+          }
+        });
+    response.endHandler(ignored -> complete(response, isConnectionReusable(response)));
+  }
+
+  private boolean isConnectionReusable(HttpClientResponse response) {
+    String options = response.getHeader(HttpHeaders.CONNECTION);
+    return requestWritten != null
+        && requestWritten.succeeded()
+        && response.statusCode() >= 200 // Otherwise the final response is still to come.
+        && response.version() == HttpVersion.HTTP_1_1
+        && (options == null || !options.toLowerCase(Locale.ROOT).contains("close"));
+  }
+
+  private void complete(HttpClientResponse response, boolean reusable) {
+    if (!markFinished()) {
+      return;
+    }
+    Evidence evidence = readEvidence(response);
+    if (!reusable || connection == null) {
+      reportAfterAbort(evidence);
+      return;
+    }
+    try {
+      onEvidence.accept(evidence);
+    } finally {
+      // Vert.x defers a flush on a connection that it is reading from. Releasing last keeps the
+      // callback's work from running between the next call's lease check and its write.
+      pool.releaseConnection(connection);
+    }
+  }
+
+  private Evidence readEvidence(HttpClientResponse response) {
+    String body = responseBody == null ? "" : responseBody.toString();
+    var reply = new ProviderResponse(response.statusCode(), response::getHeader, body);
+    try {
+      return EvidenceMessages.toMessage(
+          exchange.responseReader().apply(reply), reply, endpoint.redactor(), clock.getWallMs());
+    } catch (Exception | LinkageError | StackOverflowError | AssertionError e) {
+      String message =
+          "the connector cannot read the HTTP " + reply.getStatus() + " response: " + e;
+      return EvidenceMessages.createEvidence(EVIDENCE_KIND_UNKNOWN, message, endpoint.redactor())
+          .build();
+    }
+  }
+
+  private void onError(Throwable error) {
+    fail(error.getMessage() == null ? error.toString() : error.getMessage());
+  }
+
+  private void fail(String message) {
+    if (markFinished()) {
+      pool.removeWaiter(this);
+      reportAfterAbort(
+          EvidenceMessages.createEvidence(
+                  writeStarted ? EVIDENCE_KIND_UNKNOWN : EVIDENCE_KIND_NOT_SENT,
+                  endpoint + ": " + message,
+                  endpoint.redactor())
+              .build());
+    }
+  }
+
+  private void reportAfterAbort(Evidence evidence) {
+    if (connection != null) {
+      connection.abort();
+    }
+    // The JDK closes a registered socket in its next selection, which precedes a timer.
+    context.setTimer(1, id -> onEvidence.accept(evidence));
+  }
+
+  /** Returns false if the call has finished before. */
+  private boolean markFinished() {
+    if (timeout != null) {
+      timeout.cancel(false);
+    }
+    boolean first = !finished;
+    finished = true;
+    return first;
+  }
+}

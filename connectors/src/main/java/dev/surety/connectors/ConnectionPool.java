@@ -1,0 +1,135 @@
+package dev.surety.connectors;
+
+import dev.surety.core.port.Clock;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClientAgent;
+import io.vertx.core.http.HttpClientConnection;
+import io.vertx.core.http.HttpConnectOptions;
+import io.vertx.core.internal.ContextInternal;
+import io.vertx.core.net.ClientSSLOptions;
+import io.vertx.core.net.PemTrustOptions;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One event loop's connections to one origin. The most recently used connection is reused first,
+ * since it is the least likely to have been closed by the provider.
+ */
+final class ConnectionPool {
+  private static final int MAX_CONNECTION_COUNT = 1024;
+  private static final int MAX_CONNECTING_COUNT = 64;
+  private static final int MAX_WAITER_COUNT = 65_536;
+
+  /** Receives exactly one of the two calls, unless it is removed first. */
+  interface Waiter {
+    void onConnection(PooledConnection connection);
+
+    void onConnectionFailure(String message);
+  }
+
+  private final ContextInternal context;
+  private final HttpClientAgent client;
+  private final Clock clock;
+  private final HttpConnectOptions options;
+  private final long idleTimeoutNs;
+  private final ArrayDeque<PooledConnection> idleConnections = new ArrayDeque<>();
+  private final LinkedHashSet<Waiter> waiters = new LinkedHashSet<>();
+  private int openCount;
+  private int connectingCount;
+
+  ConnectionPool(
+      ContextInternal context, HttpClientAgent client, Clock clock, Endpoint.Origin origin) {
+    this.context = context;
+    this.client = client;
+    this.clock = clock;
+    idleTimeoutNs = TimeUnit.MILLISECONDS.toNanos(origin.idleTimeoutMs());
+    options =
+        new HttpConnectOptions().setHost(origin.host()).setPort(origin.port()).setSsl(origin.tls());
+    if (!origin.trustedPem().isEmpty()) {
+      var certificates = new PemTrustOptions().addCertValue(Buffer.buffer(origin.trustedPem()));
+      options.setSslOptions(
+          new ClientSSLOptions()
+              .setTrustOptions(certificates)
+              .setHostnameVerificationAlgorithm("HTTPS"));
+    }
+  }
+
+  void acquireConnection(Waiter waiter, long nowNs) {
+    closeIdleConnections(nowNs);
+    while (!idleConnections.isEmpty()) {
+      PooledConnection connection = idleConnections.removeLast();
+      if (connection.isOpen()) {
+        waiter.onConnection(connection);
+        return;
+      }
+    }
+    if (waiters.size() == MAX_WAITER_COUNT) {
+      waiter.onConnectionFailure(MAX_WAITER_COUNT + " calls already wait for a connection");
+      return;
+    }
+    waiters.add(waiter);
+    openConnections();
+  }
+
+  void removeWaiter(Waiter waiter) {
+    waiters.remove(waiter);
+  }
+
+  void releaseConnection(PooledConnection connection) {
+    if (!connection.isOpen()) {
+      return;
+    }
+    if (waiters.isEmpty()) {
+      connection.markIdle(clock.getMonotonicNs());
+      idleConnections.addLast(connection);
+    } else {
+      waiters.removeFirst().onConnection(connection);
+    }
+  }
+
+  void closeIdleConnections(long nowNs) {
+    while (!idleConnections.isEmpty()
+        && nowNs - idleConnections.getFirst().getIdleSinceNs() >= idleTimeoutNs) {
+      idleConnections.removeFirst().close();
+    }
+  }
+
+  boolean isUnused() {
+    return openCount == 0 && connectingCount == 0;
+  }
+
+  private void openConnections() {
+    while (connectingCount < Math.min(waiters.size(), MAX_CONNECTING_COUNT)
+        && openCount + connectingCount < MAX_CONNECTION_COUNT) {
+      connectingCount++;
+      // A task, so that the connection belongs to this context and a failure does not recurse.
+      context.runOnContext(
+          ignored ->
+              Future.succeededFuture(options)
+                  .compose(client::connect)
+                  .onComplete(this::onConnected, this::onConnectFailed));
+    }
+  }
+
+  private void onConnected(HttpClientConnection connection) {
+    connectingCount--;
+    openCount++;
+    releaseConnection(new PooledConnection(connection, this::onClosed));
+    openConnections();
+  }
+
+  private void onConnectFailed(Throwable error) {
+    connectingCount--;
+    if (!waiters.isEmpty()) {
+      waiters.removeFirst().onConnectionFailure("cannot connect: " + error.getMessage());
+    }
+    openConnections();
+  }
+
+  private void onClosed() {
+    openCount--;
+    openConnections();
+  }
+}

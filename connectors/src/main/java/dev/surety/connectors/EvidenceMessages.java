@@ -1,0 +1,146 @@
+package dev.surety.connectors;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.surety.protocol.Evidence;
+import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.InputValidator;
+import dev.surety.protocol.Limits;
+import dev.surety.protocol.RefusalScope;
+import dev.surety.sdk.connector.ProviderResponse;
+import io.netty.handler.codec.DateFormatter;
+import java.time.Duration;
+import java.util.Date;
+import java.util.Map;
+import java.util.Optional;
+
+/** Builds replicated evidence that is bounded in size and holds no secret. */
+final class EvidenceMessages {
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final int MAX_HANDLE_LENGTH = 4096;
+  private static final long MAX_RETRY_AFTER_MS = Duration.ofDays(1).toMillis();
+
+  private EvidenceMessages() {}
+
+  static Evidence.Builder createEvidence(EvidenceKind kind, String message, Redactor redactor) {
+    // Truncating first could leave the start of a secret.
+    String redacted = redactor.redactText(message);
+    return Evidence.newBuilder()
+        .setKind(kind)
+        .setMessage(InputValidator.truncateMessage(redacted, Limits.MAX_MESSAGE_LENGTH));
+  }
+
+  static Evidence toMessage(
+      dev.surety.sdk.connector.Evidence evidence,
+      ProviderResponse response,
+      Redactor redactor,
+      long nowMs) {
+    String handle = evidence.handle();
+    if (handle.length() > MAX_HANDLE_LENGTH || !redactor.redactText(handle).equals(handle)) {
+      throw new IllegalArgumentException(
+          "handle: contains a secret or exceeds " + MAX_HANDLE_LENGTH + " characters");
+    }
+    Evidence.Builder message =
+        createEvidence(toMessage(evidence.kind()), evidence.message(), redactor)
+            .setHandle(handle)
+            .setResultJson(encodeResult(evidence.result(), redactor))
+            .setScope(toMessage(evidence.scope()));
+    evidence.providerTimeMs().ifPresent(message::setProviderTimeMs);
+    evidence
+        .retryAfter()
+        .or(() -> parseRetryAfter(response, nowMs))
+        .ifPresent(
+            delay -> message.setRetryAfterMs(Math.clamp(delay.toMillis(), 0, MAX_RETRY_AFTER_MS)));
+    return message.build();
+  }
+
+  /** Reads seconds or an HTTP date. A date counts from the provider's own Date header. */
+  @SuppressWarnings("JavaUtilDate") // Netty's parser accepts all three HTTP date formats.
+  private static Optional<Duration> parseRetryAfter(ProviderResponse response, long nowMs) {
+    Optional<String> header = response.getHeader("Retry-After");
+    if (header.isEmpty()) {
+      return Optional.empty();
+    }
+    if (header.get().matches("\\d{1,12}(\\.\\d+)?")) {
+      return Optional.of(Duration.ofMillis(Math.round(Double.parseDouble(header.get()) * 1000)));
+    }
+    long providerNowMs =
+        response
+            .getHeader("Date")
+            .map(DateFormatter::parseHttpDate)
+            .map(Date::getTime)
+            .orElse(nowMs);
+    return header
+        .map(DateFormatter::parseHttpDate)
+        .map(date -> Duration.ofMillis(date.getTime() - providerNowMs));
+  }
+
+  /** Returns compact JSON, or nothing if {@code result} is missing or exceeds a limit. */
+  private static ByteString encodeResult(JsonNode result, Redactor redactor) {
+    if (result.isMissingNode()) {
+      return ByteString.EMPTY;
+    }
+    try {
+      byte[] json = MAPPER.writeValueAsBytes(redactJson(result, redactor, 1));
+      return json.length > Limits.MAX_RESULT_BYTES
+          ? ByteString.EMPTY
+          : UnsafeByteOperations.unsafeWrap(json);
+    } catch (JsonProcessingException | IllegalArgumentException e) {
+      return ByteString.EMPTY; // The effect happened, whatever its result looks like.
+    }
+  }
+
+  private static JsonNode redactJson(JsonNode node, Redactor redactor, int depth) {
+    if (node.isPojo() || (node.isContainerNode() && depth > Limits.MAX_JSON_DEPTH)) {
+      throw new IllegalArgumentException("result: not plain JSON within the depth limit");
+    }
+    if (node.isObject()) {
+      ObjectNode copy = MAPPER.createObjectNode();
+      for (Map.Entry<String, JsonNode> field : node.properties()) {
+        copy.set(
+            redactor.redactText(field.getKey()), redactJson(field.getValue(), redactor, depth + 1));
+      }
+      return copy;
+    }
+    if (node.isArray()) {
+      ArrayNode copy = MAPPER.createArrayNode();
+      node.forEach(element -> copy.add(redactJson(element, redactor, depth + 1)));
+      return copy;
+    }
+    String text = node.asText();
+    String redacted = redactor.redactText(text);
+    return redacted.equals(text) ? node : TextNode.valueOf(redacted);
+  }
+
+  private static EvidenceKind toMessage(dev.surety.sdk.connector.Evidence.Kind kind) {
+    return switch (kind) {
+      case UNKNOWN -> EvidenceKind.EVIDENCE_KIND_UNKNOWN;
+      case APPLIED -> EvidenceKind.EVIDENCE_KIND_APPLIED;
+      case DECLINED -> EvidenceKind.EVIDENCE_KIND_DECLINED;
+      case DECLINED_PENDING_ABORT -> EvidenceKind.EVIDENCE_KIND_DECLINED_PENDING_ABORT;
+      case ABORTED -> EvidenceKind.EVIDENCE_KIND_ABORTED;
+      case INVALID -> EvidenceKind.EVIDENCE_KIND_INVALID;
+      case THROTTLED -> EvidenceKind.EVIDENCE_KIND_THROTTLED;
+      case MISCONFIGURED -> EvidenceKind.EVIDENCE_KIND_MISCONFIGURED;
+      case NOT_APPLIED -> EvidenceKind.EVIDENCE_KIND_NOT_APPLIED;
+      case PENDING -> EvidenceKind.EVIDENCE_KIND_PENDING;
+      case ABSENT -> EvidenceKind.EVIDENCE_KIND_ABSENT;
+      case PREPARED -> EvidenceKind.EVIDENCE_KIND_PREPARED;
+      case MORE_PAGES -> EvidenceKind.EVIDENCE_KIND_MORE_PAGES;
+    };
+  }
+
+  private static RefusalScope toMessage(dev.surety.sdk.connector.Evidence.Scope scope) {
+    return switch (scope) {
+      case ACCOUNT -> RefusalScope.REFUSAL_SCOPE_ACCOUNT;
+      case TARGET -> RefusalScope.REFUSAL_SCOPE_TARGET;
+      case PROVIDER -> RefusalScope.REFUSAL_SCOPE_PROVIDER;
+    };
+  }
+}

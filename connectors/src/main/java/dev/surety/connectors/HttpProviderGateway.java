@@ -1,0 +1,152 @@
+package dev.surety.connectors;
+
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_INVALID;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_MISCONFIGURED;
+import static dev.surety.protocol.RefusalScope.REFUSAL_SCOPE_ACCOUNT;
+import static dev.surety.protocol.RefusalScope.REFUSAL_SCOPE_TARGET;
+
+import dev.surety.core.port.Clock;
+import dev.surety.core.port.ProviderCall;
+import dev.surety.core.port.ProviderGateway;
+import dev.surety.protocol.Evidence;
+import dev.surety.protocol.ObligationRequest;
+import dev.surety.protocol.ProviderDefinition;
+import dev.surety.sdk.connector.Call;
+import dev.surety.sdk.connector.Connector;
+import dev.surety.sdk.connector.Exchange;
+import dev.surety.sdk.connector.InvalidObligationException;
+import dev.surety.sdk.connector.InvalidSettingException;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.http.HttpClientAgent;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.internal.ContextInternal;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * Makes the provider calls of one event loop, over HTTP/1.1. Except for {@link #close}, methods are
+ * called on that event loop, and so are the callbacks.
+ */
+public final class HttpProviderGateway implements ProviderGateway {
+  /** Also how long a rotated secret can take to be used. */
+  private static final long SWEEP_INTERVAL_MS = 1_000;
+
+  private static final int CONNECT_TIMEOUT_MS = 5_000;
+  private static final int MAX_HEADER_BYTES = 64 << 10;
+
+  private final ContextInternal context;
+  private final ConnectorRegistry registry;
+  private final Clock clock;
+  private final HttpClientAgent client;
+  private final long sweepTimerId;
+  private final Map<Endpoint.Origin, ConnectionPool> pools = new HashMap<>();
+  private final IdentityHashMap<ProviderDefinition, Map<String, Endpoint>> endpointsByAccount =
+      new IdentityHashMap<>();
+
+  public HttpProviderGateway(Context context, ConnectorRegistry registry, Clock clock) {
+    this.context = (ContextInternal) context;
+    this.registry = registry;
+    this.clock = clock;
+    var options =
+        new HttpClientOptions()
+            .setConnectTimeout(CONNECT_TIMEOUT_MS)
+            .setMaxHeaderSize(MAX_HEADER_BYTES);
+    client = context.owner().createHttpClient(options);
+    sweepTimerId = this.context.setPeriodic(SWEEP_INTERVAL_MS, id -> sweepCaches());
+  }
+
+  @Override
+  public void startCall(ProviderCall call, Consumer<Evidence> onEvidence) {
+    if (!context.nettyEventLoop().inEventLoop()) {
+      throw new IllegalStateException(
+          "startCall: expected the gateway's event loop, actual " + Thread.currentThread());
+    }
+    Endpoint endpoint = null;
+    Exchange exchange;
+    try {
+      endpoint = getEndpoint(call.provider(), call.obligation().getRequest().getAccount());
+      exchange = Objects.requireNonNull(buildExchange(call, endpoint), "exchange");
+    } catch (Exception | LinkageError | StackOverflowError | AssertionError e) {
+      Evidence refusal =
+          createRefusal(call, e, endpoint == null ? Redactor.NONE : endpoint.redactor());
+      context.runOnContext(ignored -> onEvidence.accept(refusal));
+      return;
+    }
+    ConnectionPool pool =
+        pools.computeIfAbsent(
+            endpoint.origin(), origin -> new ConnectionPool(context, client, clock, origin));
+    new ActiveCall(context, clock, pool, call, endpoint, exchange, onEvidence).start();
+  }
+
+  /** Closes every connection. Calls in flight end with evidence. */
+  public Future<Void> close() {
+    context.owner().cancelTimer(sweepTimerId);
+    return client.close();
+  }
+
+  private Endpoint getEndpoint(ProviderDefinition provider, String account) {
+    return endpointsByAccount
+        .computeIfAbsent(provider, key -> new HashMap<>())
+        .computeIfAbsent(account, key -> Endpoint.resolve(provider, account, registry));
+  }
+
+  private Exchange buildExchange(ProviderCall providerCall, Endpoint endpoint) {
+    ObligationRequest request = providerCall.obligation().getRequest();
+    var call =
+        new Call(
+            providerCall.obligation().getIdempotencyKey(),
+            providerCall.id().stream(),
+            request.getTarget(),
+            request.getPayloadJson().isEmpty() ? "null" : request.getPayloadJson().toStringUtf8(),
+            request.getAccount(),
+            providerCall.recordedAtMs(),
+            clock.getWallMs(),
+            providerCall.handle(),
+            providerCall.pageCursor(),
+            providerCall.notAfterMs(),
+            endpoint.contract(),
+            endpoint.settings());
+    Connector connector = endpoint.connector();
+    return switch (providerCall.kind()) {
+      case CALL_KIND_SEND -> connector.buildSend(call);
+      case CALL_KIND_PREPARE -> connector.buildPrepare(call);
+      case CALL_KIND_LOOKUP -> connector.buildLookup(call);
+      case CALL_KIND_ABORT -> connector.buildAbort(call);
+      case UNRECOGNIZED -> throw new IllegalArgumentException("kind: unrecognized");
+    };
+  }
+
+  private static Evidence createRefusal(ProviderCall call, Throwable error, Redactor redactor) {
+    String message = String.valueOf(error.getMessage());
+    if (error instanceof InvalidObligationException) {
+      return EvidenceMessages.createEvidence(EVIDENCE_KIND_INVALID, message, redactor).build();
+    }
+    if (error instanceof InvalidSettingException || error instanceof ConfigurationException) {
+      // The scope of the empty account is the whole provider, which would pause healthy accounts.
+      boolean accountOmitted =
+          call.obligation().getRequest().getAccount().isEmpty()
+              && call.provider().getAccountsCount() > 0;
+      return EvidenceMessages.createEvidence(EVIDENCE_KIND_MISCONFIGURED, message, redactor)
+          .setScope(accountOmitted ? REFUSAL_SCOPE_TARGET : REFUSAL_SCOPE_ACCOUNT)
+          .build();
+    }
+    // The defect may depend on the payload, so it must not pause other targets.
+    return EvidenceMessages.createEvidence(
+            EVIDENCE_KIND_MISCONFIGURED,
+            "the connector cannot build the request: " + error,
+            redactor)
+        .setScope(REFUSAL_SCOPE_TARGET)
+        .build();
+  }
+
+  private void sweepCaches() {
+    endpointsByAccount.clear();
+    long nowNs = clock.getMonotonicNs();
+    pools.values().forEach(pool -> pool.closeIdleConnections(nowNs));
+    pools.values().removeIf(ConnectionPool::isUnused);
+  }
+}

@@ -1,0 +1,273 @@
+package dev.surety.connectors;
+
+import dev.surety.protocol.AccountDefinition;
+import dev.surety.protocol.CallLimit;
+import dev.surety.protocol.InputValidator;
+import dev.surety.protocol.InvalidInputException;
+import dev.surety.protocol.OverduePolicy;
+import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.StalenessPolicy;
+import dev.surety.sdk.connector.Connector;
+import dev.surety.sdk.connector.Contract;
+import dev.surety.sdk.connector.Setting;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.Reader;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.yaml.snakeyaml.reader.UnicodeReader;
+
+/**
+ * Reads the configuration file of docs/configuration.md. Each method throws {@link
+ * ConfigurationException}. No secret is read here.
+ */
+public final class ProviderConfiguration {
+  private static final long DEFAULT_CALL_TIMEOUT_MS = 10_000;
+  private static final long DEFAULT_DOUBT_TIMEOUT_MS = Duration.ofDays(1).toMillis();
+  private static final long DEFAULT_MAX_SENDER_PAUSE_MS = Duration.ofMinutes(10).toMillis();
+  private static final long DEFAULT_POLL_INTERVAL_MS = 250;
+
+  private static final List<String> LIMIT_KEYS = List.of("rate_limit", "concurrency");
+  private static final List<String> PROVIDER_KEYS =
+      List.of(
+          "connector",
+          "contract",
+          "call_timeout",
+          "doubt_timeout",
+          "max_sender_pause",
+          "poll_interval",
+          "rate_limit",
+          "concurrency",
+          "per_account",
+          "per_target",
+          "accounts",
+          "staleness");
+  private static final List<String> CONTRACT_KEYS =
+      List.of(
+          "key_retention",
+          "lookup_lag",
+          "abort",
+          "request_lifetime",
+          "enforces_deadline",
+          "caches_errors",
+          "not_applied_statuses");
+
+  private ProviderConfiguration() {}
+
+  /** Returns the providers of {@code file} in its order, with defaults filled in and version 0. */
+  public static List<ProviderDefinition> read(Path file, ConnectorRegistry registry) {
+    try (InputStream input = Files.newInputStream(file)) {
+      return parseProviders(new UnicodeReader(input), registry);
+    } catch (NoSuchFileException e) {
+      throw new ConfigurationException(file + ": no such file");
+    } catch (IOException e) {
+      throw new ConfigurationException(file + ": cannot read the file: " + e);
+    } catch (ConfigurationException e) {
+      throw new ConfigurationException(file + ": " + e.getMessage());
+    }
+  }
+
+  /** Like {@link #read}, for the text of a file. */
+  public static List<ProviderDefinition> parse(String yaml, ConnectorRegistry registry) {
+    return parseProviders(new StringReader(yaml), registry);
+  }
+
+  private static List<ProviderDefinition> parseProviders(
+      Reader reader, ConnectorRegistry registry) {
+    YamlMapping document = YamlMapping.parseDocument(reader);
+    document.rejectUnknownKeys(List.of("providers"));
+    if (document.getKeys().isEmpty()) {
+      throw document.createError("providers", "is required; write \"providers: {}\" for none");
+    }
+    YamlMapping providers = document.getMapping("providers");
+    List<ProviderDefinition> definitions = new ArrayList<>();
+    for (String name : providers.getKeys()) {
+      validateName(providers, name);
+      definitions.add(parseProvider(name, providers.getMapping(name), registry));
+    }
+    return List.copyOf(definitions);
+  }
+
+  private static ProviderDefinition parseProvider(
+      String name, YamlMapping provider, ConnectorRegistry registry) {
+    Connector connector =
+        provider
+            .parseValue("connector", registry::getConnector)
+            .orElseThrow(() -> provider.createError("connector", "is required"));
+    List<Setting> settings = Endpoint.listSettings(connector);
+    provider.rejectUnknownKeys(joinKeys(PROVIDER_KEYS, settings));
+    Contract configured = parseContract(provider.getMapping("contract"));
+    ProviderDefinition.Builder definition =
+        ProviderDefinition.newBuilder()
+            .setName(name)
+            .setConnector(connector.getName())
+            .putAllSettings(parseSettings(provider, settings))
+            .setCallTimeoutMs(parseTimeoutMs(provider, "call_timeout", DEFAULT_CALL_TIMEOUT_MS))
+            .setDoubtTimeoutMs(parseTimeoutMs(provider, "doubt_timeout", DEFAULT_DOUBT_TIMEOUT_MS))
+            .setMaxSenderPauseMs(
+                parseTimeoutMs(provider, "max_sender_pause", DEFAULT_MAX_SENDER_PAUSE_MS))
+            .setPollIntervalMs(parseTimeoutMs(provider, "poll_interval", DEFAULT_POLL_INTERVAL_MS))
+            .setStaleness(parseStaleness(provider.getMapping("staleness")));
+    parseLimit(provider, definition::setLimit);
+    parseNestedLimit(provider.getMapping("per_account"), definition::setAccountLimit);
+    parseNestedLimit(provider.getMapping("per_target"), definition::setTargetLimit);
+    YamlMapping accounts = provider.getMapping("accounts");
+    if (accounts.getKeys().isEmpty()) {
+      requireSettings(provider, provider, settings);
+    }
+    for (String accountName : accounts.getKeys()) {
+      validateName(accounts, accountName);
+      YamlMapping account = accounts.getMapping(accountName);
+      account.rejectUnknownKeys(joinKeys(LIMIT_KEYS, settings));
+      requireSettings(provider, account, settings);
+      var accountDefinition =
+          AccountDefinition.newBuilder().putAllSettings(parseSettings(account, settings));
+      // An account that sets only one of the two limits keeps the other from per_account.
+      parseLimit(
+          account,
+          limit ->
+              accountDefinition.setLimit(
+                  definition.getAccountLimit().toBuilder().mergeFrom(limit)));
+      definition.putAccounts(accountName, accountDefinition.build());
+    }
+    return definition
+        .setContract(
+            provider.evaluateAt(
+                "contract",
+                () -> ContractMessages.toMessage(connector.declareContract(configured))))
+        .build();
+  }
+
+  private static Map<String, String> parseSettings(YamlMapping section, List<Setting> settings) {
+    Map<String, String> values = new TreeMap<>();
+    for (Setting setting : settings) {
+      section
+          .parseValue(setting.name(), text -> Endpoint.validateSetting(setting, text))
+          .ifPresent(value -> values.put(setting.name(), value));
+    }
+    return values;
+  }
+
+  private static void requireSettings(
+      YamlMapping provider, YamlMapping section, List<Setting> settings) {
+    for (Setting setting : settings) {
+      String key = setting.name();
+      if (setting.required()
+          && !provider.getKeys().contains(key)
+          && !section.getKeys().contains(key)) {
+        throw section.createError(key, "is required");
+      }
+    }
+  }
+
+  private static Contract parseContract(YamlMapping section) {
+    section.rejectUnknownKeys(CONTRACT_KEYS);
+    Contract.Builder contract =
+        Contract.builder()
+            .abort(parseFlag(section, "abort"))
+            .enforcesDeadline(parseFlag(section, "enforces_deadline"))
+            .cachesErrors(parseFlag(section, "caches_errors"))
+            .notAppliedStatuses(
+                Set.copyOf(
+                    section.parseList("not_applied_statuses", ProviderConfiguration::parseCount)));
+    parseDuration(section, "key_retention", contract::keyRetention);
+    parseDuration(section, "lookup_lag", contract::lookupLag);
+    parseDuration(section, "request_lifetime", contract::requestLifetime);
+    return contract.build();
+  }
+
+  private static StalenessPolicy parseStaleness(YamlMapping section) {
+    section.rejectUnknownKeys(List.of("default_ttl", "when_overdue_in_doubt"));
+    StalenessPolicy.Builder policy =
+        StalenessPolicy.newBuilder()
+            .setWhenOverdueInDoubt(
+                section
+                    .parseValue("when_overdue_in_doubt", ProviderConfiguration::parseOverduePolicy)
+                    .orElse(OverduePolicy.OVERDUE_POLICY_FINISH));
+    section
+        .parseValue("default_ttl", ProviderConfiguration::parsePositiveDurationMs)
+        .ifPresent(policy::setDefaultTtlMs);
+    return policy.build();
+  }
+
+  private static void parseNestedLimit(YamlMapping section, Consumer<CallLimit> onLimit) {
+    section.rejectUnknownKeys(LIMIT_KEYS);
+    parseLimit(section, onLimit);
+  }
+
+  /** Calls {@code onLimit} only if {@code section} sets a limit. */
+  private static void parseLimit(YamlMapping section, Consumer<CallLimit> onLimit) {
+    CallLimit.Builder limit = CallLimit.newBuilder();
+    section.parseValue("rate_limit", Units::parseRate).ifPresent(limit::setRate);
+    section
+        .parseValue("concurrency", ProviderConfiguration::parseCount)
+        .ifPresent(limit::setConcurrency);
+    if (limit.hasRate() || limit.getConcurrency() > 0) {
+      onLimit.accept(limit.build());
+    }
+  }
+
+  private static void parseDuration(YamlMapping section, String key, Consumer<Duration> onValue) {
+    section.parseValue(key, Units::parseDurationMs).map(Duration::ofMillis).ifPresent(onValue);
+  }
+
+  private static long parseTimeoutMs(YamlMapping section, String key, long defaultMs) {
+    return section
+        .parseValue(key, ProviderConfiguration::parsePositiveDurationMs)
+        .orElse(defaultMs);
+  }
+
+  private static long parsePositiveDurationMs(String text) {
+    long valueMs = Units.parseDurationMs(text);
+    if (valueMs == 0) {
+      throw new ConfigurationException("expected a positive duration, actual \"" + text + '"');
+    }
+    return valueMs;
+  }
+
+  private static boolean parseFlag(YamlMapping section, String key) {
+    String text = section.parseValue(key, value -> value).orElse("false");
+    if (!text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
+      throw section.createError(key, "expected true or false, actual \"" + text + '"');
+    }
+    return Boolean.parseBoolean(text);
+  }
+
+  private static int parseCount(String text) {
+    if (!text.matches("[1-9][0-9]{0,8}")) {
+      throw new ConfigurationException("expected a positive integer, actual \"" + text + '"');
+    }
+    return Integer.parseInt(text);
+  }
+
+  private static OverduePolicy parseOverduePolicy(String text) {
+    return switch (text) {
+      case "finish" -> OverduePolicy.OVERDUE_POLICY_FINISH;
+      case "wait" -> OverduePolicy.OVERDUE_POLICY_WAIT;
+      default ->
+          throw new ConfigurationException("expected finish or wait, actual \"" + text + '"');
+    };
+  }
+
+  private static void validateName(YamlMapping section, String name) {
+    try {
+      InputValidator.validateName("name", name);
+    } catch (InvalidInputException e) {
+      throw section.createError(name, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static List<String> joinKeys(List<String> keys, List<Setting> settings) {
+    return Stream.concat(keys.stream(), settings.stream().map(Setting::name)).toList();
+  }
+}

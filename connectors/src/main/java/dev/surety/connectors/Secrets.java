@@ -1,0 +1,55 @@
+package dev.surety.connectors;
+
+import dev.surety.sdk.connector.InvalidSettingException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Resolves the references {@code env:NAME} and {@code file:PATH}. */
+final class Secrets {
+  private static final String ENVIRONMENT_PREFIX = "env:";
+  private static final String FILE_PREFIX = "file:";
+  private static final long MAX_FILE_BYTES = 64 << 10;
+
+  private Secrets() {}
+
+  /** The error does not quote {@code text}, which may be the secret itself. */
+  static void validateReference(String text) {
+    boolean valid =
+        text.matches("env:[A-Za-z_][A-Za-z0-9_]*")
+            || (text.startsWith(FILE_PREFIX)
+                && Path.of(text.substring(FILE_PREFIX.length())).isAbsolute());
+    if (!valid) {
+      throw new ConfigurationException(
+          "expected a reference to the secret, env:NAME or file:/ABSOLUTE/PATH, not its value");
+    }
+  }
+
+  /** Returns the value without a byte order mark and surrounding white space. */
+  static String readSecret(String name, String reference) {
+    validateReference(reference);
+    String value =
+        reference.startsWith(ENVIRONMENT_PREFIX)
+            ? System.getenv().getOrDefault(reference.substring(ENVIRONMENT_PREFIX.length()), "")
+            : readFile(name, Path.of(reference.substring(FILE_PREFIX.length())));
+    value = value.replace("\uFEFF", "").strip();
+    if (value.isEmpty()) {
+      throw new InvalidSettingException(name + ": " + reference + " is unset or empty");
+    }
+    return value;
+  }
+
+  /** Accepts only a small regular file, because this runs on an event loop. */
+  static String readFile(String name, Path file) {
+    try {
+      if (!Files.isRegularFile(file) || Files.size(file) > MAX_FILE_BYTES) {
+        throw new InvalidSettingException(
+            "%s: %s is missing, or is not a regular file of at most %d bytes"
+                .formatted(name, file, MAX_FILE_BYTES));
+      }
+      return Files.readString(file);
+    } catch (IOException e) {
+      throw new InvalidSettingException(name + ": cannot read " + file + " as UTF-8: " + e);
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package dev.surety.connectors;
+
+import java.io.Reader;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.yaml.snakeyaml.LoaderOptions;
+import org.yaml.snakeyaml.Yaml;
+import org.yaml.snakeyaml.error.MarkedYAMLException;
+import org.yaml.snakeyaml.error.YAMLException;
+import org.yaml.snakeyaml.nodes.MappingNode;
+import org.yaml.snakeyaml.nodes.Node;
+import org.yaml.snakeyaml.nodes.NodeTuple;
+import org.yaml.snakeyaml.nodes.ScalarNode;
+import org.yaml.snakeyaml.nodes.SequenceNode;
+import org.yaml.snakeyaml.nodes.Tag;
+
+/** A YAML mapping whose errors name the path and line. Scalars stay text until they are parsed. */
+final class YamlMapping {
+  private static final int MAX_DOCUMENT_LENGTH = 8 << 20;
+
+  private final String path;
+  private final int line;
+  private final Map<String, NodeTuple> entries = new LinkedHashMap<>();
+
+  private YamlMapping(String path, int line) {
+    this.path = path;
+    this.line = line;
+  }
+
+  static YamlMapping parseDocument(Reader reader) {
+    var options = new LoaderOptions();
+    options.setCodePointLimit(MAX_DOCUMENT_LENGTH);
+    Node root;
+    try {
+      root = new Yaml(options).compose(reader);
+    } catch (MarkedYAMLException e) {
+      // The exception's own message quotes the line, which could hold a pasted secret.
+      throw new ConfigurationException(
+          "line %d: invalid YAML: %s".formatted(e.getProblemMark().getLine() + 1, e.getProblem()));
+    } catch (YAMLException e) {
+      throw new ConfigurationException("cannot read the text as UTF-8 YAML: " + e.getMessage());
+    }
+    var document = new YamlMapping("", 1);
+    if (root != null) {
+      document.addEntries(root);
+    }
+    return document;
+  }
+
+  Set<String> getKeys() {
+    return entries.keySet();
+  }
+
+  void rejectUnknownKeys(Collection<String> knownKeys) {
+    for (String key : entries.keySet()) {
+      if (!knownKeys.contains(key)) {
+        throw createError(key, "unknown key, expected one of " + new TreeSet<>(knownKeys));
+      }
+    }
+  }
+
+  /** Returns an empty mapping if {@code key} is absent or has no value. */
+  YamlMapping getMapping(String key) {
+    var mapping = new YamlMapping(getPath(key), getLine(key));
+    NodeTuple entry = entries.get(key);
+    if (entry != null && !entry.getValueNode().getTag().equals(Tag.NULL)) {
+      mapping.addEntries(entry.getValueNode());
+    }
+    return mapping;
+  }
+
+  /** Adds the path and line to an IllegalArgumentException of {@code parser}. */
+  <T> Optional<T> parseValue(String key, Function<String, T> parser) {
+    return Optional.ofNullable(entries.get(key))
+        .map(entry -> parseScalar(key, entry.getValueNode(), parser));
+  }
+
+  <T> List<T> parseList(String key, Function<String, T> parser) {
+    NodeTuple entry = entries.get(key);
+    if (entry == null) {
+      return List.of();
+    }
+    if (!(entry.getValueNode() instanceof SequenceNode sequence)) {
+      throw createError(key, "expected a list");
+    }
+    return sequence.getValue().stream().map(item -> parseScalar(key, item, parser)).toList();
+  }
+
+  /** Adds the path and line of {@code key} to an IllegalArgumentException of {@code action}. */
+  <T> T evaluateAt(String key, Supplier<T> action) {
+    try {
+      return action.get();
+    } catch (IllegalArgumentException e) {
+      throw createError(key, String.valueOf(e.getMessage()));
+    }
+  }
+
+  ConfigurationException createError(String key, String problem) {
+    return createError(getLine(key), getPath(key), problem);
+  }
+
+  private <T> T parseScalar(String key, Node node, Function<String, T> parser) {
+    if (!(node instanceof ScalarNode scalar)) {
+      throw createError(key, "expected a single value, actual a " + node.getNodeId());
+    }
+    if (scalar.getTag().equals(Tag.NULL) || scalar.getValue().isEmpty()) {
+      throw createError(key, "has no value; give one or remove the key");
+    }
+    return evaluateAt(key, () -> parser.apply(scalar.getValue()));
+  }
+
+  private void addEntries(Node node) {
+    String name = path.isEmpty() ? "document" : path;
+    if (!(node instanceof MappingNode mapping)) {
+      throw createError(line, name, "expected a mapping, actual a " + node.getNodeId());
+    }
+    for (NodeTuple entry : mapping.getValue()) {
+      if (!(entry.getKeyNode() instanceof ScalarNode key)) {
+        throw createError(getKeyLine(entry), name, "expected text as the key");
+      }
+      NodeTuple first = entries.put(key.getValue(), entry);
+      if (first != null) {
+        throw createError(key.getValue(), "duplicate key, first on line " + getKeyLine(first));
+      }
+    }
+  }
+
+  private String getPath(String key) {
+    return path.isEmpty() ? key : path + '.' + key;
+  }
+
+  private int getLine(String key) {
+    NodeTuple entry = entries.get(key);
+    return entry == null ? line : getKeyLine(entry);
+  }
+
+  private static int getKeyLine(NodeTuple entry) {
+    return entry.getKeyNode().getStartMark().getLine() + 1;
+  }
+
+  private static ConfigurationException createError(int line, String path, String problem) {
+    return new ConfigurationException("line " + line + ": " + path + ": " + problem);
+  }
+}

@@ -1,0 +1,52 @@
+package dev.surety.sdk.connector;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/**
+ * The obligation and the configuration from which a connector builds one request.
+ *
+ * @param idempotencyKey the same for every call of the obligation, on every node
+ * @param payloadJson the obligation's frozen payload
+ * @param account empty if the obligation names none
+ * @param recordedAtMs epoch milliseconds before which no request for the obligation existed
+ * @param nowMs this node's clock, in epoch milliseconds
+ * @param handle from {@link Evidence#prepared} or {@link Evidence#pending}, or empty
+ * @param pageCursor for a lookup, the cursor from {@link Evidence#morePages}, or empty
+ * @param notAfterMs for a send, its deadline if the contract has a request lifetime
+ * @param settings the account's settings over the provider's, with secrets resolved
+ */
+public record Call(
+    String idempotencyKey,
+    String stream,
+    String target,
+    String payloadJson,
+    String account,
+    long recordedAtMs,
+    long nowMs,
+    String handle,
+    String pageCursor,
+    OptionalLong notAfterMs,
+    Contract contract,
+    Map<String, String> settings) {
+
+  public JsonNode parsePayload() {
+    return Json.parse(payloadJson);
+  }
+
+  /** Returns the value of a required setting. */
+  public String getSetting(String name) {
+    String value = settings.get(name);
+    if (value == null) {
+      throw new InvalidSettingException(name + ": is not set");
+    }
+    return value;
+  }
+
+  /** Leaves out the settings, which hold secrets. */
+  @Override
+  public String toString() {
+    return "Call[idempotencyKey=" + idempotencyKey + ", target=" + target + "]";
+  }
+}

@@ -1,0 +1,53 @@
+package dev.surety.sdk.connector;
+
+import java.util.List;
+
+/**
+ * Translates between obligations and one provider's HTTP API.
+ *
+ * <p>A connector does no I/O. Each {@code build} method describes one request and how to read its
+ * response; the runtime makes the call, and owns retries, ordering, limits and timeouts. One
+ * instance serves all threads, so it must be thread-safe, and it must not block.
+ *
+ * <p>If a {@code build} method throws, nothing is sent: {@link InvalidObligationException} fails
+ * the obligation, and any other exception delays it. If reading a response throws, the call's
+ * result is unknown.
+ *
+ * <p>Nodes find implementations with {@link java.util.ServiceLoader}.
+ */
+public interface Connector {
+  /** Returns the value of {@code connector} that selects this one in the configuration. */
+  String getName();
+
+  /** Returns the configuration keys that this connector reads, besides {@code url}. */
+  default List<Setting> getSettings() {
+    return List.of();
+  }
+
+  /**
+   * Returns what the provider promises through this connector.
+   *
+   * @param configured the {@code contract} section of the configuration, which may be empty
+   * @throws IllegalArgumentException if {@code configured} lacks a value that only the operator can
+   *     state, or claims something that this connector cannot deliver
+   */
+  Contract declareContract(Contract configured);
+
+  /** Builds the request that causes the effect. */
+  Exchange buildSend(Call call);
+
+  /** Builds the request that creates an inert object, if the contract has {@code prepare}. */
+  default Exchange buildPrepare(Call call) {
+    throw new UnsupportedOperationException("connector " + getName() + " has no prepare call");
+  }
+
+  /** Builds the request that reports the effect's state, if the contract has a lookup lag. */
+  default Exchange buildLookup(Call call) {
+    throw new UnsupportedOperationException("connector " + getName() + " has no lookup call");
+  }
+
+  /** Builds the request that reports the effect or bars it, if the contract has {@code abort}. */
+  default Exchange buildAbort(Call call) {
+    throw new UnsupportedOperationException("connector " + getName() + " has no abort call");
+  }
+}

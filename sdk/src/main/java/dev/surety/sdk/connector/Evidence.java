@@ -1,0 +1,140 @@
+package dev.surety.sdk.connector;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * What one response proves. When in doubt, return {@link #unknown}: it is always safe.
+ *
+ * @param result for APPLIED, the result of the outcome, or the missing node
+ * @param handle the provider's object for PREPARED and PENDING, the cursor for MORE_PAGES
+ * @param providerTimeMs the provider's clock, read no later than the state that a lookup reports
+ * @param retryAfter if empty, the runtime uses the response's Retry-After header
+ * @param scope what a THROTTLED or MISCONFIGURED refusal applies to
+ */
+public record Evidence(
+    Kind kind,
+    JsonNode result,
+    String message,
+    String handle,
+    OptionalLong providerTimeMs,
+    Optional<Duration> retryAfter,
+    Scope scope) {
+
+  /** See the factory method of the same name. */
+  public enum Kind {
+    UNKNOWN,
+    APPLIED,
+    DECLINED,
+    DECLINED_PENDING_ABORT,
+    ABORTED,
+    INVALID,
+    THROTTLED,
+    MISCONFIGURED,
+    NOT_APPLIED,
+    PENDING,
+    ABSENT,
+    PREPARED,
+    MORE_PAGES
+  }
+
+  /** The calls that a refusal delays. */
+  public enum Scope {
+    /** The obligation's account, which is the whole provider if it names none. */
+    ACCOUNT,
+    TARGET,
+    PROVIDER
+  }
+
+  /** The request may or may not have taken effect, or may still. */
+  public static Evidence unknown(String message) {
+    return create(Kind.UNKNOWN, message, "");
+  }
+
+  /** The effect happened. */
+  public static Evidence applied(JsonNode result) {
+    return new Evidence(
+        Kind.APPLIED, result, "", "", OptionalLong.empty(), Optional.empty(), Scope.ACCOUNT);
+  }
+
+  /** No request with this key and body, earlier or later, can ever take effect. */
+  public static Evidence declined(String message) {
+    return create(Kind.DECLINED, message, "");
+  }
+
+  /** Declined, but a request could still take effect, so the runtime aborts first. */
+  public static Evidence declinedPendingAbort(String message) {
+    return create(Kind.DECLINED_PENDING_ABORT, message, "");
+  }
+
+  /** The effect did not happen, and the key is barred for good. */
+  public static Evidence aborted() {
+    return create(Kind.ABORTED, "", "");
+  }
+
+  /** This request was rejected for its content. Says nothing about earlier requests. */
+  public static Evidence invalid(String message) {
+    return create(Kind.INVALID, message, "");
+  }
+
+  /** This request was refused by a rate limit. Says nothing about earlier requests. */
+  public static Evidence throttled(String message) {
+    return create(Kind.THROTTLED, message, "");
+  }
+
+  /** This request was refused for its credentials or route, which an operator can correct. */
+  public static Evidence misconfigured(String message) {
+    return create(Kind.MISCONFIGURED, message, "");
+  }
+
+  /** The provider promises that it did not apply this request, for a transient reason. */
+  public static Evidence notApplied(String message) {
+    return create(Kind.NOT_APPLIED, message, "");
+  }
+
+  /** Accepted and still in progress. The runtime polls with {@code handle}, and never resends. */
+  public static Evidence pending(String handle) {
+    return create(Kind.PENDING, "", handle);
+  }
+
+  /** A lookup examined everything that could hold the effect, and did not find it. */
+  public static Evidence absent() {
+    return create(Kind.ABSENT, "", "");
+  }
+
+  /** A prepare call created the inert object {@code handle}. */
+  public static Evidence prepared(String handle) {
+    return create(Kind.PREPARED, "", handle);
+  }
+
+  /** This page of a lookup had no match. The next call gets {@code cursor}. */
+  public static Evidence morePages(String cursor) {
+    return create(Kind.MORE_PAGES, "", cursor);
+  }
+
+  public Evidence withProviderTimeMs(long timeMs) {
+    return new Evidence(kind, result, message, handle, OptionalLong.of(timeMs), retryAfter, scope);
+  }
+
+  public Evidence withRetryAfter(Duration delay) {
+    return new Evidence(kind, result, message, handle, providerTimeMs, Optional.of(delay), scope);
+  }
+
+  public Evidence withScope(Scope value) {
+    return new Evidence(kind, result, message, handle, providerTimeMs, retryAfter, value);
+  }
+
+  private static Evidence create(Kind kind, String message, String handle) {
+    return new Evidence(
+        kind,
+        MissingNode.getInstance(),
+        message,
+        handle,
+        OptionalLong.empty(),
+        Optional.empty(),
+        Scope.ACCOUNT);
+  }
+}

@@ -1,0 +1,96 @@
+package dev.surety.sdk.connector;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.URLEncoder;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.StringJoiner;
+
+/** An HTTP request below the provider's {@code url}. Its mutators return {@code this}. */
+public final class ProviderRequest {
+  private final String method;
+  private final Map<String, String> headers = new LinkedHashMap<>();
+  private String path;
+  private String body = "";
+
+  private ProviderRequest(String method, String path) {
+    boolean printable = path.chars().allMatch(c -> c > ' ' && c < 0x7f && c != '#');
+    if (!printable || !(path.isEmpty() || path.startsWith("/"))) {
+      throw new IllegalArgumentException(
+          "path: expected an empty string, or \"/\" and percent-encoded segments");
+    }
+    this.method = method;
+    this.path = path;
+  }
+
+  /** {@code path} is appended to the provider's url. See {@link #encodeComponent}. */
+  public static ProviderRequest of(String method, String path) {
+    return new ProviderRequest(method, path);
+  }
+
+  public static ProviderRequest get(String path) {
+    return of("GET", path);
+  }
+
+  public static ProviderRequest post(String path) {
+    return of("POST", path);
+  }
+
+  /** Percent-encodes {@code text} for use as one path segment or query value. */
+  public static String encodeComponent(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+
+  public ProviderRequest addQueryParameter(String name, String value) {
+    path += (path.contains("?") ? '&' : '?') + encodeComponent(name) + '=' + encodeComponent(value);
+    return this;
+  }
+
+  /** Throws IllegalArgumentException unless {@code value} is printable ASCII. */
+  public ProviderRequest setHeader(String name, String value) {
+    for (int index = 0; index < value.length(); index++) {
+      if (value.charAt(index) < ' ' || value.charAt(index) >= 0x7f) {
+        throw new IllegalArgumentException(
+            "header " + name + ": expected printable ASCII, but not so at index " + index);
+      }
+    }
+    headers.put(name, value);
+    return this;
+  }
+
+  /** The body is sent as UTF-8. */
+  public ProviderRequest setBody(String contentType, String text) {
+    body = text;
+    return setHeader("Content-Type", contentType);
+  }
+
+  public ProviderRequest setJsonBody(JsonNode json) {
+    return setBody("application/json; charset=utf-8", json.toString());
+  }
+
+  public ProviderRequest setFormBody(Map<String, String> fields) {
+    var form = new StringJoiner("&");
+    fields.forEach((name, value) -> form.add(encodeComponent(name) + '=' + encodeComponent(value)));
+    return setBody("application/x-www-form-urlencoded", form.toString());
+  }
+
+  public String getMethod() {
+    return method;
+  }
+
+  /** Returns the path with its query. */
+  public String getPath() {
+    return path;
+  }
+
+  public Map<String, String> getHeaders() {
+    return Collections.unmodifiableMap(headers);
+  }
+
+  public String getBody() {
+    return body;
+  }
+}
