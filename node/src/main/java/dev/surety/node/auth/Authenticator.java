@@ -1,0 +1,103 @@
+package dev.surety.node.auth;
+
+import com.google.protobuf.ByteString;
+import dev.surety.protocol.TokenRecord;
+import dev.surety.protocol.TokenScope;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the principal of a bearer token, and ends long-lived sessions whose token is no longer
+ * valid. Only digests are compared, so timing reveals nothing about a secret. Thread-safe.
+ */
+public final class Authenticator {
+  private final LongSupplier wallClockMs;
+  private final Map<Runnable, Principal> sessions = new ConcurrentHashMap<>();
+  private List<String> rootTokens = List.of();
+  private List<TokenRecord> scopedTokens = List.of();
+  private volatile Map<ByteString, Principal> principals = Map.of();
+
+  public Authenticator(LongSupplier wallClockMs) {
+    this.wallClockMs = wallClockMs;
+  }
+
+  public @Nullable Principal findPrincipal(String token) {
+    return findByDigest(Secrets.computeDigest(token));
+  }
+
+  public synchronized void setRootTokens(List<String> tokens) {
+    if (!tokens.equals(rootTokens)) {
+      rootTokens = tokens;
+      rebuildIndex();
+    }
+  }
+
+  public synchronized void setScopedTokens(List<TokenRecord> tokens) {
+    if (!tokens.equals(scopedTokens)) {
+      scopedTokens = tokens;
+      rebuildIndex();
+    }
+  }
+
+  /** Runs {@code terminate} once the secret of {@code principal} is revoked or has expired. */
+  public void addSession(Principal principal, Runnable terminate) {
+    sessions.put(terminate, principal);
+  }
+
+  public void removeSession(Runnable terminate) {
+    sessions.remove(terminate);
+  }
+
+  /** A revocation calls this by itself. An expiry needs a periodic call. */
+  public void terminateInvalidSessions() {
+    sessions.forEach(
+        (terminate, principal) -> {
+          if (findByDigest(principal.secretDigest()) == null
+              && sessions.remove(terminate) != null) {
+            terminate.run();
+          }
+        });
+  }
+
+  private @Nullable Principal findByDigest(ByteString digest) {
+    Principal principal = principals.get(digest);
+    return principal != null && wallClockMs.getAsLong() < principal.expiresAtMs()
+        ? principal
+        : null;
+  }
+
+  private void rebuildIndex() {
+    Map<ByteString, Principal> index = new HashMap<>();
+    for (TokenRecord token : scopedTokens) {
+      long expiresAtMs = token.hasExpiresAtMs() ? token.getExpiresAtMs() : Long.MAX_VALUE;
+      addSecret(
+          index,
+          token,
+          token.getPreviousSecretSha256(),
+          Math.min(expiresAtMs, token.getPreviousExpiresAtMs()));
+      addSecret(index, token, token.getSecretSha256(), expiresAtMs);
+    }
+    Set<TokenScope> rootScopes = Set.of(TokenScope.TOKEN_SCOPE_ADMIN);
+    for (String token : rootTokens) {
+      ByteString digest = Secrets.computeDigest(token);
+      index.put(digest, new Principal(Principal.ROOT_NAME, rootScopes, "", digest, Long.MAX_VALUE));
+    }
+    principals = index;
+    terminateInvalidSessions();
+  }
+
+  private static void addSecret(
+      Map<ByteString, Principal> index, TokenRecord token, ByteString digest, long expiresAtMs) {
+    if (!digest.isEmpty()) {
+      Set<TokenScope> scopes = Set.copyOf(token.getScopesList());
+      index.put(
+          digest,
+          new Principal(token.getName(), scopes, token.getStreamPrefix(), digest, expiresAtMs));
+    }
+  }
+}

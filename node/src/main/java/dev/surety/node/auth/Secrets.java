@@ -1,0 +1,37 @@
+package dev.surety.node.auth;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.util.Base64;
+
+/** Generates tokens and computes the digests that are stored instead of them. */
+public final class Secrets {
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private Secrets() {}
+
+  /** Returns 256 random bits, behind a prefix that secret scanners can match. */
+  public static String generateToken() {
+    return "surety_" + Base64.getUrlEncoder().withoutPadding().encodeToString(generateBytes(32));
+  }
+
+  public static byte[] generateBytes(int byteCount) {
+    byte[] bytes = new byte[byteCount];
+    RANDOM.nextBytes(bytes);
+    return bytes;
+  }
+
+  public static ByteString computeDigest(String secret) {
+    try {
+      return UnsafeByteOperations.unsafeWrap(
+          MessageDigest.getInstance("SHA-256").digest(secret.getBytes(UTF_8)));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("Every Java platform has SHA-256", e);
+    }
+  }
+}

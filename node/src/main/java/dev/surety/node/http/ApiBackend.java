@@ -1,0 +1,23 @@
+package dev.surety.node.http;
+
+import dev.surety.core.schedule.ProviderStatus;
+import dev.surety.node.MetadataService;
+import dev.surety.node.RequestRouter;
+import dev.surety.node.StatusService;
+import io.vertx.core.Handler;
+import io.vertx.core.http.HttpServerRequest;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * The services behind the HTTP API.
+ *
+ * @param workerEndpoint takes over an authorized {@code GET /v1/worker}
+ */
+public record ApiBackend(
+    String nodeId,
+    RequestRouter router,
+    MetadataService metadata,
+    StatusService status,
+    Supplier<List<ProviderStatus>> providerStatuses,
+    Handler<HttpServerRequest> workerEndpoint) {}

@@ -1,0 +1,81 @@
+package dev.surety.node.http;
+
+import dev.surety.node.auth.Authenticator;
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
+import io.vertx.core.http.HttpServerRequest;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What the routes of one server share. Its futures fail with an ApiException on an error. */
+record ApiContext(
+    ApiBackend backend,
+    ApiOptions.Capacity capacity,
+    Authenticator authenticator,
+    ByteBudget requestBudget,
+    ByteBudget responseBudget,
+    ReadLimiter readLimiter) {
+  private static final Logger AUDIT = LoggerFactory.getLogger("dev.surety.audit");
+
+  ApiContext(ApiBackend backend, ApiOptions.Capacity capacity) {
+    this(
+        backend,
+        capacity,
+        new Authenticator(System::currentTimeMillis),
+        new ByteBudget(capacity.requestBytes()),
+        new ByteBudget(capacity.responseBytes()),
+        new ReadLimiter());
+  }
+
+  CompletableFuture<PartitionResponse> runRequest(PartitionRequest request) {
+    return backend.router().routeRequest(request).thenApply(ApiContext::checkResponse);
+  }
+
+  /** Runs a request whose response may be large. */
+  CompletableFuture<PartitionResponse> readPage(PartitionRequest request) {
+    return readLimiter.runRead(() -> runRequest(request));
+  }
+
+  CompletableFuture<PartitionResponse> readPage(int partition, PartitionRequest request) {
+    return readLimiter
+        .runRead(() -> backend.router().routeRequest(partition, request))
+        .thenApply(ApiContext::checkResponse);
+  }
+
+  /** Logs who made the change, because it belongs to no stream that could record it. */
+  CompletableFuture<ClusterMetadata> submitCommand(
+      Exchange exchange, MetadataCommand.Builder command) {
+    HttpServerRequest request = exchange.getRequest();
+    String operator = exchange.getPrincipal().name();
+    return backend
+        .metadata()
+        .submitCommand(command.build())
+        .thenApply(
+            response -> {
+              if (response.hasError()) {
+                throw new ApiException(response.getError());
+              }
+              AUDIT.info("Operator {}: {} {}", operator, request.method(), request.path());
+              return response.getMetadata();
+            });
+  }
+
+  /** Throws an ApiException until this node has the cluster's metadata. */
+  ClusterMetadata getMetadata() {
+    ClusterMetadata metadata = backend.metadata().getMetadata();
+    if (metadata.getVersion() == 0) {
+      throw new ApiException(503, "This node does not have the cluster's metadata yet");
+    }
+    return metadata;
+  }
+
+  private static PartitionResponse checkResponse(PartitionResponse response) {
+    if (response.hasError()) {
+      throw new ApiException(response.getError());
+    }
+    return response;
+  }
+}

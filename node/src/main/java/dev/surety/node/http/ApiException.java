@@ -1,0 +1,36 @@
+package dev.surety.node.http;
+
+import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.RequestError;
+
+/** A refusal with its HTTP status. A message of the form "field: cause" names the field. */
+final class ApiException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final int status;
+
+  ApiException(int status, String detail) {
+    super(detail, null, false, false);
+    this.status = status;
+  }
+
+  ApiException(RequestError error) {
+    this(getStatus(error.getCode()), error.getMessage());
+  }
+
+  int getStatus() {
+    return status;
+  }
+
+  static int getStatus(ErrorCode code) {
+    return switch (code) {
+      case ERROR_CODE_INVALID -> 400;
+      case ERROR_CODE_NOT_FOUND -> 404;
+      case ERROR_CODE_CONFLICT -> 409;
+      case ERROR_CODE_TOO_LARGE -> 413;
+      case ERROR_CODE_OVERLOADED -> 429;
+      case ERROR_CODE_NOT_LEADER, ERROR_CODE_UNAVAILABLE -> 503;
+      case ERROR_CODE_UNSPECIFIED, UNRECOGNIZED -> 500;
+    };
+  }
+}

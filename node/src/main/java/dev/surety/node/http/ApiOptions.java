@@ -1,0 +1,35 @@
+package dev.surety.node.http;
+
+import dev.surety.node.auth.TokenFile;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Settings of an {@link ApiServer}.
+ *
+ * @param port 0 picks a free port
+ * @param tls null for plain HTTP
+ */
+public record ApiOptions(
+    String host, int port, TokenFile tokenFile, @Nullable Tls tls, Capacity capacity) {
+  /** PEM files: a certificate chain and its unencrypted private key. */
+  public record Tls(Path certificateFile, Path keyFile) {}
+
+  /**
+   * What one node holds for its clients.
+   *
+   * @param requestBytes bodies of requests that are not answered yet
+   * @param responseBytes large responses that their clients have not received yet
+   * @param transferTimeout how long a client may take to send one body or to receive one page
+   */
+  public record Capacity(
+      long requestBytes, long responseBytes, int tailCount, Duration transferTimeout) {
+    public static final Capacity DEFAULT =
+        new Capacity(96 << 20, 192 << 20, 20_000, Duration.ofSeconds(60));
+  }
+
+  public static ApiOptions of(String host, int port, TokenFile tokenFile, @Nullable Tls tls) {
+    return new ApiOptions(host, port, tokenFile, tls, Capacity.DEFAULT);
+  }
+}

@@ -1,0 +1,111 @@
+package dev.surety.node.http;
+
+import dev.surety.node.http.Route.Access;
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.Member;
+import dev.surety.protocol.MemberState;
+import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.SetMemberState;
+import java.util.List;
+
+/** Health, the cluster's status and membership, and the workers' entry point. */
+final class ClusterRoutes {
+  private static final String MEMBER_PATH = "/v1/cluster/members/{member}";
+
+  private final ApiContext api;
+  private final ApiBackend backend;
+
+  ClusterRoutes(ApiContext api) {
+    this.api = api;
+    this.backend = api.backend();
+  }
+
+  List<Route> listRoutes() {
+    return List.of(
+        Route.get("/health/live", Access.PUBLIC, exchange -> sendHealth(exchange, "live")),
+        Route.get("/health/ready", Access.PUBLIC, this::checkReadiness),
+        Route.get("/v1/worker", Access.WORKER, this::connectWorker),
+        Route.get("/v1/cluster", Access.READ, this::getCluster),
+        Route.get("/v1/cluster/leaders", Access.ANY_TOKEN, this::getLeaders),
+        Route.post(
+            MEMBER_PATH + "/drain",
+            Access.ADMIN,
+            exchange -> setMemberState(exchange, MemberState.MEMBER_STATE_DRAINING)),
+        Route.post(
+            MEMBER_PATH + "/activate",
+            Access.ADMIN,
+            exchange -> setMemberState(exchange, MemberState.MEMBER_STATE_ACTIVE)),
+        Route.delete(MEMBER_PATH, Access.ADMIN, this::removeMember));
+  }
+
+  private void checkReadiness(Exchange exchange) {
+    String reason = backend.status().getNotReadyReason();
+    if (reason != null) {
+      throw new ApiException(503, reason);
+    }
+    sendHealth(exchange, "ready");
+  }
+
+  private static void sendHealth(Exchange exchange, String status) {
+    exchange.sendJson(json -> json.writeStringField("status", status));
+  }
+
+  private void connectWorker(Exchange exchange) {
+    exchange.startSession();
+    backend.workerEndpoint().handle(exchange.getRequest());
+  }
+
+  private void getCluster(Exchange exchange) {
+    ClusterMetadata metadata = api.getMetadata();
+    exchange.sendJson(
+        backend
+            .status()
+            .collectStatuses()
+            .thenCombine(
+                ClusterStatistics.collectStatistics(api),
+                (statuses, statistics) ->
+                    new ClusterJson(metadata, statuses, statistics, backend.router())),
+        (json, cluster) -> {
+          json.writeStringField("node_id", backend.nodeId());
+          json.writeStringField("metadata_leader", backend.metadata().getLeaderId());
+          cluster.writeCluster(json);
+        });
+  }
+
+  /** Answers from local knowledge, so clients can ask often and during an outage. */
+  private void getLeaders(Exchange exchange) {
+    ClusterMetadata metadata = api.getMetadata();
+    exchange.sendJson(
+        json -> {
+          json.writeStringField("node_id", backend.nodeId());
+          json.writeObjectFieldStart("urls");
+          for (Member member : metadata.getMembersList()) {
+            Json.writeText(json, member.getId(), member.getUrl());
+          }
+          json.writeEndObject();
+          json.writeArrayFieldStart("leaders");
+          for (int index = 0; index < metadata.getPartitionsCount(); index++) {
+            json.writeString(backend.router().getLeaderId(index));
+          }
+          json.writeEndArray();
+        });
+  }
+
+  private void setMemberState(Exchange exchange, MemberState state) {
+    var command =
+        SetMemberState.newBuilder().setId(exchange.getParameter("member")).setState(state);
+    changeMembers(exchange, MetadataCommand.newBuilder().setSetMemberState(command));
+  }
+
+  private void removeMember(Exchange exchange) {
+    changeMembers(
+        exchange, MetadataCommand.newBuilder().setRemoveMemberId(exchange.getParameter("member")));
+  }
+
+  private void changeMembers(Exchange exchange, MetadataCommand.Builder command) {
+    exchange.sendJson(
+        api.submitCommand(exchange, command),
+        (json, metadata) ->
+            Json.writeObjects(json, "members", metadata.getMembersList(), ClusterJson::writeMember));
+  }
+}

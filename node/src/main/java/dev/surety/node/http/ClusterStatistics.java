@@ -1,0 +1,74 @@
+package dev.surety.node.http;
+
+import dev.surety.protocol.GetStatisticsRequest;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.PartitionStatistics;
+import dev.surety.protocol.ProviderStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+
+/**
+ * The statistics of every partition's leader.
+ *
+ * @param partitions by index, without those that did not answer in time
+ */
+record ClusterStatistics(int partitionCount, Map<Integer, PartitionStatistics> partitions) {
+  private static final long TIMEOUT_MS = 2000;
+  private static final PartitionRequest REQUEST =
+      PartitionRequest.newBuilder()
+          .setGetStatistics(GetStatisticsRequest.getDefaultInstance())
+          .build();
+
+  static CompletableFuture<ClusterStatistics> collectStatistics(ApiContext api) {
+    int partitionCount = api.backend().router().getPartitionCount();
+    List<CompletableFuture<PartitionResponse>> responses =
+        IntStream.range(0, partitionCount)
+            .mapToObj(partition -> api.backend().router().routeRequest(partition, REQUEST))
+            .toList();
+    return CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, TIMEOUT_MS, TimeUnit.MILLISECONDS)
+        .thenApply(
+            ignored -> {
+              SortedMap<Integer, PartitionStatistics> partitions = new TreeMap<>();
+              for (int index = 0; index < partitionCount; index++) {
+                var response = responses.get(index).getNow(PartitionResponse.getDefaultInstance());
+                if (response.hasStatistics()) {
+                  partitions.put(index, response.getStatistics());
+                }
+              }
+              return new ClusterStatistics(partitionCount, partitions);
+            });
+  }
+
+  List<Integer> listMissingPartitions() {
+    return IntStream.range(0, partitionCount)
+        .filter(index -> !partitions.containsKey(index))
+        .boxed()
+        .toList();
+  }
+
+  /** Every partition answered, and each leader has read its indexes. */
+  boolean isComplete() {
+    return partitions.size() == partitionCount
+        && partitions.values().stream().allMatch(PartitionStatistics::getRecovered);
+  }
+
+  long sumPartitions(ToLongFunction<PartitionStatistics> figure) {
+    return partitions.values().stream().mapToLong(figure).sum();
+  }
+
+  long sumProvider(String provider, ToLongFunction<ProviderStatistics> figure) {
+    return sumPartitions(
+        partition ->
+            figure.applyAsLong(
+                partition.getProvidersOrDefault(
+                    provider, ProviderStatistics.getDefaultInstance())));
+  }
+}

@@ -1,0 +1,161 @@
+package dev.surety.node.http;
+
+import dev.surety.node.http.Route.Access;
+import dev.surety.node.http.event.AppendParser;
+import dev.surety.node.http.event.MediaTypes;
+import dev.surety.node.http.event.RecordWriter;
+import dev.surety.node.http.event.Refusals;
+import dev.surety.protocol.AppendRequest;
+import dev.surety.protocol.AppendResponse;
+import dev.surety.protocol.InputValidator;
+import dev.surety.protocol.Limits;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.ReadRequest;
+import dev.surety.protocol.ReadResponse;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.vertx.core.MultiMap;
+import io.vertx.core.http.HttpHeaders;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+
+/** Appends to a stream, reads it, and starts live tails. */
+final class EventRoutes {
+  private static final String PATH = "/v1/streams/{stream}/events";
+  private static final int DEFAULT_PAGE_SIZE = 1000;
+  private static final long MAX_OFFSET = 1L << 62;
+
+  private final ApiContext api;
+  private final Semaphore tailPermits;
+  private final Counter appendedEvents;
+
+  EventRoutes(ApiContext api, MeterRegistry registry) {
+    this.api = api;
+    int tailCount = api.capacity().tailCount();
+    tailPermits = new Semaphore(tailCount);
+    appendedEvents =
+        Counter.builder("surety.appended.events")
+            .description("Events that this node acknowledged to clients, repeats included")
+            .register(registry);
+    Gauge.builder("surety.http.tails", () -> tailCount - tailPermits.availablePermits())
+        .description("Open live tails")
+        .register(registry);
+  }
+
+  List<Route> listRoutes() {
+    return List.of(
+        Route.post(PATH, Access.APPEND, this::appendEvents, "expected_offset"),
+        Route.get(PATH, Access.READ, this::readEvents, "from", "limit"));
+  }
+
+  private void appendEvents(Exchange exchange) {
+    MultiMap headers = exchange.getRequest().headers();
+    AppendParser.Mode mode = AppendParser.findMode(headers);
+    if (mode == null) {
+      String contentType = headers.get(HttpHeaders.CONTENT_TYPE);
+      throw new ApiException(
+          415,
+          "content-type: expected %s, %s, %s or the ce- headers of binary mode, actual %s"
+              .formatted(
+                  MediaTypes.JSON,
+                  MediaTypes.STRUCTURED,
+                  MediaTypes.BATCH,
+                  contentType == null ? "none" : Refusals.quoteValue(contentType)));
+    }
+    String stream = exchange.getStream();
+    long expectedOffset = exchange.getLong("expected_offset", -1, 0, MAX_OFFSET);
+    exchange.readBody(
+        Limits.MAX_BATCH_BYTES,
+        body ->
+            exchange.computeValue(
+                body.length,
+                () ->
+                    createAppend(
+                        stream,
+                        AppendParser.parseAppend(stream, mode, headers, body),
+                        expectedOffset),
+                request ->
+                    exchange.whenComplete(
+                        api.runRequest(request),
+                        response -> sendOffsets(exchange, response.getAppend()))));
+  }
+
+  private static PartitionRequest createAppend(
+      String stream, AppendRequest.Builder events, long expectedOffset) {
+    if (expectedOffset >= 0) {
+      events.setExpectedOffset(expectedOffset);
+    }
+    AppendRequest append = events.build();
+    InputValidator.validateAppend(stream, append);
+    return PartitionRequest.newBuilder().setStream(stream).setAppend(append).build();
+  }
+
+  private void sendOffsets(Exchange exchange, AppendResponse response) {
+    appendedEvents.increment(response.getOffsetsCount());
+    exchange.sendJson(
+        json -> {
+          json.writeArrayFieldStart("offsets");
+          for (int index = 0; index < response.getOffsetsCount(); index++) {
+            json.writeNumber(response.getOffsets(index));
+          }
+          json.writeEndArray();
+        });
+  }
+
+  private void readEvents(Exchange exchange) {
+    long fromOffset = exchange.getLong("from", 0, -MAX_OFFSET, MAX_OFFSET);
+    int limit = (int) exchange.getLong("limit", DEFAULT_PAGE_SIZE, 1, Limits.MAX_PAGE_SIZE);
+    String accept = exchange.getRequest().getHeader(HttpHeaders.ACCEPT);
+    if (accept != null && accept.contains(LiveTail.MEDIA_TYPE)) {
+      startTail(exchange, fromOffset, limit);
+      return;
+    }
+    PartitionRequest request =
+        PartitionRequest.newBuilder()
+            .setStream(exchange.getStream())
+            .setRead(ReadRequest.newBuilder().setFromOffset(fromOffset).setLimit(limit))
+            .build();
+    exchange.whenComplete(
+        api.readPage(request), response -> sendRecords(exchange, response.getRead()));
+  }
+
+  private static void sendRecords(Exchange exchange, ReadResponse page) {
+    var writer = new RecordWriter(exchange.getStream());
+    exchange.sendPage(
+        RecordWriter.estimateBytes(exchange.getStream(), page),
+        json -> {
+          json.writeArrayFieldStart("records");
+          for (int index = 0; index < page.getRecordsCount(); index++) {
+            writer.writeRecord(json, page.getFirstOffset() + index, page.getRecords(index));
+          }
+          json.writeEndArray();
+          json.writeNumberField("next_offset", page.getFirstOffset() + page.getRecordsCount());
+          json.writeNumberField("end_offset", page.getEndOffset());
+        });
+  }
+
+  private void startTail(Exchange exchange, long fromOffset, int limit) {
+    String lastEventId = exchange.getRequest().getHeader("last-event-id");
+    long startOffset =
+        lastEventId == null || lastEventId.isEmpty()
+            ? fromOffset
+            : Exchange.parseLong("last-event-id", lastEventId, -1, MAX_OFFSET) + 1;
+    // An empty read fixes a negative offset, and lets an outage be answered with a status.
+    PartitionRequest request =
+        PartitionRequest.newBuilder()
+            .setStream(exchange.getStream())
+            .setRead(ReadRequest.newBuilder().setFromOffset(startOffset))
+            .build();
+    exchange.whenComplete(
+        api.runRequest(request),
+        response -> {
+          if (!tailPermits.tryAcquire()) {
+            throw new ApiException(
+                429, "live tails: the limit is " + api.capacity().tailCount() + " for one node");
+          }
+          exchange.whenClosed(tailPermits::release);
+          new LiveTail(api, exchange, limit).startStreaming(response.getRead());
+        });
+  }
+}

@@ -1,0 +1,148 @@
+package dev.surety.node.http;
+
+import dev.surety.node.http.event.RecordWriter;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.ReadRequest;
+import dev.surety.protocol.ReadResponse;
+import io.vertx.core.AsyncResult;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerResponse;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Sends a stream's records as server-sent events. It reads the next page only after the socket has
+ * taken the last one, so a slow reader holds one page. Each read is routed anew, so the tail follows
+ * the partition's leader.
+ */
+final class LiveTail {
+  static final String MEDIA_TYPE = "text/event-stream";
+
+  /** Also the interval of the comment lines by which a client can tell idle from disconnected. */
+  private static final int POLL_WAIT_MS = 5000;
+
+  /** A read that waits is outside the ReadLimiter, so it takes a small page. */
+  private static final int POLL_PAGE_SIZE = 64;
+
+  private static final long RETRY_DELAY_MS = 200;
+
+  /** After this long without a page, another node may be the better one to ask. */
+  private static final Duration OUTAGE_TIMEOUT = Duration.ofSeconds(30);
+
+  private final ApiContext api;
+  private final Exchange exchange;
+  private final HttpServerResponse response;
+  private final String stream;
+  private final RecordWriter writer;
+  private final int pageSize;
+  private long nextOffset;
+  private long endOffset;
+  private long lastPageNs = System.nanoTime();
+  private boolean closed;
+
+  LiveTail(ApiContext api, Exchange exchange, int pageSize) {
+    this.api = api;
+    this.exchange = exchange;
+    this.pageSize = pageSize;
+    response = exchange.getRequest().response();
+    stream = exchange.getStream();
+    writer = new RecordWriter(stream);
+  }
+
+  void startStreaming(ReadResponse position) {
+    nextOffset = position.getFirstOffset();
+    endOffset = position.getEndOffset();
+    exchange.startSession();
+    exchange.whenClosed(() -> closed = true);
+    response
+        .setChunked(true)
+        .putHeader(HttpHeaders.CONTENT_TYPE, MEDIA_TYPE)
+        .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")
+        .putHeader("x-accel-buffering", "no")
+        .putHeader("surety-first-offset", Long.toString(nextOffset));
+    continueAfter(response.write(": connected\n\n"));
+  }
+
+  private void readNextPage() {
+    if (closed) {
+      return;
+    }
+    boolean behind = nextOffset < endOffset;
+    PartitionRequest request =
+        PartitionRequest.newBuilder()
+            .setStream(stream)
+            .setRead(
+                ReadRequest.newBuilder()
+                    .setFromOffset(nextOffset)
+                    .setLimit(behind ? pageSize : Math.min(pageSize, POLL_PAGE_SIZE))
+                    .setWaitMs(behind ? 0 : POLL_WAIT_MS))
+            .build();
+    Future.fromCompletionStage(
+            behind ? api.readPage(request) : api.runRequest(request), exchange.getContext())
+        .onComplete(this::handlePage);
+  }
+
+  private void handlePage(AsyncResult<PartitionResponse> result) {
+    if (closed) {
+      return;
+    }
+    if (result.failed()) {
+      retryLater();
+      return;
+    }
+    ReadResponse page = result.result().getRead();
+    endOffset = page.getEndOffset();
+    long byteCount = RecordWriter.estimateBytes(stream, page);
+    if (!api.responseBudget().tryReserve(byteCount)) {
+      retryLater();
+      return;
+    }
+    nextOffset += page.getRecordsCount();
+    CompletableFuture<Buffer> events =
+        CompletableFuture.supplyAsync(
+            () -> renderEvents(page),
+            byteCount < Exchange.LARGE_BODY_BYTES ? Runnable::run : Exchange.BACKGROUND);
+    continueAfter(
+        Future.fromCompletionStage(events, exchange.getContext())
+            .compose(response::write)
+            .andThen(
+                ignored -> {
+                  api.responseBudget().release(byteCount);
+                  lastPageNs = System.nanoTime();
+                }));
+  }
+
+  private Buffer renderEvents(ReadResponse page) {
+    return Json.renderContent(
+        json -> {
+          if (page.getRecordsCount() == 0) {
+            json.writeRaw(": idle\n\n");
+          }
+          for (int index = 0; index < page.getRecordsCount(); index++) {
+            long offset = page.getFirstOffset() + index;
+            json.writeRaw("id: " + offset + "\ndata: ");
+            writer.writeRecord(json, offset, page.getRecords(index));
+            json.writeRaw("\n\n");
+          }
+        });
+  }
+
+  private void retryLater() {
+    if (System.nanoTime() - lastPageNs > OUTAGE_TIMEOUT.toNanos()) {
+      exchange.limitTransferTime(response.end()).onComplete(ignored -> exchange.closeConnection());
+    } else {
+      continueAfter(exchange.getContext().owner().timer(RETRY_DELAY_MS));
+    }
+  }
+
+  private void continueAfter(Future<Void> step) {
+    exchange
+        .limitTransferTime(step)
+        .onComplete(
+            ignored -> exchange.getContext().runOnContext(next -> readNextPage()),
+            failure -> exchange.closeConnection());
+  }
+}

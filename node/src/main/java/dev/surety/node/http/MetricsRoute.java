@@ -1,0 +1,172 @@
+package dev.surety.node.http;
+
+import dev.surety.core.schedule.ProviderStatus;
+import dev.surety.protocol.NodeStatus;
+import dev.surety.protocol.PartitionStatistics;
+import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.ReplicaStatus;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.vertx.core.buffer.Buffer;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Serves Prometheus metrics. The only label that configuration adds is a provider's name. */
+final class MetricsRoute {
+  private static final String MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+  private final ApiContext api;
+  private final PrometheusMeterRegistry registry;
+  private final Set<String> registeredProviders = new HashSet<>();
+
+  // What the gauges read during a scrape.
+  private ClusterStatistics statistics = new ClusterStatistics(0, Map.of());
+  private int missingPartitionCount;
+  private NodeStatus status = NodeStatus.getDefaultInstance();
+  private List<ProviderStatus> providerStatuses = List.of();
+  private final Map<String, ProviderDefinition> providers = new HashMap<>();
+  private boolean registered;
+
+  MetricsRoute(ApiContext api, PrometheusMeterRegistry registry) {
+    this.api = api;
+    this.registry = registry;
+  }
+
+  Route createRoute() {
+    return Route.get(
+        "/metrics",
+        Route.Access.READ,
+        exchange ->
+            exchange.whenComplete(
+                ClusterStatistics.collectStatistics(api)
+                    .thenApplyAsync(this::scrapeMetrics, Exchange.BACKGROUND),
+                text -> exchange.sendBody(MEDIA_TYPE, Buffer.buffer(text))));
+  }
+
+  private synchronized String scrapeMetrics(ClusterStatistics latest) {
+    // The first scrape registers the meters, because the JVM's take time to load.
+    if (!registered) {
+      registered = true;
+      registerNodeMeters();
+    }
+    // A partition that did not answer keeps its last figures, so that no counter decreases.
+    Map<Integer, PartitionStatistics> partitions = new HashMap<>(statistics.partitions());
+    partitions.putAll(latest.partitions());
+    statistics = new ClusterStatistics(latest.partitionCount(), partitions);
+    missingPartitionCount = latest.listMissingPartitions().size();
+    status = api.backend().status().getLocalStatus();
+    providerStatuses = api.backend().providerStatuses().get();
+    for (ProviderDefinition provider :
+        api.backend().metadata().getMetadata().getConfiguration().getProvidersList()) {
+      providers.put(provider.getName(), provider);
+      if (statistics.listMissingPartitions().isEmpty()
+          && registeredProviders.add(provider.getName())) {
+        registerProviderMeters(provider.getName());
+      }
+    }
+    return registry.scrape();
+  }
+
+  private void registerNodeMeters() {
+    List.of(
+            new JvmMemoryMetrics(),
+            new JvmThreadMetrics(),
+            new ProcessorMetrics(),
+            new FileDescriptorMetrics(),
+            new UptimeMetrics())
+        .forEach(binder -> binder.bindTo(registry));
+    addGauge("node.ready", "1 if the node is ready", () -> status.getNotReadyReason().isEmpty() ? 1 : 0);
+    addGauge("node.replicas", "Replicas on this node", () -> status.getReplicasCount());
+    addGauge("node.leaders", "Partitions that this node leads", () -> countReplicas(ReplicaStatus::getLeading));
+    addGauge(
+        "node.quarantined.replicas",
+        "Replicas on this node that may not vote yet",
+        () -> countReplicas(replica -> !replica.getQuarantineReason().isEmpty()));
+    addGauge(
+        "node.stored.bytes",
+        "Size of this node's replicas",
+        () -> status.getReplicasList().stream().mapToLong(ReplicaStatus::getStoredBytes).sum());
+    addGauge("node.workers", "Workers connected to this node", () -> status.getWorkersCount());
+    addGauge(
+        "unavailable.partitions",
+        "Partitions whose leader did not answer this scrape",
+        () -> missingPartitionCount);
+    addGauge(
+        "behind.hosts",
+        "Pairs of stream and processor with unprocessed events",
+        () -> statistics.sumPartitions(PartitionStatistics::getBehindHostCount));
+    addGauge(
+        "parked.hosts",
+        "Pairs of stream and processor that are parked",
+        () -> statistics.sumPartitions(PartitionStatistics::getParkedHostCount));
+    addGauge("http.request.bytes", "Bytes held for requests", api.requestBudget()::getUsedBytes);
+    addGauge("http.response.bytes", "Bytes held for responses", api.responseBudget()::getUsedBytes);
+  }
+
+  private void registerProviderMeters(String name) {
+    Tags tags = Tags.of("provider", name);
+    for (ProviderFigure figure : ProviderFigure.values()) {
+      String meterName = "provider." + figure.getName();
+      if (figure.monotonic) {
+        FunctionCounter.builder(
+                "surety." + meterName, this, self -> figure.sumFigure(self.statistics, name))
+            .description(figure.description)
+            .tags(tags)
+            .register(registry);
+      } else {
+        addGauge(meterName, figure.description, tags, () -> figure.sumFigure(statistics, name));
+      }
+    }
+    Supplier<ProviderStatus> scheduling = () -> ProviderJson.findStatus(name, providerStatuses);
+    addGauge(
+        "provider.paused",
+        "1 if an operator paused the provider",
+        tags,
+        () -> Objects.requireNonNull(providers.get(name)).getPaused() ? 1 : 0);
+    addGauge(
+        "provider.breaker.open",
+        "1 if only probes are sent",
+        tags,
+        () -> scheduling.get().breakerState() == ProviderStatus.BreakerState.CLOSED ? 0 : 1);
+    addGauge(
+        "provider.misconfigured.accounts",
+        "Accounts whose credentials or URL the provider rejects",
+        tags,
+        () -> scheduling.get().misconfiguredAccounts().size());
+    addGauge(
+        "provider.calls.per.second",
+        "Calls started in the last second",
+        tags,
+        () -> scheduling.get().grantedPerSecond());
+    addGauge(
+        "provider.limit.per.second",
+        "The rate limit in effect, or NaN if there is none",
+        tags,
+        () -> Objects.requireNonNullElse(scheduling.get().effectiveLimitPerSecond(), Double.NaN));
+  }
+
+  private long countReplicas(Predicate<ReplicaStatus> condition) {
+    return status.getReplicasList().stream().filter(condition).count();
+  }
+
+  private void addGauge(String name, String description, Supplier<Number> value) {
+    addGauge(name, description, Tags.empty(), value);
+  }
+
+  private void addGauge(String name, String description, Tags tags, Supplier<Number> value) {
+    Gauge.builder("surety." + name, value).description(description).tags(tags).register(registry);
+  }
+}

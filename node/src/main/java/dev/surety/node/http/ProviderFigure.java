@@ -1,0 +1,41 @@
+package dev.surety.node.http;
+
+import dev.surety.protocol.ProviderStatistics;
+import java.util.Locale;
+import java.util.function.ToLongFunction;
+
+/** The counts of one provider, as JSON and as metrics alike. */
+enum ProviderFigure {
+  OPEN(false, "Obligations without an outcome", s -> s.getCounts().getOpenCount()),
+  IN_DOUBT(false, "Obligations in doubt", ProviderStatistics::getInDoubtCount),
+  IN_FLIGHT(false, "Calls in flight", ProviderStatistics::getInFlightCount),
+  WAITING_LANE(false, "Lanes that wait for a permit", ProviderStatistics::getWaitingLaneCount),
+  OUTCOME_UNKNOWN(
+      false,
+      "Unknown outcomes that no operator has resolved",
+      s -> s.getCounts().getOutcomeUnknownCount()),
+  FULFILLED(true, "Fulfilled obligations", s -> s.getCounts().getFulfilledCount()),
+  EXPIRED(true, "Expired obligations", s -> s.getCounts().getExpiredCount()),
+  FAILED(true, "Failed obligations", s -> s.getCounts().getFailedCount()),
+  ATTEMPT(true, "Committed attempts", s -> s.getCounts().getAttemptCount());
+
+  final boolean monotonic;
+  final String description;
+
+  @SuppressWarnings("ImmutableEnumChecker") // Each is a getter without state.
+  private final ToLongFunction<ProviderStatistics> getter;
+
+  ProviderFigure(boolean monotonic, String description, ToLongFunction<ProviderStatistics> getter) {
+    this.monotonic = monotonic;
+    this.description = description;
+    this.getter = getter;
+  }
+
+  String getName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  long sumFigure(ClusterStatistics statistics, String provider) {
+    return statistics.sumProvider(provider, getter);
+  }
+}

@@ -1,0 +1,114 @@
+package dev.surety.node.http;
+
+import dev.surety.core.schedule.ProviderStatus;
+import dev.surety.node.http.Route.Access;
+import dev.surety.node.http.event.Refusals;
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.SetProviderLimits;
+import dev.surety.protocol.SetProviderPaused;
+import java.util.List;
+
+/** Describes providers, pauses them and changes their limits. */
+final class ProviderRoutes {
+  private static final String PATH = "/v1/providers/{provider}";
+  private static final String ACCOUNT_PATH = PATH + "/accounts/{account}";
+  private static final List<String> LIMIT_FIELDS =
+      List.of("limit", "account_limit", "target_limit");
+
+  private final ApiContext api;
+
+  ProviderRoutes(ApiContext api) {
+    this.api = api;
+  }
+
+  List<Route> listRoutes() {
+    return List.of(
+        Route.get("/v1/providers", Access.READ, this::listProviders, "partial"),
+        Route.post(PATH + "/pause", Access.ADMIN, exchange -> setPaused(exchange, true)),
+        Route.post(PATH + "/resume", Access.ADMIN, exchange -> setPaused(exchange, false)),
+        Route.post(ACCOUNT_PATH + "/pause", Access.ADMIN, exchange -> setPaused(exchange, true)),
+        Route.post(ACCOUNT_PATH + "/resume", Access.ADMIN, exchange -> setPaused(exchange, false)),
+        Route.post(PATH + "/limits", Access.ADMIN, this::setLimits));
+  }
+
+  /** Without {@code partial=true}, a missing partition is an error, not a smaller backlog. */
+  private void listProviders(Exchange exchange) {
+    boolean partial = exchange.getParameter("partial").equals("true");
+    ClusterMetadata metadata = api.getMetadata();
+    exchange.whenComplete(
+        ClusterStatistics.collectStatistics(api),
+        statistics -> {
+          List<Integer> missing = statistics.listMissingPartitions();
+          if (!partial && !missing.isEmpty()) {
+            throw new ApiException(
+                503, "Partitions " + missing + " did not answer. ?partial=true omits them");
+          }
+          List<ProviderStatus> statuses = api.backend().providerStatuses().get();
+          exchange.sendJson(
+              json -> {
+                Json.writeObjects(
+                    json,
+                    "providers",
+                    metadata.getConfiguration().getProvidersList(),
+                    (output, provider) -> {
+                      ProviderJson.writeDefinition(output, provider);
+                      ProviderJson.writeActivity(output, provider.getName(), statistics, statuses);
+                    });
+                json.writeBooleanField("complete", statistics.isComplete());
+              });
+        });
+  }
+
+  private void setPaused(Exchange exchange, boolean paused) {
+    var command =
+        SetProviderPaused.newBuilder()
+            .setProvider(exchange.getParameter("provider"))
+            .setAccount(exchange.getParameter("account"))
+            .setPaused(paused);
+    changeProvider(exchange, MetadataCommand.newBuilder().setSetProviderPaused(command));
+  }
+
+  private void setLimits(Exchange exchange) {
+    RequestFields.readFields(
+        exchange,
+        LIMIT_FIELDS,
+        body -> {
+          if (LIMIT_FIELDS.stream().noneMatch(body::hasField)) {
+            throw Refusals.createInvalid("body", "expected at least one of " + LIMIT_FIELDS);
+          }
+          ProviderDefinition provider = getProvider(exchange, api.getMetadata());
+          var command = SetProviderLimits.newBuilder().setProvider(provider.getName());
+          if (body.hasField("limit")) {
+            command.setLimit(CallLimits.mergeLimit(provider.getLimit(), body, "limit"));
+          }
+          if (body.hasField("account_limit")) {
+            command.setAccountLimit(
+                CallLimits.mergeLimit(provider.getAccountLimit(), body, "account_limit"));
+          }
+          if (body.hasField("target_limit")) {
+            command.setTargetLimit(
+                CallLimits.mergeLimit(provider.getTargetLimit(), body, "target_limit"));
+          }
+          changeProvider(exchange, MetadataCommand.newBuilder().setSetProviderLimits(command));
+        });
+  }
+
+  private void changeProvider(Exchange exchange, MetadataCommand.Builder command) {
+    exchange.sendJson(
+        api.submitCommand(exchange, command).thenApply(metadata -> getProvider(exchange, metadata)),
+        ProviderJson::writeDefinition);
+  }
+
+  private static ProviderDefinition getProvider(Exchange exchange, ClusterMetadata metadata) {
+    String name = exchange.getParameter("provider");
+    return metadata.getConfiguration().getProvidersList().stream()
+        .filter(provider -> provider.getName().equals(name))
+        .findAny()
+        .orElseThrow(
+            () ->
+                new ApiException(
+                    404, "provider: " + Refusals.quoteValue(name) + " is not configured"));
+  }
+}

@@ -1,0 +1,133 @@
+package dev.surety.node.http.event;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.surety.protocol.AppendRequest;
+import dev.surety.protocol.Event;
+import dev.surety.protocol.InvalidInputException;
+import dev.surety.protocol.Limits;
+import io.vertx.core.MultiMap;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the headers and body of an append into events. Throws InvalidInputException. */
+public final class AppendParser {
+  /** The content modes of the CloudEvents HTTP binding, and plain JSON. */
+  public enum Mode {
+    PLAIN,
+    STRUCTURED,
+    BATCH,
+    BINARY
+  }
+
+  private static final String HEADER_PREFIX = "ce-";
+
+  private final String stream;
+  private final MultiMap headers;
+  private final AppendRequest.Builder request = AppendRequest.newBuilder();
+  private final @Nullable String traceparent;
+
+  private AppendParser(String stream, MultiMap headers) {
+    this.stream = stream;
+    this.headers = headers;
+    // W3C Trace Context requires that a malformed header is ignored.
+    String header = headers.get("traceparent");
+    traceparent = header != null && EventAttributes.isTraceparent(header) ? header : null;
+  }
+
+  /** Returns null if {@code headers} select no supported mode. */
+  public static @Nullable Mode findMode(MultiMap headers) {
+    String contentType = headers.get("content-type");
+    String essence = contentType == null ? "" : MediaTypes.getEssence(contentType);
+    if (essence.startsWith("application/cloudevents")) {
+      return switch (essence) {
+        case MediaTypes.STRUCTURED -> Mode.STRUCTURED;
+        case MediaTypes.BATCH -> Mode.BATCH;
+        default -> null;
+      };
+    }
+    if (headers.contains("ce-specversion") || headers.contains("ce-id")) {
+      return Mode.BINARY;
+    }
+    return essence.equals(MediaTypes.JSON) ? Mode.PLAIN : null;
+  }
+
+  /** The result refers to {@code body}, and has not passed InputValidator yet. */
+  public static AppendRequest.Builder parseAppend(
+      String stream, Mode mode, MultiMap headers, byte[] body) {
+    var parser = new AppendParser(stream, headers);
+    if (mode == Mode.BINARY) {
+      parser.addEvent(parser.readBinaryEvent(body));
+      return parser.request;
+    }
+    return JsonInput.readDocument("body", body, input -> parser.readEvents(input, mode));
+  }
+
+  private AppendRequest.Builder readEvents(JsonInput input, Mode mode) throws IOException {
+    JsonParser json = input.getParser();
+    boolean plain = mode == Mode.PLAIN;
+    if (mode == Mode.STRUCTURED || (plain && !json.isExpectedStartArrayToken())) {
+      addEvent(new JsonEventReader(input, stream).readEvent(plain));
+      return request;
+    }
+    if (!json.isExpectedStartArrayToken()) {
+      throw Refusals.createInvalid("body", "expected a JSON array for " + MediaTypes.BATCH);
+    }
+    while (json.nextToken() != JsonToken.END_ARRAY) {
+      int index = request.getEventsCount();
+      if (index == Limits.MAX_BATCH_EVENT_COUNT) {
+        throw Refusals.createTooLarge("events", Limits.MAX_BATCH_EVENT_COUNT, "events");
+      }
+      try {
+        addEvent(new JsonEventReader(input, stream).readEvent(plain));
+      } catch (InvalidInputException e) {
+        throw new InvalidInputException(e.getCode(), "events[" + index + "]." + e.getMessage());
+      }
+    }
+    return request;
+  }
+
+  private Event.Builder readBinaryEvent(byte[] body) {
+    Event.Builder event = Event.newBuilder();
+    Set<String> names = new HashSet<>();
+    for (Map.Entry<String, String> header : headers) {
+      String headerName = header.getKey().toLowerCase(Locale.ROOT);
+      if (headerName.startsWith(HEADER_PREFIX)) {
+        String name = headerName.substring(HEADER_PREFIX.length());
+        if (!names.add(name)) {
+          throw Refusals.createInvalid(headerName, "occurs twice in the request");
+        }
+        String value = PercentEncoding.decodeText(headerName, header.getValue());
+        EventAttributes.setAttribute(event, stream, name, value);
+      }
+    }
+    for (String name : List.of("specversion", "source")) {
+      if (!names.contains(name)) {
+        throw Refusals.createInvalid(HEADER_PREFIX + name, "is required in binary mode");
+      }
+    }
+    String contentType = headers.get("content-type");
+    if (contentType != null) {
+      EventAttributes.setAttribute(event, stream, "datacontenttype", contentType);
+    } else if (body.length > 0 && !names.contains("datacontenttype")) {
+      event.setDataContentType(MediaTypes.OCTET_STREAM);
+    }
+    return event.setData(JsonEventReader.normalizeData("data", event.getDataContentType(), body));
+  }
+
+  private void addEvent(Event.Builder event) {
+    if (traceparent != null && !event.containsAttributes("traceparent")) {
+      event.putAttributes("traceparent", traceparent);
+      String tracestate = String.join(",", headers.getAll("tracestate"));
+      if (EventAttributes.isTracestate(tracestate) && !event.containsAttributes("tracestate")) {
+        event.putAttributes("tracestate", tracestate);
+      }
+    }
+    request.addEvents(event.build());
+  }
+}
