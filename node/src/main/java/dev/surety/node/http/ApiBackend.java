@@ -4,14 +4,19 @@ import dev.surety.core.schedule.ProviderStatus;
 import dev.surety.node.MetadataService;
 import dev.surety.node.RequestRouter;
 import dev.surety.node.StatusService;
+import dev.surety.protocol.MetadataResponse;
 import io.vertx.core.Handler;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
  * The services behind the HTTP API.
  *
+ * @param configurationApplier commits the providers of a YAML text. It may block, and throws
+ *     ConfigurationException if the text is invalid
  * @param workerEndpoint takes over an authorized {@code GET /v1/worker}
  */
 public record ApiBackend(
@@ -20,4 +25,5 @@ public record ApiBackend(
     MetadataService metadata,
     StatusService status,
     Supplier<List<ProviderStatus>> providerStatuses,
+    Function<String, CompletableFuture<MetadataResponse>> configurationApplier,
     Handler<HttpServerRequest> workerEndpoint) {}

@@ -3,6 +3,7 @@ package dev.surety.node.http;
 import dev.surety.node.auth.Authenticator;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.MetadataResponse;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import io.vertx.core.http.HttpServerRequest;
@@ -45,22 +46,24 @@ record ApiContext(
         .thenApply(ApiContext::checkResponse);
   }
 
-  /** Logs who made the change, because it belongs to no stream that could record it. */
   CompletableFuture<ClusterMetadata> submitCommand(
       Exchange exchange, MetadataCommand.Builder command) {
+    return auditChange(exchange, backend.metadata().submitCommand(command.build()));
+  }
+
+  /** Logs who made {@code change}, because it belongs to no stream that could record it. */
+  CompletableFuture<ClusterMetadata> auditChange(
+      Exchange exchange, CompletableFuture<MetadataResponse> change) {
     HttpServerRequest request = exchange.getRequest();
     String operator = exchange.getPrincipal().name();
-    return backend
-        .metadata()
-        .submitCommand(command.build())
-        .thenApply(
-            response -> {
-              if (response.hasError()) {
-                throw new ApiException(response.getError());
-              }
-              AUDIT.info("Operator {}: {} {}", operator, request.method(), request.path());
-              return response.getMetadata();
-            });
+    return change.thenApply(
+        response -> {
+          if (response.hasError()) {
+            throw new ApiException(response.getError());
+          }
+          AUDIT.info("Operator {}: {} {}", operator, request.method(), request.path());
+          return response.getMetadata();
+        });
   }
 
   /** Throws an ApiException until this node has the cluster's metadata. */

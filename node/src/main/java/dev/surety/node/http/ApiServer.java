@@ -54,11 +54,14 @@ public final class ApiServer implements AutoCloseable {
     router = new Router(api, routes, new RequestMetrics(registry));
     Authenticator authenticator = api.authenticator();
     authenticator.setRootTokens(options.tokenFile().getTokens());
-    backend.metadata().addListener(metadata -> authenticator.setScopedTokens(metadata.getTokensList()));
+    backend
+        .metadata()
+        .addListener(metadata -> authenticator.setScopedTokens(metadata.getTokensList()));
     tokenTimerId =
         vertx.setPeriodic(
             TOKEN_CHECK_INTERVAL_MS,
-            id -> Exchange.BACKGROUND.execute(() -> checkTokens(options.tokenFile(), authenticator)));
+            id ->
+                Exchange.BACKGROUND.execute(() -> checkTokens(options.tokenFile(), authenticator)));
   }
 
   /** Blocks until the port is bound, so it must not be called on an event loop. */
@@ -74,7 +77,8 @@ public final class ApiServer implements AutoCloseable {
       server.close();
       Throwable cause = e.getCause() == null ? e : e.getCause();
       throw new IOException(
-          "Cannot listen on %s:%d: %s".formatted(options.host(), options.port(), cause.getMessage()),
+          "Cannot listen on %s:%d: %s"
+              .formatted(options.host(), options.port(), cause.getMessage()),
           cause);
     }
     return server;
@@ -146,7 +150,8 @@ public final class ApiServer implements AutoCloseable {
     ApiException problem =
         switch (request.decoderResult().cause()) {
           case TooLongHttpLineException ignored ->
-              new ApiException(414, "request line: the limit is " + MAX_REQUEST_LINE_BYTES + " bytes");
+              new ApiException(
+                  414, "request line: the limit is " + MAX_REQUEST_LINE_BYTES + " bytes");
           case TooLongHttpHeaderException ignored ->
               new ApiException(431, "headers: the limit is " + MAX_HEADER_BYTES + " bytes");
           default -> new ApiException(400, "request: expected valid HTTP/1.1");

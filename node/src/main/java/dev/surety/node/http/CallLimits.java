@@ -1,5 +1,7 @@
 package dev.surety.node.http;
 
+import dev.surety.connectors.ConfigurationException;
+import dev.surety.connectors.Units;
 import dev.surety.node.http.event.Refusals;
 import dev.surety.protocol.CallLimit;
 import dev.surety.protocol.Rate;
@@ -46,6 +48,10 @@ final class CallLimits {
   }
 
   private static Rate parseRate(String text) {
-    throw Refusals.createUnexpected("rate", "a rate such as 200/s", text);
+    try {
+      return Units.parseRate(text);
+    } catch (ConfigurationException e) {
+      throw Refusals.createUnexpected("rate", "a rate such as 200/s or 80/m, or unlimited", text);
+    }
   }
 }

@@ -106,6 +106,7 @@ final class ClusterRoutes {
     exchange.sendJson(
         api.submitCommand(exchange, command),
         (json, metadata) ->
-            Json.writeObjects(json, "members", metadata.getMembersList(), ClusterJson::writeMember));
+            Json.writeObjects(
+                json, "members", metadata.getMembersList(), ClusterJson::writeMember));
   }
 }

@@ -46,8 +46,8 @@ final class Json {
     return BufferInternal.buffer(bytes);
   }
 
-  static <T> void writeObjects(JsonGenerator json, String field, Iterable<T> items, Fields<T> fields)
-      throws IOException {
+  static <T> void writeObjects(
+      JsonGenerator json, String field, Iterable<T> items, Fields<T> fields) throws IOException {
     json.writeArrayFieldStart(field);
     for (T item : items) {
       json.writeStartObject();

@@ -15,8 +15,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Sends a stream's records as server-sent events. It reads the next page only after the socket has
- * taken the last one, so a slow reader holds one page. Each read is routed anew, so the tail follows
- * the partition's leader.
+ * taken the last one, so a slow reader holds one page. Each read is routed anew, so the tail
+ * follows the partition's leader.
  */
 final class LiveTail {
   static final String MEDIA_TYPE = "text/event-stream";

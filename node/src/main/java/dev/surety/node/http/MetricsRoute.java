@@ -88,9 +88,13 @@ final class MetricsRoute {
             new FileDescriptorMetrics(),
             new UptimeMetrics())
         .forEach(binder -> binder.bindTo(registry));
-    addGauge("node.ready", "1 if the node is ready", () -> status.getNotReadyReason().isEmpty() ? 1 : 0);
+    addGauge(
+        "node.ready", "1 if the node is ready", () -> status.getNotReadyReason().isEmpty() ? 1 : 0);
     addGauge("node.replicas", "Replicas on this node", () -> status.getReplicasCount());
-    addGauge("node.leaders", "Partitions that this node leads", () -> countReplicas(ReplicaStatus::getLeading));
+    addGauge(
+        "node.leaders",
+        "Partitions that this node leads",
+        () -> countReplicas(ReplicaStatus::getLeading));
     addGauge(
         "node.quarantined.replicas",
         "Replicas on this node that may not vote yet",

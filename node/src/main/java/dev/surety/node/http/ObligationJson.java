@@ -102,7 +102,8 @@ final class ObligationJson {
     Json.writeNumber(json, "attempt", evidence.getAttemptNumber() > 0, evidence.getAttemptNumber());
     Json.writeText(json, "message", evidence.getMessage());
     Json.writeText(json, "handle", evidence.getHandle());
-    Json.writeNumber(json, "retry_after_ms", evidence.hasRetryAfterMs(), evidence.getRetryAfterMs());
+    Json.writeNumber(
+        json, "retry_after_ms", evidence.hasRetryAfterMs(), evidence.getRetryAfterMs());
   }
 
   private static String describeWait(ObligationView view) {
@@ -114,7 +115,8 @@ final class ObligationJson {
               .formatted(new ObligationId(view.getStream(), view.getBlockedByOffset()));
       case WAIT_REASON_NOT_BEFORE ->
           "It must not be sent before " + Instant.ofEpochMilli(request.getNotBeforeMs()) + ".";
-      case WAIT_REASON_RATE_LIMIT -> "It waits for a permit under a rate limit of " + provider + ".";
+      case WAIT_REASON_RATE_LIMIT ->
+          "It waits for a permit under a rate limit of " + provider + ".";
       case WAIT_REASON_CONCURRENCY_LIMIT ->
           "A concurrency limit of " + provider + " is reached, so it waits for a call to end.";
       case WAIT_REASON_PAUSED ->

@@ -95,7 +95,8 @@ final class ObligationRoutes {
 
   private void listObligations(Exchange exchange) {
     String state = exchange.getParameter("state");
-    ObligationFilter filter = EnumNames.parseName("state", state.isEmpty() ? "open" : state, FILTERS);
+    ObligationFilter filter =
+        EnumNames.parseName("state", state.isEmpty() ? "open" : state, FILTERS);
     var source = new ObligationSource(filter, exchange.getParameter("provider"));
     new Listing<>(api, exchange, source).fillPage();
   }

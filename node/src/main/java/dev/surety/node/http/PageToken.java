@@ -27,7 +27,8 @@ record PageToken(int partition, ByteString key) {
     byte[] nonce = Secrets.generateBytes(NONCE_BYTES);
     try {
       byte[] sealed = createCipher(Cipher.ENCRYPT_MODE, listingKey, nonce).doFinal(content.array());
-      byte[] token = ByteBuffer.allocate(NONCE_BYTES + sealed.length).put(nonce).put(sealed).array();
+      byte[] token =
+          ByteBuffer.allocate(NONCE_BYTES + sealed.length).put(nonce).put(sealed).array();
       return Base64.getUrlEncoder().withoutPadding().encodeToString(token);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("Every Java platform has AES-GCM", e);

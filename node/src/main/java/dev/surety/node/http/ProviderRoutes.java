@@ -1,19 +1,24 @@
 package dev.surety.node.http;
 
+import com.google.protobuf.ByteString;
+import dev.surety.connectors.ConfigurationException;
 import dev.surety.core.schedule.ProviderStatus;
 import dev.surety.node.http.Route.Access;
 import dev.surety.node.http.event.Refusals;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.MetadataResponse;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.SetProviderLimits;
 import dev.surety.protocol.SetProviderPaused;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Describes providers, pauses them and changes their limits. */
 final class ProviderRoutes {
   private static final String PATH = "/v1/providers/{provider}";
   private static final String ACCOUNT_PATH = PATH + "/accounts/{account}";
+  private static final int MAX_CONFIGURATION_BYTES = 3 << 20;
   private static final List<String> LIMIT_FIELDS =
       List.of("limit", "account_limit", "target_limit");
 
@@ -26,6 +31,7 @@ final class ProviderRoutes {
   List<Route> listRoutes() {
     return List.of(
         Route.get("/v1/providers", Access.READ, this::listProviders, "partial"),
+        Route.put("/v1/providers", Access.ADMIN, this::applyConfiguration),
         Route.post(PATH + "/pause", Access.ADMIN, exchange -> setPaused(exchange, true)),
         Route.post(PATH + "/resume", Access.ADMIN, exchange -> setPaused(exchange, false)),
         Route.post(ACCOUNT_PATH + "/pause", Access.ADMIN, exchange -> setPaused(exchange, true)),
@@ -59,6 +65,36 @@ final class ProviderRoutes {
                 json.writeBooleanField("complete", statistics.isComplete());
               });
         });
+  }
+
+  private void applyConfiguration(Exchange exchange) {
+    exchange.readBody(
+        MAX_CONFIGURATION_BYTES,
+        body -> {
+          var change =
+              CompletableFuture.supplyAsync(() -> submitConfiguration(body), Exchange.BACKGROUND)
+                  .thenCompose(response -> response);
+          exchange.sendJson(
+              api.auditChange(exchange, change),
+              (json, metadata) ->
+                  Json.writeObjects(
+                      json,
+                      "providers",
+                      metadata.getConfiguration().getProvidersList(),
+                      ProviderJson::writeDefinition));
+        });
+  }
+
+  private CompletableFuture<MetadataResponse> submitConfiguration(byte[] body) {
+    ByteString yaml = ByteString.copyFrom(body);
+    if (!yaml.isValidUtf8()) {
+      throw Refusals.createInvalid("body", "expected YAML in UTF-8");
+    }
+    try {
+      return api.backend().configurationApplier().apply(yaml.toStringUtf8());
+    } catch (ConfigurationException e) {
+      throw new ApiException(400, String.valueOf(e.getMessage()));
+    }
   }
 
   private void setPaused(Exchange exchange, boolean paused) {

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One operation of the API. A token's stream prefix is checked against the path's {@code {stream}}
- * or {@code {obligation}}. A route with neither refuses a token that has a prefix, unless its access
- * says otherwise.
+ * or {@code {obligation}}. A route with neither refuses a token that has a prefix, unless its
+ * access says otherwise.
  *
  * @param queryNames the query parameters that are accepted
  */

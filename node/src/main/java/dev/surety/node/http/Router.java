@@ -16,8 +16,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Authorizes a request and calls its route. The raw path is split before it is decoded, and is never
- * normalized, so any text can be a stream name.
+ * Authorizes a request and calls its route. The raw path is split before it is decoded, and is
+ * never normalized, so any text can be a stream name.
  */
 final class Router implements Handler<HttpServerRequest> {
   private static final String BEARER = "Bearer ";

@@ -33,7 +33,8 @@ final class StreamRoutes {
     @Override
     public PartitionRequest.Builder createRequest(ByteString pageToken, int limit) {
       return PartitionRequest.newBuilder()
-          .setListFailures(ListFailuresRequest.newBuilder().setPageToken(pageToken).setLimit(limit));
+          .setListFailures(
+              ListFailuresRequest.newBuilder().setPageToken(pageToken).setLimit(limit));
     }
 
     @Override

@@ -72,7 +72,8 @@ final class TokenRoutes {
             .map(scope -> EnumNames.parseName("scopes", scope, SCOPES))
             .toList();
     if (scopes.isEmpty()) {
-      throw Refusals.createInvalid("scopes", "expected at least one of append, read, worker, admin");
+      throw Refusals.createInvalid(
+          "scopes", "expected at least one of append, read, worker, admin");
     }
     String prefix = fields.getName("stream_prefix");
     if (!prefix.isEmpty() && scopes.contains(TokenScope.TOKEN_SCOPE_WORKER)) {

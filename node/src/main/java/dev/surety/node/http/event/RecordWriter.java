@@ -39,7 +39,8 @@ public final class RecordWriter {
     json.writeObjectFieldStart("event");
     json.writeStringField("specversion", EventAttributes.SPEC_VERSION);
     json.writeStringField("id", event.getId());
-    json.writeStringField("source", event.getSource().isEmpty() ? defaultSource : event.getSource());
+    json.writeStringField(
+        "source", event.getSource().isEmpty() ? defaultSource : event.getSource());
     json.writeStringField("type", event.getType());
     if (!record.hasEvent()) {
       json.writeStringField("time", lastTime);
