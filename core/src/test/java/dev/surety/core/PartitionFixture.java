@@ -1,0 +1,270 @@
+package dev.surety.core;
+
+import com.google.protobuf.ByteString;
+import dev.surety.core.port.Clock;
+import dev.surety.core.port.LeaderLog;
+import dev.surety.core.port.PartitionPorts;
+import dev.surety.core.port.PeerGateway;
+import dev.surety.core.port.Permit;
+import dev.surety.core.port.PermitRequest;
+import dev.surety.core.port.PermitSource;
+import dev.surety.core.port.ProviderCall;
+import dev.surety.core.port.WorkerLink;
+import dev.surety.core.store.MemoryStore;
+import dev.surety.protocol.AppendRequest;
+import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.CommandBatch;
+import dev.surety.protocol.Contract;
+import dev.surety.protocol.DeliveredEvent;
+import dev.surety.protocol.Delivery;
+import dev.surety.protocol.DeliveryResult;
+import dev.surety.protocol.Event;
+import dev.surety.protocol.EventOutput;
+import dev.surety.protocol.Evidence;
+import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.GetObligationRequest;
+import dev.surety.protocol.ObligationRequest;
+import dev.surety.protocol.ObligationView;
+import dev.surety.protocol.OperatorRequest;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.Sender;
+import dev.surety.protocol.StartPosition;
+import dev.surety.protocol.WaitReason;
+import dev.surety.protocol.WorkerHello;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/** One partition that leads alone, with a virtual clock, one worker and a scripted provider. */
+final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGateway, WorkerLink {
+  static final String PROVIDER = "payments";
+  static final Contract KEYS_ONLY = Contract.newBuilder().setKeyRetentionMs(60_000).build();
+
+  final List<ProviderCall> calls = new ArrayList<>();
+  final List<Delivery> deliveries = new ArrayList<>();
+  Function<ProviderCall, EvidenceKind> provider = call -> EvidenceKind.EVIDENCE_KIND_APPLIED;
+
+  /** Returns the obligations of an event. By default an event's type is its one target. */
+  Function<Event, List<ObligationRequest>> processor =
+      event -> List.of(createObligation(event.getType()).build());
+
+  boolean permitsAvailable = true;
+  boolean workerResponds = true;
+  int entryCount;
+  Partition partition;
+
+  private final MemoryStore store = new MemoryStore();
+  private final Deque<Runnable> tasks = new ArrayDeque<>();
+  private final PartitionSettings settings;
+  private ClusterConfiguration configuration;
+  private long nowNs;
+  private long term;
+
+  PartitionFixture(Contract contract) {
+    this(contract, PartitionSettings.DEFAULT);
+  }
+
+  PartitionFixture(Contract contract, PartitionSettings settings) {
+    this.settings = settings;
+    configuration =
+        ClusterConfiguration.newBuilder()
+            .setVersion(1)
+            .setClusterId("test")
+            .addProviders(
+                ProviderDefinition.newBuilder()
+                    .setName(PROVIDER)
+                    .setVersion(1)
+                    .setContract(contract)
+                    .setCallTimeoutMs(1_000)
+                    .setDoubtTimeoutMs(120_000))
+            .addProcessors(createProcessor("main", StartPosition.START_POSITION_EARLIEST))
+            .build();
+    restart();
+  }
+
+  static ProcessorDefinition createProcessor(String id, StartPosition start) {
+    return ProcessorDefinition.newBuilder().setId(id).setStartPosition(start).build();
+  }
+
+  static ObligationRequest.Builder createObligation(String target) {
+    return ObligationRequest.newBuilder()
+        .setProvider(PROVIDER)
+        .setTarget(target)
+        .setPayloadJson(ByteString.copyFromUtf8("{}"));
+  }
+
+  static Event createEvent(String id, String type) {
+    return Event.newBuilder().setId(id).setType(type).build();
+  }
+
+  /** Replaces the process. Queued permits and calls in flight are lost. */
+  void restart() {
+    if (partition != null) {
+      partition.flushChanges();
+    }
+    tasks.clear();
+    term++;
+    var ports =
+        new PartitionPorts(
+            "node", term, this, new SplittableRandom(term), this, this::startCall, this);
+    partition = new Partition(0, store, ports, settings);
+    partition.offerConfiguration(configuration);
+    partition.addWorker(this);
+    partition.startLeading(term, this);
+    runUntilIdle();
+  }
+
+  void configure(UnaryOperator<ClusterConfiguration.Builder> change) {
+    configuration =
+        change.apply(configuration.toBuilder()).setVersion(configuration.getVersion() + 1).build();
+    partition.offerConfiguration(configuration);
+    partition.removeWorker(this);
+    partition.addWorker(this);
+    runUntilIdle();
+  }
+
+  void advanceTime(Duration duration) {
+    long endNs = nowNs + duration.toNanos();
+    while (nowNs < endNs) {
+      nowNs = Math.min(endNs, runUntilIdle());
+    }
+    runUntilIdle();
+  }
+
+  PartitionResponse send(PartitionRequest.Builder request) {
+    List<PartitionResponse> responses = new ArrayList<>();
+    partition.handleRequest(request.build(), responses::add);
+    runUntilIdle();
+    return responses.getFirst();
+  }
+
+  PartitionResponse append(String stream, Event... events) {
+    return send(
+        PartitionRequest.newBuilder()
+            .setStream(stream)
+            .setAppend(AppendRequest.newBuilder().addAllEvents(List.of(events))));
+  }
+
+  PartitionResponse operate(String stream, OperatorRequest.Builder request) {
+    return send(
+        PartitionRequest.newBuilder().setStream(stream).setOperator(request.setOperator("root")));
+  }
+
+  ObligationView getObligation(String stream, long offset) {
+    return send(PartitionRequest.newBuilder()
+            .setStream(stream)
+            .setGetObligation(GetObligationRequest.newBuilder().setOffset(offset)))
+        .getObligation();
+  }
+
+  long runUntilIdle() {
+    while (true) {
+      while (!tasks.isEmpty()) {
+        tasks.removeFirst().run();
+      }
+      long nextNs = partition.runPending();
+      if (tasks.isEmpty() && nextNs > nowNs) {
+        return nextNs;
+      }
+    }
+  }
+
+  private void startCall(ProviderCall call, Consumer<Evidence> onEvidence) {
+    calls.add(call);
+    tasks.add(() -> onEvidence.accept(Evidence.newBuilder().setKind(provider.apply(call)).build()));
+  }
+
+  @Override
+  public long getWallMs() {
+    return 1_000_000 + nowNs / 1_000_000;
+  }
+
+  @Override
+  public long getMonotonicNs() {
+    return nowNs;
+  }
+
+  @Override
+  public void propose(CommandBatch batch, Object attachment) {
+    entryCount++;
+    tasks.add(() -> partition.applyBatch(partition.getAppliedIndex() + 1, batch, attachment));
+  }
+
+  @Override
+  public void confirmLeadership(Runnable onConfirmed, Runnable onFailed) {
+    tasks.add(onConfirmed);
+  }
+
+  @Override
+  public Permit tryAcquire(PermitRequest request) {
+    return !permitsAvailable
+        ? null
+        : new Permit() {
+          @Override
+          public void start() {}
+
+          @Override
+          public void cancel() {}
+
+          @Override
+          public void complete(Evidence evidence) {}
+        };
+  }
+
+  @Override
+  public Ticket enqueue(PermitRequest request, Consumer<Permit> onGrant) {
+    return new Ticket() {
+      @Override
+      public void cancel() {}
+
+      @Override
+      public WaitReason getWaitReason() {
+        return WaitReason.WAIT_REASON_RATE_LIMIT;
+      }
+    };
+  }
+
+  @Override
+  public void probeSender(Sender sender, Runnable onStopped) {
+    if (partition.hasStopped(sender)) {
+      tasks.add(onStopped);
+    }
+  }
+
+  @Override
+  public void forwardToLeader(PartitionRequest request) {
+    tasks.add(() -> partition.handleRequest(request, response -> {}));
+  }
+
+  @Override
+  public WorkerHello getHello() {
+    return WorkerHello.newBuilder().addAllProcessors(configuration.getProcessorsList()).build();
+  }
+
+  @Override
+  public void sendDeliveries(List<Delivery> batch) {
+    deliveries.addAll(batch);
+    for (Delivery delivery : workerResponds ? batch : List.<Delivery>of()) {
+      DeliveryResult.Builder result =
+          DeliveryResult.newBuilder()
+              .setEpoch(delivery.getEpoch())
+              .setProcessedCount(delivery.getEventsCount());
+      for (DeliveredEvent event : delivery.getEventsList()) {
+        result.addOutputs(
+            EventOutput.newBuilder()
+                .setSourceOffset(event.getOffset())
+                .addAllObligations(processor.apply(event.getEvent())));
+      }
+      tasks.add(() -> partition.handleDeliveryResult(this, result.build()));
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package dev.surety.core.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.surety.protocol.OffsetValue;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class BufferedStoreTest {
+  /** Applies each write only when asked to. */
+  private static final class DelayedStore implements BaseStore {
+    final MemoryStore contents = new MemoryStore();
+    final Deque<ChangeSet> pending = new ArrayDeque<>();
+
+    @Override
+    public byte[] get(byte[] key) {
+      return contents.get(key);
+    }
+
+    @Override
+    public List<Entry> scan(byte[] from, byte[] to, int limit) {
+      return contents.scan(from, to, limit);
+    }
+
+    @Override
+    public void write(ChangeSet changes) {
+      pending.addLast(changes);
+    }
+  }
+
+  @Property(tries = 300)
+  void behavesLikeASortedMap(@ForAll long seed, @ForAll boolean sortedTable) {
+    var random = new SplittableRandom(seed);
+    var base = new DelayedStore();
+    var store = new BufferedStore(base);
+    var expected = new TreeMap<Key, OffsetValue>();
+    byte table = (byte) (sortedTable ? 'o' : 'S');
+    for (int step = 0; step < 300; step++) {
+      var key = new Key(new byte[] {table, (byte) (random.nextInt(16) * 17)});
+      OffsetValue value = OffsetValue.newBuilder().setOffset(step).build();
+      int action = random.nextInt(10);
+      if (action < 3 && expected.putIfAbsent(key, value) == null) {
+        store.insert(key, value);
+      } else if (action < 5) {
+        expected.put(key, value);
+        store.put(key, value);
+      } else if (action < 8) {
+        expected.remove(key);
+        store.delete(key);
+      } else if (action == 8) {
+        store.flush();
+      } else if (!base.pending.isEmpty()) {
+        base.contents.write(base.pending.removeFirst());
+        store.releaseWrittenChanges();
+      }
+      assertThat(store.get(key, OffsetValue.parser())).isEqualTo(expected.get(key));
+      assertThat(scanTable(store, table, 1 + random.nextInt(5)))
+          .containsExactlyElementsOf(expected.values());
+    }
+  }
+
+  @Test
+  void neverWritesAKeyThatIsInsertedAndDeletedBetweenFlushes() {
+    var base = new DelayedStore();
+    var store = new BufferedStore(base);
+    var key = new Key(new byte[] {'o', 1});
+    store.insert(key, OffsetValue.getDefaultInstance());
+    store.put(key, OffsetValue.getDefaultInstance());
+    store.delete(key);
+    store.flush();
+
+    assertThat(base.pending.getFirst().getChangeCount()).isZero();
+  }
+
+  private static List<OffsetValue> scanTable(BufferedStore store, byte table, int pageSize) {
+    List<OffsetValue> values = new ArrayList<>();
+    var prefix = new Key(new byte[] {table});
+    for (Key from = prefix; from != null; ) {
+      var page = store.scan(from, prefix.getPrefixEnd(), pageSize, OffsetValue.parser());
+      page.entries().forEach(entry -> values.add(entry.value()));
+      from = page.nextKey();
+    }
+    return values;
+  }
+}
