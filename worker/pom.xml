@@ -22,9 +22,5 @@
       <groupId>dev.surety</groupId>
       <artifactId>surety-protocol</artifactId>
     </dependency>
-    <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-api</artifactId>
-    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,24 @@
+package dev.surety.examples;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.surety.sdk.Event;
+import dev.surety.sdk.Processor;
+import dev.surety.sdk.ProcessorContext;
+import dev.surety.sdk.ProcessorSpec;
+import dev.surety.sdk.StartPosition;
+import org.jspecify.annotations.Nullable;
+
+/** Charges the target customer. */
+@ProcessorSpec(id = "charge", start = StartPosition.EARLIEST, eventTypes = "charge.requested")
+public final class ChargeProcessor implements Processor {
+  record Request(String target, @JsonProperty(value = "amount_cents", required = true) long amountCents, @JsonProperty(required = true) String currency, @JsonProperty("ttl_ms") @Nullable Long ttlMs) {}
+
+  record Charge(@JsonProperty("event_id") String eventId, @JsonProperty("event_count") long eventCount, @JsonProperty("amount_cents") long amountCents, String currency) {}
+
+  @Override
+  public void process(Event event, ProcessorContext context) {
+    Request request = event.dataAs(Request.class);
+    var charge = new Charge(event.id(), EventCount.increment(context), request.amountCents(), request.currency());
+    context.recordObligation(Obligations.create("payments", request.target(), charge, request.ttlMs()));
+  }
+}

@@ -1,0 +1,53 @@
+package dev.surety.protocol;
+
+/**
+ * What both ends of a worker's connection agree on. After an HTTP/1.1 Upgrade, each message of
+ * worker.proto is preceded by its length, as 4 big-endian bytes.
+ */
+public final class WorkerProtocol {
+  public static final int VERSION = 1;
+  public static final String PATH = "/v1/worker";
+  public static final String UPGRADE_TOKEN = "surety-worker";
+
+  /** The header of the 101 response that identifies the node. */
+  public static final String NODE_ID_HEADER = "Surety-Node-Id";
+
+  /** Holds the largest delivery (a whole state and its events) and the largest result. */
+  public static final int MAX_MESSAGE_BYTES = 64 << 20;
+
+  /** A sender adds no further delivery or result to a message of this size. */
+  public static final int TARGET_MESSAGE_BYTES = 1 << 20;
+
+  public static final int HEARTBEAT_INTERVAL_MS = 500;
+
+  /** Each end closes a connection on which no byte has arrived for this long. */
+  public static final int READ_TIMEOUT_MS = 3000;
+
+  private WorkerProtocol() {}
+
+  /** Throws {@link InvalidInputException} unless a worker may offer {@code processor}. */
+  public static void validateProcessor(ProcessorDefinition processor) {
+    InputValidator.validateName("id", processor.getId());
+    if (processor.getVersion() < 1 || processor.getStateVersion() < 1) {
+      throw createInvalid(
+          "version and state version: expected at least 1, actual %d and %d"
+              .formatted(processor.getVersion(), processor.getStateVersion()));
+    }
+    StartPosition start = processor.getStartPosition();
+    if (start != StartPosition.START_POSITION_EARLIEST
+        && start != StartPosition.START_POSITION_LATEST) {
+      throw createInvalid("start position: expected earliest or latest, actual " + start);
+    }
+    for (String pattern : processor.getEventTypesList()) {
+      InputValidator.validateName("event type", pattern);
+      int wildcardIndex = pattern.indexOf('*');
+      if (wildcardIndex >= 0 && wildcardIndex < pattern.length() - 1) {
+        throw createInvalid("event type: * is allowed only at the end, actual \"" + pattern + "\"");
+      }
+    }
+  }
+
+  private static InvalidInputException createInvalid(String message) {
+    return new InvalidInputException(ErrorCode.ERROR_CODE_INVALID, message);
+  }
+}

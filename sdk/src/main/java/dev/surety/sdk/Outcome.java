@@ -1,0 +1,46 @@
+package dev.surety.sdk;
+
+import com.fasterxml.jackson.databind.JsonNode;
+
+/** The one recorded outcome of an obligation. Use a switch without a default branch on it. */
+public sealed interface Outcome {
+  /** List this type in {@link ProcessorSpec#eventTypes} to receive the outcomes of a stream. */
+  String EVENT_TYPE = "surety.obligation.settled";
+
+  SettledObligation obligation();
+
+  /**
+   * The provider observed the effect exactly once.
+   *
+   * @param result the provider's result, or a null node
+   * @param late whether the obligation was already overdue, cancelled or superseded
+   */
+  record Fulfilled(SettledObligation obligation, JsonNode result, boolean late) implements Outcome {
+    public <T> T resultAs(Class<T> type) {
+      return Json.convert("outcome result", result, type);
+    }
+  }
+
+  /** The provider never observed the effect, and never will. */
+  record Expired(SettledObligation obligation, ExpiryCause cause) implements Outcome {}
+
+  /** The provider rejected the effect. It never took place, and never will. */
+  record Failed(SettledObligation obligation, FailureReason reason, String message)
+      implements Outcome {}
+
+  /** The effect took place at most once. Neither repeat it nor compensate: escalate to a person. */
+  record Unknown(SettledObligation obligation, String message) implements Outcome {}
+
+  /** Why an obligation expired. */
+  enum ExpiryCause {
+    DEADLINE,
+    CANCELLED,
+    SUPERSEDED
+  }
+
+  /** Why an obligation failed. */
+  enum FailureReason {
+    DECLINED,
+    INVALID
+  }
+}

@@ -1,0 +1,52 @@
+package dev.surety.sdk;
+
+import java.time.Instant;
+import java.util.Optional;
+import java.util.SortedSet;
+
+/**
+ * One processor's state in one stream, and its output for one event. All of it is committed
+ * atomically with the cursor after {@link Processor#process} returns, or none of it is. A context
+ * is valid only during that call and is not thread-safe.
+ */
+public interface ProcessorContext {
+  /**
+   * Returns a fresh copy of the value. A change to the copy takes effect only with {@link #set}.
+   */
+  <T> Optional<T> get(StateKey<T> key);
+
+  <T> void set(StateKey<T> key, T value);
+
+  void remove(StateKey<?> key);
+
+  /** Returns a snapshot of the names of all state keys that have a value. */
+  SortedSet<String> getStateKeyNames();
+
+  /** Requests a side effect, which reaches exactly one {@link Outcome}. */
+  void recordObligation(Obligation obligation);
+
+  /**
+   * Withdraws this processor's open obligation with {@code supersedeKey}, if there is one. Its
+   * outcome shows whether that was in time. An obligation with this key from the current event is
+   * removed from the output instead, and has no outcome.
+   */
+  void cancelObligation(String supersedeKey);
+
+  /** Appends an event to this stream. It reaches every processor that follows {@code type}. */
+  void emitEvent(String type, Object data);
+
+  /** Sets a durable timer, and replaces this processor's timer with {@code name} in this stream. */
+  void setTimer(String name, Instant dueAt);
+
+  /** Like {@link #setTimer(String, Instant)}, with a value for {@link Timer#data}. */
+  void setTimer(String name, Instant dueAt, Object data);
+
+  /** Cancels a timer. If it has already fired, its event still arrives. */
+  void cancelTimer(String name);
+
+  /**
+   * Returns whether the event is replayed for a new {@link ProcessorSpec#stateVersion}. Only state
+   * changes are kept then, so a processor needs this only to omit work of its own, such as logging.
+   */
+  boolean isRebuilding();
+}

@@ -1,0 +1,192 @@
+package dev.surety.worker.host;
+
+import dev.surety.protocol.DeliveredEvent;
+import dev.surety.protocol.Delivery;
+import dev.surety.protocol.DeliveryResult;
+import dev.surety.protocol.EventOutput;
+import dev.surety.protocol.InputValidator;
+import dev.surety.protocol.Limits;
+import dev.surety.protocol.StateEntry;
+import dev.surety.sdk.Processor;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The execution of one delivery, event by event. One thread calls {@link #processNextEvent} and
+ * {@link #finish}. Another may call {@link #abandon} at any time. Exactly one of them gets the
+ * result.
+ */
+public final class DeliveryRun {
+  private final Delivery delivery;
+  private final Processor processor;
+  private final @Nullable HostState state;
+  private final Consumer<DeliveryResult> onFinished;
+  private final DeliveryResult.Builder result;
+  private final Map<String, StateEntry> changes = new LinkedHashMap<>(4);
+  private @Nullable EventContext context;
+  private @Nullable Throwable failure;
+  private long outputBytes;
+  private boolean stopped;
+  private boolean resultTaken;
+
+  /**
+   * @param state null if it is neither included nor cached
+   */
+  DeliveryRun(
+      Delivery delivery,
+      Processor processor,
+      @Nullable HostState state,
+      Consumer<DeliveryResult> onFinished) {
+    this.delivery = delivery;
+    this.processor = processor;
+    this.state = state;
+    this.onFinished = onFinished;
+    result =
+        DeliveryResult.newBuilder()
+            .setPartition(delivery.getPartition())
+            .setEpoch(delivery.getEpoch())
+            .setStateNeeded(state == null);
+  }
+
+  /** Processes one event if the run can continue, and returns whether it can do so again. */
+  public boolean processNextEvent() {
+    DeliveredEvent event;
+    EventContext eventContext;
+    HostState hostState = state;
+    synchronized (this) {
+      if (hostState == null || !hasNextEvent()) {
+        return false;
+      }
+      event = delivery.getEvents(result.getProcessedCount());
+      boolean rebuilding = event.getOffset() < delivery.getRebuildUntilOffset();
+      eventContext = new EventContext(hostState, event.getOffset(), rebuilding);
+      context = eventContext;
+    }
+    EventOutput output;
+    long eventBytes;
+    try {
+      processor.process(new HostEvent(delivery.getStream(), event), eventContext);
+      output = eventContext.buildOutput();
+      eventBytes = validateOutput(hostState, eventContext.getStateChanges(), output);
+    } catch (Throwable e) { // Errors such as StackOverflowError belong to the event too.
+      recordFailure(e);
+      return false;
+    } finally {
+      eventContext.close();
+    }
+    return acceptOutput(hostState, eventContext.getStateChanges(), output, eventBytes);
+  }
+
+  /** Returns what the failed event threw, or null. */
+  public synchronized @Nullable Throwable getFailure() {
+    return failure;
+  }
+
+  /** Returns the result of the events so far, or null if the run was abandoned. */
+  public synchronized @Nullable DeliveryResult finish() {
+    if (resultTaken) {
+      return null;
+    }
+    if (failure != null) {
+      setError(describeFailure(failure));
+    }
+    DeliveryResult finished = takeResult();
+    onFinished.accept(finished);
+    return finished;
+  }
+
+  /**
+   * Fails the current event with {@code error}, and discards whatever it does later. Returns the
+   * result, or null if no event is running.
+   */
+  public synchronized @Nullable DeliveryResult abandon(String error) {
+    if (resultTaken || context == null) {
+      return null;
+    }
+    context.close();
+    setError(error);
+    return takeResult();
+  }
+
+  private boolean hasNextEvent() {
+    return !stopped && result.getProcessedCount() < delivery.getEventsCount();
+  }
+
+  private synchronized void recordFailure(Throwable cause) {
+    context = null;
+    failure = cause;
+    stopped = true;
+  }
+
+  private synchronized boolean acceptOutput(
+      HostState hostState,
+      Collection<StateEntry> eventChanges,
+      @Nullable EventOutput output,
+      long eventBytes) {
+    context = null;
+    outputBytes += eventBytes;
+    // An event that does not fit into this result runs again, as the first of the next delivery.
+    stopped |= outputBytes > Limits.MAX_BATCH_BYTES;
+    if (stopped) {
+      return false;
+    }
+    hostState.applyChanges(eventChanges);
+    for (StateEntry change : eventChanges) {
+      changes.put(change.getKey(), change);
+    }
+    if (output != null) {
+      result.addOutputs(output);
+    }
+    result.setProcessedCount(result.getProcessedCount() + 1);
+    return hasNextEvent();
+  }
+
+  private DeliveryResult takeResult() {
+    stopped = true;
+    resultTaken = true;
+    return result.addAllStateChanges(changes.values()).build();
+  }
+
+  private void setError(String error) {
+    result.setError(InputValidator.truncateMessage(error, Limits.MAX_MESSAGE_LENGTH));
+  }
+
+  /** Throws if one event's output exceeds a limit. Otherwise returns its size. */
+  private static long validateOutput(
+      HostState state, Collection<StateEntry> changes, @Nullable EventOutput output) {
+    long byteCount = 0;
+    for (StateEntry change : changes) {
+      InputValidator.validateStateChange(change);
+      byteCount += change.getSerializedSize();
+    }
+    if (output != null) {
+      InputValidator.validateOutput(output);
+      byteCount += output.getSerializedSize();
+    }
+    checkSize("output of one event", byteCount, Limits.MAX_BATCH_BYTES);
+    checkSize("state", state.getByteCountAfter(changes), Limits.MAX_STATE_BYTES);
+    return byteCount;
+  }
+
+  private static void checkSize(String field, long byteCount, long maxBytes) {
+    if (byteCount > maxBytes) {
+      throw new IllegalArgumentException(
+          field + ": the limit is " + maxBytes + " bytes, actual " + byteCount);
+    }
+  }
+
+  private static String describeFailure(Throwable failure) {
+    try {
+      var text = new StringWriter();
+      failure.printStackTrace(new PrintWriter(text));
+      return text.getBuffer().isEmpty() ? failure.getClass().getName() : text.toString();
+    } catch (RuntimeException | VirtualMachineError e) { // getMessage is user code too.
+      return failure.getClass().getName();
+    }
+  }
+}

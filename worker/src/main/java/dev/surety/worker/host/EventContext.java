@@ -1,0 +1,182 @@
+package dev.surety.worker.host;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.surety.protocol.Event;
+import dev.surety.protocol.EventOutput;
+import dev.surety.protocol.ObligationRequest;
+import dev.surety.protocol.OverduePolicy;
+import dev.surety.protocol.StateEntry;
+import dev.surety.protocol.TimerChange;
+import dev.surety.sdk.Json;
+import dev.surety.sdk.Obligation;
+import dev.surety.sdk.ProcessorContext;
+import dev.surety.sdk.StateKey;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the output of one event. It never changes the host's state. */
+final class EventContext implements ProcessorContext {
+  private final HostState state;
+  private final long offset;
+  private final boolean rebuilding;
+  private final Map<String, StateEntry> changes = new LinkedHashMap<>(4);
+  private EventOutput.@Nullable Builder output;
+  private volatile boolean closed;
+
+  EventContext(HostState state, long offset, boolean rebuilding) {
+    this.state = state;
+    this.offset = offset;
+    this.rebuilding = rebuilding;
+  }
+
+  /** Makes every later call by the processor throw. Any thread may call this. */
+  void close() {
+    closed = true;
+  }
+
+  Collection<StateEntry> getStateChanges() {
+    return changes.values();
+  }
+
+  @Nullable EventOutput buildOutput() {
+    return output == null || rebuilding ? null : output.build();
+  }
+
+  @Override
+  public <T> Optional<T> get(StateKey<T> key) {
+    checkOpen();
+    StateEntry change = changes.get(key.name());
+    ByteString value = change != null ? change.getValueJson() : getCommittedValue(key.name());
+    return value.isEmpty() ? Optional.empty() : Optional.of(key.decodeValue(value.toByteArray()));
+  }
+
+  @Override
+  public <T> void set(StateKey<T> key, T value) {
+    Objects.requireNonNull(value, "state value: must not be null. Call remove to delete a key");
+    changeState(key.name(), encodeJson("state value", value));
+  }
+
+  @Override
+  public void remove(StateKey<?> key) {
+    changeState(key.name(), ByteString.EMPTY);
+  }
+
+  @Override
+  public SortedSet<String> getStateKeyNames() {
+    checkOpen();
+    SortedSet<String> names = new TreeSet<>(state.getKeys());
+    for (StateEntry change : changes.values()) {
+      if (change.getValueJson().isEmpty()) {
+        names.remove(change.getKey());
+      } else {
+        names.add(change.getKey());
+      }
+    }
+    return names;
+  }
+
+  @Override
+  public void recordObligation(Obligation obligation) {
+    ObligationRequest.Builder request =
+        ObligationRequest.newBuilder()
+            .setProvider(obligation.provider())
+            .setTarget(obligation.target())
+            .setPayloadJson(encodeJson("payload", obligation.payload()))
+            .setAccount(obligation.account())
+            .setNeverExpires(obligation.neverExpires())
+            .setSupersedeKey(obligation.supersedeKey())
+            .setTag(obligation.tag())
+            .setWhenOverdueInDoubt(
+                switch (obligation.overduePolicy()) {
+                  case PROVIDER_DEFAULT -> OverduePolicy.OVERDUE_POLICY_UNSPECIFIED;
+                  case FINISH -> OverduePolicy.OVERDUE_POLICY_FINISH;
+                  case WAIT -> OverduePolicy.OVERDUE_POLICY_WAIT;
+                });
+    obligation.ttl().ifPresent(ttl -> request.setTtlMs(ttl.toMillis()));
+    obligation.notBefore().ifPresent(time -> request.setNotBeforeMs(time.toEpochMilli()));
+    getOutput().addObligations(request);
+  }
+
+  @Override
+  public void cancelObligation(String supersedeKey) {
+    EventOutput.Builder builder = getOutput().addCancelledSupersedeKeys(supersedeKey);
+    // A node applies cancellations before obligations, so it would not cancel these.
+    for (int index = builder.getObligationsCount() - 1; index >= 0; index--) {
+      if (builder.getObligations(index).getSupersedeKey().equals(supersedeKey)) {
+        builder.removeObligations(index);
+      }
+    }
+  }
+
+  @Override
+  public void emitEvent(String type, Object data) {
+    getOutput()
+        .addEmittedEvents(Event.newBuilder().setType(type).setData(encodeJson("event data", data)));
+  }
+
+  @Override
+  public void setTimer(String name, Instant dueAt) {
+    getOutput().addTimerChanges(createTimer(name, dueAt));
+  }
+
+  @Override
+  public void setTimer(String name, Instant dueAt, Object data) {
+    getOutput()
+        .addTimerChanges(createTimer(name, dueAt).setDataJson(encodeJson("timer data", data)));
+  }
+
+  @Override
+  public void cancelTimer(String name) {
+    getOutput().addTimerChanges(TimerChange.newBuilder().setName(name));
+  }
+
+  @Override
+  public boolean isRebuilding() {
+    return rebuilding;
+  }
+
+  private void changeState(String name, ByteString value) {
+    checkOpen();
+    if (value.equals(getCommittedValue(name))) {
+      changes.remove(name);
+    } else {
+      changes.put(name, StateEntry.newBuilder().setKey(name).setValueJson(value).build());
+    }
+  }
+
+  private ByteString getCommittedValue(String name) {
+    StateEntry entry = state.findEntry(name);
+    return entry == null ? ByteString.EMPTY : entry.getValueJson();
+  }
+
+  private EventOutput.Builder getOutput() {
+    checkOpen();
+    if (output == null) {
+      output = EventOutput.newBuilder().setSourceOffset(offset);
+    }
+    return output;
+  }
+
+  private void checkOpen() {
+    if (closed) {
+      throw new IllegalStateException(
+          "context: used after the event at offset " + offset + " ended or timed out");
+    }
+  }
+
+  private static TimerChange.Builder createTimer(String name, Instant dueAt) {
+    return TimerChange.newBuilder().setName(name).setDueAtMs(dueAt.toEpochMilli());
+  }
+
+  private static ByteString encodeJson(String description, Object value) {
+    return UnsafeByteOperations.unsafeWrap(Json.encode(description, value));
+  }
+}
