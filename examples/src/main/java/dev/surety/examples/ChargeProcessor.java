@@ -11,14 +11,25 @@ import org.jspecify.annotations.Nullable;
 /** Charges the target customer. */
 @ProcessorSpec(id = "charge", start = StartPosition.EARLIEST, eventTypes = "charge.requested")
 public final class ChargeProcessor implements Processor {
-  record Request(String target, @JsonProperty(value = "amount_cents", required = true) long amountCents, @JsonProperty(required = true) String currency, @JsonProperty("ttl_ms") @Nullable Long ttlMs) {}
+  record Request(
+      String target,
+      @JsonProperty(value = "amount_cents", required = true) long amountCents,
+      @JsonProperty(required = true) String currency,
+      @JsonProperty("ttl_ms") @Nullable Long ttlMs) {}
 
-  record Charge(@JsonProperty("event_id") String eventId, @JsonProperty("event_count") long eventCount, @JsonProperty("amount_cents") long amountCents, String currency) {}
+  record Charge(
+      @JsonProperty("event_id") String eventId,
+      @JsonProperty("event_count") long eventCount,
+      @JsonProperty("amount_cents") long amountCents,
+      String currency) {}
 
   @Override
   public void process(Event event, ProcessorContext context) {
     Request request = event.dataAs(Request.class);
-    var charge = new Charge(event.id(), EventCount.increment(context), request.amountCents(), request.currency());
-    context.recordObligation(Obligations.create("payments", request.target(), charge, request.ttlMs()));
+    var charge =
+        new Charge(
+            event.id(), EventCount.increment(context), request.amountCents(), request.currency());
+    context.recordObligation(
+        Obligations.create("payments", request.target(), charge, request.ttlMs()));
   }
 }

@@ -11,14 +11,21 @@ import org.jspecify.annotations.Nullable;
 /** Posts a chat message to the target channel. */
 @ProcessorSpec(id = "chat", start = StartPosition.EARLIEST, eventTypes = "message.requested")
 public final class ChatProcessor implements Processor {
-  record Request(String target, @JsonProperty(required = true) String text, @JsonProperty("ttl_ms") @Nullable Long ttlMs) {}
+  record Request(
+      String target,
+      @JsonProperty(required = true) String text,
+      @JsonProperty("ttl_ms") @Nullable Long ttlMs) {}
 
-  record Message(@JsonProperty("event_id") String eventId, @JsonProperty("event_count") long eventCount, String text) {}
+  record Message(
+      @JsonProperty("event_id") String eventId,
+      @JsonProperty("event_count") long eventCount,
+      String text) {}
 
   @Override
   public void process(Event event, ProcessorContext context) {
     Request request = event.dataAs(Request.class);
     var message = new Message(event.id(), EventCount.increment(context), request.text());
-    context.recordObligation(Obligations.create("chat", request.target(), message, request.ttlMs()));
+    context.recordObligation(
+        Obligations.create("chat", request.target(), message, request.ttlMs()));
   }
 }

@@ -11,14 +11,24 @@ import org.jspecify.annotations.Nullable;
 /** Opens a code review in the target repository. */
 @ProcessorSpec(id = "review", start = StartPosition.EARLIEST, eventTypes = "review.requested")
 public final class ReviewProcessor implements Processor {
-  record Request(String target, @JsonProperty(required = true) String title, @JsonProperty(required = true) String branch, @JsonProperty("ttl_ms") @Nullable Long ttlMs) {}
+  record Request(
+      String target,
+      @JsonProperty(required = true) String title,
+      @JsonProperty(required = true) String branch,
+      @JsonProperty("ttl_ms") @Nullable Long ttlMs) {}
 
-  record Review(@JsonProperty("event_id") String eventId, @JsonProperty("event_count") long eventCount, String title, String branch) {}
+  record Review(
+      @JsonProperty("event_id") String eventId,
+      @JsonProperty("event_count") long eventCount,
+      String title,
+      String branch) {}
 
   @Override
   public void process(Event event, ProcessorContext context) {
     Request request = event.dataAs(Request.class);
-    var review = new Review(event.id(), EventCount.increment(context), request.title(), request.branch());
-    context.recordObligation(Obligations.create("reviews", request.target(), review, request.ttlMs()));
+    var review =
+        new Review(event.id(), EventCount.increment(context), request.title(), request.branch());
+    context.recordObligation(
+        Obligations.create("reviews", request.target(), review, request.ttlMs()));
   }
 }

@@ -11,14 +11,21 @@ import org.jspecify.annotations.Nullable;
 /** Provisions a sandbox for the target. */
 @ProcessorSpec(id = "sandbox", start = StartPosition.EARLIEST, eventTypes = "sandbox.requested")
 public final class SandboxProcessor implements Processor {
-  record Request(String target, @JsonProperty(required = true) String image, @JsonProperty("ttl_ms") @Nullable Long ttlMs) {}
+  record Request(
+      String target,
+      @JsonProperty(required = true) String image,
+      @JsonProperty("ttl_ms") @Nullable Long ttlMs) {}
 
-  record Sandbox(@JsonProperty("event_id") String eventId, @JsonProperty("event_count") long eventCount, String image) {}
+  record Sandbox(
+      @JsonProperty("event_id") String eventId,
+      @JsonProperty("event_count") long eventCount,
+      String image) {}
 
   @Override
   public void process(Event event, ProcessorContext context) {
     Request request = event.dataAs(Request.class);
     var sandbox = new Sandbox(event.id(), EventCount.increment(context), request.image());
-    context.recordObligation(Obligations.create("sandboxes", request.target(), sandbox, request.ttlMs()));
+    context.recordObligation(
+        Obligations.create("sandboxes", request.target(), sandbox, request.ttlMs()));
   }
 }

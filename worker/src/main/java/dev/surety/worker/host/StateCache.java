@@ -55,7 +55,7 @@ public final class StateCache {
 
   synchronized void putEntry(HostId host, @Nullable HostState state, long epoch) {
     takeEntry(host);
-    long entryBytes = HOST_OVERHEAD_BYTES + host.stream().length();
+    long entryBytes = (long) HOST_OVERHEAD_BYTES + host.stream().length();
     if (state != null) {
       entryBytes += state.getByteCount() + (long) state.getKeys().size() * ENTRY_OVERHEAD_BYTES;
     }

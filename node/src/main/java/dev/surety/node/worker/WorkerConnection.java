@@ -1,0 +1,299 @@
+package dev.surety.node.worker;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.surety.core.port.WorkerLink;
+import dev.surety.node.WorkerRegistry;
+import dev.surety.protocol.Delivery;
+import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.InputValidator;
+import dev.surety.protocol.InvalidInputException;
+import dev.surety.protocol.NodeMessage;
+import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.WorkerHello;
+import dev.surety.protocol.WorkerMessage;
+import dev.surety.protocol.WorkerProtocol;
+import dev.surety.protocol.WorkerStatus;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.util.ReferenceCountUtil;
+import io.vertx.core.Context;
+import io.vertx.core.Vertx;
+import io.vertx.core.internal.net.NetSocketInternal;
+import io.vertx.core.net.NetSocket;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The node's end of one worker's connection. Everything but {@link #sendDeliveries} and {@link
+ * #getStatus} runs on the socket's event loop, so partitions see each message before the close.
+ */
+final class WorkerConnection implements WorkerLink {
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerConnection.class);
+  private static final int REGISTRATION_RETRY_MS = 50;
+  private static final int MAX_PROCESSOR_COUNT = 1000;
+
+  /** Silence is counted in timer ticks, so that a pause of this node does not evict its workers. */
+  private static final int MAX_SILENT_TICK_COUNT =
+      WorkerProtocol.READ_TIMEOUT_MS / WorkerProtocol.HEARTBEAT_INTERVAL_MS;
+
+  private enum State {
+    AWAITING_HELLO,
+    REGISTERING,
+    ACTIVE,
+    DRAINING,
+    /** Refused, or drained before it was active. It gets no delivery and is about to close. */
+    FINISHED,
+    CLOSED
+  }
+
+  private final Vertx vertx;
+  private final Context context;
+  private final NetSocketInternal socket;
+  private final WorkerRegistry registry;
+  private final Supplier<Map<String, String>> nodeUrls;
+  private final Consumer<WorkerConnection> onClosed;
+  private volatile State state = State.AWAITING_HELLO;
+  private volatile WorkerHello hello = WorkerHello.getDefaultInstance();
+  private Map<String, String> sentNodeUrls = Map.of();
+  private int silentTickCount;
+  private long timerId;
+
+  WorkerConnection(
+      Vertx vertx,
+      NetSocket socket,
+      WorkerRegistry registry,
+      Supplier<Map<String, String>> nodeUrls,
+      Consumer<WorkerConnection> onClosed) {
+    this.vertx = vertx;
+    this.socket = (NetSocketInternal) socket;
+    this.registry = registry;
+    this.nodeUrls = nodeUrls;
+    this.onClosed = onClosed;
+    context = vertx.getOrCreateContext();
+  }
+
+  void start() {
+    ChannelHandlerContext handler = socket.channelHandlerContext();
+    handler.pipeline().addBefore(handler.name(), "worker-frames", new FrameDecoder());
+    socket.messageHandler(this::handleFrame);
+    socket.exceptionHandler(error -> close(error.toString()));
+    socket.closeHandler(ignored -> close("the connection was closed"));
+    timerId = vertx.setPeriodic(WorkerProtocol.HEARTBEAT_INTERVAL_MS, ignored -> runTick());
+  }
+
+  /** Returns nothing unless the worker is registered. */
+  Optional<WorkerStatus> getStatus() {
+    State current = state;
+    if (current != State.ACTIVE && current != State.DRAINING) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        WorkerStatus.newBuilder()
+            .setWorkerId(hello.getWorkerId())
+            .addAllProcessors(hello.getProcessorsList())
+            .setDraining(current == State.DRAINING)
+            .build());
+  }
+
+  @Override
+  public WorkerHello getHello() {
+    return hello;
+  }
+
+  @Override
+  public void sendDeliveries(List<Delivery> deliveries) {
+    int index = 0;
+    while (index < deliveries.size()) {
+      NodeMessage.Builder message = NodeMessage.newBuilder();
+      long byteCount = 0;
+      while (index < deliveries.size() && byteCount < WorkerProtocol.TARGET_MESSAGE_BYTES) {
+        Delivery delivery = deliveries.get(index++);
+        byteCount += delivery.getSerializedSize();
+        message.addDeliveries(delivery);
+      }
+      writeMessage(message);
+    }
+  }
+
+  private void handleFrame(Object frame) {
+    try {
+      handleMessage(WorkerMessage.parseFrom(((ByteBuf) frame).nioBuffer()));
+    } catch (InvalidProtocolBufferException e) {
+      close("invalid message: " + e.getMessage());
+    } finally {
+      ReferenceCountUtil.release(frame);
+    }
+  }
+
+  private void handleMessage(WorkerMessage message) {
+    if (state == State.AWAITING_HELLO) {
+      hello = message.getHello();
+      try {
+        validateHello(hello);
+      } catch (InvalidInputException e) {
+        refuseWorker(e);
+        return;
+      }
+      state = State.REGISTERING;
+      writeHeartbeat();
+      registerProcessors();
+    }
+    if (state == State.ACTIVE || state == State.DRAINING) {
+      if (message.getResultsCount() > 0) {
+        registry.handleDeliveryResults(this, message.getResultsList());
+      }
+      if (message.hasStarted()) {
+        registry.handleDeliveryStarted(this, message.getStarted());
+      }
+    }
+    if (message.getDraining()) {
+      startDraining();
+    }
+  }
+
+  private void registerProcessors() {
+    if (state == State.REGISTERING) {
+      registry
+          .registerProcessors(hello.getProcessorsList())
+          .whenComplete(
+              (ignored, error) -> context.runOnContext(none -> finishRegistration(error)));
+    }
+  }
+
+  private void finishRegistration(@Nullable Throwable error) {
+    if (state != State.REGISTERING) {
+      return;
+    }
+    Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+    if (error == null) {
+      state = State.ACTIVE;
+      writeMessage(NodeMessage.newBuilder().setAccepted(true));
+      registry.addWorker(this);
+      LOG.info("Worker {} connected from {}", hello.getWorkerId(), socket.remoteAddress());
+    } else if (cause instanceof InvalidInputException refusal) {
+      refuseWorker(refusal);
+    } else {
+      LOG.debug("Registration of worker {} failed, retrying", hello.getWorkerId(), cause);
+      vertx.setTimer(REGISTRATION_RETRY_MS, ignored -> registerProcessors());
+    }
+  }
+
+  /** The worker closes the connection. A close from here could discard the message. */
+  private void refuseWorker(InvalidInputException refusal) {
+    state = State.FINISHED;
+    LOG.warn("Refused a worker at {}: {}", socket.remoteAddress(), refusal.getMessage());
+    writeMessage(NodeMessage.newBuilder().setRefusal(String.valueOf(refusal.getMessage())));
+  }
+
+  private void startDraining() {
+    NodeMessage.Builder drained = NodeMessage.newBuilder().setDrained(true);
+    if (state == State.ACTIVE) {
+      state = State.DRAINING;
+      registry.drainWorker(this).thenRun(() -> writeMessage(drained));
+    } else if (state == State.REGISTERING) {
+      state = State.FINISHED;
+      writeMessage(drained);
+    }
+  }
+
+  private void runTick() {
+    if (++silentTickCount > MAX_SILENT_TICK_COUNT) {
+      close("no message for " + WorkerProtocol.READ_TIMEOUT_MS + " ms");
+    } else if (state != State.AWAITING_HELLO) {
+      writeHeartbeat();
+    }
+  }
+
+  private void writeHeartbeat() {
+    NodeMessage.Builder message = NodeMessage.newBuilder();
+    Map<String, String> currentUrls = nodeUrls.get();
+    if (!currentUrls.equals(sentNodeUrls)) {
+      sentNodeUrls = currentUrls;
+      message.putAllNodeUrls(currentUrls);
+    }
+    writeMessage(message);
+  }
+
+  /** Thread-safe. A message is written after every message whose call has returned. */
+  private void writeMessage(NodeMessage.Builder builder) {
+    NodeMessage message = builder.build();
+    int length = message.getSerializedSize();
+    byte[] bytes = new byte[Integer.BYTES + length];
+    ByteBuffer.wrap(bytes).putInt(length);
+    try {
+      message.writeTo(CodedOutputStream.newInstance(bytes, Integer.BYTES, length));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    socket.writeMessage(Unpooled.wrappedBuffer(bytes));
+  }
+
+  private void close(String reason) {
+    State previous = state;
+    if (previous == State.CLOSED) {
+      return;
+    }
+    state = State.CLOSED;
+    vertx.cancelTimer(timerId);
+    if (previous == State.ACTIVE || previous == State.DRAINING) {
+      registry.removeWorker(this);
+      LOG.info("Worker {} disconnected: {}", hello.getWorkerId(), reason);
+    }
+    onClosed.accept(this);
+    // NetSocket.close would first wait for pending writes, which a silent worker never reads.
+    socket.channelHandlerContext().close();
+  }
+
+  private static void validateHello(WorkerHello hello) {
+    if (hello.getProtocolVersion() != WorkerProtocol.VERSION) {
+      throw createInvalid(
+          "hello.protocol_version: expected %d, actual %d"
+              .formatted(WorkerProtocol.VERSION, hello.getProtocolVersion()));
+    }
+    InputValidator.validateName("worker_id", hello.getWorkerId());
+    if (hello.getProcessorsCount() == 0 || hello.getProcessorsCount() > MAX_PROCESSOR_COUNT) {
+      throw createInvalid(
+          "processors: expected 1 to %d, actual %d"
+              .formatted(MAX_PROCESSOR_COUNT, hello.getProcessorsCount()));
+    }
+    Set<String> ids = new HashSet<>();
+    for (ProcessorDefinition processor : hello.getProcessorsList()) {
+      WorkerProtocol.validateProcessor(processor);
+      if (!ids.add(processor.getId())) {
+        throw createInvalid("processor id \"" + processor.getId() + "\": is declared twice");
+      }
+    }
+  }
+
+  private static InvalidInputException createInvalid(String message) {
+    return new InvalidInputException(ErrorCode.ERROR_CODE_INVALID, message);
+  }
+
+  /** Any byte ends the silence, because one large message can take longer than the timeout. */
+  private final class FrameDecoder extends LengthFieldBasedFrameDecoder {
+    FrameDecoder() {
+      super(Integer.BYTES + WorkerProtocol.MAX_MESSAGE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext handler, Object bytes) throws Exception {
+      silentTickCount = 0;
+      super.channelRead(handler, bytes);
+    }
+  }
+}

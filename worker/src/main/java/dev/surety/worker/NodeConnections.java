@@ -1,0 +1,201 @@
+package dev.surety.worker;
+
+import dev.surety.protocol.NodeMessage;
+import dev.surety.protocol.WorkerHello;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/**
+ * Keeps one connection to each node. One thread dials each configured URL, and one each node that
+ * the cluster lists. Two URLs may reach the same node, so sessions are kept by node id.
+ */
+final class NodeConnections {
+  private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
+  private static final Duration REFUSAL_DELAY = Duration.ofSeconds(1);
+
+  private final List<URI> configuredUrls;
+  private final Credentials credentials;
+  private final WorkerHello hello;
+  private final DeliveryExecutor executor;
+  private final Consumer<String> onRefused;
+
+  // Guarded by this.
+  private final Map<URI, Dialer> dialers = new HashMap<>();
+  private final Map<String, NodeSession> sessions = new HashMap<>();
+  private boolean stopping;
+
+  private volatile boolean everAccepted;
+
+  /**
+   * @param onRefused called with the reason if a node refuses the worker before any has accepted it
+   */
+  NodeConnections(
+      List<URI> configuredUrls,
+      Credentials credentials,
+      WorkerHello hello,
+      DeliveryExecutor executor,
+      Consumer<String> onRefused) {
+    this.configuredUrls = configuredUrls;
+    this.credentials = credentials;
+    this.hello = hello;
+    this.executor = executor;
+    this.onRefused = onRefused;
+  }
+
+  synchronized void start() {
+    configuredUrls.forEach(url -> addDialer(url, ""));
+  }
+
+  /** Lets each node drain this worker, for at most {@code timeout}, and closes the connections. */
+  synchronized void drainAndClose(Duration timeout) throws InterruptedException {
+    stopping = true;
+    notifyAll();
+    sessions.values().forEach(NodeSession::startDraining);
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    try {
+      while (!sessions.isEmpty() && deadlineNs - System.nanoTime() > 0) {
+        TimeUnit.NANOSECONDS.timedWait(this, deadlineNs - System.nanoTime());
+      }
+    } finally {
+      sessions.values().forEach(NodeSession::close);
+    }
+  }
+
+  private void addDialer(URI url, String nodeId) {
+    if (!stopping && !dialers.containsKey(url)) {
+      var dialer = new Dialer(url, nodeId);
+      dialers.put(url, dialer);
+      dialer.start();
+    }
+  }
+
+  private synchronized void followNodeUrls(Map<String, String> nodeUrls, URI sourceUrl) {
+    List<URI> listedUrls = new ArrayList<>(configuredUrls);
+    nodeUrls.forEach(
+        (nodeId, text) -> {
+          try {
+            URI url = WorkerOptions.parseNodeUrl(text);
+            if (Credentials.usesTls(sourceUrl) && !Credentials.usesTls(url)) {
+              throw new IllegalArgumentException("expected https, actual " + url);
+            }
+            listedUrls.add(url);
+            addDialer(url, nodeId);
+          } catch (IllegalArgumentException e) {
+            Log.logWarning("Ignoring the URL of " + nodeId + ": " + e.getMessage());
+          }
+        });
+    dialers.keySet().retainAll(listedUrls);
+    notifyAll();
+  }
+
+  /** Blocks while another dialer is connected to the node. Returns whether to dial. */
+  private synchronized boolean awaitTurn(Dialer dialer) throws InterruptedException {
+    while (isNeeded(dialer) && sessions.containsKey(dialer.nodeId)) {
+      wait();
+    }
+    return isNeeded(dialer);
+  }
+
+  private boolean isNeeded(Dialer dialer) {
+    return !stopping && dialer.equals(dialers.get(dialer.url));
+  }
+
+  private synchronized boolean addSession(String nodeId, NodeSession session) {
+    return !stopping && sessions.putIfAbsent(nodeId, session) == null;
+  }
+
+  private synchronized void removeSession(String nodeId) {
+    sessions.remove(nodeId);
+    notifyAll();
+  }
+
+  private synchronized boolean isStopping() {
+    return stopping;
+  }
+
+  private final class Dialer extends Thread {
+    private final URI url;
+
+    /** The node that this URL last reached, or that the cluster lists for it, or empty. */
+    private String nodeId;
+
+    private String lastError = "";
+
+    Dialer(URI url, String nodeId) {
+      super("surety-reader-" + url.getAuthority());
+      setDaemon(true);
+      this.url = url;
+      this.nodeId = nodeId;
+    }
+
+    @Override
+    public void run() {
+      try {
+        while (awaitTurn(this)) {
+          try {
+            LockSupport.parkNanos(connectOnce().toNanos());
+          } catch (OutOfMemoryError e) {
+            // A processor has exhausted the heap, and the thread of its event handles that.
+            LockSupport.parkNanos(RECONNECT_DELAY.toNanos());
+          }
+        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+    }
+
+    /** Runs one connection to its end, and returns the delay before the next. */
+    private Duration connectOnce() {
+      try (NodeSocket socket = credentials.openSocket(url)) {
+        nodeId = socket.getNodeId();
+        var session = new NodeSession(socket, executor);
+        if (addSession(nodeId, session)) {
+          try {
+            session.runReader(hello, this::handleControlMessage);
+          } finally {
+            removeSession(nodeId);
+          }
+        }
+      } catch (RefusedException e) {
+        String message = url + " refused this worker: " + e.getMessage();
+        if (everAccepted) {
+          logError(message); // The token file may be in the middle of a rotation.
+        } else {
+          onRefused.accept(message);
+        }
+        return REFUSAL_DELAY;
+      } catch (IOException | RuntimeException e) {
+        String cause = e instanceof EOFException ? "closed by the node" : e.toString();
+        logError("No connection to " + url + ", retrying: " + cause);
+      }
+      return RECONNECT_DELAY;
+    }
+
+    private void handleControlMessage(NodeMessage message) {
+      if (message.getNodeUrlsCount() > 0) {
+        followNodeUrls(message.getNodeUrlsMap(), url);
+      }
+      if (message.getAccepted()) {
+        everAccepted = true;
+        lastError = "";
+        Log.logInfo("Connected to " + nodeId + " at " + url);
+      }
+    }
+
+    private void logError(String message) {
+      if (!message.equals(lastError) && !isStopping()) {
+        Log.logWarning(message);
+      }
+      lastError = message;
+    }
+  }
+}

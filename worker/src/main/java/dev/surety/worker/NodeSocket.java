@@ -1,0 +1,161 @@
+package dev.surety.worker;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.CodedOutputStream;
+import dev.surety.protocol.NodeMessage;
+import dev.surety.protocol.WorkerMessage;
+import dev.surety.protocol.WorkerProtocol;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.util.Locale;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
+
+/** A blocking socket to one node, upgraded from HTTP to length-prefixed messages. */
+final class NodeSocket implements AutoCloseable {
+  private static final int CONNECT_TIMEOUT_MS = 1000;
+  private static final int MAX_RESPONSE_HEAD_BYTES = 16 << 10;
+  private static final int READ_BUFFER_BYTES = 128 << 10;
+
+  private final Socket tcpSocket;
+  private final Socket socket;
+  private final DataInputStream input;
+  private final OutputStream output;
+  private final byte[] readBuffer = new byte[READ_BUFFER_BYTES];
+  private String nodeId = "";
+
+  private NodeSocket(Socket tcpSocket, Socket socket) throws IOException {
+    this.tcpSocket = tcpSocket;
+    this.socket = socket;
+    input = new DataInputStream(new BufferedInputStream(socket.getInputStream(), 64 << 10));
+    output = socket.getOutputStream();
+  }
+
+  /**
+   * @param tls null for plain HTTP
+   */
+  static NodeSocket open(URI url, String token, @Nullable SSLSocketFactory tls) throws IOException {
+    int port = url.getPort() >= 0 ? url.getPort() : tls == null ? 80 : 443;
+    var tcpSocket = new Socket(Proxy.NO_PROXY);
+    try {
+      tcpSocket.setTcpNoDelay(true);
+      tcpSocket.setSoTimeout(WorkerProtocol.READ_TIMEOUT_MS);
+      tcpSocket.connect(new InetSocketAddress(url.getHost(), port), CONNECT_TIMEOUT_MS);
+      var result =
+          new NodeSocket(
+              tcpSocket, tls == null ? tcpSocket : startTls(tls, tcpSocket, url.getHost(), port));
+      result.upgradeProtocol(url, token);
+      return result;
+    } catch (IOException | RuntimeException | Error e) {
+      tcpSocket.close();
+      throw e;
+    }
+  }
+
+  String getNodeId() {
+    return nodeId;
+  }
+
+  /** Throws SocketTimeoutException if the node is silent. One thread at a time may call this. */
+  NodeMessage readMessage() throws IOException {
+    int length = input.readInt();
+    if (length < 0 || length > WorkerProtocol.MAX_MESSAGE_BYTES) {
+      throw new IOException(
+          "message length: the limit is "
+              + WorkerProtocol.MAX_MESSAGE_BYTES
+              + ", actual "
+              + length);
+    }
+    byte[] bytes = length <= readBuffer.length ? readBuffer : new byte[length];
+    input.readFully(bytes, 0, length);
+    return NodeMessage.parser().parseFrom(bytes, 0, length);
+  }
+
+  /** One thread at a time may call this. */
+  void writeMessage(WorkerMessage message) throws IOException {
+    int length = message.getSerializedSize();
+    byte[] bytes = new byte[Integer.BYTES + length];
+    ByteBuffer.wrap(bytes).putInt(length);
+    message.writeTo(CodedOutputStream.newInstance(bytes, Integer.BYTES, length));
+    output.write(bytes);
+  }
+
+  /** Ends the output without the reset that closing a socket with unread input causes. */
+  void shutDownOutput() throws IOException {
+    socket.shutdownOutput();
+  }
+
+  /** Unblocks a reader and a writer. Closing the TLS socket would wait for the writer instead. */
+  @Override
+  public void close() {
+    try {
+      tcpSocket.close();
+    } catch (IOException e) {
+      Log.logWarning("Cannot close the connection to " + nodeId + ": " + e);
+    }
+  }
+
+  private static Socket startTls(SSLSocketFactory tls, Socket tcpSocket, String host, int port)
+      throws IOException {
+    var socket = (SSLSocket) tls.createSocket(tcpSocket, host, port, true);
+    SSLParameters parameters = socket.getSSLParameters();
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    socket.setSSLParameters(parameters);
+    socket.startHandshake();
+    return socket;
+  }
+
+  private void upgradeProtocol(URI url, String token) throws IOException {
+    String request =
+        String.join(
+            "\r\n",
+            "GET " + WorkerProtocol.PATH + " HTTP/1.1",
+            "Host: " + url.getRawAuthority(),
+            "Authorization: Bearer " + token,
+            "Connection: Upgrade",
+            "Upgrade: " + WorkerProtocol.UPGRADE_TOKEN,
+            "\r\n");
+    output.write(request.getBytes(UTF_8));
+    String[] lines = readResponseHead().split("\r\n", -1);
+    if (lines[0].startsWith("HTTP/1.1 401") || lines[0].startsWith("HTTP/1.1 403")) {
+      throw new RefusedException(
+          "the token is invalid or lacks the scope worker (" + lines[0] + ")");
+    }
+    if (!lines[0].startsWith("HTTP/1.1 101")) {
+      throw new IOException("response: expected status 101, actual \"" + lines[0] + "\"");
+    }
+    String prefix = WorkerProtocol.NODE_ID_HEADER.toLowerCase(Locale.ROOT) + ":";
+    for (String line : lines) {
+      if (line.toLowerCase(Locale.ROOT).startsWith(prefix)) {
+        nodeId = line.substring(prefix.length()).strip();
+      }
+    }
+    if (nodeId.isEmpty()) {
+      throw new IOException("response: lacks the header " + WorkerProtocol.NODE_ID_HEADER);
+    }
+  }
+
+  private String readResponseHead() throws IOException {
+    int length = 0;
+    for (int lastBytes = 0; lastBytes != 0x0d0a0d0a; length++) {
+      int nextByte = input.read();
+      if (nextByte < 0 || length == MAX_RESPONSE_HEAD_BYTES) {
+        throw new IOException("no HTTP response. Check the URL's port, and http against https");
+      }
+      readBuffer[length] = (byte) nextByte;
+      lastBytes = lastBytes << 8 | nextByte;
+    }
+    return new String(readBuffer, 0, length, ISO_8859_1);
+  }
+}

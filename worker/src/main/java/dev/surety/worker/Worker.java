@@ -1,0 +1,86 @@
+package dev.surety.worker;
+
+import dev.surety.worker.host.HostRunner;
+import dev.surety.worker.host.LoadedProcessor;
+import dev.surety.worker.host.StateCache;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/** A running worker: its connections to the nodes, and the threads that run its processors. */
+public final class Worker implements AutoCloseable {
+  /** The nodes reassign whatever is still running after this time. */
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
+
+  private final StateCache cache;
+  private final DeliveryExecutor executor;
+  private final NodeConnections connections;
+  private final String id;
+  private final long idleTimeoutMs;
+  private volatile boolean closed;
+
+  private Worker(
+      WorkerOptions options, List<LoadedProcessor> processors, Consumer<String> onFatalError)
+      throws IOException {
+    // The cache must leave room for deliveries and for the processors themselves.
+    cache =
+        new StateCache(Math.min(options.memoryBudgetBytes(), Runtime.getRuntime().maxMemory() / 3));
+    idleTimeoutMs = options.idleTimeout().toMillis();
+    id = "worker-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
+    var runner = new HostRunner(processors, cache);
+    executor = new DeliveryExecutor(runner, options.eventTimeout(), onFatalError);
+    connections =
+        new NodeConnections(
+            options.nodeUrls(),
+            new Credentials(options.tokenFile(), options.caFile()),
+            runner.createHello(id),
+            executor,
+            onFatalError);
+  }
+
+  /**
+   * Starts connecting, and returns at once. Processors run with the caller's context class loader.
+   *
+   * @param onFatalError called with the reason, on any thread, when the process has to exit
+   */
+  public static Worker start(
+      WorkerOptions options, List<LoadedProcessor> processors, Consumer<String> onFatalError)
+      throws IOException {
+    var worker = new Worker(options, processors, onFatalError);
+    worker.connections.start();
+    Thread.ofPlatform().name("surety-timer").daemon().start(worker::runTimer);
+    return worker;
+  }
+
+  public String getId() {
+    return id;
+  }
+
+  /** Hands the worker's streams over to the other workers, and stops. */
+  @Override
+  public void close() {
+    try {
+      connections.drainAndClose(DRAIN_TIMEOUT);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      closed = true;
+      executor.close();
+    }
+  }
+
+  private void runTimer() {
+    while (!closed) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(DeliveryExecutor.TICK_MS));
+      try {
+        cache.evictIdleHosts(executor.runTick(), idleTimeoutMs);
+      } catch (OutOfMemoryError e) {
+        // A processor has exhausted the heap, and the thread of its event handles that.
+      }
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package dev.surety.worker;
+
+import dev.surety.worker.host.LoadedProcessor;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+
+/** The {@code surety worker} command. */
+public final class WorkerMain {
+  private static final int FAILURE_EXIT_CODE = 1;
+  private static final int USAGE_EXIT_CODE = 2;
+
+  private WorkerMain() {}
+
+  public static void main(String[] argumentArray) throws InterruptedException {
+    List<String> arguments = List.of(argumentArray);
+    if (arguments.contains("--help") || arguments.contains("-h")) {
+      System.out.print(WorkerOptions.USAGE);
+      return;
+    }
+    WorkerOptions options;
+    try {
+      options = WorkerOptions.parse(arguments);
+    } catch (IllegalArgumentException e) {
+      System.err.println("surety worker: " + e.getMessage());
+      System.err.println("Run 'surety worker --help' for the options.");
+      System.exit(USAGE_EXIT_CODE);
+      return;
+    }
+    try {
+      Worker worker = startWorker(options);
+      Runtime.getRuntime().addShutdownHook(new Thread(worker::close, "surety-drain"));
+    } catch (IllegalArgumentException | IOException e) {
+      haltProcess(String.valueOf(e.getMessage()));
+    }
+    new CountDownLatch(1).await();
+  }
+
+  static Worker startWorker(WorkerOptions options) throws IOException {
+    ClassLoader loader = ProcessorFinder.createClassLoader(options.processorPaths());
+    Thread.currentThread().setContextClassLoader(loader);
+    List<LoadedProcessor> processors =
+        ProcessorFinder.findProcessors(options.processorPaths(), loader);
+    Worker worker = Worker.start(options, processors, WorkerMain::haltProcess);
+    Log.logInfo(
+        "Started "
+            + worker.getId()
+            + " with the processors "
+            + processors.stream().map(loaded -> loaded.definition().getId()).toList());
+    return worker;
+  }
+
+  /** A worker has no durable state, so it needs no clean-up. */
+  private static void haltProcess(String reason) {
+    try {
+      System.err.print("surety worker: ");
+      System.err.println(reason);
+    } finally {
+      Runtime.getRuntime().halt(FAILURE_EXIT_CODE);
+    }
+  }
+}
