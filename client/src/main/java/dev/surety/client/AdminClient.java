@@ -1,0 +1,174 @@
+package dev.surety.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operator's calls. Each returns the JSON of docs/http-api.md. A decision whose outcome is
+ * unknown is not repeated: see {@link SuretyException#mayHaveTakenEffect}.
+ */
+public final class AdminClient {
+  /** What an operator found out about an obligation in doubt. */
+  public static final class Finding {
+    private final ObjectNode fields;
+
+    private Finding(String outcome) {
+      fields = ClientJson.MAPPER.createObjectNode().put("outcome", outcome);
+    }
+
+    /** The provider observed the effect. {@code resultJson} is what it would have answered. */
+    public static Finding createFulfilled(String resultJson) {
+      var finding = new Finding("fulfilled");
+      finding.fields.putRawValue(
+          "result", new RawValue(ClientJson.checkValue("result", resultJson)));
+      return finding;
+    }
+
+    /** The provider never observed the effect, and never will. */
+    public static Finding createExpired() {
+      return new Finding("expired");
+    }
+
+    /** {@code reason} is declined, invalid or outcome_unknown. */
+    public static Finding createFailed(String reason) {
+      var finding = new Finding("failed");
+      finding.fields.put("reason", reason);
+      return finding;
+    }
+  }
+
+  private final Transport transport;
+
+  AdminClient(Transport transport) {
+    this.transport = transport;
+  }
+
+  public ObligationStatus cancelObligation(String id, String comment) {
+    return decideObligation(id, "cancel", Map.of("comment", comment));
+  }
+
+  public ObligationStatus resolveDoubt(String id, Finding finding, String comment) {
+    return decideObligation(id, "resolve", finding.fields.deepCopy().put("comment", comment));
+  }
+
+  /** Returns the new obligation. */
+  public ObligationStatus resubmitObligation(String id, String comment) {
+    return decideObligation(id, "resubmit", Map.of("comment", comment));
+  }
+
+  /** Lists the processors whose last event failed, parked or not. */
+  public Stream<JsonNode> listFailures() {
+    return Listings.streamItems(transport, Request.create("GET", "failures"), "failures");
+  }
+
+  public JsonNode retryEvent(String stream, String processorId, long offset, String comment) {
+    return releaseEvent(stream, processorId, "retry", offset, comment);
+  }
+
+  public JsonNode skipEvent(String stream, String processorId, long offset, String comment) {
+    return releaseEvent(stream, processorId, "skip", offset, comment);
+  }
+
+  /** If a partition is unavailable, its obligations are not counted and "complete" is false. */
+  public JsonNode listProviders() {
+    return transport.fetchJson(Request.create("GET", "providers").withQuery("partial", true));
+  }
+
+  /** A null {@code account} means the whole provider. */
+  public JsonNode setProviderPaused(String provider, @Nullable String account, boolean paused) {
+    String action = paused ? "pause" : "resume";
+    return transport.fetchJson(
+        account == null
+            ? Request.create("POST", "providers", provider, action)
+            : Request.create("POST", "providers", provider, "accounts", account, action));
+  }
+
+  /**
+   * Changes one limit. A null value stays as it is.
+   *
+   * @param scope limit, account_limit or target_limit
+   * @param rate such as 200/s, or unlimited
+   * @param concurrency 0 is unlimited
+   */
+  public JsonNode setProviderLimit(
+      String provider, String scope, @Nullable String rate, @Nullable Integer concurrency) {
+    ObjectNode limit = ClientJson.MAPPER.createObjectNode().put("rate", rate);
+    limit.putPOJO(
+        "concurrency", concurrency != null && concurrency == 0 ? "unlimited" : concurrency);
+    return transport.fetchJson(
+        Request.create("POST", "providers", provider, "limits").withJson(Map.of(scope, limit)));
+  }
+
+  /** Replaces the providers with those of a configuration file's text. */
+  public JsonNode applyConfiguration(String yaml) {
+    return transport.fetchJson(
+        Request.create("PUT", "providers")
+            .withBody("application/yaml", ClientJson.encodeUtf8("yaml", yaml)));
+  }
+
+  public JsonNode getCluster() {
+    return transport.fetchJson(Request.create("GET", "cluster"));
+  }
+
+  /** Starts to move the member's replicas to other members. */
+  public JsonNode drainMember(String id) {
+    return transport.fetchJson(Request.create("POST", "cluster", "members", id, "drain"));
+  }
+
+  public JsonNode activateMember(String id) {
+    return transport.fetchJson(Request.create("POST", "cluster", "members", id, "activate"));
+  }
+
+  public JsonNode removeMember(String id) {
+    return transport.fetchJson(Request.create("DELETE", "cluster", "members", id));
+  }
+
+  public JsonNode listTokens() {
+    return transport.fetchJson(Request.create("GET", "tokens"));
+  }
+
+  /** The result's "token" is the secret, which the cluster does not keep. */
+  public JsonNode createToken(
+      String name, List<String> scopes, @Nullable String streamPrefix, @Nullable Duration ttl) {
+    ObjectNode body =
+        ClientJson.MAPPER
+            .createObjectNode()
+            .put("name", name)
+            .putPOJO("scopes", scopes)
+            .put("stream_prefix", streamPrefix)
+            .put("ttl_seconds", ttl == null ? null : Long.valueOf(ttl.toSeconds()));
+    return transport.fetchJson(Request.create("POST", "tokens").withJson(body).withoutRepeat());
+  }
+
+  /** Returns a new secret. The previous one stays valid for {@code grace}. */
+  public JsonNode rotateToken(String name, Duration grace) {
+    return transport.fetchJson(
+        Request.create("POST", "tokens", name, "rotate")
+            .withJson(Map.of("grace_seconds", grace.toSeconds()))
+            .withoutRepeat());
+  }
+
+  public JsonNode revokeToken(String name) {
+    return transport.fetchJson(Request.create("DELETE", "tokens", name).withoutRepeat());
+  }
+
+  private ObligationStatus decideObligation(String id, String action, Object body) {
+    return new ObligationStatus(
+        transport.fetchJson(
+            Request.create("POST", "obligations", id, action).withJson(body).withoutRepeat()));
+  }
+
+  private JsonNode releaseEvent(
+      String stream, String processorId, String action, long offset, String comment) {
+    return transport.fetchJson(
+        Request.create("POST", "streams", stream, "processors", processorId, action)
+            .withJson(Map.of("event_offset", offset, "comment", comment))
+            .withoutRepeat());
+  }
+}

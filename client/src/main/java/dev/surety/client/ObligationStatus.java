@@ -1,0 +1,59 @@
+package dev.surety.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Optional;
+
+/**
+ * An obligation at the time of a request.
+ *
+ * @param json the whole document of docs/http-api.md, with attempts and evidence
+ */
+public record ObligationStatus(JsonNode json) {
+  /** Which obligations a listing has. The last two need a stream. */
+  public enum Filter {
+    OPEN,
+    IN_DOUBT,
+    OUTCOME_UNKNOWN,
+    SETTLED,
+    ALL
+  }
+
+  public String id() {
+    return json.path("obligation_id").asText();
+  }
+
+  public String stream() {
+    return json.path("stream").asText();
+  }
+
+  public String provider() {
+    return json.path("provider").asText();
+  }
+
+  public String target() {
+    return json.path("target").asText();
+  }
+
+  public boolean isInDoubt() {
+    return json.path("in_doubt").asBoolean();
+  }
+
+  /** Returns why an open obligation has no outcome yet, such as rate_limit or paused. */
+  public Optional<String> waitingReason() {
+    return findText("waiting_reason");
+  }
+
+  /** Returns fulfilled, expired or failed, or nothing while the obligation is open. */
+  public Optional<String> outcome() {
+    return findText("outcome");
+  }
+
+  /** True if it failed although the provider may have observed it. Never compensate for that. */
+  public boolean isOutcomeUnknown() {
+    return findText("reason").equals(Optional.of("outcome_unknown"));
+  }
+
+  private Optional<String> findText(String field) {
+    return Optional.ofNullable(json.path(field).textValue());
+  }
+}

@@ -1,0 +1,78 @@
+package dev.surety.client;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One entry of a stream.
+ *
+ * @param attributes every attribute of the CloudEvent, and data_base64 if its data is binary
+ * @param dataJson the exact text of the event's data, or null if it has none
+ * @param json the exact text of the whole record
+ */
+public record StreamRecord(
+    long offset,
+    Instant committedAt,
+    Map<String, String> attributes,
+    @Nullable String dataJson,
+    String json) {
+  public String id() {
+    return attributes.getOrDefault("id", "");
+  }
+
+  public String type() {
+    return attributes.getOrDefault("type", "");
+  }
+
+  public String source() {
+    return attributes.getOrDefault("source", "");
+  }
+
+  /** Deserializes the data with Jackson. Throws IllegalArgumentException if it does not fit. */
+  public <T> T dataAs(Class<T> type) {
+    if (dataJson == null) {
+      throw new IllegalArgumentException("data: the event at offset " + offset + " has none");
+    }
+    try {
+      return ClientJson.MAPPER.readValue(dataJson, type);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException("data: " + e.getOriginalMessage(), e);
+    }
+  }
+
+  /** Reads the object that starts at the current token of {@code parser}. */
+  static StreamRecord readRecord(JsonParser parser, String document) throws IOException {
+    int start = (int) parser.currentTokenLocation().getCharOffset();
+    long offset = -1;
+    Instant committedAt = Instant.EPOCH;
+    Map<String, String> attributes = new HashMap<>();
+    String field;
+    while ((field = parser.nextFieldName()) != null) {
+      parser.nextToken();
+      switch (field) {
+        case "offset" -> offset = parser.getLongValue();
+        case "committed_at" -> committedAt = Instant.parse(parser.getText());
+        case "event" -> readEvent(parser, document, attributes);
+        default -> parser.skipChildren();
+      }
+    }
+    String dataJson = attributes.remove("data");
+    String json = document.substring(start, (int) parser.currentLocation().getCharOffset());
+    return new StreamRecord(offset, committedAt, Map.copyOf(attributes), dataJson, json);
+  }
+
+  private static void readEvent(JsonParser parser, String document, Map<String, String> fields)
+      throws IOException {
+    String name;
+    while ((name = parser.nextFieldName()) != null) {
+      parser.nextToken();
+      fields.put(
+          name, name.equals("data") ? ClientJson.copyValue(parser, document) : parser.getText());
+    }
+  }
+}

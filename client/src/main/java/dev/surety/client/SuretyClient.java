@@ -1,0 +1,150 @@
+package dev.surety.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client of one Surety cluster. Thread-safe; share one. Every method repeats a failed request on
+ * other nodes until the retry timeout, and then throws {@link SuretyException}.
+ *
+ * <p>Appends to one stream are stored in the order of the calls. Concurrent ones share requests,
+ * and an event that is refused fails only its own call.
+ */
+public final class SuretyClient implements AutoCloseable {
+  private static final Duration LEADER_REFRESH_INTERVAL = Duration.ofSeconds(2);
+
+  private final Transport transport;
+  private final AppendBatcher batcher;
+  private final @Nullable Thread leaderRefresher;
+
+  SuretyClient(
+      Transport transport, NodeDirectory nodes, int maxBufferedBytes, boolean discoverLeaders) {
+    this.transport = transport;
+    batcher = new AppendBatcher(transport, Thread::startVirtualThread, maxBufferedBytes);
+    leaderRefresher =
+        discoverLeaders ? Thread.startVirtualThread(() -> refreshLeaders(transport, nodes)) : null;
+  }
+
+  /** Starts with the base URLs of some or all nodes, such as {@code http://127.0.0.1:7400}. */
+  public static ClientBuilder builder(String... nodeUrls) {
+    return new ClientBuilder(List.of(nodeUrls));
+  }
+
+  /** Returns the event's offset once a quorum has stored it. A repeat returns the first offset. */
+  public long append(String stream, NewEvent event) {
+    return appendBatch(stream, List.of(event)).getFirst();
+  }
+
+  /** Like {@link #append}, but blocks only while the client's buffer is full. */
+  public CompletableFuture<Long> appendAsync(String stream, NewEvent event) {
+    return appendBatchAsync(stream, List.of(event)).thenApply(List::getFirst);
+  }
+
+  /** Stores all of {@code events} or none, and returns their offsets. */
+  public List<Long> appendBatch(String stream, List<NewEvent> events) {
+    return waitForOffsets(appendBatchAsync(stream, events));
+  }
+
+  /** Fails with status 409 unless the stream's next offset is {@code expectedOffset}. */
+  public List<Long> appendBatch(String stream, List<NewEvent> events, long expectedOffset) {
+    return waitForOffsets(batcher.submitEvents(stream, events, expectedOffset));
+  }
+
+  public CompletableFuture<List<Long>> appendBatchAsync(String stream, List<NewEvent> events) {
+    return batcher.submitEvents(stream, events, null);
+  }
+
+  /** Reads up to {@code limit} records. A negative {@code fromOffset} counts from the end. */
+  public RecordPage read(String stream, long fromOffset, int limit) {
+    return RecordPage.parsePage(
+        transport.fetchText(
+            Request.createForStream("GET", stream, "events")
+                .withQuery("from", fromOffset)
+                .withQuery("limit", limit)));
+  }
+
+  /** Follows the stream. A negative {@code fromOffset} counts from the end. */
+  public Tail tail(String stream, long fromOffset) {
+    return new Tail(transport, stream, fromOffset);
+  }
+
+  /** Returns the stream's length, and each processor's cursor and failure. */
+  public JsonNode getStream(String stream) {
+    return transport.fetchJson(Request.create("GET", "streams", stream));
+  }
+
+  /** Returns an object with the processor's state keys and values. */
+  public JsonNode getProcessorState(String stream, String processorId) {
+    return transport
+        .fetchJson(Request.create("GET", "streams", stream, "processors", processorId, "state"))
+        .path("state");
+  }
+
+  public ObligationStatus getObligation(String obligationId) {
+    return new ObligationStatus(
+        transport.fetchJson(Request.create("GET", "obligations", obligationId)));
+  }
+
+  /** Lists lazily. A null {@code stream} or {@code provider} means all. */
+  public Stream<ObligationStatus> listObligations(
+      @Nullable String stream, ObligationStatus.Filter filter, @Nullable String provider) {
+    Request request =
+        (stream == null
+                ? Request.create("GET", "obligations")
+                : Request.createForStream("GET", stream, "obligations"))
+            .withQuery("state", filter.name().toLowerCase(Locale.ROOT))
+            .withQuery("provider", provider);
+    return Listings.streamItems(transport, request, "obligations").map(ObligationStatus::new);
+  }
+
+  /** Returns the operator's calls, most of which need the admin scope. */
+  public AdminClient getAdmin() {
+    return new AdminClient(transport);
+  }
+
+  /** Waits until each pending append is stored or has failed, then closes the connections. */
+  @Override
+  public void close() {
+    try {
+      batcher.flushCalls();
+    } finally {
+      if (leaderRefresher != null) {
+        leaderRefresher.interrupt();
+      }
+      transport.close();
+    }
+  }
+
+  private static List<Long> waitForOffsets(CompletableFuture<List<Long>> offsets) {
+    try {
+      return offsets.get();
+    } catch (InterruptedException e) {
+      throw SuretyException.createInterrupted(e, true);
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException failure
+          ? failure
+          : new IllegalStateException(e);
+    }
+  }
+
+  private static void refreshLeaders(Transport transport, NodeDirectory nodes) {
+    try {
+      while (true) {
+        try {
+          nodes.updateLeaders(transport.fetchJson(Request.create("GET", "cluster", "leaders")));
+        } catch (RuntimeException e) {
+          // Requests work without leaders, and report the same failure to their callers.
+        }
+        Thread.sleep(LEADER_REFRESH_INTERVAL);
+      }
+    } catch (InterruptedException e) {
+      // The client is closed.
+    }
+  }
+}

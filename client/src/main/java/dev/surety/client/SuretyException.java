@@ -1,0 +1,40 @@
+package dev.surety.client;
+
+import org.jspecify.annotations.Nullable;
+
+/** A request that was refused, or that no node answered before the retry timeout. */
+public final class SuretyException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final int status;
+  private final boolean mayHaveTakenEffect;
+
+  SuretyException(
+      int status, String message, boolean mayHaveTakenEffect, @Nullable Throwable cause) {
+    super(message, cause);
+    this.status = status;
+    this.mayHaveTakenEffect = mayHaveTakenEffect;
+  }
+
+  /** Returns the HTTP status of the last response, or 0 if there was none. */
+  public int getStatus() {
+    return status;
+  }
+
+  /**
+   * If true, repeat an append with the same ids to learn its offsets. If false, nothing changed.
+   */
+  public boolean mayHaveTakenEffect() {
+    return mayHaveTakenEffect;
+  }
+
+  /** The content of the request was refused, so repeating it cannot help. */
+  static boolean isContentRefused(int status) {
+    return status == 400 || status == 409 || status == 413;
+  }
+
+  static SuretyException createInterrupted(InterruptedException cause, boolean sent) {
+    Thread.currentThread().interrupt();
+    return new SuretyException(0, "The thread was interrupted", sent, cause);
+  }
+}
