@@ -46,5 +46,10 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.surety</groupId>
+      <artifactId>surety-worker</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -6,6 +6,8 @@ import dev.surety.protocol.Member;
 import dev.surety.protocol.WorkerProtocol;
 import dev.surety.protocol.WorkerStatus;
 import io.vertx.core.Handler;
+import io.vertx.core.Vertx;
+import dev.surety.node.WorkerRegistry;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.json.JsonObject;
@@ -21,13 +23,21 @@ import java.util.stream.Collectors;
 public final class WorkerGateway implements Handler<HttpServerRequest> {
   private static final int MAX_CONNECTION_COUNT = 4096;
 
-  private final NodeContext node;
+  private final String nodeId;
+  private final Vertx vertx;
+  private final WorkerRegistry registry;
   private final Set<WorkerConnection> connections = ConcurrentHashMap.newKeySet();
   private volatile Map<String, String> nodeUrls = Map.of();
 
   public WorkerGateway(NodeContext node) {
-    this.node = node;
+    this(node.nodeId(), node.vertx(), node.workers());
     node.metadata().addListener(this::updateNodeUrls);
+  }
+
+  WorkerGateway(String nodeId, Vertx vertx, WorkerRegistry registry) {
+    this.nodeId = nodeId;
+    this.vertx = vertx;
+    this.registry = registry;
   }
 
   public List<WorkerStatus> listWorkers() {
@@ -50,7 +60,7 @@ public final class WorkerGateway implements Handler<HttpServerRequest> {
           .response()
           .putHeader(HttpHeaders.CONNECTION, HttpHeaders.UPGRADE)
           .putHeader(HttpHeaders.UPGRADE, WorkerProtocol.UPGRADE_TOKEN)
-          .putHeader(WorkerProtocol.NODE_ID_HEADER, node.nodeId());
+          .putHeader(WorkerProtocol.NODE_ID_HEADER, nodeId);
       request
           .toNetSocket()
           .onSuccess(this::addConnection)
@@ -61,12 +71,12 @@ public final class WorkerGateway implements Handler<HttpServerRequest> {
   private void addConnection(NetSocket socket) {
     var connection =
         new WorkerConnection(
-            node.vertx(), socket, node.workers(), () -> nodeUrls, connections::remove);
+            vertx, socket, registry, () -> nodeUrls, connections::remove);
     connections.add(connection);
     connection.start();
   }
 
-  private void updateNodeUrls(ClusterMetadata metadata) {
+  void updateNodeUrls(ClusterMetadata metadata) {
     nodeUrls =
         metadata.getMembersList().stream()
             .filter(member -> !member.getUrl().isEmpty())

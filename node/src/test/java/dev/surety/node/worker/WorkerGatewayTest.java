@@ -1,0 +1,308 @@
+package dev.surety.node.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.surety.core.port.WorkerLink;
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.DeliveredEvent;
+import dev.surety.protocol.Delivery;
+import dev.surety.protocol.DeliveryResult;
+import dev.surety.protocol.DeliveryStarted;
+import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.InvalidInputException;
+import dev.surety.protocol.Member;
+import dev.surety.protocol.NodeMessage;
+import dev.surety.protocol.WorkerHello;
+import dev.surety.protocol.WorkerMessage;
+import dev.surety.protocol.WorkerProtocol;
+import dev.surety.protocol.WorkerStatus;
+import dev.surety.sdk.Event;
+import dev.surety.sdk.Obligation;
+import dev.surety.sdk.Processor;
+import dev.surety.sdk.ProcessorContext;
+import dev.surety.sdk.ProcessorSpec;
+import dev.surety.sdk.StartPosition;
+import dev.surety.worker.Worker;
+import dev.surety.worker.WorkerOptions;
+import dev.surety.worker.host.LoadedProcessor;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.KeyStoreOptions;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Both ends of the connection: real workers, and raw sockets that break the protocol. */
+@Timeout(120)
+class WorkerGatewayTest {
+  @ProcessorSpec(id = "echo", start = StartPosition.EARLIEST)
+  public static final class EchoProcessor implements Processor {
+    @Override
+    public void process(Event event, ProcessorContext context) {
+      context.recordObligation(Obligation.of("chat", "general", event.data()));
+    }
+  }
+
+  private static final LoadedProcessor ECHO = LoadedProcessor.of(new EchoProcessor());
+  private static final WorkerHello HELLO =
+      WorkerHello.newBuilder()
+          .setProtocolVersion(WorkerProtocol.VERSION)
+          .setWorkerId("raw")
+          .addProcessors(ECHO.definition())
+          .build();
+
+  @TempDir Path directory;
+  private final Vertx vertx = Vertx.vertx();
+  private final FakeNode node = new FakeNode("node-1", vertx, new HttpServerOptions());
+  private final BlockingQueue<String> fatalErrors = new LinkedBlockingQueue<>();
+  private final List<Worker> workers = new ArrayList<>();
+
+  @AfterEach
+  void stopAll() {
+    vertx.close().await();
+    workers.forEach(Worker::close);
+  }
+
+  @Test
+  void answersEveryDeliveryOfSmallAndLargeBatches() throws Exception {
+    Worker worker = startWorker(FakeNode.TOKEN, node.getUrl());
+    WorkerLink link = node.takeCall(FakeNode.Added.class).worker();
+    assertThat(node.gateway.listWorkers())
+        .extracting(WorkerStatus::getWorkerId)
+        .containsExactly(worker.getId());
+
+    link.sendDeliveries(
+        LongStream.range(0, 2000)
+            .mapToObj(epoch -> createDelivery(epoch, epoch % 100 == 0 ? 900_000 : 10).build())
+            .toList());
+
+    Set<Long> epochs = new HashSet<>();
+    while (epochs.size() < 2000) {
+      DeliveryResult result = node.takeCall(DeliveryResult.class);
+      assertThat(epochs.add(result.getEpoch())).isTrue();
+      assertThat(result.getOutputs(0).getObligations(0).getPayloadJson().size())
+          .isEqualTo(result.getEpoch() % 100 == 0 ? 900_002 : 12);
+    }
+  }
+
+  @Test
+  void announcesEachTracedDeliveryAfterTheResultOfThePreviousOne() throws Exception {
+    startWorker(FakeNode.TOKEN, node.getUrl());
+    WorkerLink link = node.takeCall(FakeNode.Added.class).worker();
+
+    link.sendDeliveries(
+        LongStream.range(0, 50)
+            .mapToObj(epoch -> createDelivery(epoch, 1).setTraced(true).build())
+            .toList());
+
+    for (long epoch = 0; epoch < 50; epoch++) {
+      assertThat(node.takeCall(DeliveryStarted.class).getEpoch()).isEqualTo(epoch);
+      assertThat(node.takeCall(DeliveryResult.class).getEpoch()).isEqualTo(epoch);
+    }
+  }
+
+  @Test
+  void drainingWorkerAnswersDeliveriesThatRaceTheDrain() throws Exception {
+    Worker worker = startWorker(FakeNode.TOKEN, node.getUrl());
+    WorkerLink link = node.takeCall(FakeNode.Added.class).worker();
+
+    CompletableFuture<Void> closed = CompletableFuture.runAsync(worker::close);
+    FakeNode.Draining draining = node.takeCall(FakeNode.Draining.class);
+    link.sendDeliveries(List.of(createDelivery(7, 1).build()));
+    draining.completion().complete(null);
+
+    assertThat(node.takeCall(DeliveryResult.class).getProcessedCount()).isEqualTo(1);
+    node.takeCall(FakeNode.Removed.class);
+    closed.get();
+    assertThat(node.gateway.listWorkers()).isEmpty();
+  }
+
+  @Test
+  void workerKeepsOneLiveConnectionToEachListedNode() throws Exception {
+    var other = new FakeNode("node-2", vertx, new HttpServerOptions());
+    node.gateway.updateNodeUrls(
+        ClusterMetadata.newBuilder()
+            .addMembers(Member.newBuilder().setId("node-1").setUrl(node.getUrl()))
+            .addMembers(Member.newBuilder().setId("node-2").setUrl(other.getUrl()))
+            .build());
+
+    startWorker(FakeNode.TOKEN, "http://localhost:" + node.port);
+
+    node.takeCall(FakeNode.Added.class);
+    other.takeCall(FakeNode.Added.class);
+    // Neither a second connection nor a timeout: heartbeats keep an idle connection open.
+    assertThat(node.calls.poll(WorkerProtocol.READ_TIMEOUT_MS + 1500, TimeUnit.MILLISECONDS))
+        .isNull();
+    assertThat(other.calls).isEmpty();
+  }
+
+  @Test
+  void retriesRegistrationUntilItSucceeds() throws Exception {
+    node.registrationErrors.add(new IllegalStateException("no leader"));
+    startWorker(FakeNode.TOKEN, node.getUrl());
+
+    node.takeCall(FakeNode.Added.class);
+    assertThat(node.registrationErrors).isEmpty();
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  @Test
+  void refusedRegistrationIsFatalForTheWorker() throws Exception {
+    node.registrationErrors.add(
+        new InvalidInputException(ErrorCode.ERROR_CODE_INVALID, "start position: cannot change"));
+    startWorker(FakeNode.TOKEN, node.getUrl());
+
+    assertThat(fatalErrors.take()).contains("start position: cannot change");
+  }
+
+  @Test
+  void wrongTokenIsFatalForTheWorker() throws Exception {
+    startWorker("wrong", node.getUrl());
+
+    assertThat(fatalErrors.take()).contains("token", "401");
+    assertThat(node.calls).isEmpty();
+  }
+
+  @Test
+  void connectsOverTlsOnlyToTheCertifiedHostName() throws Exception {
+    String store = directory.resolve("node.p12").toString();
+    String caFile = directory.resolve("ca.pem").toString();
+    runKeytool(store, "-genkeypair", "-keyalg", "EC", "-dname", "CN=n", "-ext", "san=dns:localhost");
+    runKeytool(store, "-exportcert", "-rfc", "-file", caFile);
+    var options =
+        new HttpServerOptions()
+            .setSsl(true)
+            .setKeyCertOptions(
+                new KeyStoreOptions().setType("PKCS12").setPath(store).setPassword("password"));
+    var secure = new FakeNode("node-2", vertx, options);
+
+    startWorker(FakeNode.TOKEN, "https://127.0.0.1:" + secure.port, "--ca-file", caFile);
+    assertThat(secure.calls.poll(2, TimeUnit.SECONDS)).isNull();
+    Worker worker =
+        startWorker(FakeNode.TOKEN, "https://localhost:" + secure.port, "--ca-file", caFile);
+
+    WorkerLink link = secure.takeCall(FakeNode.Added.class).worker();
+    assertThat(link.getHello().getWorkerId()).isEqualTo(worker.getId());
+    link.sendDeliveries(List.of(createDelivery(1, 100_000).build()));
+    assertThat(secure.takeCall(DeliveryResult.class).getProcessedCount()).isEqualTo(1);
+  }
+
+  @Test
+  void handlesStartedBeforeTheClose() throws Exception {
+    try (Socket socket = openRawSocket(HELLO)) {
+      node.takeCall(FakeNode.Added.class);
+      writeMessage(
+          socket, WorkerMessage.newBuilder().setStarted(DeliveryStarted.newBuilder().setEpoch(5)));
+    }
+
+    assertThat(node.takeCall(DeliveryStarted.class).getEpoch()).isEqualTo(5);
+    node.takeCall(FakeNode.Removed.class);
+  }
+
+  @Test
+  void removesSilentWorkerThatReadsNothing() throws Exception {
+    try (Socket socket = openRawSocket(HELLO)) {
+      WorkerLink link = node.takeCall(FakeNode.Added.class).worker();
+      link.sendDeliveries(
+          LongStream.range(0, 30).mapToObj(epoch -> createDelivery(epoch, 900_000).build()).toList());
+
+      assertThat(node.takeCall(FakeNode.Removed.class).worker()).isSameAs(link);
+      assertThat(socket.isClosed()).isFalse();
+    }
+  }
+
+  @Test
+  void closesConnectionOnMessagePastTheLimit() throws Exception {
+    try (Socket socket = openRawSocket(HELLO)) {
+      node.takeCall(FakeNode.Added.class);
+      new DataOutputStream(socket.getOutputStream()).writeInt(WorkerProtocol.MAX_MESSAGE_BYTES + 1);
+
+      node.takeCall(FakeNode.Removed.class);
+    }
+  }
+
+  @Test
+  void refusesUnknownProtocolVersion() throws Exception {
+    try (Socket socket = openRawSocket(HELLO.toBuilder().setProtocolVersion(99).build())) {
+      var input = new DataInputStream(socket.getInputStream());
+
+      assertThat(NodeMessage.parseFrom(input.readNBytes(input.readInt())).getRefusal())
+          .isEqualTo("hello.protocol_version: expected 1, actual 99");
+      assertThat(node.calls).isEmpty();
+    }
+  }
+
+  private Worker startWorker(String token, String url, String... extraArguments)
+      throws IOException {
+    Path tokenFile = Files.writeString(directory.resolve("token"), "\uFEFF" + token + "\r\n");
+    List<String> arguments = new ArrayList<>(List.of(extraArguments));
+    arguments.addAll(List.of("--nodes", url, "--token-file=" + tokenFile, "--processors=unused"));
+    Worker worker = Worker.start(WorkerOptions.parse(arguments), List.of(ECHO), fatalErrors::add);
+    workers.add(worker);
+    return worker;
+  }
+
+  private Socket openRawSocket(WorkerHello hello) throws IOException {
+    var socket = new Socket(InetAddress.getLoopbackAddress(), node.port);
+    socket.setTcpNoDelay(true);
+    String request =
+        "GET /v1/worker HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\n"
+            .formatted(FakeNode.TOKEN);
+    socket
+        .getOutputStream()
+        .write((request + "Connection: Upgrade\r\nUpgrade: surety-worker\r\n\r\n").getBytes(UTF_8));
+    var head = new StringBuilder();
+    while (head.indexOf("\r\n\r\n") < 0) {
+      head.append((char) new DataInputStream(socket.getInputStream()).readUnsignedByte());
+    }
+    assertThat(head).startsWith("HTTP/1.1 101");
+    writeMessage(socket, WorkerMessage.newBuilder().setHello(hello));
+    return socket;
+  }
+
+  private static void writeMessage(Socket socket, WorkerMessage.Builder message)
+      throws IOException {
+    var output = new DataOutputStream(socket.getOutputStream());
+    output.writeInt(message.build().getSerializedSize());
+    message.build().writeTo(output);
+  }
+
+  private static void runKeytool(String store, String... arguments) throws Exception {
+    List<String> command = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/keytool"));
+    command.addAll(List.of(arguments));
+    command.addAll(List.of("-keystore", store, "-storepass", "password"));
+    assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+  }
+
+  private static Delivery.Builder createDelivery(long epoch, int textLength) {
+    var event =
+        dev.surety.protocol.Event.newBuilder()
+            .setType("test")
+            .setData(ByteString.copyFromUtf8('"' + "x".repeat(textLength) + '"'));
+    return Delivery.newBuilder()
+        .setEpoch(epoch)
+        .setStream("stream-" + epoch)
+        .setProcessorId("echo")
+        .setStateIncluded(true)
+        .addEvents(DeliveredEvent.newBuilder().setEvent(event));
+  }
+}
