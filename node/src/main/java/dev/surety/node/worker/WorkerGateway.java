@@ -1,13 +1,13 @@
 package dev.surety.node.worker;
 
 import dev.surety.node.NodeContext;
+import dev.surety.node.WorkerRegistry;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.WorkerProtocol;
 import dev.surety.protocol.WorkerStatus;
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
-import dev.surety.node.WorkerRegistry;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.json.JsonObject;
@@ -70,8 +70,7 @@ public final class WorkerGateway implements Handler<HttpServerRequest> {
 
   private void addConnection(NetSocket socket) {
     var connection =
-        new WorkerConnection(
-            vertx, socket, registry, () -> nodeUrls, connections::remove);
+        new WorkerConnection(vertx, socket, registry, () -> nodeUrls, connections::remove);
     connections.add(connection);
     connection.start();
   }

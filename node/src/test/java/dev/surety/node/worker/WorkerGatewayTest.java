@@ -186,7 +186,8 @@ class WorkerGatewayTest {
   void connectsOverTlsOnlyToTheCertifiedHostName() throws Exception {
     String store = directory.resolve("node.p12").toString();
     String caFile = directory.resolve("ca.pem").toString();
-    runKeytool(store, "-genkeypair", "-keyalg", "EC", "-dname", "CN=n", "-ext", "san=dns:localhost");
+    runKeytool(
+        store, "-genkeypair", "-keyalg", "EC", "-dname", "CN=n", "-ext", "san=dns:localhost");
     runKeytool(store, "-exportcert", "-rfc", "-file", caFile);
     var options =
         new HttpServerOptions()
@@ -223,7 +224,9 @@ class WorkerGatewayTest {
     try (Socket socket = openRawSocket(HELLO)) {
       WorkerLink link = node.takeCall(FakeNode.Added.class).worker();
       link.sendDeliveries(
-          LongStream.range(0, 30).mapToObj(epoch -> createDelivery(epoch, 900_000).build()).toList());
+          LongStream.range(0, 30)
+              .mapToObj(epoch -> createDelivery(epoch, 900_000).build())
+              .toList());
 
       assertThat(node.takeCall(FakeNode.Removed.class).worker()).isSameAs(link);
       assertThat(socket.isClosed()).isFalse();
@@ -287,7 +290,8 @@ class WorkerGatewayTest {
   }
 
   private static void runKeytool(String store, String... arguments) throws Exception {
-    List<String> command = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/keytool"));
+    List<String> command =
+        new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/keytool"));
     command.addAll(List.of(arguments));
     command.addAll(List.of("-keystore", store, "-storepass", "password"));
     assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
