@@ -85,8 +85,7 @@ final class AppendBatcher {
   }
 
   private void drainQueue(String stream) {
-    List<Call> calls;
-    while (!(calls = takeCalls(stream)).isEmpty()) {
+    for (List<Call> calls = takeCalls(stream); !calls.isEmpty(); calls = takeCalls(stream)) {
       if (!sendCalls(stream, calls)) {
         List<Call> queued;
         synchronized (queues) {
