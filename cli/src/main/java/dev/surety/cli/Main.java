@@ -1,5 +1,18 @@
 package dev.surety.cli;
 
+import dev.surety.cli.operator.AppendCommand;
+import dev.surety.cli.operator.CertificatesCommand;
+import dev.surety.cli.operator.ClusterCommand;
+import dev.surety.cli.operator.ObligationsCommand;
+import dev.surety.cli.operator.ProcessorsCommand;
+import dev.surety.cli.operator.ProvidersCommand;
+import dev.surety.cli.operator.ReadCommand;
+import dev.surety.cli.operator.TailCommand;
+import dev.surety.cli.operator.TokensCommand;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -27,6 +40,15 @@ public final class Main {
   /** Returns the subcommands by name. */
   private static Map<String, Supplier<Object>> listCommands() {
     Map<String, Supplier<Object>> commands = new TreeMap<>();
+    commands.put("append", AppendCommand::new);
+    commands.put("read", ReadCommand::new);
+    commands.put("tail", TailCommand::new);
+    commands.put("obligations", ObligationsCommand::new);
+    commands.put("providers", ProvidersCommand::new);
+    commands.put("processors", ProcessorsCommand::new);
+    commands.put("cluster", ClusterCommand::new);
+    commands.put("tokens", TokensCommand::new);
+    commands.put("certificates", CertificatesCommand::new);
     return commands;
   }
 
@@ -39,6 +61,9 @@ public final class Main {
     var commandLine = new CommandLine(new Main());
     commands.forEach((name, factory) -> commandLine.addSubcommand(name, factory.get()));
     return commandLine
+        // Events are UTF-8 in any locale, and System.out would hide a closed pipe.
+        .setOut(
+            new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setParameterExceptionHandler((error, ignored) -> reportUsageError(error))

@@ -45,6 +45,12 @@ public record StreamRecord(
     }
   }
 
+  /** Returns the record's JSON. */
+  @Override
+  public String toString() {
+    return json;
+  }
+
   /** Reads the object that starts at the current token of {@code parser}. */
   static StreamRecord readRecord(JsonParser parser, String document) throws IOException {
     int start = (int) parser.currentTokenLocation().getCharOffset();

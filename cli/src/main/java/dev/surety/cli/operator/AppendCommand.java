@@ -1,0 +1,147 @@
+package dev.surety.cli.operator;
+
+import dev.surety.client.NewEvent;
+import dev.surety.client.SuretyClient;
+import dev.surety.client.SuretyException;
+import dev.surety.protocol.InputValidator;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** Checks a whole file of events, and then appends it in batches. */
+@Command(
+    name = "append",
+    description = {
+      "Append events from a JSON or JSON Lines file, or from standard input.",
+      "Each event has id, type and data. The whole input is checked before any event is sent."
+          + " Running the command again stores nothing twice."
+    })
+public final class AppendCommand implements Callable<Integer> {
+  private static final int BATCH_EVENT_COUNT = 2000;
+  private static final int BATCH_BYTES = 2 << 20;
+  private static final long PROGRESS_INTERVAL_NS = Duration.ofSeconds(1).toNanos();
+
+  @Mixin private Connection connection;
+
+  @Parameters(index = "0", paramLabel = "STREAM", converter = Converters.TextConverter.class)
+  private String stream;
+
+  @Parameters(
+      index = "1",
+      paramLabel = "FILE",
+      defaultValue = "-",
+      description = "Default: standard input.")
+  private Path input;
+
+  private final LongSummaryStatistics offsets = new LongSummaryStatistics();
+  private long lastProgressNs = System.nanoTime();
+
+  @Override
+  public Integer call() throws IOException {
+    InputValidator.validateName("stream", stream);
+    connection.runCommand(this::appendInput);
+    return 0;
+  }
+
+  private void appendInput(SuretyClient client, Output output) throws IOException {
+    boolean standardInput = input.toString().equals("-");
+    if (!standardInput && (!Files.isReadable(input) || Files.isDirectory(input))) {
+      throw new IOException(input + ": expected a readable file");
+    }
+    if (!standardInput && Files.isRegularFile(input)) {
+      appendFile(client, output, input, input.toString());
+      return;
+    }
+    // The input is read twice, which a pipe does not allow.
+    Path copy = Files.createTempFile("surety-append-", ".json");
+    copy.toFile().deleteOnExit();
+    try (InputStream source = standardInput ? System.in : Files.newInputStream(input);
+        OutputStream target = Files.newOutputStream(copy)) {
+      source.transferTo(target);
+    }
+    appendFile(client, output, copy, standardInput ? "standard input" : input.toString());
+  }
+
+  private void appendFile(SuretyClient client, Output output, Path path, String name)
+      throws IOException {
+    long eventCount = checkFile(output, path, name);
+    try (var file = new EventFile(path, name)) {
+      for (var batch = readBatch(file); !batch.isEmpty(); batch = readBatch(file)) {
+        sendBatch(client, name, batch);
+        reportProgress(output, "Appended " + offsets.getCount() + " of " + eventCount + " events");
+      }
+    }
+    output.printLine(
+        (output.isJson()
+                ? "{\"event_count\":%d,\"first_offset\":%d,\"last_offset\":%d}"
+                : "Stored "
+                    + (eventCount == 1 ? "%d event at offset %d" : "%d events at offsets %d to %d"))
+            .formatted(offsets.getCount(), offsets.getMin(), offsets.getMax()));
+  }
+
+  private long checkFile(Output output, Path path, String name) throws IOException {
+    long eventCount = 0;
+    try (var file = new EventFile(path, name)) {
+      for (var entry = file.readEntry(); entry != null; entry = file.readEntry()) {
+        file.validateEntry(stream, entry);
+        eventCount++;
+        reportProgress(output, "Checked " + eventCount + " events");
+      }
+    }
+    if (eventCount == 0) {
+      throw new IOException(name + ": expected at least one event, actual none");
+    }
+    return eventCount;
+  }
+
+  private static List<EventFile.Entry> readBatch(EventFile file) throws IOException {
+    List<EventFile.Entry> batch = new ArrayList<>();
+    long byteCount = 0;
+    while (batch.size() < BATCH_EVENT_COUNT && byteCount < BATCH_BYTES) {
+      EventFile.Entry entry = file.readEntry();
+      if (entry == null) {
+        break;
+      }
+      batch.add(entry);
+      byteCount += entry.json.length;
+    }
+    return batch;
+  }
+
+  private void sendBatch(SuretyClient client, String name, List<EventFile.Entry> batch)
+      throws IOException {
+    List<NewEvent> events = batch.stream().map(EventFile.Entry::toEvent).toList();
+    try {
+      client.appendBatch(stream, events).forEach(offsets::accept);
+    } catch (SuretyException e) {
+      throw new IOException(
+          Output.neutralizeText(
+              "%s, lines %d to %d: %s. Events stored before these: %d. Running the command again stores nothing twice"
+                  .formatted(
+                      name,
+                      batch.getFirst().line,
+                      batch.getLast().line,
+                      Connection.describeFailure(e),
+                      offsets.getCount())),
+          e);
+    }
+  }
+
+  private void reportProgress(Output output, String message) {
+    long nowNs = System.nanoTime();
+    if (nowNs - lastProgressNs >= PROGRESS_INTERVAL_NS) {
+      lastProgressNs = nowNs;
+      output.printNotice(message);
+    }
+  }
+}

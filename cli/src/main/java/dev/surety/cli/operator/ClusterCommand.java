@@ -1,0 +1,148 @@
+package dev.surety.cli.operator;
+
+import static dev.surety.cli.operator.Output.createColumn;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.surety.cli.operator.Output.Column;
+import dev.surety.client.AdminClient;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Function;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** Shows a cluster's status, and changes its membership. */
+@Command(
+    name = "cluster",
+    description = "Start a local cluster, show its status, or change members.")
+public final class ClusterCommand {
+  private static final List<Column<JsonNode>> MEMBER_COLUMNS =
+      List.of(
+          createColumn("NODE", "id"),
+          createColumn("URL", "url"),
+          createColumn("PEER ADDRESS", "peer_address"),
+          createColumn("ZONE", "zone"),
+          createColumn("STATE", "state"));
+
+  private static final List<Column<JsonNode>> NODE_COLUMNS =
+      List.of(
+          createColumn("NODE", "id"),
+          createColumn("URL", "url"),
+          createColumn("STATE", "state"),
+          createColumn("LEADS", "leader_count"),
+          createColumn("REPLICAS", "replica_count"),
+          new Column<>("MIB", node -> Long.toString(node.path("stored_bytes").asLong() >> 20)),
+          new Column<>(
+              "HEALTH",
+              node ->
+                  node.path("reachable").asBoolean()
+                      ? node.path("not_ready_reason").asText("ready")
+                      : "unreachable"));
+
+  private static final List<Column<JsonNode>> PARTITION_COLUMNS =
+      List.of(
+          createColumn("PARTITION", "index"),
+          createColumn("AVAILABLE", "available"),
+          createColumn("LEADER", "leader"),
+          createColumn("MOVING TO", "moving_to"),
+          new Column<>("REPLICAS", ClusterCommand::formatReplicas));
+
+  @Command(
+      name = "status",
+      description = "Show nodes, workers, and partitions that need attention.")
+  void showStatus(@Mixin Connection connection) throws IOException {
+    connection.runCommand(
+        (client, output) -> {
+          JsonNode cluster = client.getAdmin().getCluster();
+          output.printResult(cluster, () -> printStatus(output, cluster));
+        });
+  }
+
+  @Command(name = "members", description = "List the members.")
+  void listMembers(@Mixin Connection connection) throws IOException {
+    printMembers(connection, admin -> admin.getCluster().path("nodes"));
+  }
+
+  @Command(name = "drain", description = "Start to move a member's replicas to the others.")
+  void drainMember(@Mixin Connection connection, @Parameters(paramLabel = "NODE") String id)
+      throws IOException {
+    printMembers(connection, admin -> admin.drainMember(id).path("members"));
+  }
+
+  @Command(name = "activate", description = "Let a drained member hold replicas again.")
+  void activateMember(@Mixin Connection connection, @Parameters(paramLabel = "NODE") String id)
+      throws IOException {
+    printMembers(connection, admin -> admin.activateMember(id).path("members"));
+  }
+
+  @Command(name = "remove", description = "Remove a member that holds no replica, for good.")
+  void removeMember(@Mixin Connection connection, @Parameters(paramLabel = "NODE") String id)
+      throws IOException {
+    printMembers(connection, admin -> admin.removeMember(id).path("members"));
+  }
+
+  private static void printMembers(Connection connection, Function<AdminClient, JsonNode> call)
+      throws IOException {
+    connection.runCommand(
+        (client, output) ->
+            output.printTable(call.apply(client.getAdmin()).iterator(), MEMBER_COLUMNS, ""));
+  }
+
+  private static void printStatus(Output output, JsonNode cluster) {
+    JsonNode partitions = cluster.path("partitions");
+    long availableCount =
+        partitions
+            .valueStream()
+            .filter(partition -> partition.path("available").asBoolean())
+            .count();
+    output.printFields(
+        cluster,
+        List.of(
+            createColumn("Cluster", "cluster_id"),
+            new Column<>(
+                "Partitions", c -> availableCount + " of " + partitions.size() + " available"),
+            new Column<>("Workers", c -> Integer.toString(c.path("workers").size())),
+            createColumn("Hosts behind", "behind_host_count"),
+            createColumn("Hosts parked", "parked_host_count")));
+    output.printSection(cluster.path("nodes"), NODE_COLUMNS);
+    output.printSection(
+        cluster.path("workers"),
+        List.of(
+            createColumn("WORKER", "id"),
+            createColumn("DRAINING", "draining"),
+            createColumn("NODES", "nodes"),
+            new Column<>(
+                "PROCESSORS", w -> String.join(",", w.path("processors").findValuesAsText("id")))));
+    output.printSection(
+        partitions.valueStream().filter(ClusterCommand::needsAttention).toList(),
+        PARTITION_COLUMNS);
+  }
+
+  private static boolean needsAttention(JsonNode partition) {
+    return !partition.path("available").asBoolean()
+        || !partition.path("moving_to").isEmpty()
+        || partition.path("replicas").valueStream().anyMatch(r -> !describeFault(r).isEmpty());
+  }
+
+  private static String formatReplicas(JsonNode partition) {
+    return String.join(
+        ", ",
+        partition
+            .path("replicas")
+            .valueStream()
+            .map(
+                replica -> {
+                  String fault = describeFault(replica);
+                  return replica.path("node").asText()
+                      + (fault.isEmpty() ? "" : " (" + fault + ")");
+                })
+            .toList());
+  }
+
+  private static String describeFault(JsonNode replica) {
+    return replica.path("reachable").asBoolean()
+        ? replica.path("quarantine_reason").asText("")
+        : "unreachable";
+  }
+}

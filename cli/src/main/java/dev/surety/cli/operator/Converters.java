@@ -1,0 +1,35 @@
+package dev.surety.cli.operator;
+
+import dev.surety.connectors.ConfigurationException;
+import dev.surety.connectors.Units;
+import java.time.Duration;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
+
+/** Converters of command-line arguments. */
+final class Converters {
+  private Converters() {}
+
+  static final class DurationConverter implements ITypeConverter<Duration> {
+    @Override
+    public Duration convert(String text) {
+      try {
+        return Duration.ofMillis(Units.parseDurationMs(text));
+      } catch (ConfigurationException e) {
+        throw new TypeConversionException(e.getMessage());
+      }
+    }
+  }
+
+  /** Refuses an argument that the JVM could not decode, because it would name something else. */
+  static final class TextConverter implements ITypeConverter<String> {
+    @Override
+    public String convert(String text) {
+      if (text.indexOf('\uFFFD') >= 0) {
+        throw new TypeConversionException(
+            "not valid text in this locale. Use UTF-8, for example LC_ALL=C.UTF-8");
+      }
+      return text;
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package dev.surety.cli.operator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.io.JsonEOFException;
+import dev.surety.client.NewEvent;
+import dev.surety.node.http.event.AppendParser;
+import dev.surety.protocol.InputValidator;
+import dev.surety.protocol.InvalidInputException;
+import dev.surety.protocol.Limits;
+import io.vertx.core.MultiMap;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the events of a file: one JSON object, an array of them, or JSON Lines. */
+final class EventFile implements AutoCloseable {
+  /** The exact text of one event, and where it starts. */
+  static final class Entry {
+    final int line;
+    final byte[] json;
+
+    Entry(int line, byte[] json) {
+      this.line = line;
+      this.json = json;
+    }
+
+    NewEvent toEvent() {
+      return NewEvent.parse(new String(json, UTF_8));
+    }
+  }
+
+  private static final MultiMap NO_HEADERS = MultiMap.caseInsensitiveMultiMap();
+
+  private final String name;
+  private final RandomAccessFile file;
+  private final JsonParser parser;
+  private int eventLine;
+
+  /** {@code name} is how errors refer to the file. */
+  EventFile(Path path, String name) throws IOException {
+    this.name = name;
+    file = new RandomAccessFile(path.toFile(), "r");
+    parser = new JsonFactory().createParser(path.toFile());
+  }
+
+  /** Returns null at the end of the file. */
+  @Nullable Entry readEntry() throws IOException {
+    try {
+      eventLine = 0;
+      JsonToken token;
+      do {
+        token = parser.nextToken();
+      } while (token == JsonToken.END_ARRAY
+          || (token == JsonToken.START_ARRAY && parser.getParsingContext().getParent().inRoot()));
+      return token == null ? null : copyEvent();
+    } catch (JsonEOFException e) {
+      int line = eventLine == 0 ? parser.currentLocation().getLineNr() : eventLine;
+      throw createError(line, "the file ends inside the JSON value");
+    } catch (JsonProcessingException e) {
+      int line = (e.getLocation() == null ? parser.currentLocation() : e.getLocation()).getLineNr();
+      String start =
+          eventLine == 0 || eventLine == line ? "" : " in the event of line " + eventLine;
+      throw createError(line, "malformed JSON" + start + ": " + e.getOriginalMessage());
+    }
+  }
+
+  /** Applies the node's own checks, so that a bad event is found before any is sent. */
+  void validateEntry(String stream, Entry entry) throws IOException {
+    try {
+      InputValidator.validateAppend(
+          stream,
+          AppendParser.parseAppend(stream, AppendParser.Mode.PLAIN, NO_HEADERS, entry.json)
+              .build());
+    } catch (InvalidInputException e) {
+      throw createError(entry.line, String.valueOf(e.getMessage()));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (file) {
+      parser.close();
+    }
+  }
+
+  private Entry copyEvent() throws IOException {
+    long start = parser.currentTokenLocation().getByteOffset();
+    eventLine = parser.currentTokenLocation().getLineNr();
+    if (start < 0) {
+      throw createError(1, "the file is UTF-16 or UTF-32. Save it as UTF-8");
+    }
+    if (!parser.isExpectedStartObjectToken()) {
+      throw createError(eventLine, "expected a JSON object with id, type and data");
+    }
+    long byteCount = parser.skipChildren().currentLocation().getByteOffset() - start;
+    if (byteCount > Limits.MAX_BATCH_BYTES / 2) {
+      throw createError(
+          eventLine, "event: the limit of its data is " + Limits.MAX_DATA_BYTES + " bytes");
+    }
+    byte[] json = new byte[(int) byteCount];
+    file.seek(start);
+    file.readFully(json);
+    return new Entry(eventLine, json);
+  }
+
+  private IOException createError(int line, String cause) {
+    return new IOException(Output.neutralizeText(name + ", line " + line + ": " + cause));
+  }
+}

@@ -1,0 +1,220 @@
+package dev.surety.cli.operator;
+
+import static dev.surety.cli.operator.Output.createColumn;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.surety.cli.operator.Converters.TextConverter;
+import dev.surety.cli.operator.Output.Column;
+import dev.surety.client.AdminClient.Finding;
+import dev.surety.client.ObligationStatus;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Lists and explains obligations, and records an operator's decisions. */
+@Command(
+    name = "obligations",
+    description = "List, explain, cancel, resolve or resubmit obligations.")
+public final class ObligationsCommand {
+  /** The obligation that a decision is about, and the reason for the record. */
+  static final class Decision {
+    @Parameters(paramLabel = "ID")
+    private String id;
+
+    @Option(
+        names = "--comment",
+        defaultValue = "",
+        converter = TextConverter.class,
+        description = "Recorded in the stream with the token's name.")
+    private String comment;
+  }
+
+  /** Exactly one of these is given. */
+  static final class FindingOptions {
+    @Option(
+        names = "--fulfilled",
+        arity = "0..1",
+        fallbackValue = "null",
+        paramLabel = "RESULT_JSON",
+        converter = TextConverter.class,
+        description = "The provider observed the effect.")
+    private @Nullable String resultJson;
+
+    @Option(names = "--expired", description = "It never did, and never will.")
+    private boolean expired;
+
+    @Option(
+        names = "--failed",
+        paramLabel = "REASON",
+        description = "declined or invalid if it never did; outcome_unknown to release the lane.")
+    private @Nullable String reason;
+
+    Finding toFinding() {
+      if (expired) {
+        return Finding.createExpired();
+      }
+      return reason == null
+          ? Finding.createFulfilled(String.valueOf(resultJson))
+          : Finding.createFailed(reason);
+    }
+  }
+
+  private static final Column<JsonNode> STATE =
+      new Column<>("STATE", ObligationsCommand::formatState);
+
+  private static final List<Column<JsonNode>> LIST_COLUMNS =
+      List.of(
+          createColumn("ID", "obligation_id"),
+          createColumn("STREAM", "stream"),
+          createColumn("PROVIDER", "provider"),
+          createColumn("TARGET", "target"),
+          createColumn("RECORDED", "recorded_at"),
+          createColumn("ATTEMPTS", "attempt_count"),
+          STATE,
+          createColumn("WAITING", "waiting_reason"));
+
+  private static final List<Column<JsonNode>> FIELDS =
+      List.of(
+          createColumn("Obligation", "obligation_id"),
+          new Column<>("State", STATE.formatCell()),
+          createColumn("Waiting", "waiting_detail"),
+          createColumn("Withdrawn", "withdrawn"),
+          createColumn("Message", "message"),
+          new Column<>(
+              "Result", row -> row.hasNonNull("result") ? row.get("result").toString() : "-"),
+          createColumn("Decided by", "operator"),
+          createColumn("Stream", "stream"),
+          createColumn("Source offset", "source_offset"),
+          createColumn("Processor", "processor"),
+          createColumn("Provider", "provider"),
+          createColumn("Account", "account"),
+          createColumn("Target", "target"),
+          new Column<>("Payload", row -> row.path("payload").toString()),
+          createColumn("Idempotency key", "idempotency_key"),
+          createColumn("Recorded", "recorded_at"),
+          createColumn("Not before", "not_before"),
+          createColumn("Expires", "expires_at"),
+          createColumn("Settled", "settled_at"),
+          createColumn("Resubmitted from", "resubmitted_from"),
+          createColumn("Resubmitted as", "resubmitted_as"));
+
+  @Command(name = "list", description = "List obligations, each with the reason why it waits.")
+  void listObligations(
+      @Mixin Connection connection,
+      @Option(names = "--stream", paramLabel = "STREAM", converter = TextConverter.class)
+          @Nullable String stream,
+      @Option(names = "--provider", paramLabel = "NAME", converter = TextConverter.class)
+          @Nullable String provider,
+      @Option(
+              names = "--state",
+              paramLabel = "STATE",
+              defaultValue = "open",
+              description =
+                  "open (default), in_doubt, outcome_unknown; with --stream also settled, all.")
+          ObligationStatus.Filter filter,
+      @Option(
+              names = "--limit",
+              paramLabel = "COUNT",
+              defaultValue = "" + Long.MAX_VALUE,
+              description = "Default: every one.")
+          long limit)
+      throws IOException {
+    connection.runCommand(
+        (client, output) ->
+            output.printTable(
+                client
+                    .listObligations(stream, filter, provider)
+                    .map(ObligationStatus::json)
+                    .limit(limit)
+                    .iterator(),
+                LIST_COLUMNS,
+                "No obligations"));
+  }
+
+  @Command(name = "explain", description = "Show one obligation's attempts, evidence and outcome.")
+  void explainObligation(@Mixin Connection connection, @Parameters(paramLabel = "ID") String id)
+      throws IOException {
+    connection.runCommand((client, output) -> printObligation(output, client.getObligation(id)));
+  }
+
+  @Command(name = "cancel", description = "Withdraw an obligation that has not taken effect.")
+  void cancelObligation(@Mixin Connection connection, @Mixin Decision decision) throws IOException {
+    connection.runCommand(
+        (client, output) ->
+            printObligation(
+                output, client.getAdmin().cancelObligation(decision.id, decision.comment)));
+  }
+
+  @Command(
+      name = "resolve",
+      description =
+          "Record what you found out at the provider about a doubt or an unknown outcome.")
+  void resolveDoubt(
+      @Mixin Connection connection,
+      @Mixin Decision decision,
+      @ArgGroup(multiplicity = "1") FindingOptions finding)
+      throws IOException {
+    connection.runCommand(
+        (client, output) ->
+            printObligation(
+                output,
+                client
+                    .getAdmin()
+                    .resolveDoubt(decision.id, finding.toFinding(), decision.comment)));
+  }
+
+  @Command(
+      name = "resubmit",
+      description = "Record a failed or expired obligation again, under a new idempotency key.")
+  void resubmitObligation(@Mixin Connection connection, @Mixin Decision decision)
+      throws IOException {
+    connection.runCommand(
+        (client, output) ->
+            printObligation(
+                output, client.getAdmin().resubmitObligation(decision.id, decision.comment)));
+  }
+
+  private static void printObligation(Output output, ObligationStatus status) {
+    JsonNode obligation = status.json();
+    output.printResult(
+        obligation,
+        () -> {
+          output.printFields(obligation, FIELDS);
+          output.printSection(
+              obligation.path("attempts"),
+              List.of(
+                  createColumn("ATTEMPT", "number"),
+                  createColumn("STARTED", "started_at"),
+                  createColumn("NODE", "node"),
+                  createColumn("OPEN", "open")));
+          output.printSection(
+              obligation.path("evidence"),
+              List.of(
+                  createColumn("EVIDENCE", "kind"),
+                  createColumn("TIME", "time"),
+                  createColumn("CALL", "call"),
+                  createColumn("ATTEMPT", "attempt"),
+                  createColumn("MESSAGE", "message")));
+          output.printSection(
+              obligation.path("notes"),
+              List.of(
+                  new Column<>("NOTE", STATE.formatCell()),
+                  createColumn("TIME", "time"),
+                  createColumn("OPERATOR", "operator")));
+        });
+  }
+
+  private static String formatState(JsonNode obligation) {
+    if (!obligation.hasNonNull("outcome")) {
+      return obligation.path("in_doubt").asBoolean() ? "in_doubt" : "open";
+    }
+    String late = obligation.path("late").asBoolean() ? "late" : "";
+    String detail = obligation.path("reason").asText(obligation.path("cause").asText(late));
+    return obligation.path("outcome").asText() + (detail.isEmpty() ? "" : " (" + detail + ")");
+  }
+}

@@ -1,0 +1,168 @@
+package dev.surety.cli.operator;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.StreamSupport;
+
+/** Prints tables or JSON. No text from a cluster can move the cursor or forge a line. */
+final class Output {
+  /** Standard output cannot be written any more. */
+  static final class ClosedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  record Column<T>(String heading, Function<T, String> formatCell) {}
+
+  /** A table is printed in blocks, so that a long one needs no memory and starts at once. */
+  private static final int BLOCK_ROW_COUNT = 1000;
+
+  private final PrintWriter out;
+  private final PrintWriter err;
+  private final boolean json;
+
+  Output(PrintWriter out, PrintWriter err, boolean json) {
+    this.out = out;
+    this.err = err;
+    this.json = json;
+  }
+
+  boolean isJson() {
+    return json;
+  }
+
+  /** Returns a column with the value at {@code path}, whose parts are separated by "/". */
+  static Column<JsonNode> createColumn(String heading, String path) {
+    return new Column<>(heading, row -> formatValue(row.at("/" + path)));
+  }
+
+  static String formatValue(JsonNode value) {
+    if (value.isMissingNode() || value.isNull() || (value.isArray() && value.isEmpty())) {
+      return "-";
+    } else if (value.isBoolean()) {
+      return value.asBoolean() ? "yes" : "no";
+    } else if (value.isArray()) {
+      return StreamSupport.stream(value.spliterator(), false)
+          .map(Output::formatValue)
+          .collect(Collectors.joining(","));
+    }
+    return value.isTextual() ? value.asText() : value.toString();
+  }
+
+  /** Replaces control, format and separator characters with their JSON escapes. */
+  static String neutralizeText(String text) {
+    var result = new StringBuilder(text.length());
+    text.codePoints()
+        .forEach(
+            codePoint -> {
+              if (isUnsafe(codePoint)) {
+                for (char unit : Character.toChars(codePoint)) {
+                  result.append("\\u%04x".formatted((int) unit));
+                }
+              } else {
+                result.appendCodePoint(codePoint);
+              }
+            });
+    return result.toString();
+  }
+
+  /** Prints {@code result} as JSON, or else runs {@code printText}. */
+  void printResult(JsonNode result, Runnable printText) {
+    if (json) {
+      printLine(result.toString());
+    } else {
+      printText.run();
+    }
+  }
+
+  /** Inside a JSON string an escape has the same value, so this is also right for JSON. */
+  void printLine(String line) {
+    out.print(neutralizeText(line) + '\n');
+    checkOpen();
+  }
+
+  /** Prints to standard error, which is not part of a command's result. */
+  void printNotice(String line) {
+    err.println(neutralizeText(line));
+    err.flush();
+  }
+
+  /** With --json, prints each row's toString() on a line. */
+  <T> void printTable(Iterator<T> rows, List<Column<T>> columns, String emptyNotice) {
+    if (!rows.hasNext() && !json) {
+      printNotice(emptyNotice);
+      return;
+    }
+    int[] widths = new int[columns.size()];
+    List<List<String>> block = new ArrayList<>();
+    block.add(columns.stream().map(Column::heading).toList());
+    while (rows.hasNext()) {
+      T row = rows.next();
+      if (json) {
+        printLine(row.toString());
+        continue;
+      }
+      block.add(columns.stream().map(c -> neutralizeText(c.formatCell().apply(row))).toList());
+      if (block.size() == BLOCK_ROW_COUNT || !rows.hasNext()) {
+        printBlock(block, widths);
+        block.clear();
+      }
+    }
+  }
+
+  /** Prints the values of {@code item} that are present, each after its heading. */
+  void printFields(JsonNode item, List<Column<JsonNode>> fields) {
+    List<List<String>> lines = new ArrayList<>();
+    for (Column<JsonNode> field : fields) {
+      String value = field.formatCell().apply(item);
+      if (!value.equals("-")) {
+        lines.add(List.of(field.heading() + ":", neutralizeText(value)));
+      }
+    }
+    printBlock(lines, new int[2]);
+  }
+
+  /** Prints a blank line and a table, unless {@code rows} is empty. */
+  void printSection(Iterable<JsonNode> rows, List<Column<JsonNode>> columns) {
+    if (rows.iterator().hasNext()) {
+      printLine("");
+      printTable(rows.iterator(), columns, "");
+    }
+  }
+
+  private void printBlock(List<List<String>> lines, int[] widths) {
+    for (List<String> cells : lines) {
+      for (int index = 0; index < widths.length; index++) {
+        widths[index] = Math.max(widths[index], cells.get(index).length());
+      }
+    }
+    var text = new StringBuilder();
+    for (List<String> cells : lines) {
+      for (int index = 0; index < widths.length - 1; index++) {
+        text.append(cells.get(index)).repeat(' ', widths[index] - cells.get(index).length() + 2);
+      }
+      text.append(cells.getLast()).append('\n');
+    }
+    out.print(text);
+    checkOpen();
+  }
+
+  private void checkOpen() {
+    if (out.checkError()) {
+      throw new ClosedException();
+    }
+  }
+
+  private static boolean isUnsafe(int codePoint) {
+    int type = Character.getType(codePoint);
+    return type == Character.CONTROL
+        || type == Character.FORMAT
+        || type == Character.SURROGATE
+        || type == Character.LINE_SEPARATOR
+        || type == Character.PARAGRAPH_SEPARATOR;
+  }
+}

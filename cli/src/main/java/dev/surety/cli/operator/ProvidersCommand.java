@@ -1,0 +1,185 @@
+package dev.surety.cli.operator;
+
+import static dev.surety.cli.operator.Output.createColumn;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.surety.cli.operator.Converters.TextConverter;
+import dev.surety.cli.operator.Output.Column;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Shows and changes providers. */
+@Command(name = "providers", description = "Show, pause, resume, limit or configure providers.")
+public final class ProvidersCommand {
+  /** What a limit applies to. */
+  enum LimitScope {
+    PROVIDER("limit"),
+    ACCOUNT("account_limit"),
+    TARGET("target_limit");
+
+    final String field;
+
+    LimitScope(String field) {
+      this.field = field;
+    }
+  }
+
+  /** A provider, or one of its accounts. */
+  static final class PauseScope {
+    @Parameters(paramLabel = "PROVIDER", converter = TextConverter.class)
+    private String provider;
+
+    @Option(
+        names = "--account",
+        converter = TextConverter.class,
+        description = "Only this account.")
+    private @Nullable String account;
+  }
+
+  private static final List<Column<JsonNode>> DEFINITION_COLUMNS =
+      List.of(
+          createColumn("PROVIDER", "name"),
+          createColumn("CONNECTOR", "connector"),
+          new Column<>("LIMIT", row -> formatLimit(row.path("limit"))),
+          new Column<>("PER ACCOUNT", row -> formatLimit(row.path("account_limit"))),
+          new Column<>("PER TARGET", row -> formatLimit(row.path("target_limit"))),
+          new Column<>("STATUS", ProvidersCommand::formatStatus));
+
+  private static final List<Column<JsonNode>> ACTIVITY_COLUMNS =
+      List.of(
+          createColumn("PROVIDER", "name"),
+          createColumn("OPEN", "open_count"),
+          createColumn("IN DOUBT", "in_doubt_count"),
+          createColumn("UNKNOWN", "outcome_unknown_count"),
+          createColumn("FULFILLED", "fulfilled_count"),
+          createColumn("EXPIRED", "expired_count"),
+          createColumn("FAILED", "failed_count"),
+          new Column<>("CALLS/S", row -> formatRate(row.path("calls_per_second"))),
+          new Column<>("LIMIT", row -> formatLimit(row.path("limit"))),
+          createColumn("DRAIN (S)", "drain_seconds"),
+          new Column<>("STATUS", ProvidersCommand::formatStatus));
+
+  @Command(name = "list", description = "Show each provider's backlog, rate and status.")
+  void listProviders(@Mixin Connection connection) throws IOException {
+    connection.runCommand(
+        (client, output) -> {
+          JsonNode response = client.getAdmin().listProviders();
+          output.printTable(
+              response.path("providers").iterator(), ACTIVITY_COLUMNS, "No providers");
+          if (!response.path("complete").asBoolean()) {
+            output.printNotice("The counts are incomplete: see `surety cluster status`");
+          }
+        });
+  }
+
+  @Command(name = "pause", description = "Stop calling a provider. Its obligations stay open.")
+  void pauseProvider(@Mixin Connection connection, @Mixin PauseScope scope) throws IOException {
+    setPaused(connection, scope, true);
+  }
+
+  @Command(name = "resume", description = "End a pause.")
+  void resumeProvider(@Mixin Connection connection, @Mixin PauseScope scope) throws IOException {
+    setPaused(connection, scope, false);
+  }
+
+  @Command(name = "limit", description = "Change a provider's rate or concurrency limit.")
+  void setLimit(
+      @Mixin Connection connection,
+      @Parameters(paramLabel = "PROVIDER", converter = TextConverter.class) String provider,
+      @Option(
+              names = "--rate",
+              paramLabel = "RATE",
+              description = "Such as 200/s or 80/m, or unlimited.")
+          @Nullable String rate,
+      @Option(names = "--concurrency", paramLabel = "COUNT", description = "0 is unlimited.")
+          @Nullable Integer concurrency,
+      @Option(
+              names = "--per",
+              paramLabel = "SCOPE",
+              defaultValue = "provider",
+              description = "provider (default), account or target.")
+          LimitScope scope)
+      throws IOException {
+    if (rate == null && concurrency == null) {
+      throw new IllegalArgumentException("--rate or --concurrency is required");
+    }
+    connection.runCommand(
+        (client, output) ->
+            printDefinitions(
+                output,
+                List.of(
+                    client.getAdmin().setProviderLimit(provider, scope.field, rate, concurrency))));
+  }
+
+  @Command(name = "apply", description = "Replace the providers with those of a YAML file.")
+  void applyConfiguration(@Mixin Connection connection, @Parameters(paramLabel = "FILE") Path file)
+      throws IOException {
+    String yaml;
+    try {
+      yaml = Files.readString(file);
+    } catch (IOException e) {
+      throw new IOException(file + ": expected a readable file in UTF-8", e);
+    }
+    connection.runCommand(
+        (client, output) ->
+            printDefinitions(output, client.getAdmin().applyConfiguration(yaml).path("providers")));
+  }
+
+  private static void setPaused(Connection connection, PauseScope scope, boolean paused)
+      throws IOException {
+    connection.runCommand(
+        (client, output) ->
+            printDefinitions(
+                output,
+                List.of(
+                    client.getAdmin().setProviderPaused(scope.provider, scope.account, paused))));
+  }
+
+  private static void printDefinitions(Output output, Iterable<JsonNode> providers) {
+    output.printTable(providers.iterator(), DEFINITION_COLUMNS, "No providers");
+  }
+
+  private static String formatLimit(JsonNode limit) {
+    String rate = limit.path("rate").asText("unlimited");
+    return limit.hasNonNull("concurrency")
+        ? rate + ", " + limit.get("concurrency") + " at once"
+        : rate;
+  }
+
+  private static String formatRate(JsonNode rate) {
+    return String.format(Locale.ROOT, "%.1f", rate.asDouble());
+  }
+
+  private static String formatStatus(JsonNode provider) {
+    List<String> conditions = new ArrayList<>();
+    for (String flag : List.of("removed", "paused")) {
+      if (provider.path(flag).asBoolean()) {
+        conditions.add(flag);
+      }
+    }
+    if (provider.path("breaker_state").asText().equals("open")) {
+      conditions.add("circuit open");
+    }
+    JsonNode effectiveLimit = provider.path("effective_limit_per_second");
+    double configuredLimit = provider.at("/limit/per_second").asDouble(Double.POSITIVE_INFINITY);
+    if (effectiveLimit.isNumber() && effectiveLimit.asDouble() < 0.99 * configuredLimit) {
+      conditions.add("throttled to " + formatRate(effectiveLimit) + "/s");
+    }
+    for (JsonNode account : provider.path("misconfigured_accounts")) {
+      conditions.add(account.asText().isEmpty() ? "misconfigured" : "misconfigured " + account);
+    }
+    for (JsonNode account : provider.path("paused_accounts")) {
+      conditions.add("paused " + account);
+    }
+    return conditions.isEmpty() ? "ok" : String.join(", ", conditions);
+  }
+}
