@@ -1,0 +1,174 @@
+package dev.surety.harness.provider;
+
+import io.vertx.core.Deployable;
+import io.vertx.core.DeploymentOptions;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Serves a set of mocks on one port: each under {@code /NAME}, and controls under /control. */
+public final class MockProviderServer implements AutoCloseable {
+  static final long MAX_LOG_PAGE_BYTES = 8 << 20;
+  private static final String PROVIDER_CONTROL_PATH = "/providers/";
+
+  private final Vertx vertx;
+  private final Path logFile;
+  private final ProviderLog log;
+  private final Map<String, ProviderMock> mocks = new LinkedHashMap<>();
+  private final String host;
+  private volatile int boundPort;
+
+  /**
+   * @param port zero for any free port
+   * @param logFile is overwritten
+   */
+  public record Options(String host, int port, Path logFile, long seed, int threadCount) {}
+
+  private MockProviderServer(Options options) throws IOException {
+    this.logFile = options.logFile().toAbsolutePath();
+    this.log = new ProviderLog(logFile);
+    this.host = options.host();
+    this.vertx =
+        Vertx.vertx(
+            new VertxOptions()
+                .setEventLoopPoolSize(options.threadCount())
+                .setPreferNativeTransport(true));
+  }
+
+  /** Returns once the server accepts connections. */
+  public static MockProviderServer start(
+      Options options, Function<MockContext.Factory, List<ProviderMock>> createMocks)
+      throws IOException {
+    MockProviderServer server = new MockProviderServer(options);
+    MockContext.Factory contexts =
+        (name, behavior) ->
+            new MockContext(name, behavior, server.vertx, server.log, options.seed());
+    for (ProviderMock mock : createMocks.apply(contexts)) {
+      server.mocks.put(mock.getContext().getName(), mock);
+    }
+    try {
+      server.listen(options);
+    } catch (Exception e) {
+      server.close();
+      throw new IOException(
+          "cannot listen on " + options.host() + ":" + options.port() + ": " + e.getMessage(), e);
+    }
+    return server;
+  }
+
+  public URI getUrl() {
+    return URI.create("http://" + host + ":" + boundPort);
+  }
+
+  @Override
+  public void close() throws IOException {
+    vertx.close().await();
+    log.close();
+  }
+
+  private void listen(Options options) {
+    // Vert.x shares one random port among the servers that ask for the same negative port.
+    int port = options.port() == 0 ? -1 : options.port();
+    HttpServerOptions serverOptions =
+        new HttpServerOptions()
+            .setHost(host)
+            .setPort(port)
+            .setAcceptBacklog(4_096)
+            .setHttp2ClearTextEnabled(false);
+    Supplier<Deployable> listener =
+        () ->
+            _ ->
+                vertx
+                    .createHttpServer(serverOptions)
+                    .exceptionHandler(_ -> {})
+                    .requestHandler(
+                        request ->
+                            request.body().onSuccess(body -> route(request, body.getBytes())))
+                    .listen()
+                    .onSuccess(server -> boundPort = server.actualPort());
+    vertx
+        .deployVerticle(listener, new DeploymentOptions().setInstances(options.threadCount()))
+        .await();
+  }
+
+  private void route(HttpServerRequest request, byte[] body) {
+    String path = request.path();
+    int slashIndex = path.indexOf('/', 1);
+    int nameEnd = slashIndex < 0 ? path.length() : slashIndex;
+    String name = path.substring(1, nameEnd);
+    ProviderMock mock = mocks.get(name);
+    try {
+      if (mock != null) {
+        mock.handle(request, path.substring(nameEnd), body);
+      } else if (name.equals("control")) {
+        handleControl(request, path.substring(nameEnd), body);
+      } else {
+        request.response().setStatusCode(404).end();
+      }
+    } catch (IOException | IllegalArgumentException e) {
+      request.response().setStatusCode(400).end(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void handleControl(HttpServerRequest request, String path, byte[] body)
+      throws IOException {
+    HttpServerResponse response = request.response();
+    switch (request.method().name() + " " + path) {
+      case "GET /providers" -> response.end(MockStatus.JSON.writeValueAsString(getStatuses()));
+      case "GET /configuration" -> response.end(getYaml("http://" + request.getHeader("host")));
+      case "GET /log" -> sendLogPage(response, Long.parseLong(request.getParam("from", "0")));
+      default -> {
+        ProviderMock mock =
+            path.startsWith(PROVIDER_CONTROL_PATH)
+                ? mocks.get(path.substring(PROVIDER_CONTROL_PATH.length()))
+                : null;
+        if (mock == null) {
+          response.setStatusCode(404).end("provider: expected one of " + mocks.keySet());
+          return;
+        }
+        mock.getContext().setBehavior(MockStatus.JSON.readValue(body, Behavior.class));
+        response.end();
+      }
+    }
+  }
+
+  private void sendLogPage(HttpServerResponse response, long position) throws IOException {
+    long byteCount = Math.min(MAX_LOG_PAGE_BYTES, log.flush() - position);
+    if (byteCount <= 0) {
+      response.end();
+    } else {
+      response.sendFile(logFile.toString(), position, byteCount);
+    }
+  }
+
+  private List<MockStatus> getStatuses() {
+    return mocks.values().stream()
+        .map(ProviderMock::getContext)
+        .map(
+            context ->
+                new MockStatus(
+                    context.getName(),
+                    context.getInitialBehavior().requestsPerSecond(),
+                    context.getBehavior(),
+                    context.getPendingCommitCount()))
+        .toList();
+  }
+
+  private String getYaml(String url) {
+    StringBuilder yaml = new StringBuilder("providers:\n");
+    mocks.forEach(
+        (name, mock) ->
+            yaml.append("  " + name + ":\n" + mock.getYaml(url + "/" + name).indent(4)));
+    return yaml.toString();
+  }
+}

@@ -1,0 +1,117 @@
+package dev.surety.harness.provider;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/** Controls a running {@code surety mock-providers} process and reads its log. Thread-safe. */
+public final class MockProviders {
+  private static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  private final URI url;
+
+  /**
+   * @param url such as {@code http://127.0.0.1:9001}, as the nodes reach it
+   */
+  public MockProviders(URI url) {
+    this.url = url;
+  }
+
+  /** Blocks until the process answers. Throws the last failure after {@code timeout}. */
+  public void waitUntilReady(Duration timeout) throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      try {
+        getStatuses();
+        return;
+      } catch (IOException e) {
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new IOException("mock providers at " + url + ": no reply within " + timeout, e);
+        }
+        Thread.sleep(50);
+      }
+    }
+  }
+
+  /** Returns a whole {@code --config} file that names every mock. */
+  public String getConfigurationYaml() throws IOException {
+    return new String(send(createRequest("/configuration")), StandardCharsets.UTF_8);
+  }
+
+  public List<MockStatus> getStatuses() throws IOException {
+    return List.of(
+        MockStatus.JSON.readValue(send(createRequest("/providers")), MockStatus[].class));
+  }
+
+  /** For example {@code updateBehavior("chat", b -> b.withOutage(Outage.STATUS_503))}. */
+  public synchronized void updateBehavior(String provider, UnaryOperator<Behavior> change)
+      throws IOException {
+    MockStatus status =
+        getStatuses().stream()
+            .filter(candidate -> candidate.name().equals(provider))
+            .findFirst()
+            .orElseThrow(() -> new IllegalArgumentException("provider: unknown name " + provider));
+    byte[] json = MockStatus.JSON.writeValueAsBytes(change.apply(status.behavior()));
+    send(createRequest("/providers/" + provider).PUT(HttpRequest.BodyPublishers.ofByteArray(json)));
+  }
+
+  /**
+   * Passes the log's entries from {@code position} to its current end to {@code consumer}.
+   *
+   * @param position zero, or the result of an earlier call
+   * @return the position after the last entry
+   */
+  public long readLog(long position, Consumer<ProviderLogEntry> consumer) throws IOException {
+    while (true) {
+      ByteBuffer page = ByteBuffer.wrap(send(createRequest("/log?from=" + position)));
+      while (page.hasRemaining()) {
+        int start = page.position();
+        ProviderLogEntry entry;
+        try {
+          entry = ProviderLogEntry.decode(page);
+        } catch (BufferUnderflowException e) {
+          break; // The next page starts with this entry.
+        }
+        position += page.position() - start;
+        consumer.accept(entry);
+      }
+      if (page.limit() < MockProviderServer.MAX_LOG_PAGE_BYTES) {
+        return position;
+      }
+    }
+  }
+
+  private HttpRequest.Builder createRequest(String path) {
+    return HttpRequest.newBuilder(url.resolve("/control" + path)).timeout(Duration.ofSeconds(60));
+  }
+
+  private byte[] send(HttpRequest.Builder request) throws IOException {
+    HttpResponse<byte[]> response;
+    try {
+      response = HTTP.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while calling " + url);
+    }
+    if (response.statusCode() != 200) {
+      throw new IOException(
+          "%s: status %d: %s"
+              .formatted(
+                  response.uri(),
+                  response.statusCode(),
+                  new String(response.body(), StandardCharsets.UTF_8)));
+    }
+    return response.body();
+  }
+}

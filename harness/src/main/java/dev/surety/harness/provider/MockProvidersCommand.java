@@ -1,0 +1,49 @@
+package dev.surety.harness.provider;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs the mock providers until the process is stopped. */
+@Command(
+    name = "mock-providers",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    description = "Serves mock providers that log every request and effect.")
+public final class MockProvidersCommand implements Callable<Integer> {
+  @Option(names = "--host", description = "Address to listen on. There is no authentication.")
+  String host = "127.0.0.1";
+
+  @Option(names = "--port", description = "Port of every mock and of the controls.")
+  int port = 9001;
+
+  @Option(names = "--log-file", description = "Log to overwrite. Default: a temporary file.")
+  @Nullable Path logFile;
+
+  @Option(names = "--seed", description = "Seed of latencies, declines and ambiguous endings.")
+  long seed = 1;
+
+  @Option(names = "--threads", description = "Event loop count.")
+  int threadCount = 3;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Path file = logFile;
+    if (file == null) {
+      file = Files.createTempFile("surety-providers", ".log");
+      file.toFile().deleteOnExit();
+    }
+    var options = new MockProviderServer.Options(host, port, file, seed, threadCount);
+    try (MockProviderServer server = MockProviderServer.start(options, StandardMocks::createAll)) {
+      System.out.println(
+          "Mock providers are running. Cluster configuration: "
+              + server.getUrl().resolve("/control/configuration"));
+      Thread.currentThread().join();
+    }
+    return 0;
+  }
+}

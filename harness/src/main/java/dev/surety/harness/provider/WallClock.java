@@ -1,0 +1,13 @@
+package dev.surety.harness.provider;
+
+import java.time.Instant;
+
+/** The clock of every time in the send log and the provider log. */
+public final class WallClock {
+  private WallClock() {}
+
+  public static long getEpochMicros() {
+    Instant now = Instant.now();
+    return now.getEpochSecond() * 1_000_000 + now.getNano() / 1_000;
+  }
+}
