@@ -11,6 +11,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>dev.surety</groupId>
+      <artifactId>surety-protocol</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.vertx</groupId>
       <artifactId>vertx-core</artifactId>
     </dependency>

@@ -1,0 +1,264 @@
+package dev.surety.harness.cluster;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Nodes and workers as child processes on the loopback interface.
+ *
+ * <p>Create it, adjust each process's {@link ProcessSpec}, then call {@link #start}. It never
+ * restarts a process by itself. Its processes end at {@link #close} or when this JVM shuts down.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(4);
+
+  private final ClusterOptions options;
+  private final ClusterDirectory directory;
+  private final ClusterClient client;
+  private final List<ManagedProcess> nodes = new CopyOnWriteArrayList<>();
+  private final List<ManagedProcess> workers = new CopyOnWriteArrayList<>();
+  private final List<ManagedProcess> auxiliaries = new CopyOnWriteArrayList<>();
+  private boolean closed;
+
+  /** Prepares the directory and the commands. Starts nothing. */
+  public LocalCluster(ClusterOptions options) {
+    this.options = options;
+    requireFile("--config", options.configFile());
+    requireFile("--processors", options.processorsJar());
+    List<URI> nodeUrls =
+        IntStream.range(0, options.nodeCount()).mapToObj(this::getNodeUrl).toList();
+    try {
+      directory = new ClusterDirectory(options.directory());
+      directory.requireNodeCount(options.nodeCount());
+      client = new ClusterClient(nodeUrls, directory.loadToken());
+    } catch (IOException e) {
+      throw new ClusterException("Cannot use the directory " + options.directory() + ": " + e, e);
+    }
+    IntStream.range(0, options.nodeCount()).forEach(index -> nodes.add(createNode(index)));
+    IntStream.range(0, options.workerCount()).forEach(_ -> addWorker());
+  }
+
+  /** Starts every process that is not running, waits until ready, and writes cluster.json. */
+  public void start() {
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close, "cluster-shutdown"));
+    try {
+      for (int index = 0; index < nodes.size(); index++) {
+        options.ports().requireFree(options.ports().getHttpPort(index));
+        options.ports().requireFree(options.ports().getPeerPort(index));
+      }
+      Files.deleteIfExists(directory.getManifestFile());
+      getProcesses().stream().filter(it -> !it.isAlive()).forEach(ManagedProcess::start);
+      waitUntilReady();
+      directory.writePrivateFile(directory.getManifestFile(), buildManifest().toPrettyString());
+    } catch (IOException e) {
+      close();
+      throw new ClusterException("Cannot write " + directory.getManifestFile() + ": " + e, e);
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /** Waits until each running node is ready and knows each running worker. Fails on a crash. */
+  public void waitUntilReady() {
+    if (!Waits.waitUntil(START_TIMEOUT, () -> findReadinessProblem().isEmpty())) {
+      throw new ClusterException(
+          "The cluster is not ready after %d s: %s. The logs are in %s"
+              .formatted(
+                  START_TIMEOUT.toSeconds(),
+                  findReadinessProblem().orElse("timeout"),
+                  options.directory().resolve("logs")));
+    }
+  }
+
+  public ClusterOptions getOptions() {
+    return options;
+  }
+
+  public ClusterClient getClient() {
+    return client;
+  }
+
+  public List<ManagedProcess> getNodes() {
+    return List.copyOf(nodes);
+  }
+
+  public List<ManagedProcess> getWorkers() {
+    return List.copyOf(workers);
+  }
+
+  /** Returns the auxiliary processes, the nodes and the workers. */
+  public List<ManagedProcess> getProcesses() {
+    return Stream.of(auxiliaries, nodes, workers).flatMap(List::stream).toList();
+  }
+
+  public Path getManifestFile() {
+    return directory.getManifestFile();
+  }
+
+  public static String getNodeId(int nodeIndex) {
+    return "node-" + (nodeIndex + 1);
+  }
+
+  public URI getNodeUrl(int nodeIndex) {
+    return URI.create("http://" + formatAddress(options.ports().getHttpPort(nodeIndex)));
+  }
+
+  public Path getDataDirectory(int nodeIndex) {
+    return directory.getDataDirectory(getNodeId(nodeIndex));
+  }
+
+  /** Makes one node reach each peer index through the given port, such as that of a proxy. */
+  public void setPeerPorts(int nodeIndex, IntUnaryOperator portOfPeer) {
+    nodes
+        .get(nodeIndex)
+        .getSpec()
+        .setOption("--peers", formatPeers(portOfPeer))
+        .setOption("--peer-listen", formatAddress(options.ports().getPeerPort(nodeIndex)));
+  }
+
+  /** Kills the node and starts it with an empty data directory. */
+  public void replaceNode(int nodeIndex) {
+    nodes.get(nodeIndex).kill();
+    Directories.deleteRecursively(getDataDirectory(nodeIndex));
+    nodes.get(nodeIndex).start();
+  }
+
+  /** Adds a worker with default options, without starting it. */
+  public synchronized ManagedProcess addWorker() {
+    Path jar = options.processorsJar();
+    if (jar == null) {
+      jar = ProcessSpec.getHome().resolve("examples/surety-examples.jar");
+    }
+    var spec =
+        new ProcessSpec("worker")
+            .setOption(
+                "--nodes", client.getNodeUrls().stream().map(URI::toString).collect(joining(",")))
+            .setOption("--token-file", directory.getTokenFile())
+            .setOption("--processors", jar.toAbsolutePath());
+    ManagedProcess worker = createProcess("worker-" + (workers.size() + 1), spec);
+    workers.add(worker);
+    return worker;
+  }
+
+  /** Adds a process that starts and stops with the cluster, such as the mock providers. */
+  public ManagedProcess addAuxiliary(String name, ProcessSpec spec) {
+    ManagedProcess process = createProcess(name, spec);
+    auxiliaries.add(process);
+    return process;
+  }
+
+  /** Stops the workers, then the nodes, then the rest. Keeps the data. */
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    getProcesses().forEach(ManagedProcess::forbidStart);
+    for (List<ManagedProcess> group : List.of(workers, nodes, auxiliaries)) {
+      group.forEach(ManagedProcess::sendTerminate);
+      Waits.waitUntil(STOP_TIMEOUT, () -> group.stream().noneMatch(ManagedProcess::isAlive));
+      ManagedProcess.killAll(group);
+    }
+    try (directory) {
+      Files.deleteIfExists(directory.getManifestFile());
+    } catch (IOException e) {
+      throw new ClusterException("Cannot release " + options.directory() + ": " + e, e);
+    }
+  }
+
+  private Optional<String> findReadinessProblem() {
+    for (ManagedProcess process : getProcesses()) {
+      if (process.hasCrashed()) {
+        throw new ClusterException(process.describeExit());
+      }
+    }
+    List<URI> runningUrls =
+        IntStream.range(0, nodes.size())
+            .filter(index -> nodes.get(index).isAlive())
+            .mapToObj(this::getNodeUrl)
+            .toList();
+    if (runningUrls.isEmpty()) {
+      throw new ClusterException("No node is running");
+    }
+    int workerCount = (int) workers.stream().filter(ManagedProcess::isAlive).count();
+    return Readiness.findProblem(client, runningUrls, workerCount);
+  }
+
+  private ManagedProcess createNode(int index) {
+    var spec =
+        new ProcessSpec("node")
+            .setOption("--id", getNodeId(index))
+            .setOption("--data", getDataDirectory(index))
+            .setOption("--listen", getNodeUrl(index).getAuthority())
+            .setOption("--peers", formatPeers(options.ports()::getPeerPort))
+            .setOption("--token-file", directory.getTokenFile());
+    Path configFile = options.configFile();
+    if (configFile != null) {
+      spec.setOption("--config", configFile.toAbsolutePath());
+    }
+    return createProcess(getNodeId(index), spec);
+  }
+
+  private ManagedProcess createProcess(String name, ProcessSpec spec) {
+    return new ManagedProcess(name, spec, directory.getLogFile(name));
+  }
+
+  private ObjectNode buildManifest() {
+    ObjectNode manifest = JsonNodeFactory.instance.objectNode();
+    for (int index = 0; index < nodes.size(); index++) {
+      manifest
+          .withArray("nodes")
+          .add(
+              describeProcess(nodes.get(index))
+                  .put("url", getNodeUrl(index).toString())
+                  .put("data_directory", getDataDirectory(index).toString()));
+    }
+    manifest
+        .putArray("workers")
+        .addAll(workers.stream().map(LocalCluster::describeProcess).toList());
+    auxiliaries.forEach(process -> manifest.set(process.getName(), describeProcess(process)));
+    manifest.put("token", client.getToken());
+    return manifest.put("token_file", directory.getTokenFile().toString());
+  }
+
+  private static ObjectNode describeProcess(ManagedProcess process) {
+    ObjectNode entry = JsonNodeFactory.instance.objectNode();
+    entry.put("name", process.getName()).put("pid", process.getPid());
+    entry.put("log_file", process.getLogFile().toString());
+    process.getSpec().buildCommand().forEach(entry.putArray("command")::add);
+    return entry;
+  }
+
+  private String formatPeers(IntUnaryOperator portOfPeer) {
+    return IntStream.range(0, options.nodeCount())
+        .mapToObj(index -> getNodeId(index) + "=" + formatAddress(portOfPeer.applyAsInt(index)))
+        .collect(joining(","));
+  }
+
+  private static String formatAddress(int port) {
+    return PortRange.HOST + ":" + port;
+  }
+
+  private static void requireFile(String option, @Nullable Path file) {
+    if (file != null && !Files.isRegularFile(file)) {
+      throw new ClusterException(option + ": " + file + " is not a file");
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package dev.surety.harness.cluster;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** How to start one {@code surety} subcommand. A change takes effect at the next start. */
+public final class ProcessSpec {
+  private final String subcommand;
+  private final List<String> arguments = new ArrayList<>();
+  private final Map<String, String> environment = new LinkedHashMap<>();
+  private List<String> wrapper = List.of();
+  private @Nullable String cores;
+
+  public ProcessSpec(String subcommand) {
+    this.subcommand = subcommand;
+  }
+
+  /** Returns the directory of the distribution that this program runs from. */
+  public static Path getHome() {
+    String home = System.getProperty("surety.home");
+    if (home == null) {
+      throw new ClusterException(
+          "The system property surety.home is not set. Start this program with bin/surety.");
+    }
+    return Path.of(home).toAbsolutePath().normalize();
+  }
+
+  /** Adds the option, or replaces its value. */
+  public ProcessSpec setOption(String name, Object value) {
+    int index = arguments.indexOf(name);
+    if (index < 0) {
+      return addArguments(List.of(name, value.toString()));
+    }
+    arguments.set(index + 1, value.toString());
+    return this;
+  }
+
+  public ProcessSpec addArguments(List<String> values) {
+    arguments.addAll(values);
+    return this;
+  }
+
+  public ProcessSpec setEnvironment(String name, String value) {
+    environment.put(name, value);
+    return this;
+  }
+
+  /** Pins the process to a core list in the syntax of taskset, such as {@code 0-11}. */
+  public ProcessSpec setCores(@Nullable String coreList) {
+    cores = coreList;
+    return this;
+  }
+
+  /** Sets a command prefix that replaces itself with the rest, such as {@code prlimit ... --}. */
+  public ProcessSpec setWrapper(List<String> prefix) {
+    wrapper = List.copyOf(prefix);
+    return this;
+  }
+
+  /** Returns an argument list that needs no particular environment or working directory. */
+  public List<String> buildCommand() {
+    var command = new ArrayList<String>();
+    if (!environment.isEmpty()) {
+      command.add("env");
+      environment.forEach((name, value) -> command.add(name + "=" + value));
+    }
+    if (cores != null) {
+      command.addAll(List.of("taskset", "-c", cores));
+    }
+    command.addAll(wrapper);
+    command.add(getHome().resolve("bin/surety").toString());
+    command.add(subcommand);
+    command.addAll(arguments);
+    return command;
+  }
+}

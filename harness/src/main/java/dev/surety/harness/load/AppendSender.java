@@ -1,0 +1,63 @@
+package dev.surety.harness.load;
+
+import dev.surety.harness.cluster.ClusterClient;
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
+/** Sends appends from one event loop, and repeats each with the same id until it has a reply. */
+final class AppendSender {
+  private static final long MIN_BACKOFF_MS = 20;
+  private static final long MAX_BACKOFF_MS = 320;
+
+  private final EventLoop eventLoop;
+  private final LeaderRouter router;
+  private final List<ConnectionPool> pools = new ArrayList<>();
+
+  AppendSender(
+      EventLoop eventLoop, ClusterClient client, LeaderRouter router, int connectionCount) {
+    this.eventLoop = eventLoop;
+    this.router = router;
+    for (var nodeUrl : client.getNodeUrls()) {
+      pools.add(
+          new ConnectionPool(
+              eventLoop, nodeUrl, client.getToken(), connectionCount, this::retryAppend));
+    }
+    eventLoop.scheduleAtFixedRate(
+        () -> pools.forEach(ConnectionPool::expireRequests), 1, 1, TimeUnit.SECONDS);
+  }
+
+  /** Sends {@code count} events of the run. Any thread may call this. */
+  void sendEvents(LoadRun run, int firstIndex, int count) {
+    eventLoop.execute(
+        () -> {
+          for (int index = firstIndex; index < firstIndex + count; index++) {
+            submitAppend(new Append(run, index));
+          }
+        });
+  }
+
+  /** Starts at the partition's leader, and moves one node further with each failure. */
+  private void submitAppend(Append append) {
+    int firstIndex = router.getNodeIndex(append.event.stream()) + append.failureCount;
+    int skipCount = 0;
+    while (skipCount < pools.size()
+        && !pools.get((firstIndex + skipCount) % pools.size()).isUsable()) {
+      skipCount++;
+    }
+    pools.get((firstIndex + skipCount) % pools.size()).submit(append);
+  }
+
+  private void retryAppend(Append append, String cause) {
+    if (eventLoop.isShuttingDown()) {
+      return;
+    }
+    append.run.recordRefusal(cause);
+    router.requestRefresh();
+    long limitMs = Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS << Math.min(append.failureCount++, 10));
+    long backoffMs = ThreadLocalRandom.current().nextLong(limitMs / 2, limitMs + 1);
+    eventLoop.schedule(() -> submitAppend(append), backoffMs, TimeUnit.MILLISECONDS);
+  }
+}

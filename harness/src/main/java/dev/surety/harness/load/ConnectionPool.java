@@ -1,0 +1,216 @@
+package dev.surety.harness.load;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.surety.harness.cluster.ClusterClient;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.codec.http.HttpUtil;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The HTTP/1.1 keep-alive connections from one event loop to one node, each with at most one
+ * request in flight. Appends wait in order for a free connection. Confined to that event loop.
+ */
+final class ConnectionPool {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final long REQUEST_TIMEOUT_NANOS = 10_000_000_000L;
+  private static final long AVOID_NANOS = 250_000_000L;
+  private static final int CONNECT_TIMEOUT_MS = 3000;
+
+  /** Keeps a burst from overflowing the node's accept queue, which would cost a 1 s retransmit. */
+  private static final int MAX_CONNECTING_COUNT = 16;
+
+  private final Bootstrap bootstrap;
+  private final String requestHeaders;
+  private final int maxConnectionCount;
+  private final BiConsumer<Append, String> onRefusal;
+  private final ArrayDeque<Append> waitingAppends = new ArrayDeque<>();
+  private final ArrayDeque<Connection> idleConnections = new ArrayDeque<>();
+  private final Set<Connection> connections = new HashSet<>();
+  private int connectingCount;
+  private long avoidUntilNanos = System.nanoTime();
+
+  /** {@code onRefusal} gets each append that needs another attempt, with the cause. */
+  ConnectionPool(
+      EventLoop eventLoop,
+      URI nodeUrl,
+      String token,
+      int maxConnectionCount,
+      BiConsumer<Append, String> onRefusal) {
+    this.maxConnectionCount = maxConnectionCount;
+    this.onRefusal = onRefusal;
+    requestHeaders =
+        "/events HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\n"
+                .formatted(nodeUrl.getAuthority(), token)
+            + "Content-Type: application/json\r\nContent-Length: ";
+    bootstrap =
+        new Bootstrap()
+            .group(eventLoop)
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+            .remoteAddress(new InetSocketAddress(nodeUrl.getHost(), nodeUrl.getPort()))
+            .handler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel
+                        .pipeline()
+                        .addLast(new HttpResponseDecoder(), new HttpObjectAggregator(1 << 20))
+                        .addLast(new Connection(channel));
+                  }
+                });
+  }
+
+  /** Returns false for a short time after a connection failure or a timeout. */
+  boolean isUsable() {
+    return System.nanoTime() - avoidUntilNanos >= 0;
+  }
+
+  void submit(Append append) {
+    waitingAppends.add(append);
+    dispatchAppends();
+  }
+
+  /** Closes each connection whose request is older than the request timeout. */
+  void expireRequests() {
+    long nowNanos = System.nanoTime();
+    for (Connection connection : List.copyOf(connections)) {
+      if (connection.append != null && nowNanos - connection.sentNanos > REQUEST_TIMEOUT_NANOS) {
+        avoidUntilNanos = nowNanos + AVOID_NANOS;
+        connection.failRequest("timeout");
+        connection.channel.close();
+      }
+    }
+  }
+
+  private void dispatchAppends() {
+    while (!waitingAppends.isEmpty() && !idleConnections.isEmpty()) {
+      idleConnections.pop().sendRequest(waitingAppends.remove());
+    }
+    while (connectingCount < Math.min(waitingAppends.size(), MAX_CONNECTING_COUNT)
+        && connectingCount + connections.size() < maxConnectionCount
+        && !bootstrap.config().group().isShuttingDown()) {
+      connectingCount++;
+      bootstrap.connect().addListener(result -> handleConnectResult(result.isSuccess()));
+    }
+  }
+
+  private void handleConnectResult(boolean connected) {
+    connectingCount--;
+    if (!connected) {
+      avoidUntilNanos = System.nanoTime() + AVOID_NANOS;
+      for (int count = waitingAppends.size(); count > 0; count--) {
+        onRefusal.accept(waitingAppends.remove(), "no connection");
+      }
+    }
+  }
+
+  private final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
+    private final Channel channel;
+    private @Nullable Append append;
+    private long sentNanos;
+
+    Connection(Channel channel) {
+      this.channel = channel;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      connections.add(this);
+      idleConnections.push(this);
+      dispatchAppends();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      connections.remove(this);
+      idleConnections.remove(this);
+      failRequest("connection closed");
+      dispatchAppends();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response)
+        throws IOException {
+      Append current = append;
+      if (current == null || response.decoderResult().isFailure()) {
+        context.close();
+        return;
+      }
+      int status = response.status().code();
+      if (status == 429 || status == 408 || status >= 500) {
+        failRequest("status " + status);
+      } else {
+        recordReply(current, status, ByteBufUtil.getBytes(response.content()));
+        append = null;
+      }
+      if (HttpUtil.isKeepAlive(response)) {
+        idleConnections.push(this);
+        dispatchAppends();
+      } else {
+        context.close();
+      }
+    }
+
+    void sendRequest(Append next) {
+      append = next;
+      sentNanos = System.nanoTime();
+      LoadEvent event = next.event;
+      String body = event.formatJson(next.run.getEventId(next.index));
+      String head =
+          "POST "
+              + ClusterClient.getStreamPath(event.stream())
+              + requestHeaders
+              + body.length()
+              + "\r\n\r\n";
+      ByteBuf request = channel.alloc().ioBuffer(head.length() + body.length());
+      request.writeBytes(head.getBytes(ISO_8859_1)).writeBytes(body.getBytes(ISO_8859_1));
+      channel.writeAndFlush(request, channel.voidPromise());
+    }
+
+    void failRequest(String cause) {
+      Append failed = append;
+      append = null;
+      if (failed != null) {
+        onRefusal.accept(failed, cause);
+      }
+    }
+
+    private static void recordReply(Append append, int status, byte[] body) throws IOException {
+      long offset = status == 200 ? JSON.readTree(body).path("offsets").path(0).asLong(-1) : -1;
+      if (offset >= 0) {
+        append.run.recordAcknowledgement(append.index, offset);
+      } else {
+        append.run.recordRejection(
+            append.index, "status " + status + ": " + new String(body, UTF_8));
+      }
+    }
+  }
+}
