@@ -10,7 +10,6 @@ import java.util.List;
  * The services of a running node that its HTTP API and its worker gateway use.
  *
  * @param eventLoops one context for each event loop
- * @param clusterToken the content of the token file, which has every scope
  */
 public record NodeContext(
     String nodeId,
@@ -21,11 +20,4 @@ public record NodeContext(
     RequestRouter router,
     MetadataService metadata,
     StatusService status,
-    WorkerRegistry workers,
-    String clusterToken) {
-  /** Omits the token. */
-  @Override
-  public String toString() {
-    return "NodeContext[nodeId=" + nodeId + "]";
-  }
-}
+    WorkerRegistry workers) {}

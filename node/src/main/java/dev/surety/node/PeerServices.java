@@ -3,12 +3,9 @@ package dev.surety.node;
 /** The service ids of the requests between nodes. */
 public final class PeerServices {
   public static final int FORWARD_REQUESTS = 16;
-  public static final int FORWARD_RESPONSES = 17;
   public static final int SUBMIT_METADATA_COMMAND = 18;
   public static final int EXCHANGE_GOSSIP = 19;
-  public static final int GET_STATUS = 20;
   public static final int PROBE_SENDER = 21;
-  public static final int PLAN_RECOVERY = 22;
   public static final int PERMITS = 32;
 
   private PeerServices() {}

@@ -1,0 +1,92 @@
+package dev.surety.core.metadata;
+
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.FinishMove;
+import dev.surety.protocol.Member;
+import dev.surety.protocol.MemberState;
+import dev.surety.protocol.Placement;
+import dev.surety.protocol.SetMemberState;
+import dev.surety.protocol.StartMove;
+
+/** Changes of the members and of the placement of replicas on them. */
+final class MemberRules {
+  private MemberRules() {}
+
+  static void announceMember(ClusterMetadata.Builder state, Member member) {
+    if (state.getRemovedMemberIdsList().contains(member.getId())) {
+      throw MetadataRules.createConflict(
+          "Node '" + member.getId() + "' was removed from the cluster; join under a new id");
+    }
+    int index = MetadataRules.findIndex(state.getMembersList(), Member::getId, member.getId());
+    if (index < 0) {
+      state.addMembers(member.toBuilder().clearState());
+    } else {
+      state.setMembers(index, member.toBuilder().setState(state.getMembers(index).getState()));
+    }
+  }
+
+  static void setState(ClusterMetadata.Builder state, SetMemberState command) {
+    int index = requireMember(state, command.getId());
+    if (command.getState() == MemberState.MEMBER_STATE_DRAINING) {
+      long remainingCount =
+          state.getMembersList().stream()
+              .filter(member -> member.getState() == MemberState.MEMBER_STATE_ACTIVE)
+              .filter(member -> !member.getId().equals(command.getId()))
+              .count();
+      if (remainingCount < PlacementPolicy.REPLICA_COUNT
+          && countReplicas(state.build(), command.getId()) > 0) {
+        throw MetadataRules.createConflict(
+            "Draining '%s' would leave %d active nodes for %d replicas; add a node first"
+                .formatted(command.getId(), remainingCount, PlacementPolicy.REPLICA_COUNT));
+      }
+    }
+    state.getMembersBuilder(index).setState(command.getState());
+  }
+
+  static void removeMember(ClusterMetadata.Builder state, String id) {
+    if (state.getRemovedMemberIdsList().contains(id)) {
+      return;
+    }
+    int index = requireMember(state, id);
+    long replicaCount = countReplicas(state.build(), id);
+    if (replicaCount > 0) {
+      throw MetadataRules.createConflict(
+          "Node '%s' still holds %d replicas; drain it first".formatted(id, replicaCount));
+    }
+    state.removeMembers(index).addRemovedMemberIds(id).removeConfigurationFileDigests(id);
+  }
+
+  static void startMove(ClusterMetadata.Builder state, StartMove move) {
+    Placement.Builder placement = getPlacement(state, move.getGroup());
+    move.getTargetIdsList().forEach(id -> requireMember(state, id));
+    if (placement.getMoveCount() == move.getExpectedMoveCount()) {
+      placement
+          .setMoveCount(placement.getMoveCount() + 1)
+          .clearTargetIds()
+          .addAllTargetIds(move.getTargetIdsList());
+    }
+  }
+
+  static void finishMove(ClusterMetadata.Builder state, FinishMove move) {
+    Placement.Builder placement = getPlacement(state, move.getGroup());
+    if (placement.getMoveCount() == move.getMoveCount() && placement.getTargetIdsCount() > 0) {
+      placement.clearReplicaIds().addAllReplicaIds(placement.getTargetIdsList()).clearTargetIds();
+    }
+  }
+
+  private static long countReplicas(ClusterMetadata state, String id) {
+    return Groups.listGroups(state).stream()
+        .filter(group -> Groups.includes(Groups.getPlacement(state, group), id))
+        .count();
+  }
+
+  private static Placement.Builder getPlacement(ClusterMetadata.Builder state, int group) {
+    return group == Groups.METADATA
+        ? state.getMetadataGroupBuilder()
+        : state.getPartitionsBuilder(group);
+  }
+
+  private static int requireMember(ClusterMetadata.Builder state, String id) {
+    return MetadataRules.requireIndex(state.getMembersList(), Member::getId, id, "node");
+  }
+}

@@ -1,0 +1,160 @@
+package dev.surety.core.metadata;
+
+import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.CreateCluster;
+import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.InvalidInputException;
+import dev.surety.protocol.Member;
+import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.MetadataResponse;
+import dev.surety.protocol.Placement;
+import dev.surety.protocol.RecordRecovery;
+import dev.surety.protocol.RequestError;
+import java.util.List;
+import java.util.function.Function;
+
+/** The metadata group's state machine, as a pure function. */
+public final class MetadataRules {
+  /** A forced recovery may have forgotten versions, so it starts a range that was never used. */
+  private static final int RECOVERY_VERSION_SHIFT = 32;
+
+  private MetadataRules() {}
+
+  /** Returns the state after {@code command}, or why it is refused and changes nothing. */
+  public static MetadataResponse applyCommand(ClusterMetadata state, MetadataCommand command) {
+    try {
+      return MetadataResponse.newBuilder().setMetadata(changeState(state, command)).build();
+    } catch (InvalidInputException refusal) {
+      return createError(refusal.getCode(), String.valueOf(refusal.getMessage()));
+    }
+  }
+
+  public static MetadataResponse createError(ErrorCode code, String message) {
+    return MetadataResponse.newBuilder()
+        .setError(RequestError.newBuilder().setCode(code).setMessage(message))
+        .build();
+  }
+
+  /** Returns the number of forced recoveries before the state with {@code version}. */
+  public static int getRecoveryCount(long version) {
+    return (int) (version >>> RECOVERY_VERSION_SHIFT);
+  }
+
+  private static ClusterMetadata changeState(ClusterMetadata state, MetadataCommand command) {
+    if (state.getVersion() == 0 && !command.hasCreateCluster() && !command.hasRecordRecovery()) {
+      throw new InvalidInputException(
+          ErrorCode.ERROR_CODE_UNAVAILABLE, "The cluster is not created yet");
+    }
+    ClusterMetadata.Builder next = state.toBuilder();
+    switch (command.getCommandCase()) {
+      case CREATE_CLUSTER -> createCluster(next, command.getCreateCluster());
+      case RECORD_RECOVERY -> recordRecovery(next, command.getRecordRecovery());
+      case APPLY_CONFIGURATION_FILE ->
+          ProviderRules.applyFile(next, command.getApplyConfigurationFile());
+      case SET_PROVIDER_PAUSED -> ProviderRules.setPaused(next, command.getSetProviderPaused());
+      case SET_PROVIDER_LIMITS -> ProviderRules.setLimits(next, command.getSetProviderLimits());
+      case REGISTER_PROCESSORS ->
+          ProcessorRules.registerProcessors(
+              next, command.getRegisterProcessors().getProcessorsList());
+      case CREATE_TOKEN -> TokenRules.createToken(next, command.getCreateToken());
+      case ROTATE_TOKEN -> TokenRules.rotateToken(next, command.getRotateToken());
+      case REVOKE_TOKEN_ID -> TokenRules.revokeToken(next, command.getRevokeTokenId());
+      case ANNOUNCE_MEMBER -> MemberRules.announceMember(next, command.getAnnounceMember());
+      case SET_MEMBER_STATE -> MemberRules.setState(next, command.getSetMemberState());
+      case REMOVE_MEMBER_ID -> MemberRules.removeMember(next, command.getRemoveMemberId());
+      case START_MOVE -> MemberRules.startMove(next, command.getStartMove());
+      case FINISH_MOVE -> MemberRules.finishMove(next, command.getFinishMove());
+      case COMMAND_NOT_SET ->
+          throw new InvalidInputException(
+              ErrorCode.ERROR_CODE_INVALID, "The metadata command is empty or of a newer release");
+    }
+    return next.build().equals(state) ? state : assignVersions(state, next);
+  }
+
+  /** The configuration and each changed provider take the new version of the whole state. */
+  private static ClusterMetadata assignVersions(ClusterMetadata old, ClusterMetadata.Builder next) {
+    long version = next.getVersion() + 1;
+    ClusterConfiguration before = old.getConfiguration();
+    if (!next.getConfiguration().equals(before)) {
+      ClusterConfiguration.Builder configuration = next.getConfigurationBuilder();
+      configuration.setVersion(version);
+      for (int index = 0; index < configuration.getProvidersCount(); index++) {
+        if (!before.getProvidersList().contains(configuration.getProviders(index))) {
+          configuration.getProvidersBuilder(index).setVersion(version);
+        }
+      }
+      if (!configuration.getProcessorsList().equals(before.getProcessorsList())) {
+        next.setProcessorsVersion(version);
+      }
+    }
+    return next.setVersion(version).build();
+  }
+
+  private static void createCluster(ClusterMetadata.Builder state, CreateCluster command) {
+    if (state.getVersion() > 0) {
+      return;
+    }
+    state
+        .addAllMembers(command.getMembersList())
+        .addAllPartitions(
+            PlacementPolicy.placePartitions(command.getMembersList(), command.getPartitionCount()))
+        .setMetadataGroup(
+            Placement.newBuilder().addAllReplicaIds(command.getMetadataVoterIdsList()))
+        .addAllDeclaredProviders(command.getProvidersList())
+        .getConfigurationBuilder()
+        .setClusterId(command.getClusterId())
+        .addAllProviders(command.getProvidersList());
+  }
+
+  private static void recordRecovery(ClusterMetadata.Builder state, RecordRecovery command) {
+    if (state.getConfiguration().getRecoveryCount() >= command.getRecoveryCount()) {
+      return;
+    }
+    if (command.getNewestMetadata().getVersion() > state.getVersion()) {
+      state.clear().mergeFrom(command.getNewestMetadata());
+    }
+    state.setVersion((long) command.getRecoveryCount() << RECOVERY_VERSION_SHIFT);
+    ClusterConfiguration.Builder configuration = state.getConfigurationBuilder();
+    configuration.setRecoveryCount(command.getRecoveryCount());
+    configuration.getProvidersBuilderList().forEach(provider -> provider.setPaused(true));
+    List<String> survivorIds = command.getSurvivorIdsList();
+    state.setMetadataGroup(keepSurvivors(state.getMetadataGroup(), survivorIds));
+    for (int index = 0; index < state.getPartitionsCount(); index++) {
+      state.setPartitions(index, keepSurvivors(state.getPartitions(index), survivorIds));
+    }
+    for (String id : survivorIds) {
+      if (findIndex(state.getMembersList(), Member::getId, id) < 0) {
+        state.addMembers(Member.newBuilder().setId(id));
+      }
+    }
+  }
+
+  /** A group without a surviving replica starts again, empty. */
+  private static Placement keepSurvivors(Placement placement, List<String> survivorIds) {
+    List<String> ids = survivorIds.stream().filter(id -> Groups.includes(placement, id)).toList();
+    return Placement.newBuilder()
+        .addAllReplicaIds(ids.isEmpty() ? survivorIds.subList(0, 1) : ids)
+        .setMoveCount(placement.getMoveCount() + 1)
+        .build();
+  }
+
+  /** Returns the index of the first item with {@code key}, or -1. */
+  static <T> int findIndex(List<T> items, Function<T, String> getKey, String key) {
+    return items.stream().map(getKey).toList().indexOf(key);
+  }
+
+  /** Like {@link #findIndex}, but refuses the command if there is no such {@code noun}. */
+  static <T> int requireIndex(List<T> items, Function<T, String> getKey, String key, String noun) {
+    int index = findIndex(items, getKey, key);
+    if (index < 0) {
+      throw new InvalidInputException(
+          ErrorCode.ERROR_CODE_NOT_FOUND, "There is no " + noun + " '" + key + "'");
+    }
+    return index;
+  }
+
+  static InvalidInputException createConflict(String message) {
+    return new InvalidInputException(ErrorCode.ERROR_CODE_CONFLICT, message);
+  }
+}

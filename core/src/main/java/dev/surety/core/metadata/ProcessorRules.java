@@ -1,0 +1,82 @@
+package dev.surety.core.metadata;
+
+import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.InputValidator;
+import dev.surety.protocol.InvalidInputException;
+import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.StartPosition;
+import java.util.List;
+
+/** Registrations of processors. */
+final class ProcessorRules {
+  private static final int MAX_PROCESSOR_COUNT = 1000;
+  private static final int MAX_DEFINITION_BYTES = 16 << 10;
+
+  private ProcessorRules() {}
+
+  static void registerProcessors(
+      ClusterMetadata.Builder state, List<ProcessorDefinition> processors) {
+    ClusterConfiguration.Builder configuration = state.getConfigurationBuilder();
+    for (ProcessorDefinition processor : processors) {
+      validateDefinition(processor);
+      int index =
+          MetadataRules.findIndex(
+              configuration.getProcessorsList(), ProcessorDefinition::getId, processor.getId());
+      if (index >= 0) {
+        configuration.setProcessors(
+            index, chooseDefinition(configuration.getProcessors(index), processor));
+      } else if (configuration.getProcessorsCount() < MAX_PROCESSOR_COUNT) {
+        configuration.addProcessors(processor);
+      } else {
+        throw new InvalidInputException(
+            ErrorCode.ERROR_CODE_TOO_LARGE,
+            "A cluster has at most " + MAX_PROCESSOR_COUNT + " processors");
+      }
+    }
+  }
+
+  private static void validateDefinition(ProcessorDefinition processor) {
+    InputValidator.validateName("processor id", processor.getId());
+    StartPosition position = processor.getStartPosition();
+    if (position != StartPosition.START_POSITION_EARLIEST
+        && position != StartPosition.START_POSITION_LATEST) {
+      throw createRefusal(processor, "must declare whether it starts at earliest or latest");
+    }
+    if (processor.getSerializedSize() > MAX_DEFINITION_BYTES) {
+      throw createRefusal(processor, "has more than " + MAX_DEFINITION_BYTES + " bytes of types");
+    }
+  }
+
+  private static ProcessorDefinition chooseDefinition(
+      ProcessorDefinition registered, ProcessorDefinition offered) {
+    if (offered.getStartPosition() != registered.getStartPosition()) {
+      throw createRefusal(
+          offered,
+          "is registered with %s, which cannot change; use a new id"
+              .formatted(registered.getStartPosition()));
+    }
+    if (offered.getVersion() < registered.getVersion()) {
+      return registered;
+    }
+    if (offered.getVersion() == registered.getVersion() && !offered.equals(registered)) {
+      throw createRefusal(
+          offered,
+          "is registered in version %d with other event types or another state version; raise its version"
+              .formatted(registered.getVersion()));
+    }
+    if (offered.getStateVersion() < registered.getStateVersion()) {
+      throw createRefusal(
+          offered,
+          "has state version %d, but %d is registered and it cannot decrease"
+              .formatted(offered.getStateVersion(), registered.getStateVersion()));
+    }
+    return offered;
+  }
+
+  private static InvalidInputException createRefusal(ProcessorDefinition processor, String cause) {
+    return new InvalidInputException(
+        ErrorCode.ERROR_CODE_INVALID, "Processor '" + processor.getId() + "' " + cause);
+  }
+}

@@ -1,0 +1,144 @@
+package dev.surety.node;
+
+import dev.surety.connectors.HttpProviderGateway;
+import dev.surety.connectors.ProviderConfiguration;
+import dev.surety.core.port.Clock;
+import dev.surety.node.cluster.ClusterAgent;
+import dev.surety.node.cluster.ProviderUpdater;
+import dev.surety.node.http.ApiBackend;
+import dev.surety.node.http.ApiServer;
+import dev.surety.node.partition.LocalPartitions;
+import dev.surety.node.storage.DataDirectory;
+import dev.surety.node.storage.RocksResources;
+import dev.surety.node.worker.WorkerGateway;
+import dev.surety.raft.RaftNode;
+import io.vertx.core.Context;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.internal.VertxInternal;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running node: wires its parts together, and closes them in the reverse order. */
+public final class Node implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  private final Deque<AutoCloseable> resources;
+  private final ClusterAgent agent;
+  private final NodeContext context;
+
+  private Node(NodeOptions options, FailureHandler failures, Deque<AutoCloseable> resources)
+      throws IOException {
+    this.resources = resources;
+    String nodeId = options.cluster().getNodeId();
+    long bootId = new SecureRandom().nextLong();
+    Clock clock = new SystemClock();
+    DataDirectory directory = register(DataDirectory.open(options.dataDirectory(), nodeId));
+    RocksResources storage = register(new RocksResources(options.storageMemoryBytes()));
+    Vertx vertx = createVertx(options.eventLoopCount());
+    resources.push(() -> vertx.close().await());
+    List<LocalPartitions.Loop> loops = createLoops(vertx, options, clock);
+    List<Context> eventLoops = loops.stream().map(LocalPartitions.Loop::context).toList();
+    RaftNode raft =
+        register(RaftNode.open(options.createRaftOptions().apply(directory.getRaftDirectory())));
+    agent =
+        register(
+            new ClusterAgent(
+                options.cluster(), bootId, directory, raft, clock, loops, storage, failures));
+    context =
+        new NodeContext(
+            nodeId,
+            vertx,
+            eventLoops,
+            clock,
+            raft.getNetwork(),
+            agent.getRouter(),
+            agent.getMetadata(),
+            agent.getStatus(),
+            agent.createWorkerRegistry());
+    var workers = new WorkerGateway(context);
+    var updater = new ProviderUpdater(context.metadata(), context.router());
+    var backend =
+        new ApiBackend(
+            nodeId,
+            context.router(),
+            context.metadata(),
+            context.status(),
+            agent.getPermits()::getStatus,
+            yaml ->
+                updater.replaceProviders(ProviderConfiguration.parse(yaml, options.connectors())),
+            workers);
+    register(ApiServer.start(vertx, eventLoops, options.api(), backend));
+    agent.start(workers::listWorkers);
+  }
+
+  /** Returns once the ports are bound. The node joins its cluster in the background. */
+  public static Node start(NodeOptions options, FailureHandler failures) throws IOException {
+    Deque<AutoCloseable> resources = new ArrayDeque<>();
+    try {
+      return new Node(options, failures, resources);
+    } catch (IOException | RuntimeException e) {
+      closeAll(resources);
+      throw e;
+    }
+  }
+
+  public NodeContext getContext() {
+    return context;
+  }
+
+  /** Hands leadership to the other nodes first, so that clients see no election. */
+  @Override
+  public synchronized void close() {
+    if (!resources.isEmpty()) {
+      agent.handOverLeadership();
+      closeAll(resources);
+    }
+  }
+
+  private <T extends AutoCloseable> T register(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  private List<LocalPartitions.Loop> createLoops(Vertx vertx, NodeOptions options, Clock clock) {
+    List<LocalPartitions.Loop> loops = new ArrayList<>();
+    for (int index = 0; index < options.eventLoopCount(); index++) {
+      Context eventLoop = ((VertxInternal) vertx).createEventLoopContext();
+      var providers = new HttpProviderGateway(eventLoop, options.connectors(), clock);
+      resources.push(() -> providers.close().await());
+      loops.add(new LocalPartitions.Loop(eventLoop, providers));
+    }
+    return loops;
+  }
+
+  private static Vertx createVertx(int eventLoopCount) {
+    return Vertx.vertx(
+        new VertxOptions()
+            .setEventLoopPoolSize(eventLoopCount)
+            .setPreferNativeTransport(true)
+            .setMaxEventLoopExecuteTime(TimeUnit.SECONDS.toNanos(5))
+            .setFileSystemOptions(
+                new FileSystemOptions()
+                    .setClassPathResolvingEnabled(false)
+                    .setFileCachingEnabled(false)));
+  }
+
+  private static void closeAll(Deque<AutoCloseable> resources) {
+    while (!resources.isEmpty()) {
+      try {
+        resources.pop().close();
+      } catch (Exception e) {
+        LOG.warn("A part of the node did not close cleanly", e);
+      }
+    }
+  }
+}

@@ -1,0 +1,309 @@
+package dev.surety.node.cluster;
+
+import dev.surety.core.metadata.Groups;
+import dev.surety.core.port.Clock;
+import dev.surety.node.FailureHandler;
+import dev.surety.node.MetadataService;
+import dev.surety.node.Replica;
+import dev.surety.node.RequestRouter;
+import dev.surety.node.StatusService;
+import dev.surety.node.WorkerRegistry;
+import dev.surety.node.partition.LocalPartitions;
+import dev.surety.node.partition.WorkerFanOut;
+import dev.surety.node.permit.IssuerElection;
+import dev.surety.node.permit.PermitService;
+import dev.surety.node.routing.PartitionRouter;
+import dev.surety.node.storage.DataDirectory;
+import dev.surety.node.storage.RocksResources;
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.WorkerStatus;
+import dev.surety.raft.RaftNode;
+import dev.surety.raft.ReplicatedLog;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes this node a member of its cluster. The supervisor thread joins, then keeps the replicas and
+ * leaders in line with the metadata, and may block on the disk. The gossip thread never blocks.
+ */
+public final class ClusterAgent implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterAgent.class);
+  private static final Duration GOSSIP_INTERVAL = Duration.ofMillis(200);
+  private static final Duration SUPERVISE_INTERVAL = Duration.ofMillis(100);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(20);
+  private static final Duration HAND_OVER_TIMEOUT = Duration.ofSeconds(3);
+  private static final long SLOW_START_NS = TimeUnit.SECONDS.toNanos(5);
+
+  private final ClusterOptions options;
+  private final DataDirectory directory;
+  private final Clock clock;
+  private final FailureHandler failures;
+  private final ScheduledExecutorService supervisorThread = createThread("supervisor");
+  private final ScheduledExecutorService gossipThread = createThread("gossip");
+  private final AtomicBoolean gossipRequested = new AtomicBoolean();
+  private final ClusterView view;
+  private final MetadataCopy copy;
+  private final ReplicaSet replicas;
+  private final MetadataClient metadata;
+  private final NodeHealth health;
+  private final Gossiper gossiper;
+  private final PermitService permits;
+  private final LocalPartitions partitions;
+  private final PartitionRouter router;
+  private final ClusterJoin join;
+  private final LeaderBalancer balancer;
+  private final ReplicaMover mover;
+
+  // These belong to the supervisor thread.
+  private boolean joined;
+  private CompletableFuture<Boolean> announcement = CompletableFuture.completedFuture(false);
+  private @Nullable String loggedReason = "";
+  private long nextReadinessLogNs;
+
+  /** Starts nothing yet. */
+  public ClusterAgent(
+      ClusterOptions options,
+      long bootId,
+      DataDirectory directory,
+      RaftNode raft,
+      Clock clock,
+      List<LocalPartitions.Loop> loops,
+      RocksResources storage,
+      FailureHandler failures)
+      throws IOException {
+    ForcedRecovery.checkMarker(directory.getRecoveryFile(), options.isForcedRecovery());
+    this.options = options;
+    this.directory = directory;
+    this.clock = clock;
+    this.failures = failures;
+    String nodeId = options.getNodeId();
+    view = new ClusterView(nodeId, raft.getNetwork()::isReachable);
+    copy = new MetadataCopy(directory.getMetadataFile(), options.isForcedRecovery(), failures);
+    replicas = new ReplicaSet(nodeId, raft, this::createReplica, this::requestGossip, failures);
+    metadata = new MetadataClient(raft.getNetwork(), view, copy, replicas);
+    health = new NodeHealth(options, bootId, view, copy, replicas);
+    gossiper = new Gossiper(options, raft.getNetwork(), view, copy);
+    permits =
+        new PermitService(nodeId, raft.getNetwork(), clock, new MetadataElection(view, replicas));
+    partitions =
+        new LocalPartitions(
+            new LocalPartitions.Dependencies(
+                nodeId, bootId, clock, loops, raft.getNetwork(), permits, storage, failures));
+    router = new PartitionRouter(nodeId, partitions, view::getLeaderId, raft.getNetwork(), clock);
+    join = new ClusterJoin(options, view, metadata, replicas);
+    balancer = new LeaderBalancer(nodeId, view, replicas);
+    mover = new ReplicaMover(options, view, metadata, replicas);
+    copy.addListener(next -> partitions.applyMetadata(next, router));
+  }
+
+  public RequestRouter getRouter() {
+    return router;
+  }
+
+  public MetadataService getMetadata() {
+    return metadata;
+  }
+
+  public StatusService getStatus() {
+    return health;
+  }
+
+  public PermitService getPermits() {
+    return permits;
+  }
+
+  public WorkerRegistry createWorkerRegistry() {
+    var registrar = new ProcessorRegistrar(metadata, view, () -> partitions.getCount() > 0);
+    return new WorkerFanOut(partitions, registrar::registerProcessors);
+  }
+
+  /** Starts to join in the background. */
+  public void start(Supplier<List<WorkerStatus>> workers) {
+    health.setWorkers(workers);
+    nextReadinessLogNs = clock.getMonotonicNs() + SLOW_START_NS;
+    copy.addListener(_ -> requestGossip());
+    repeatTask(gossipThread, GOSSIP_INTERVAL, this::sendGossip);
+    repeatTask(gossipThread, RETRY_INTERVAL, router::retryRequests);
+    repeatTask(supervisorThread, SUPERVISE_INTERVAL, this::superviseNode);
+  }
+
+  /** Hands leadership to other nodes, and gives the calls in flight time to report to them. */
+  public void handOverLeadership() {
+    health.markStopping();
+    supervisorThread.close();
+    sendGossip();
+    boolean handedOver =
+        waitUntil(() -> !balancer.handOverAll(), SUPERVISE_INTERVAL.multipliedBy(2))
+            && replicas.listStatuses().stream().noneMatch(replica -> replica.getLeading());
+    if (handedOver && waitUntil(() -> partitions.getOpenCallCount() == 0, RETRY_INTERVAL)) {
+      // The last evidence, and the requests that this node forwards, are still on their way.
+      LockSupport.parkNanos(GOSSIP_INTERVAL.toNanos());
+    }
+  }
+
+  @Override
+  public void close() {
+    health.markStopping();
+    supervisorThread.close();
+    replicas.close();
+    permits.close();
+    gossipThread.close();
+    copy.close();
+  }
+
+  private void superviseNode() throws IOException {
+    if (!joined) {
+      joinCluster();
+    }
+    if (joined) {
+      ClusterMetadata current = copy.getAfterListeners();
+      join.checkMembership(current);
+      replicas.reconcileReplicas(current, view);
+      health.markJoined();
+      announceNode();
+      balancer.balanceLeaders(current, clock.getMonotonicNs());
+      mover.advanceMoves(current, clock.getMonotonicNs());
+    }
+    logReadiness();
+  }
+
+  private void joinCluster() throws IOException {
+    // What the peers know decides whether this disk may be used at all.
+    gossiper.sendStatus(health.getLocalStatus()).join();
+    String step =
+        options.isForcedRecovery()
+            ? new ForcedRecovery(
+                    options, directory.getRecoveryFile(), view, copy, metadata, replicas)
+                .advanceRecovery()
+            : join.advanceJoin();
+    joined = step == null;
+    health.setStartupStep(joined ? "Committing this node's addresses and configuration" : step);
+  }
+
+  private void announceNode() {
+    if (announcement.isDone() && !announcement.join()) {
+      announcement =
+          metadata
+              .submitUnlessApplied(
+                  MetadataCommand.newBuilder().setAnnounceMember(options.member()).build())
+              .thenCompose(response -> applyConfigurationFile(response.hasMetadata()));
+    }
+    if (announcement.getNow(false)) {
+      health.setStartupStep(null);
+    }
+  }
+
+  private CompletableFuture<Boolean> applyConfigurationFile(boolean announced) {
+    List<ProviderDefinition> providers = options.providers();
+    return announced && providers != null
+        ? new ProviderUpdater(metadata, router).applyFile(options.getNodeId(), providers)
+        : CompletableFuture.completedFuture(announced);
+  }
+
+  /** Logs readiness at once, and a reason against it only if it lasts. */
+  private void logReadiness() {
+    String reason = health.getNotReadyReason();
+    long nowNs = clock.getMonotonicNs();
+    if (reason == null) {
+      nextReadinessLogNs = nowNs + SLOW_START_NS;
+      if (loggedReason != null) {
+        LOG.atInfo()
+            .addKeyValue("node", options.getNodeId())
+            .addKeyValue("url", options.member().getUrl())
+            .log("Ready");
+      }
+      loggedReason = null;
+    } else if (nowNs >= nextReadinessLogNs && !Objects.equals(reason, loggedReason)) {
+      nextReadinessLogNs = nowNs + SLOW_START_NS;
+      loggedReason = reason;
+      LOG.atWarn().addKeyValue("reason", reason).log("Not ready");
+    }
+  }
+
+  private Replica createReplica(int group, Replica.Observer observer) {
+    return group == Groups.METADATA
+        ? new MetadataReplica(copy, observer)
+        : partitions.createReplica(
+            group, directory.getStateDirectory(Groups.getName(group)), observer);
+  }
+
+  private void requestGossip() {
+    if (gossipRequested.compareAndSet(false, true)) {
+      gossipThread.execute(this::sendGossip);
+    }
+  }
+
+  private void sendGossip() {
+    gossipRequested.set(false);
+    gossiper.sendStatus(health.getLocalStatus());
+  }
+
+  private interface Task {
+    void run() throws IOException;
+  }
+
+  private void repeatTask(ScheduledExecutorService thread, Duration interval, Task task) {
+    thread.scheduleWithFixedDelay(
+        () -> {
+          try {
+            task.run();
+          } catch (IOException | RuntimeException | Error e) {
+            failures.failNode("The node cannot take part in the cluster", e);
+            thread.shutdown();
+          }
+        },
+        0,
+        interval.toNanos(),
+        TimeUnit.NANOSECONDS);
+  }
+
+  private boolean waitUntil(BooleanSupplier condition, Duration interval) {
+    long deadlineNs = clock.getMonotonicNs() + HAND_OVER_TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (clock.getMonotonicNs() >= deadlineNs) {
+        return false;
+      }
+      LockSupport.parkNanos(interval.toNanos());
+    }
+    return true;
+  }
+
+  private static ScheduledExecutorService createThread(String name) {
+    return new ScheduledThreadPoolExecutor(
+        1,
+        Thread.ofPlatform().name(name).daemon().factory(),
+        new ThreadPoolExecutor.DiscardPolicy());
+  }
+
+  /** The leader of the metadata group hands out the providers' permits. */
+  private record MetadataElection(ClusterView view, ReplicaSet replicas) implements IssuerElection {
+    @Override
+    public @Nullable String getLeaderId() {
+      return view.getLeaderId(Groups.METADATA);
+    }
+
+    @Override
+    public CompletableFuture<Void> confirmLeadership() {
+      ReplicatedLog log = replicas.getLog(Groups.METADATA);
+      return log == null
+          ? CompletableFuture.failedFuture(new IllegalStateException("This node is not a voter"))
+          : log.awaitReadBarrier();
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package dev.surety.node.cluster;
+
+import dev.surety.core.metadata.Groups;
+import dev.surety.core.metadata.MetadataRules;
+import dev.surety.protocol.NodeStatus;
+import dev.surety.protocol.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest status of each node, and the leaders that follow from them. It guides routing and
+ * balancing; safety never depends on it. Thread-safe.
+ */
+final class ClusterView {
+  /** A node's claim to lead a group. */
+  record Leader(String nodeId, ReplicaStatus replica) {}
+
+  private final String nodeId;
+  private final Predicate<String> isReachable;
+  private final Map<String, NodeStatus> statuses = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> configurationVersions = new ConcurrentHashMap<>();
+  private volatile Map<Integer, Leader> leaders = Map.of();
+
+  ClusterView(String nodeId, Predicate<String> isReachable) {
+    this.nodeId = nodeId;
+    this.isReachable = isReachable;
+  }
+
+  synchronized void recordStatus(NodeStatus status) {
+    statuses.merge(
+        status.getNodeId(),
+        status,
+        (old, next) ->
+            old.getBootId() == next.getBootId()
+                    && old.getSequenceNumber() > next.getSequenceNumber()
+                ? old
+                : next);
+    Map<Integer, Leader> newLeaders = new HashMap<>();
+    for (NodeStatus node : listReachable()) {
+      if (!sharesHistory(node)) {
+        continue;
+      }
+      for (ReplicaStatus replica : listReplicas(node)) {
+        configurationVersions.merge(
+            replica.getPartition(), replica.getConfigurationVersion(), Math::max);
+        if (replica.getLeading()) {
+          newLeaders.merge(
+              replica.getPartition(),
+              new Leader(node.getNodeId(), replica),
+              (one, other) -> one.replica().getTerm() > other.replica().getTerm() ? one : other);
+        }
+      }
+    }
+    leaders = newLeaders;
+  }
+
+  /** Returns null for a node that is unreachable or has not reported yet. */
+  @Nullable NodeStatus getStatus(String id) {
+    return isReachable.test(id) ? statuses.get(id) : null;
+  }
+
+  List<NodeStatus> listReachable() {
+    return statuses.values().stream().filter(node -> isReachable.test(node.getNodeId())).toList();
+  }
+
+  @Nullable Leader getLeader(int group) {
+    return leaders.get(group);
+  }
+
+  @Nullable String getLeaderId(int group) {
+    Leader leader = leaders.get(group);
+    return leader == null ? null : leader.nodeId();
+  }
+
+  /** Returns the newest configuration version that the partition is known to have committed. */
+  long getConfigurationVersion(int partition) {
+    return configurationVersions.getOrDefault(partition, 0L);
+  }
+
+  /** Returns the replica of {@code group} on a reachable node, or null. */
+  @Nullable ReplicaStatus findReplica(String id, int group) {
+    NodeStatus node = getStatus(id);
+    if (node == null || group == Groups.METADATA) {
+      return node != null && node.hasMetadataReplica() ? node.getMetadataReplica() : null;
+    }
+    return node.getReplicasList().stream()
+        .filter(replica -> replica.getPartition() == group)
+        .findAny()
+        .orElse(null);
+  }
+
+  static List<ReplicaStatus> listReplicas(NodeStatus node) {
+    List<ReplicaStatus> replicas = new ArrayList<>(node.getReplicasList());
+    if (node.hasMetadataReplica()) {
+      replicas.add(node.getMetadataReplica());
+    }
+    return replicas;
+  }
+
+  /** A node of another cluster, or one that a forced recovery left out, leads nothing of ours. */
+  private boolean sharesHistory(NodeStatus other) {
+    NodeStatus own = statuses.getOrDefault(nodeId, NodeStatus.getDefaultInstance());
+    return own.getMetadataVersion() == 0
+        || other.getMetadataVersion() == 0
+        || (other.getClusterId().equals(own.getClusterId())
+            && (other.hasRecoveringFromCount()
+                || MetadataRules.getRecoveryCount(other.getMetadataVersion())
+                    >= MetadataRules.getRecoveryCount(own.getMetadataVersion())));
+  }
+}

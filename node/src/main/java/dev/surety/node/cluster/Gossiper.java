@@ -1,0 +1,104 @@
+package dev.surety.node.cluster;
+
+import dev.surety.node.Messages;
+import dev.surety.node.PeerServices;
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.Gossip;
+import dev.surety.protocol.Member;
+import dev.surety.protocol.NodeStatus;
+import dev.surety.raft.PeerNetwork;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Exchanges statuses with every other node, and fetches newer metadata from any that has it. */
+final class Gossiper {
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(1);
+
+  private final ClusterOptions options;
+  private final PeerNetwork network;
+  private final ClusterView view;
+  private final MetadataCopy copy;
+  private final Set<String> peerIds = ConcurrentHashMap.newKeySet();
+  private final Map<String, String> learnedAddresses = new HashMap<>();
+
+  Gossiper(ClusterOptions options, PeerNetwork network, ClusterView view, MetadataCopy copy) {
+    this.options = options;
+    this.network = network;
+    this.view = view;
+    this.copy = copy;
+    peerIds.addAll(options.peerAddresses().keySet());
+    copy.addListener(this::updateAddresses);
+    network.registerHandler(PeerServices.EXCHANGE_GOSSIP, this::answerGossip);
+  }
+
+  /** Completes once every peer has replied or failed, and any newer metadata is adopted. */
+  CompletableFuture<Void> sendStatus(NodeStatus status) {
+    view.recordStatus(status);
+    byte[] request = Gossip.newBuilder().setStatus(status).build().toByteArray();
+    List<CompletableFuture<Void>> exchanges = new ArrayList<>();
+    for (String peerId : peerIds) {
+      if (!peerId.equals(options.getNodeId())) {
+        exchanges.add(
+            network
+                .sendRequest(peerId, PeerServices.EXCHANGE_GOSSIP, request, REPLY_TIMEOUT)
+                .thenCompose(this::readReply)
+                .exceptionally(_ -> null));
+      }
+    }
+    return CompletableFuture.allOf(exchanges.toArray(CompletableFuture[]::new));
+  }
+
+  private CompletableFuture<Void> readReply(byte[] bytes) {
+    Gossip reply = Messages.parseMessage(Gossip.parser(), bytes);
+    if (reply.hasStatus()) {
+      view.recordStatus(reply.getStatus());
+    }
+    return reply.hasMetadata() && isOwnCluster(reply.getMetadata())
+        ? copy.offerMetadata(reply.getMetadata())
+        : CompletableFuture.completedFuture(null);
+  }
+
+  private CompletableFuture<byte[]> answerGossip(String senderId, byte[] bytes) {
+    NodeStatus sender = Messages.parseMessage(Gossip.parser(), bytes).getStatus();
+    view.recordStatus(sender);
+    Gossip.Builder reply = Gossip.newBuilder();
+    NodeStatus own = view.getStatus(options.getNodeId());
+    if (own != null) {
+      reply.setStatus(own);
+    }
+    ClusterMetadata metadata = copy.get();
+    if (metadata.getVersion() > sender.getMetadataVersion()) {
+      reply.setMetadata(metadata);
+    }
+    return CompletableFuture.completedFuture(reply.build().toByteArray());
+  }
+
+  private boolean isOwnCluster(ClusterMetadata metadata) {
+    String clusterId = copy.get().getConfiguration().getClusterId();
+    return clusterId.isEmpty() || clusterId.equals(metadata.getConfiguration().getClusterId());
+  }
+
+  /** An address in this node's options takes precedence, since it may be a route of its own. */
+  private void updateAddresses(ClusterMetadata metadata) {
+    for (Member member : metadata.getMembersList()) {
+      String address = member.getPeerAddress();
+      if (!address.isEmpty()
+          && !options.peerAddresses().containsKey(member.getId())
+          && !address.equals(learnedAddresses.put(member.getId(), address))) {
+        network.setAddress(member.getId(), HostPorts.parseAddress(address));
+        peerIds.add(member.getId());
+      }
+    }
+    for (String removedId : metadata.getRemovedMemberIdsList()) {
+      if (peerIds.remove(removedId)) {
+        network.removeAddress(removedId);
+      }
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package dev.surety.node.cluster;
+
+import dev.surety.core.metadata.Groups;
+import dev.surety.core.metadata.MetadataRules;
+import dev.surety.node.Messages;
+import dev.surety.node.MetadataService;
+import dev.surety.node.PeerServices;
+import dev.surety.node.Replica;
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.MetadataResponse;
+import dev.surety.raft.PeerNetwork;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Sends commands to the metadata group's leader, and serves them while this node is it. */
+final class MetadataClient implements MetadataService {
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(3);
+  private static final long RETRY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+  private static final Executor AFTER_RETRY_DELAY =
+      CompletableFuture.delayedExecutor(25, TimeUnit.MILLISECONDS);
+
+  private final PeerNetwork network;
+  private final ClusterView view;
+  private final MetadataCopy copy;
+  private final ReplicaSet replicas;
+
+  MetadataClient(PeerNetwork network, ClusterView view, MetadataCopy copy, ReplicaSet replicas) {
+    this.network = network;
+    this.view = view;
+    this.copy = copy;
+    this.replicas = replicas;
+    network.registerHandler(PeerServices.SUBMIT_METADATA_COMMAND, this::serveCommand);
+  }
+
+  @Override
+  public ClusterMetadata getMetadata() {
+    return copy.get();
+  }
+
+  @Override
+  public void addListener(Consumer<ClusterMetadata> listener) {
+    copy.addListener(listener);
+  }
+
+  @Override
+  public CompletableFuture<MetadataResponse> submitCommand(MetadataCommand command) {
+    return sendUntil(command.toByteArray(), System.nanoTime() + RETRY_TIMEOUT_NS)
+        .thenCompose(
+            response -> copy.offerMetadata(response.getMetadata()).handle((_, _) -> response));
+  }
+
+  /** Needs no leader if the local copy shows that {@code command} would change nothing. */
+  CompletableFuture<MetadataResponse> submitUnlessApplied(MetadataCommand command) {
+    ClusterMetadata local = copy.get();
+    MetadataResponse preview = MetadataRules.applyCommand(local, command);
+    return preview.hasMetadata() && preview.getMetadata().getVersion() == local.getVersion()
+        ? CompletableFuture.completedFuture(preview)
+        : submitCommand(command);
+  }
+
+  @Override
+  public @Nullable String getLeaderId() {
+    return view.getLeaderId(Groups.METADATA);
+  }
+
+  @Override
+  public long getLeaderTerm() {
+    Replica replica = replicas.getReplica(Groups.METADATA);
+    return replica == null ? 0 : replica.getStatus().getTerm();
+  }
+
+  private CompletableFuture<MetadataResponse> sendUntil(byte[] command, long deadlineNs) {
+    return sendOnce(command)
+        .thenCompose(
+            response -> {
+              if (response.getError().getCode() != ErrorCode.ERROR_CODE_NOT_LEADER) {
+                return CompletableFuture.completedFuture(response);
+              }
+              if (System.nanoTime() - deadlineNs >= 0) {
+                return CompletableFuture.completedFuture(
+                    MetadataRules.createError(
+                        ErrorCode.ERROR_CODE_UNAVAILABLE,
+                        "The metadata group has no leader that this node can reach"));
+              }
+              return CompletableFuture.completedFuture(command)
+                  .thenComposeAsync(_ -> sendUntil(command, deadlineNs), AFTER_RETRY_DELAY);
+            });
+  }
+
+  private CompletableFuture<MetadataResponse> sendOnce(byte[] command) {
+    String leaderId = getLeaderId();
+    if (leaderId == null) {
+      return CompletableFuture.completedFuture(MetadataReplica.NOT_LEADER);
+    }
+    return network
+        .sendRequest(leaderId, PeerServices.SUBMIT_METADATA_COMMAND, command, REPLY_TIMEOUT)
+        .thenApply(reply -> Messages.parseMessage(MetadataResponse.parser(), reply))
+        .exceptionally(_ -> MetadataReplica.NOT_LEADER);
+  }
+
+  private CompletableFuture<byte[]> serveCommand(String senderId, byte[] command) {
+    return replicas.getReplica(Groups.METADATA) instanceof MetadataReplica replica
+        ? replica.proposeCommand(command).thenApply(MetadataResponse::toByteArray)
+        : CompletableFuture.completedFuture(MetadataReplica.NOT_LEADER.toByteArray());
+  }
+}

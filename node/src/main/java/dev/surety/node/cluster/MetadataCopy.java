@@ -1,0 +1,118 @@
+package dev.surety.node.cluster;
+
+import dev.surety.node.FailureHandler;
+import dev.surety.node.storage.CorruptStateException;
+import dev.surety.node.storage.DurableFiles;
+import dev.surety.protocol.ClusterMetadata;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The newest committed metadata that this node has seen, from its own replica or from a peer. It is
+ * stored before it is used, so a restarted node opens its partitions without the metadata group.
+ */
+final class MetadataCopy implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataCopy.class);
+
+  private final Path file;
+  private final boolean forcedRecovery;
+  private final FailureHandler failures;
+  private final List<Consumer<ClusterMetadata>> listeners = new ArrayList<>();
+  private final ExecutorService publisher =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("metadata").daemon().factory());
+  private final AtomicReference<ClusterMetadata> newest;
+  private volatile ClusterMetadata published;
+
+  MetadataCopy(Path file, boolean forcedRecovery, FailureHandler failures) throws IOException {
+    this.file = file;
+    this.forcedRecovery = forcedRecovery;
+    this.failures = failures;
+    published = readFile(file);
+    newest = new AtomicReference<>(published);
+  }
+
+  ClusterMetadata get() {
+    return published;
+  }
+
+  synchronized void addListener(Consumer<ClusterMetadata> listener) {
+    listeners.add(listener);
+    if (published.getVersion() > 0) {
+      listener.accept(published);
+    }
+  }
+
+  /** Completes once the copy is at least as new as {@code metadata}. Never blocks. */
+  CompletableFuture<Void> offerMetadata(ClusterMetadata metadata) {
+    if (metadata.getVersion() <= published.getVersion()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    newest.accumulateAndGet(
+        metadata, (one, other) -> one.getVersion() >= other.getVersion() ? one : other);
+    try {
+      return CompletableFuture.runAsync(this::publishNewest, publisher);
+    } catch (RejectedExecutionException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /** Returns once the listeners have seen every copy that {@link #get} has returned. */
+  synchronized ClusterMetadata getAfterListeners() {
+    return published;
+  }
+
+  @Override
+  public void close() {
+    publisher.close();
+  }
+
+  private synchronized void publishNewest() {
+    ClusterMetadata next = Objects.requireNonNull(newest.get());
+    if (next.getVersion() <= published.getVersion()) {
+      return;
+    }
+    try {
+      checkRecoveryCount(next);
+      DurableFiles.writeMessage(file, next);
+      published = next;
+      listeners.forEach(listener -> listener.accept(next));
+    } catch (IOException | RuntimeException e) {
+      failures.failNode("Cannot adopt the cluster's metadata", e);
+    }
+  }
+
+  private void checkRecoveryCount(ClusterMetadata next) {
+    int ownCount = published.getConfiguration().getRecoveryCount();
+    if (published.getVersion() > 0
+        && !forcedRecovery
+        && next.getConfiguration().getRecoveryCount() > ownCount) {
+      throw new IllegalStateException(
+          "The cluster went through a forced recovery without the data in "
+              + file.getParent()
+              + ", which now has another history; move it away and start with an empty directory");
+    }
+  }
+
+  private static ClusterMetadata readFile(Path file) throws IOException {
+    try {
+      if (Files.exists(file)) {
+        return DurableFiles.readMessage(file, ClusterMetadata.parser());
+      }
+    } catch (CorruptStateException e) {
+      LOG.atWarn().addKeyValue("cause", e.getMessage()).log("Fetching the metadata again");
+    }
+    return ClusterMetadata.getDefaultInstance();
+  }
+}

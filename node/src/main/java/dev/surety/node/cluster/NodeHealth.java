@@ -1,0 +1,136 @@
+package dev.surety.node.cluster;
+
+import dev.surety.core.metadata.Groups;
+import dev.surety.node.StatusService;
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.Member;
+import dev.surety.protocol.NodeStatus;
+import dev.surety.protocol.ReplicaStatus;
+import dev.surety.protocol.WorkerStatus;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Builds this node's status and decides whether it is ready. */
+final class NodeHealth implements StatusService {
+  private final NodeStatus constantFields;
+  private final ClusterView view;
+  private final MetadataCopy copy;
+  private final ReplicaSet replicas;
+  private volatile Supplier<List<WorkerStatus>> workers = List::of;
+  private volatile @Nullable String startupStep = "The node is starting";
+  private volatile boolean joined;
+  private volatile boolean stopping;
+  private long sequenceNumber;
+
+  NodeHealth(
+      ClusterOptions options,
+      long bootId,
+      ClusterView view,
+      MetadataCopy copy,
+      ReplicaSet replicas) {
+    this.view = view;
+    this.copy = copy;
+    this.replicas = replicas;
+    NodeStatus.Builder status =
+        NodeStatus.newBuilder()
+            .setNodeId(options.getNodeId())
+            .setMember(options.member())
+            .setReachable(true)
+            .setBootId(bootId)
+            .setStartedAtMs(System.currentTimeMillis());
+    if (options.isForcedRecovery()) {
+      status.setRecoveringFromCount(copy.get().getConfiguration().getRecoveryCount());
+    }
+    constantFields = status.build();
+  }
+
+  void setWorkers(Supplier<List<WorkerStatus>> supplier) {
+    workers = supplier;
+  }
+
+  /** Sets what the start is waiting for, or null once it is complete. */
+  void setStartupStep(@Nullable String step) {
+    startupStep = step;
+  }
+
+  void markJoined() {
+    joined = true;
+  }
+
+  void markStopping() {
+    stopping = true;
+  }
+
+  @Override
+  public @Nullable String getNotReadyReason() {
+    return findNotReadyReason(replicas.listStatuses());
+  }
+
+  @Override
+  public synchronized NodeStatus getLocalStatus() {
+    ClusterMetadata metadata = copy.get();
+    List<ReplicaStatus> statuses = replicas.listStatuses();
+    NodeStatus.Builder status =
+        constantFields.toBuilder()
+            .setSequenceNumber(++sequenceNumber)
+            .setJoined(joined)
+            .setStopping(stopping)
+            .setNotReadyReason(Objects.requireNonNullElse(findNotReadyReason(statuses), ""))
+            .setClusterId(metadata.getConfiguration().getClusterId())
+            .setMetadataVersion(metadata.getVersion())
+            .setMetadataLeaderId(Objects.requireNonNullElse(view.getLeaderId(Groups.METADATA), ""))
+            .addAllWorkers(workers.get());
+    for (ReplicaStatus replica : statuses) {
+      if (replica.getPartition() == Groups.METADATA) {
+        status.setMetadataReplica(replica);
+      } else {
+        status.addReplicas(replica);
+      }
+    }
+    return status.build();
+  }
+
+  @Override
+  public CompletableFuture<List<NodeStatus>> collectStatuses() {
+    return CompletableFuture.completedFuture(
+        copy.get().getMembersList().stream().map(this::getStatus).toList());
+  }
+
+  private NodeStatus getStatus(Member member) {
+    NodeStatus status = view.getStatus(member.getId());
+    return status != null ? status : NodeStatus.newBuilder().setNodeId(member.getId()).build();
+  }
+
+  /** A replica that may not vote counts, so that a rolling restart waits for it. */
+  private @Nullable String findNotReadyReason(List<ReplicaStatus> statuses) {
+    if (stopping) {
+      return "The node is shutting down";
+    }
+    ClusterMetadata metadata = copy.get();
+    for (ReplicaStatus replica : statuses) {
+      int group = replica.getPartition();
+      boolean voter =
+          metadata.getVersion() == 0
+              || Groups.getPlacement(metadata, group)
+                  .getReplicaIdsList()
+                  .contains(constantFields.getNodeId());
+      if (voter && !replica.getQuarantineReason().isEmpty()) {
+        return "The replica of %s may not vote yet: %s"
+            .formatted(Groups.getName(group), replica.getQuarantineReason());
+      }
+    }
+    String step = startupStep;
+    if (step != null) {
+      return step;
+    }
+    for (int partition = 0; partition < metadata.getPartitionsCount(); partition++) {
+      if (view.getLeader(partition) == null || view.getConfigurationVersion(partition) == 0) {
+        return "Partition " + partition + " has no leader that this node can reach";
+      }
+    }
+    return null;
+  }
+}

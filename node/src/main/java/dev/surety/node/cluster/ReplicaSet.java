@@ -1,0 +1,228 @@
+package dev.surety.node.cluster;
+
+import dev.surety.core.metadata.Groups;
+import dev.surety.node.FailureHandler;
+import dev.surety.node.Replica;
+import dev.surety.node.storage.CorruptStateException;
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.Placement;
+import dev.surety.protocol.ReplicaStatus;
+import dev.surety.raft.RaftNode;
+import dev.surety.raft.ReplicatedLog;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's open replicas. One thread opens, rebuilds and deletes them; any thread may look them
+ * up.
+ */
+final class ReplicaSet implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaSet.class);
+  private static final int MAX_PARALLEL_OPEN_COUNT = 16;
+
+  private final String nodeId;
+  private final RaftNode raft;
+  private final BiFunction<Integer, Replica.Observer, Replica> createReplica;
+  private final Runnable onStatusChange;
+  private final FailureHandler failures;
+  private final Map<Integer, Entry> entries = new ConcurrentSkipListMap<>();
+
+  ReplicaSet(
+      String nodeId,
+      RaftNode raft,
+      BiFunction<Integer, Replica.Observer, Replica> createReplica,
+      Runnable onStatusChange,
+      FailureHandler failures) {
+    this.nodeId = nodeId;
+    this.raft = raft;
+    this.createReplica = createReplica;
+    this.onStatusChange = onStatusChange;
+    this.failures = failures;
+  }
+
+  @Nullable Replica getReplica(int group) {
+    Entry entry = entries.get(group);
+    return entry == null ? null : entry.replica;
+  }
+
+  @Nullable ReplicatedLog getLog(int group) {
+    Entry entry = entries.get(group);
+    return entry == null ? null : entry.log;
+  }
+
+  boolean isStored(int group) {
+    return raft.getStoredGroupIds().contains(Groups.getName(group));
+  }
+
+  List<ReplicaStatus> listStatuses() {
+    return entries.values().stream().map(Entry::getStatus).toList();
+  }
+
+  /** Opens what is placed or stored here, rebuilds what is corrupt, and deletes what has moved. */
+  void reconcileReplicas(ClusterMetadata metadata, ClusterView view) throws IOException {
+    Set<String> storedNames = raft.getStoredGroupIds();
+    List<Runnable> openings = new ArrayList<>();
+    for (int group : Groups.listGroups(metadata)) {
+      Placement placement = Groups.getPlacement(metadata, group);
+      Entry entry = entries.get(group);
+      boolean placedHere = Groups.includes(placement, nodeId);
+      if (entry == null) {
+        if (placedHere || storedNames.contains(Groups.getName(group))) {
+          List<String> initialIds =
+              placement.getMoveCount() == 0 ? placement.getReplicaIdsList() : List.of();
+          openings.add(() -> openReplica(group, initialIds, /* forced= */ false));
+        }
+      } else if (entry.corruption != null) {
+        discardReplica(entry, entry.corruption, placement);
+      } else if (!placedHere && hasLeftGroup(group, placement, view)) {
+        deleteReplica(entry);
+      }
+    }
+    runInParallel(openings);
+  }
+
+  /** Opens {@code groups} with only the replicas of {@code metadata} as their voters. */
+  void forceReplicas(ClusterMetadata metadata, List<Integer> groups) {
+    List<Runnable> openings = new ArrayList<>();
+    for (int group : groups) {
+      List<String> voterIds = Groups.getPlacement(metadata, group).getReplicaIdsList();
+      if (voterIds.contains(nodeId)) {
+        openings.add(() -> openReplica(group, voterIds, /* forced= */ true));
+      }
+    }
+    runInParallel(openings);
+  }
+
+  /** Does nothing if the replica is open. A failure goes to the failure handler. */
+  void openReplica(int group, List<String> voterIds, boolean forced) {
+    if (entries.containsKey(group)) {
+      return;
+    }
+    var entry = new Entry(group);
+    try {
+      if (entry.replica.openState() && !isStored(group)) {
+        throw new CorruptStateException("The state of " + entry.name + " has no Raft log", null);
+      }
+      ReplicatedLog log =
+          forced
+              ? raft.openLogForced(entry.name, voterIds, entry.replica)
+              : raft.openLog(entry.name, voterIds, entry.replica);
+      entry.log = log;
+      entry.replica.attachLog(log);
+    } catch (IOException | RuntimeException e) {
+      entry.onReplicaFailure(e);
+    }
+    entries.put(group, entry);
+    onStatusChange.run();
+  }
+
+  @Override
+  public void close() {
+    runInParallel(entries.values().stream().<Runnable>map(each -> each::closeReplica).toList());
+  }
+
+  /** The local metadata may be old, so the group's leader has to agree. */
+  private boolean hasLeftGroup(int group, Placement placement, ClusterView view) {
+    ClusterView.Leader leader = view.getLeader(group);
+    return leader != null
+        && !Groups.isMoving(placement)
+        && Set.copyOf(leader.replica().getVoterIdsList())
+            .equals(Set.copyOf(placement.getReplicaIdsList()));
+  }
+
+  private void deleteReplica(Entry entry) throws IOException {
+    entry.closeReplica();
+    entry.replica.removeState(/* corrupt= */ false);
+    raft.deleteLog(entry.name);
+    LOG.atInfo().addKeyValue("group", entry.name).log("Deleted a replica that moved away");
+  }
+
+  /** The next reconciliation opens it again, empty, and it catches up before it votes. */
+  private void discardReplica(Entry entry, Throwable corruption, Placement placement)
+      throws IOException {
+    if (placement.getReplicaIdsList().equals(List.of(nodeId))) {
+      throw new IOException(
+          "The only replica of %s is corrupt; restore the data directory from a backup: %s"
+              .formatted(entry.name, corruption.getMessage()),
+          corruption);
+    }
+    LOG.atError()
+        .addKeyValue("group", entry.name)
+        .addKeyValue("cause", corruption.getMessage())
+        .log("Rebuilding a corrupt replica from the other nodes");
+    entry.closeReplica();
+    raft.discardLog(entry.name);
+    entry.replica.removeState(/* corrupt= */ true);
+  }
+
+  private static void runInParallel(List<Runnable> tasks) {
+    try (ExecutorService threads = Executors.newFixedThreadPool(MAX_PARALLEL_OPEN_COUNT)) {
+      tasks.forEach(threads::execute);
+    }
+  }
+
+  private final class Entry implements Replica.Observer {
+    private final int group;
+    private final String name;
+    private final Replica replica;
+    private volatile @Nullable ReplicatedLog log;
+    private volatile @Nullable Throwable corruption;
+
+    Entry(int group) {
+      this.group = group;
+      this.name = Groups.getName(group);
+      this.replica = createReplica.apply(group, this);
+    }
+
+    @Override
+    public void onStatusChange() {
+      onStatusChange.run();
+    }
+
+    @Override
+    public void onReplicaFailure(Throwable cause) {
+      for (Throwable each = cause; each != null; each = each.getCause()) {
+        if (each instanceof CorruptStateException) {
+          corruption = each;
+        }
+      }
+      // Later failures of a corrupt replica are its consequences.
+      if (corruption == null) {
+        failures.failNode("The replica of " + name + " cannot continue", cause);
+      }
+    }
+
+    ReplicaStatus getStatus() {
+      ReplicaStatus.Builder status = replica.getStatus().setPartition(group);
+      ReplicatedLog current = log;
+      if (current == null || corruption != null) {
+        return status.setLeading(false).setQuarantineReason("its state is corrupt").build();
+      }
+      return status
+          .setLeaderId(Objects.requireNonNullElse(current.getLeaderId(), ""))
+          .setQuarantineReason(Objects.requireNonNullElse(current.getQuarantineReason(), ""))
+          .addAllVoterIds(current.getVoterIds())
+          .build();
+    }
+
+    void closeReplica() {
+      entries.remove(group);
+      ReplicatedLog current = log;
+      if (current != null) {
+        current.close();
+      }
+      replica.closeState();
+    }
+  }
+}

@@ -1,0 +1,197 @@
+package dev.surety.node.partition;
+
+import dev.surety.core.Partition;
+import dev.surety.core.port.Clock;
+import dev.surety.core.port.PartitionPorts;
+import dev.surety.core.port.ProviderGateway;
+import dev.surety.core.port.WorkerLink;
+import dev.surety.core.query.Responses;
+import dev.surety.node.FailureHandler;
+import dev.surety.node.Messages;
+import dev.surety.node.PartitionThread;
+import dev.surety.node.PeerServices;
+import dev.surety.node.Replica;
+import dev.surety.node.RequestRouter;
+import dev.surety.node.permit.PermitService;
+import dev.surety.node.routing.LocalLeaders;
+import dev.surety.node.storage.RocksResources;
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.DeliveryResult;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.SenderProbe;
+import dev.surety.protocol.SenderProbeReply;
+import dev.surety.raft.PeerNetwork;
+import io.vertx.core.Context;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/** Every partition of the cluster as this node runs it, with or without a replica. Thread-safe. */
+public final class LocalPartitions implements LocalLeaders {
+  /** An event loop, and the connections to providers that belong to it. */
+  public record Loop(Context context, ProviderGateway providers) {}
+
+  /** What every partition uses. */
+  public record Dependencies(
+      String nodeId,
+      long bootId,
+      Clock clock,
+      List<Loop> loops,
+      PeerNetwork network,
+      PermitService permits,
+      RocksResources storage,
+      FailureHandler failures) {}
+
+  private final Dependencies dependencies;
+  private final LongAdder openCallCount = new LongAdder();
+  private volatile List<PartitionRuntime> runtimes = List.of();
+
+  public LocalPartitions(Dependencies dependencies) {
+    this.dependencies = dependencies;
+    dependencies.network().registerHandler(PeerServices.PROBE_SENDER, this::answerProbe);
+  }
+
+  /** Creates the partitions at the first call, and offers them the configuration. */
+  public synchronized void applyMetadata(ClusterMetadata metadata, RequestRouter router) {
+    dependencies.permits().applyConfiguration(metadata.getConfiguration());
+    List<PartitionRuntime> current = runtimes.isEmpty() ? createAll(metadata, router) : runtimes;
+    for (PartitionRuntime runtime : current) {
+      runtime.postTask(partition -> partition.offerConfiguration(metadata.getConfiguration()));
+    }
+    runtimes = current;
+  }
+
+  @Override
+  public int getCount() {
+    return runtimes.size();
+  }
+
+  public Replica createReplica(int index, Path stateDirectory, Replica.Observer observer) {
+    return new PartitionReplica(
+        runtimes.get(index), stateDirectory, dependencies.storage(), observer);
+  }
+
+  @Override
+  public boolean isLeading(int index) {
+    return runtimes.get(index).isLeading();
+  }
+
+  /** Returns how many requests to providers are in flight. */
+  public long getOpenCallCount() {
+    return openCallCount.sum();
+  }
+
+  @Override
+  public void submitRequest(
+      int index, PartitionRequest request, Consumer<PartitionResponse> onResponse) {
+    if (index < getCount()) {
+      runtimes.get(index).submitRequest(request, onResponse);
+    } else {
+      onResponse.accept(Responses.NOT_LEADER);
+    }
+  }
+
+  /** Completes once every partition has run {@code task}. */
+  CompletableFuture<Void> postToAll(Consumer<Partition> task) {
+    List<CompletableFuture<Void>> results = new ArrayList<>();
+    for (PartitionRuntime runtime : runtimes) {
+      var result = new CompletableFuture<Void>();
+      results.add(result);
+      runtime.postTask(
+          partition -> {
+            try {
+              task.accept(partition);
+            } finally {
+              result.complete(null);
+            }
+          });
+    }
+    return CompletableFuture.allOf(results.toArray(CompletableFuture[]::new));
+  }
+
+  /** Ignores an index that no partition has, because it comes from a worker. */
+  void postTask(int index, Consumer<Partition> task) {
+    if (index >= 0 && index < getCount()) {
+      runtimes.get(index).postTask(task);
+    }
+  }
+
+  void postResults(WorkerLink worker, List<DeliveryResult> results) {
+    Map<Integer, List<DeliveryResult>> resultsByPartition = new HashMap<>();
+    for (DeliveryResult result : results) {
+      resultsByPartition.computeIfAbsent(result.getPartition(), _ -> new ArrayList<>()).add(result);
+    }
+    resultsByPartition.forEach(
+        (index, group) ->
+            postTask(
+                index,
+                partition -> group.forEach(each -> partition.handleDeliveryResult(worker, each))));
+  }
+
+  private List<PartitionRuntime> createAll(ClusterMetadata metadata, RequestRouter router) {
+    List<PartitionRuntime> created = new ArrayList<>();
+    // Those that this node is to lead, and those that it is to follow, each spread over the loops.
+    int leaderCount = 0;
+    int followerCount = 0;
+    List<Loop> loops = dependencies.loops();
+    for (int index = 0; index < metadata.getPartitionsCount(); index++) {
+      List<String> replicaIds = metadata.getPartitions(index).getReplicaIdsList();
+      int position = replicaIds.indexOf(dependencies.nodeId());
+      int turn = position == 0 ? leaderCount++ : position > 0 ? --followerCount : index;
+      created.add(createRuntime(index, loops.get(Math.floorMod(turn, loops.size())), router));
+    }
+    return List.copyOf(created);
+  }
+
+  private PartitionRuntime createRuntime(int index, Loop loop, RequestRouter router) {
+    return new PartitionRuntime(
+        index,
+        loop.context(),
+        dependencies.clock(),
+        thread ->
+            new PartitionPorts(
+                dependencies.nodeId(),
+                dependencies.bootId(),
+                dependencies.clock(),
+                new SplittableRandom(),
+                dependencies.permits().createSource(thread),
+                bindProviders(loop.providers(), thread),
+                new SenderMessages(index, thread, dependencies.network(), router)),
+        dependencies.permits()::applyConfiguration,
+        dependencies.failures());
+  }
+
+  private ProviderGateway bindProviders(ProviderGateway providers, PartitionThread thread) {
+    return (call, onEvidence) -> {
+      openCallCount.increment();
+      providers.startCall(
+          call,
+          evidence ->
+              thread.execute(
+                  () -> {
+                    onEvidence.accept(evidence);
+                    openCallCount.decrement();
+                  }));
+    };
+  }
+
+  private CompletableFuture<byte[]> answerProbe(String senderId, byte[] request) {
+    SenderProbe probe = Messages.parseMessage(SenderProbe.parser(), request);
+    CompletableFuture<Boolean> stopped =
+        probe.getPartition() < getCount()
+            ? runtimes
+                .get(probe.getPartition())
+                .callTask(each -> each.hasStopped(probe.getSender()))
+            : CompletableFuture.completedFuture(
+                probe.getSender().getBootId() != dependencies.bootId());
+    return stopped.thenApply(
+        answer -> SenderProbeReply.newBuilder().setStopped(answer).build().toByteArray());
+  }
+}

@@ -1,0 +1,266 @@
+package dev.surety.node.partition;
+
+import dev.surety.core.Partition;
+import dev.surety.core.port.LeaderLog;
+import dev.surety.node.Messages;
+import dev.surety.node.Replica;
+import dev.surety.node.storage.DurableFiles;
+import dev.surety.node.storage.RocksResources;
+import dev.surety.node.storage.RocksStore;
+import dev.surety.node.storage.SnapshotFiles;
+import dev.surety.protocol.CommandBatch;
+import dev.surety.protocol.ReplicaStatus;
+import dev.surety.raft.ReplicatedLog;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Connects a partition to its replicated log and its database. */
+final class PartitionReplica implements Replica {
+  /** The log's thread blocks while this much waits to be applied. */
+  private static final int MAX_QUEUED_BYTES = 4 << 20;
+
+  private static final int ENTRY_OVERHEAD_BYTES = 512;
+
+  /** Lets the leader apply the batch that it built instead of parsing it again. */
+  private record Proposal(CommandBatch batch, Object attachment) {}
+
+  private final PartitionRuntime runtime;
+  private final Path directory;
+  private final RocksResources resources;
+  private final Observer observer;
+  private final Semaphore queuedBytes = new Semaphore(MAX_QUEUED_BYTES);
+  private volatile @Nullable RocksStore store;
+  private volatile long appliedIndex;
+  private volatile long configurationVersion;
+  private volatile long leadingTerm;
+
+  // These two belong to the partition's thread. A replica may be elected before it has its log.
+  private @Nullable ReplicatedLog log;
+  private long electedTerm;
+
+  PartitionReplica(
+      PartitionRuntime runtime, Path directory, RocksResources resources, Observer observer) {
+    this.runtime = runtime;
+    this.directory = directory;
+    this.resources = resources;
+    this.observer = observer;
+  }
+
+  @Override
+  public boolean openState() {
+    attachStore(openStore());
+    return appliedIndex > 0;
+  }
+
+  @Override
+  public void attachLog(ReplicatedLog opened) {
+    runtime.postTask(
+        partition -> {
+          log = opened;
+          startLeadingIfElected(partition);
+        });
+  }
+
+  @Override
+  public ReplicaStatus.Builder getStatus() {
+    RocksStore current = store;
+    long term = leadingTerm;
+    return ReplicaStatus.newBuilder()
+        .setLeading(term > 0)
+        .setTerm(term)
+        .setAppliedIndex(appliedIndex)
+        .setConfigurationVersion(configurationVersion)
+        .setStoredBytes(current == null ? 0 : current.getStoredBytes());
+  }
+
+  @Override
+  public void closeState() {
+    awaitTask(
+        partition -> {
+          if (runtime.isAttached(this)) {
+            partition.flushChanges();
+            runtime.detachReplica();
+          }
+          leadingTerm = 0;
+        });
+    RocksStore closed = store;
+    store = null;
+    if (closed != null) {
+      closed.close();
+    }
+  }
+
+  @Override
+  public void removeState(boolean corrupt) throws IOException {
+    if (corrupt) {
+      RocksStore.setAside(directory);
+    } else {
+      DurableFiles.deleteDirectory(directory);
+    }
+  }
+
+  @Override
+  public void onCommitted(long index, ByteBuffer data, @Nullable Object attachment) {
+    if (index <= appliedIndex) {
+      return;
+    }
+    int size = Math.min(data.remaining() + ENTRY_OVERHEAD_BYTES, MAX_QUEUED_BYTES);
+    Proposal proposal = (Proposal) attachment;
+    CommandBatch batch =
+        proposal == null ? Messages.parseMessage(CommandBatch.parser(), data) : proposal.batch();
+    RocksStore current = store;
+    if (current != null) {
+      current.awaitCapacity();
+    }
+    queuedBytes.acquireUninterruptibly(size);
+    runtime.postTask(
+        partition -> {
+          queuedBytes.release(size);
+          if (runtime.isAttached(this)) {
+            partition.applyBatch(index, batch, proposal == null ? null : proposal.attachment());
+          }
+        });
+  }
+
+  @Override
+  public void onLeaderStart(long term) {
+    runtime.postTask(
+        partition -> {
+          electedTerm = term;
+          startLeadingIfElected(partition);
+        });
+  }
+
+  @Override
+  public void onLeaderStop() {
+    runtime.postTask(
+        partition -> {
+          electedTerm = 0;
+          if (runtime.isAttached(this)) {
+            partition.stopLeading();
+          }
+          leadingTerm = 0;
+          observer.onStatusChange();
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> saveSnapshot(Path snapshotDirectory) {
+    return runtime
+        .callTask(
+            partition -> {
+              if (!runtime.isAttached(this)) {
+                throw new IllegalStateException("The replica in " + directory + " has stopped");
+              }
+              partition.flushChanges();
+              return Objects.requireNonNull(store)
+                  .saveSnapshot(snapshotDirectory, partition.getAppliedIndex());
+            })
+        .thenCompose(Function.identity());
+  }
+
+  @Override
+  public void loadSnapshot(Path snapshotDirectory, long index) throws IOException {
+    try {
+      awaitTask(partition -> {}); // Applies the queued entries.
+      if (SnapshotFiles.readAppliedIndex(snapshotDirectory) > appliedIndex) {
+        closeState();
+        SnapshotFiles.installSnapshot(snapshotDirectory, directory);
+        RocksStore installed = openStore();
+        installed.verifyChecksums();
+        attachStore(installed);
+      }
+    } catch (IOException | RuntimeException e) {
+      onFailure(e);
+      throw e;
+    }
+  }
+
+  @Override
+  public void onFailure(Throwable cause) {
+    observer.onReplicaFailure(cause);
+  }
+
+  /** Called on the partition's thread after each burst of tasks. */
+  void recordProgress(Partition partition) {
+    appliedIndex = partition.getAppliedIndex();
+    long version = partition.getConfiguration().getVersion();
+    if (version != configurationVersion) {
+      configurationVersion = version;
+      observer.onStatusChange();
+    }
+  }
+
+  private RocksStore openStore() {
+    var opened = new RocksStore(directory, resources, this::onFailure);
+    store = opened;
+    return opened;
+  }
+
+  private void attachStore(RocksStore opened) {
+    awaitTask(
+        partition -> {
+          runtime.attachReplica(this, opened);
+          recordProgress(partition);
+        });
+  }
+
+  private void startLeadingIfElected(Partition partition) {
+    if (log != null && electedTerm > 0 && runtime.isAttached(this)) {
+      partition.startLeading(electedTerm, new TermLog(log, electedTerm));
+      leadingTerm = electedTerm;
+      observer.onStatusChange();
+    }
+  }
+
+  private void awaitTask(Consumer<Partition> task) {
+    try {
+      runtime
+          .callTask(
+              partition -> {
+                task.accept(partition);
+                return true;
+              })
+          .join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  private final class TermLog implements LeaderLog {
+    private final ReplicatedLog replicatedLog;
+    private final long term;
+
+    TermLog(ReplicatedLog replicatedLog, long term) {
+      this.replicatedLog = replicatedLog;
+      this.term = term;
+    }
+
+    @Override
+    public void propose(CommandBatch batch, Object attachment) {
+      replicatedLog.propose(term, batch.toByteArray(), new Proposal(batch, attachment));
+    }
+
+    /** The entries before the barrier are already in the task queue when it completes. */
+    @Override
+    public void confirmLeadership(Runnable onConfirmed, Runnable onFailed) {
+      replicatedLog
+          .awaitReadBarrier()
+          .whenComplete(
+              (result, error) ->
+                  runtime.postTask(
+                      partition -> {
+                        boolean sameTerm = partition.isLeader() && leadingTerm == term;
+                        (error == null && sameTerm ? onConfirmed : onFailed).run();
+                      }));
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package dev.surety.node.partition;
+
+import dev.surety.core.Partition;
+import dev.surety.core.port.Clock;
+import dev.surety.core.port.PartitionPorts;
+import dev.surety.core.query.Responses;
+import dev.surety.core.store.BaseStore;
+import dev.surety.core.store.MemoryStore;
+import dev.surety.node.FailureHandler;
+import dev.surety.node.PartitionThread;
+import dev.surety.node.storage.CorruptStateException;
+import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
+import io.vertx.core.Context;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition on its thread, for the life of the process. Replicas come and go under it, but it
+ * remembers the calls in flight of every term that it led, as sender probes require.
+ */
+final class PartitionRuntime {
+  private final int index;
+  private final PartitionLoop loop;
+  private final Partition partition;
+  private final FailureHandler failures;
+  private @Nullable PartitionReplica replica;
+  private ClusterConfiguration reportedConfiguration = ClusterConfiguration.getDefaultInstance();
+  private final Consumer<ClusterConfiguration> onConfiguration;
+  private volatile boolean leading;
+
+  /**
+   * @param onConfiguration is told each applied configuration before the partition acts on it
+   */
+  PartitionRuntime(
+      int index,
+      Context context,
+      Clock clock,
+      Function<PartitionThread, PartitionPorts> createPorts,
+      Consumer<ClusterConfiguration> onConfiguration,
+      FailureHandler failures) {
+    this.index = index;
+    this.failures = failures;
+    this.onConfiguration = onConfiguration;
+    this.loop = new PartitionLoop(context, clock, this::runPending, this::handleFailure);
+    this.partition = new Partition(index, new MemoryStore(), createPorts.apply(loop));
+  }
+
+  /** Thread-safe, and possibly stale. */
+  boolean isLeading() {
+    return leading;
+  }
+
+  void postTask(Consumer<Partition> task) {
+    loop.execute(() -> task.accept(partition));
+  }
+
+  /** Runs {@code task} on the partition's thread. If it throws, only the result fails. */
+  <T> CompletableFuture<T> callTask(Function<Partition, T> task) {
+    return CompletableFuture.supplyAsync(() -> task.apply(partition), loop);
+  }
+
+  void submitRequest(PartitionRequest request, Consumer<PartitionResponse> onResponse) {
+    loop.execute(
+        () -> {
+          try {
+            partition.handleRequest(request, onResponse);
+          } catch (CorruptStateException e) {
+            onResponse.accept(Responses.NOT_LEADER);
+            throw e;
+          }
+        });
+  }
+
+  /** Called on the partition's thread. */
+  boolean isAttached(PartitionReplica candidate) {
+    return replica == candidate;
+  }
+
+  /** Called on the partition's thread. */
+  void attachReplica(PartitionReplica owner, BaseStore store) {
+    partition.replaceStore(store);
+    replica = owner;
+  }
+
+  /** Called on the partition's thread. Afterwards nothing reads or writes the replica's store. */
+  void detachReplica() {
+    replica = null;
+    partition.replaceStore(new MemoryStore());
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An unchanged configuration is the same object.
+  private long runPending() {
+    ClusterConfiguration configuration = partition.getConfiguration();
+    if (configuration != reportedConfiguration) {
+      reportedConfiguration = configuration;
+      onConfiguration.accept(configuration);
+    }
+    leading = partition.isLeader();
+    if (replica != null) {
+      replica.recordProgress(partition);
+    }
+    return partition.runPending();
+  }
+
+  /** Any other exception is a bug that may have left the state half changed. */
+  private void handleFailure(Throwable cause) {
+    PartitionReplica failed = replica;
+    detachReplica();
+    if (failed != null && cause instanceof CorruptStateException) {
+      failed.onFailure(cause);
+    } else {
+      failures.failNode("Partition " + index + " cannot continue", cause);
+    }
+  }
+}

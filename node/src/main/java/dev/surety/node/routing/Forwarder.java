@@ -1,0 +1,164 @@
+package dev.surety.node.routing;
+
+import dev.surety.core.port.Clock;
+import dev.surety.core.query.Responses;
+import dev.surety.node.Messages;
+import dev.surety.node.PeerServices;
+import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.ForwardedRequests;
+import dev.surety.protocol.ForwardedResponses;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
+import dev.surety.raft.PeerNetwork;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends requests to the leaders on other nodes. The appends of one partition share messages, since
+ * they commit together anyway; any other request may wait long, so it travels alone.
+ */
+final class Forwarder {
+  /** A request and its callback, which is called once. */
+  interface Exchange extends Consumer<PartitionResponse> {
+    PartitionRequest getRequest();
+  }
+
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+  private static final int MAX_BATCHES_IN_FLIGHT = 2;
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
+
+  /** A leader that handed over answers within this time, and one that is paused never does. */
+  private static final long DEPOSED_LEADER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private record Call(
+      int partition, String leaderId, long sentAtNs, CompletableFuture<byte[]> reply) {}
+
+  private final PeerNetwork network;
+  private final Clock clock;
+  private final IntFunction<@Nullable String> findRemoteLeader;
+  private final Map<Integer, AppendQueue> appendQueues = new ConcurrentHashMap<>();
+  private final Set<Call> calls = ConcurrentHashMap.newKeySet();
+
+  Forwarder(PeerNetwork network, Clock clock, IntFunction<@Nullable String> findRemoteLeader) {
+    this.network = network;
+    this.clock = clock;
+    this.findRemoteLeader = findRemoteLeader;
+  }
+
+  void forwardRequest(int partition, Exchange exchange) {
+    if (exchange.getRequest().hasAppend()) {
+      appendQueues.computeIfAbsent(partition, AppendQueue::new).addAppend(exchange);
+    } else {
+      sendBatch(partition, List.of(exchange), () -> {});
+    }
+  }
+
+  /** Stops waiting for the nodes that no longer lead, so that their requests are retried. */
+  void abandonStaleCalls() {
+    long nowNs = clock.getMonotonicNs();
+    for (Call call : calls) {
+      if (nowNs - call.sentAtNs() > DEPOSED_LEADER_TIMEOUT_NS
+          && !call.leaderId().equals(findRemoteLeader.apply(call.partition()))) {
+        call.reply().completeExceptionally(new TimeoutException("it no longer leads"));
+      }
+    }
+  }
+
+  private void sendBatch(int partition, List<Exchange> batch, Runnable onFinished) {
+    String leaderId = findRemoteLeader.apply(partition);
+    if (leaderId == null) {
+      onFinished.run();
+      batch.forEach(exchange -> exchange.accept(Responses.NOT_LEADER));
+      return;
+    }
+    ForwardedRequests.Builder message = ForwardedRequests.newBuilder().setPartition(partition);
+    batch.forEach(exchange -> message.addRequests(exchange.getRequest()));
+    Duration timeout = REPLY_TIMEOUT.plusMillis(message.getRequests(0).getRead().getWaitMs());
+    CompletableFuture<byte[]> reply =
+        network
+            .sendRequest(
+                leaderId, PeerServices.FORWARD_REQUESTS, message.build().toByteArray(), timeout)
+            .copy();
+    var call = new Call(partition, leaderId, clock.getMonotonicNs(), reply);
+    calls.add(call);
+    reply
+        .thenApply(bytes -> Messages.parseMessage(ForwardedResponses.parser(), bytes))
+        .whenComplete(
+            (responses, error) -> {
+              calls.remove(call);
+              onFinished.run();
+              for (int index = 0; index < batch.size(); index++) {
+                batch
+                    .get(index)
+                    .accept(
+                        error == null ? responses.getResponses(index) : createFailure(leaderId));
+              }
+            });
+  }
+
+  private static PartitionResponse createFailure(String leaderId) {
+    return PartitionRouter.createError(
+        ErrorCode.ERROR_CODE_UNAVAILABLE,
+        "Node '" + leaderId + "' did not answer; the request may or may not have taken effect");
+  }
+
+  /** Appends wait here only while the partition has its full number of batches in flight. */
+  private final class AppendQueue {
+    private final int partition;
+    private final Deque<Exchange> queue = new ArrayDeque<>();
+    private int inFlightCount;
+
+    AppendQueue(int partition) {
+      this.partition = partition;
+    }
+
+    void addAppend(Exchange exchange) {
+      List<Exchange> batch;
+      synchronized (this) {
+        queue.addLast(exchange);
+        batch = takeBatch();
+      }
+      sendAppends(batch);
+    }
+
+    private void finishBatch() {
+      List<Exchange> batch;
+      synchronized (this) {
+        inFlightCount--;
+        batch = takeBatch();
+      }
+      sendAppends(batch);
+    }
+
+    private void sendAppends(List<Exchange> batch) {
+      if (!batch.isEmpty()) {
+        sendBatch(partition, batch, this::finishBatch);
+      }
+    }
+
+    private List<Exchange> takeBatch() {
+      if (queue.isEmpty() || inFlightCount >= MAX_BATCHES_IN_FLIGHT) {
+        return List.of();
+      }
+      inFlightCount++;
+      List<Exchange> batch = new ArrayList<>();
+      for (int bytes = 0; bytes < MAX_BATCH_BYTES && !queue.isEmpty(); ) {
+        batch.add(queue.removeFirst());
+        bytes += batch.getLast().getRequest().getSerializedSize();
+      }
+      return batch;
+    }
+  }
+}

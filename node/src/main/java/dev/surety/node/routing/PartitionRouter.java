@@ -1,0 +1,206 @@
+package dev.surety.node.routing;
+
+import dev.surety.core.port.Clock;
+import dev.surety.core.query.Responses;
+import dev.surety.node.Messages;
+import dev.surety.node.PeerServices;
+import dev.surety.node.RequestRouter;
+import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.ForwardedRequests;
+import dev.surety.protocol.ForwardedResponses;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.RequestError;
+import dev.surety.protocol.StreamHash;
+import dev.surety.raft.PeerNetwork;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Routes requests to this node's partitions or to other nodes, and retries through elections. */
+public final class PartitionRouter implements RequestRouter {
+  private static final long RETRY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+  private static final long MAX_IN_FLIGHT_BYTES = 192L << 20;
+
+  /** Approximates the objects of a request, so that the limit also bounds small ones. */
+  private static final int REQUEST_OVERHEAD_BYTES = 1024;
+
+  private static final int BY_STREAM = -1;
+
+  private final String nodeId;
+  private final LocalLeaders local;
+  private final IntFunction<@Nullable String> findLeader;
+  private final Clock clock;
+  private final Forwarder forwarder;
+  private final AtomicLong inFlightBytes = new AtomicLong();
+  private final Queue<RoutedRequest> retries = new ConcurrentLinkedQueue<>();
+
+  /** The owner calls {@link #retryRequests} every few milliseconds. */
+  public PartitionRouter(
+      String nodeId,
+      LocalLeaders local,
+      IntFunction<@Nullable String> findLeader,
+      PeerNetwork network,
+      Clock clock) {
+    this.nodeId = nodeId;
+    this.local = local;
+    this.findLeader = findLeader;
+    this.clock = clock;
+    this.forwarder = new Forwarder(network, clock, this::findRemoteLeader);
+    network.registerHandler(PeerServices.FORWARD_REQUESTS, this::serveForwardedRequests);
+  }
+
+  @Override
+  public CompletableFuture<PartitionResponse> routeRequest(PartitionRequest request) {
+    return routeRequest(BY_STREAM, request);
+  }
+
+  @Override
+  public CompletableFuture<PartitionResponse> routeRequest(
+      int partition, PartitionRequest request) {
+    var routed = new RoutedRequest(partition, request);
+    if (inFlightBytes.addAndGet(routed.size) > MAX_IN_FLIGHT_BYTES) {
+      routed.finishRequest(
+          createError(
+              ErrorCode.ERROR_CODE_OVERLOADED,
+              "This node has more than "
+                  + (MAX_IN_FLIGHT_BYTES >> 20)
+                  + " MiB of requests in flight"));
+    } else {
+      routed.dispatchRequest();
+    }
+    return routed.result;
+  }
+
+  @Override
+  public int getPartitionCount() {
+    return local.getCount();
+  }
+
+  @Override
+  public @Nullable String getLeaderId(int partition) {
+    return findLeader.apply(partition);
+  }
+
+  /** Dispatches again the requests that found no leader, or one that was deposed. */
+  public void retryRequests() {
+    forwarder.abandonStaleCalls();
+    List<RoutedRequest> due = new ArrayList<>();
+    for (RoutedRequest routed = retries.poll(); routed != null; routed = retries.poll()) {
+      due.add(routed);
+    }
+    due.forEach(RoutedRequest::dispatchRequest);
+  }
+
+  static PartitionResponse createError(ErrorCode code, String message) {
+    return PartitionResponse.newBuilder()
+        .setError(RequestError.newBuilder().setCode(code).setMessage(message))
+        .build();
+  }
+
+  private @Nullable String findRemoteLeader(int partition) {
+    String leaderId = findLeader.apply(partition);
+    return nodeId.equals(leaderId) ? null : leaderId;
+  }
+
+  /** A forwarded request is never forwarded again. */
+  private CompletableFuture<byte[]> serveForwardedRequests(String senderId, byte[] bytes) {
+    ForwardedRequests batch = Messages.parseMessage(ForwardedRequests.parser(), bytes);
+    var responses = new PartitionResponse[batch.getRequestsCount()];
+    var remainingCount = new AtomicInteger(responses.length);
+    var reply = new CompletableFuture<byte[]>();
+    for (int index = 0; index < responses.length; index++) {
+      int position = index;
+      local.submitRequest(
+          batch.getPartition(),
+          batch.getRequests(index),
+          response -> {
+            responses[position] = response;
+            if (remainingCount.decrementAndGet() == 0) {
+              reply.complete(
+                  ForwardedResponses.newBuilder()
+                      .addAllResponses(Arrays.asList(responses))
+                      .build()
+                      .toByteArray());
+            }
+          });
+    }
+    return reply;
+  }
+
+  /** One thread at a time has it, and passes it on through a queue. */
+  private final class RoutedRequest implements Forwarder.Exchange {
+    private final PartitionRequest request;
+    private final CompletableFuture<PartitionResponse> result = new CompletableFuture<>();
+    private final int size;
+    private final long deadlineNs;
+    private int partition;
+
+    RoutedRequest(int partition, PartitionRequest request) {
+      this.partition = partition;
+      this.request = request;
+      size = request.getSerializedSize() + REQUEST_OVERHEAD_BYTES;
+      deadlineNs =
+          clock.getMonotonicNs()
+              + RETRY_TIMEOUT_NS
+              + TimeUnit.MILLISECONDS.toNanos(request.getRead().getWaitMs());
+    }
+
+    @Override
+    public PartitionRequest getRequest() {
+      return request;
+    }
+
+    void dispatchRequest() {
+      int partitionCount = local.getCount();
+      if (partitionCount == 0) {
+        accept(Responses.NOT_LEADER);
+        return;
+      }
+      if (partition == BY_STREAM) {
+        partition = StreamHash.getPartition(request.getStream(), partitionCount);
+      }
+      if (local.isLeading(partition)) {
+        local.submitRequest(partition, request, this);
+      } else {
+        forwarder.forwardRequest(partition, this);
+      }
+    }
+
+    /** An operator's request is not idempotent, so it is repeated only if nothing was stored. */
+    @Override
+    public void accept(PartitionResponse response) {
+      ErrorCode code = response.getError().getCode();
+      boolean retriable =
+          code == ErrorCode.ERROR_CODE_NOT_LEADER
+              || (code == ErrorCode.ERROR_CODE_UNAVAILABLE && !request.hasOperator());
+      if (!retriable) {
+        finishRequest(response);
+      } else if (clock.getMonotonicNs() < deadlineNs) {
+        retries.add(this);
+      } else if (code == ErrorCode.ERROR_CODE_UNAVAILABLE) {
+        finishRequest(response);
+      } else {
+        finishRequest(
+            createError(
+                ErrorCode.ERROR_CODE_UNAVAILABLE,
+                partition == BY_STREAM
+                    ? "This node has not joined a cluster yet"
+                    : "Partition " + partition + " has no leader that this node can reach"));
+      }
+    }
+
+    void finishRequest(PartitionResponse response) {
+      inFlightBytes.addAndGet(-size);
+      result.complete(response);
+    }
+  }
+}

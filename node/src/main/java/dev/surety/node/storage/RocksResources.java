@@ -1,0 +1,105 @@
+package dev.surety.node.storage;
+
+import java.util.List;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksObject;
+import org.rocksdb.WriteBufferManager;
+import org.rocksdb.WriteOptions;
+
+/** The memory budget and the settings that all of a node's databases share. */
+public final class RocksResources implements AutoCloseable {
+  private static final long WRITE_BUFFER_BYTES = 32L << 20;
+  private static final int BLOOM_BITS_PER_KEY = 10;
+
+  static {
+    RocksDB.loadLibrary();
+  }
+
+  final DBOptions databaseOptions;
+  final ColumnFamilyOptions recordOptions;
+  final ColumnFamilyOptions indexOptions;
+
+  /** The Raft log is the write-ahead log. */
+  final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+
+  private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
+  private final Cache cache;
+  private final WriteBufferManager writeBuffers;
+
+  /** Write buffers take up to half of {@code memoryBytes}, and the block cache has the rest. */
+  public RocksResources(long memoryBytes) {
+    cache = new LRUCache(memoryBytes, /* numShardBits= */ 4, false, /* highPriPoolRatio= */ 0.5);
+    writeBuffers = new WriteBufferManager(memoryBytes / 2, cache);
+    databaseOptions =
+        new DBOptions()
+            .setCreateIfMissing(true)
+            .setCreateMissingColumnFamilies(true)
+            // Without a write-ahead log, only this keeps the column families at one applied index.
+            .setAtomicFlush(true)
+            .setWriteBufferManager(writeBuffers)
+            .setAllowConcurrentMemtableWrite(false)
+            .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 8))
+            .setMaxFileOpeningThreads(2)
+            // Spreads write-back, so that the Raft log's fsync does not wait behind a whole file.
+            .setBytesPerSync(1 << 20)
+            .setAllowFAllocate(false)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setKeepLogFileNum(2)
+            .setMaxLogFileSize(1 << 20)
+            .setStatsDumpPeriodSec(0)
+            .setStatsPersistPeriodSec(0);
+    // Records are written once, all over the key space: tiered compaction rewrites them least.
+    recordOptions =
+        createFamilyOptions()
+            .setCompactionStyle(CompactionStyle.UNIVERSAL)
+            .setLevel0FileNumCompactionTrigger(8)
+            .setLevel0SlowdownWritesTrigger(32)
+            .setLevel0StopWritesTrigger(48)
+            .setTargetFileSizeBase(128L << 20)
+            .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION);
+    // Indexes are small queues: leveled compaction drops their tombstones soon.
+    indexOptions =
+        createFamilyOptions()
+            .setLevel0FileNumCompactionTrigger(2)
+            .setMaxBytesForLevelBase(64L << 20);
+  }
+
+  @Override
+  public void close() {
+    List.of(writeOptions, indexOptions, recordOptions, databaseOptions, writeBuffers, filter, cache)
+        .forEach(RocksObject::close);
+  }
+
+  private ColumnFamilyOptions createFamilyOptions() {
+    // Partitioned filters and indexes live in the cache, so memory does not grow with history.
+    var table =
+        new BlockBasedTableConfig()
+            .setBlockCache(cache)
+            .setBlockSize(8 << 10)
+            .setFilterPolicy(filter)
+            .setIndexType(IndexType.kTwoLevelIndexSearch)
+            .setPartitionFilters(true)
+            .setCacheIndexAndFilterBlocks(true)
+            .setCacheIndexAndFilterBlocksWithHighPriority(true)
+            .setPinTopLevelIndexAndFilter(true)
+            .setPinL0FilterAndIndexBlocksInCache(true);
+    return new ColumnFamilyOptions()
+        .setTableFormatConfig(table)
+        .setWriteBufferSize(WRITE_BUFFER_BYTES)
+        .setArenaBlockSize(512 << 10)
+        .setMaxWriteBufferNumber(3)
+        .setMemtableWholeKeyFiltering(true)
+        .setMemtablePrefixBloomSizeRatio(0.01)
+        .setCompressionType(CompressionType.NO_COMPRESSION);
+  }
+}

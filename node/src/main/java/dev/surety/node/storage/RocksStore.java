@@ -1,0 +1,227 @@
+package dev.surety.node.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.surety.core.store.BaseStore;
+import dev.surety.core.store.ChangeSet;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+
+/**
+ * One partition's RocksDB database. Reads run on the caller's thread, and writes and checkpoints in
+ * order on a thread of the store. A failed checksum is a {@link CorruptStateException}.
+ */
+public final class RocksStore implements BaseStore, AutoCloseable {
+  private static final int MAX_QUEUED_WRITE_COUNT = 3;
+
+  private final Path directory;
+  private final RocksResources resources;
+  private final Consumer<Throwable> onWriteFailure;
+  private final RocksDB database;
+  private final ColumnFamilyHandle records;
+  private final ColumnFamilyHandle indexes;
+  private final ExecutorService writer;
+  private int queuedWriteCount;
+  private volatile @Nullable Throwable writeFailure;
+  private volatile long storedBytes;
+
+  /**
+   * Opens the database in {@code directory}, or creates an empty one.
+   *
+   * @param onWriteFailure called once, on the store's thread; no later change is written
+   */
+  public RocksStore(Path directory, RocksResources resources, Consumer<Throwable> onWriteFailure) {
+    this.directory = directory;
+    this.resources = resources;
+    this.onWriteFailure = onWriteFailure;
+    List<ColumnFamilyDescriptor> families =
+        List.of(
+            new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, resources.recordOptions),
+            new ColumnFamilyDescriptor("indexes".getBytes(UTF_8), resources.indexOptions));
+    List<ColumnFamilyHandle> handles = new ArrayList<>();
+    try {
+      database = RocksDB.open(resources.databaseOptions, directory.toString(), families, handles);
+    } catch (RocksDBException e) {
+      throw translateException(e);
+    }
+    records = handles.get(0);
+    indexes = handles.get(1);
+    writer =
+        Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("store-" + directory.getFileName()).daemon().factory());
+    enqueueTask(() -> {});
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    try {
+      return database.get(getFamily(key), key);
+    } catch (RocksDBException e) {
+      throw translateException(e);
+    }
+  }
+
+  @Override
+  public List<Entry> scan(byte[] from, byte[] to, int limit) {
+    List<Entry> entries = new ArrayList<>();
+    try (var upperBound = new Slice(to);
+        ReadOptions options = new ReadOptions().setIterateUpperBound(upperBound);
+        RocksIterator iterator = database.newIterator(getFamily(from), options)) {
+      for (iterator.seek(from); iterator.isValid(); iterator.next()) {
+        entries.add(new Entry(iterator.key(), iterator.value()));
+        if (entries.size() >= limit) {
+          break;
+        }
+      }
+      iterator.status();
+      return entries;
+    } catch (RocksDBException e) {
+      throw translateException(e);
+    }
+  }
+
+  /** Never blocks. The thread that feeds the partition calls {@link #awaitCapacity} instead. */
+  @Override
+  public void write(ChangeSet changes) {
+    addQueuedWrites(1);
+    enqueueTask(() -> writeChanges(changes)).whenComplete((result, error) -> addQueuedWrites(-1));
+  }
+
+  /** Blocks while too many change sets wait to be written. */
+  public synchronized void awaitCapacity() {
+    try {
+      while (queuedWriteCount >= MAX_QUEUED_WRITE_COUNT) {
+        wait();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Flushes all earlier writes, and links the resulting files into {@code snapshotDirectory}. */
+  public CompletableFuture<Void> saveSnapshot(Path snapshotDirectory, long appliedIndex) {
+    return enqueueTask(
+        () -> {
+          Path checkpointDirectory = DurableFiles.addSuffix(directory, ".checkpoint");
+          DurableFiles.deleteDirectory(checkpointDirectory);
+          try (Checkpoint checkpoint = Checkpoint.create(database)) {
+            checkpoint.createCheckpoint(checkpointDirectory.toString());
+          }
+          SnapshotFiles.publishCheckpoint(checkpointDirectory, snapshotDirectory, appliedIndex);
+        });
+  }
+
+  /** Reads every block. */
+  public void verifyChecksums() {
+    try {
+      database.verifyChecksum();
+    } catch (RocksDBException e) {
+      throw translateException(e);
+    }
+  }
+
+  /** Returns the size of the files and write buffers after the latest write. */
+  public long getStoredBytes() {
+    return storedBytes;
+  }
+
+  /** Waits for the queued writes and flushes them. No read may run or follow. */
+  @Override
+  public void close() {
+    writer.close();
+    records.close();
+    indexes.close();
+    database.close();
+  }
+
+  /**
+   * Renames the closed database in {@code directory}, in place of any that was set aside before.
+   */
+  public static void setAside(Path directory) throws IOException {
+    Path target = DurableFiles.addSuffix(directory, ".corrupt");
+    if (Files.exists(directory)) {
+      DurableFiles.deleteDirectory(target);
+      DurableFiles.renamePath(directory, target);
+    }
+  }
+
+  private interface WriterTask {
+    void run() throws RocksDBException, IOException;
+  }
+
+  private CompletableFuture<Void> enqueueTask(WriterTask task) {
+    return CompletableFuture.runAsync(() -> runTask(task), writer);
+  }
+
+  /** After a failure nothing is written, because the store must show a prefix of the writes. */
+  private void runTask(WriterTask task) {
+    if (writeFailure != null) {
+      throw new IllegalStateException("An earlier write to " + directory + " failed", writeFailure);
+    }
+    try {
+      task.run();
+      storedBytes =
+          database.getAggregatedLongProperty("rocksdb.live-sst-files-size")
+              + database.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables");
+    } catch (RocksDBException | IOException | RuntimeException | Error e) {
+      Throwable failure = e instanceof RocksDBException rocks ? translateException(rocks) : e;
+      writeFailure = failure;
+      onWriteFailure.accept(failure);
+      throw new IllegalStateException("A write to " + directory + " failed", failure);
+    }
+  }
+
+  private void writeChanges(ChangeSet changes) throws RocksDBException {
+    try (var batch = new WriteBatch()) {
+      changes.visitChanges(
+          (key, value) -> {
+            if (value == null) {
+              batch.delete(getFamily(key), key);
+            } else {
+              batch.put(getFamily(key), key, value);
+            }
+          });
+      database.write(resources.writeOptions, batch);
+    }
+    changes.markWritten();
+  }
+
+  private synchronized void addQueuedWrites(int count) {
+    queuedWriteCount += count;
+    notifyAll();
+  }
+
+  /** The tables with a lower-case tag are indexes that are scanned often. */
+  private ColumnFamilyHandle getFamily(byte[] key) {
+    return key.length > 0 && key[0] >= 'a' ? indexes : records;
+  }
+
+  private RuntimeException translateException(RocksDBException error) {
+    String message = "RocksDB in " + directory + ": " + error.getMessage();
+    Status status = error.getStatus();
+    boolean fileMissing = Objects.toString(error.getMessage()).contains("No such file");
+    return fileMissing || (status != null && status.getCode() == Status.Code.Corruption)
+        ? new CorruptStateException(message, error)
+        : new UncheckedIOException(message, new IOException(error));
+  }
+}
