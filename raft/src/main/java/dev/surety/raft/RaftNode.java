@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 
 /** One node's replicas, their shared write-ahead log and the peer network. Thread-safe. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class RaftNode implements AutoCloseable {
   private RaftNode() {}
 
