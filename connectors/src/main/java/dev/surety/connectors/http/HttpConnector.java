@@ -100,7 +100,7 @@ public final class HttpConnector implements Connector {
     if (status == 408 || contract.notAppliedStatuses().contains(status)) {
       return Evidence.notApplied(message);
     }
-    Evidence evidence = readRefusal(response);
+    Evidence evidence = Evidence.fromStatus(status, message);
     return clientError && status != 409 && evidence.kind() == Evidence.Kind.UNKNOWN
         ? Evidence.invalid(message)
         : evidence;
@@ -108,7 +108,7 @@ public final class HttpConnector implements Connector {
 
   private static Evidence readState(ProviderResponse response, boolean lookup) {
     if (response.getStatus() != 200) {
-      return readRefusal(response);
+      return Evidence.fromStatus(response.getStatus(), describeResponse(response));
     }
     JsonNode body = response.getJson();
     String state = body.path("state").asText();
@@ -130,16 +130,6 @@ public final class HttpConnector implements Connector {
     return nowMs.isNumber() && nowMs.canConvertToLong()
         ? evidence.withProviderTimeMs(nowMs.longValue())
         : evidence;
-  }
-
-  /** Reads the statuses that mean the same for every call. */
-  private static Evidence readRefusal(ProviderResponse response) {
-    int status = response.getStatus();
-    String message = describeResponse(response);
-    if (status / 100 == 3 || status == 401 || (status >= 403 && status <= 405)) {
-      return Evidence.misconfigured(message);
-    }
-    return status == 429 ? Evidence.throttled(message) : Evidence.unknown(message);
   }
 
   private static String getDeclineMessage(ProviderResponse response) {

@@ -13,7 +13,7 @@ import java.util.OptionalLong;
  * @param recordedAtMs epoch milliseconds before which no request for the obligation existed
  * @param nowMs this node's clock, in epoch milliseconds
  * @param handle from {@link Evidence#prepared} or {@link Evidence#pending}, or empty
- * @param pageCursor for a lookup, the cursor from {@link Evidence#morePages}, or empty
+ * @param pageCursor for a lookup or prepare, the cursor from {@link Evidence#morePages}, or empty
  * @param notAfterMs for a send, its deadline if the contract has a request lifetime
  * @param settings the account's settings over the provider's, with secrets resolved
  */

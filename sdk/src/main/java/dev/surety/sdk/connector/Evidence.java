@@ -110,9 +110,20 @@ public record Evidence(
     return create(Kind.PREPARED, "", handle);
   }
 
-  /** This page of a lookup had no match. The next call gets {@code cursor}. */
+  /** A lookup or prepare needs another request, which gets {@code cursor}. */
   public static Evidence morePages(String cursor) {
     return create(Kind.MORE_PAGES, "", cursor);
+  }
+
+  /**
+   * Reads an HTTP status that has no special meaning at the provider: 3xx, 401, 403, 404 and 405
+   * are MISCONFIGURED, 429 is THROTTLED, and any other is UNKNOWN.
+   */
+  public static Evidence fromStatus(int status, String message) {
+    if (status / 100 == 3 || status == 401 || (status >= 403 && status <= 405)) {
+      return misconfigured(message);
+    }
+    return status == 429 ? throttled(message) : unknown(message);
   }
 
   public Evidence withProviderTimeMs(long timeMs) {
