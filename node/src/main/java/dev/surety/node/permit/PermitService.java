@@ -1,138 +1,175 @@
 package dev.surety.node.permit;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.Permit;
 import dev.surety.core.port.PermitRequest;
 import dev.surety.core.port.PermitSource;
+import dev.surety.core.schedule.PermitNode;
 import dev.surety.core.schedule.ProviderStatus;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Evidence;
-import dev.surety.protocol.ProviderDefinition;
-import dev.surety.protocol.Rate;
 import dev.surety.protocol.WaitReason;
 import dev.surety.raft.PeerNetwork;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Grants permits in arrival order. Each node applies a provider's rate limit by itself. */
+/** Runs a node's {@link PermitNode} behind one lock, with a thread for timers and messages. */
 public final class PermitService implements AutoCloseable {
-  private final Clock clock;
-  private final Map<String, ProviderQueue> queues = new HashMap<>();
-  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
-  private long version = -1;
+  private static final Logger LOG = LoggerFactory.getLogger(PermitService.class);
+
+  /** The timer is moved only if it would otherwise be later than this. */
+  private static final long TIMER_SLACK_NS = 100_000;
+
+  private final Object lock = new Object();
+  private final ScheduledThreadPoolExecutor thread;
+  private final PermitNode node;
+  private @Nullable Future<?> timer;
+  private long timerNs;
 
   public PermitService(String nodeId, PeerNetwork network, Clock clock, IssuerElection election) {
-    this.clock = clock;
-    timer.scheduleWithFixedDelay(this::grantPermits, 2, 2, TimeUnit.MILLISECONDS);
+    thread =
+        new ScheduledThreadPoolExecutor(
+            1,
+            Thread.ofPlatform().name("permits").daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    thread.setRemoveOnCancelPolicy(true);
+    var transport = new PeerTransport(network, election, thread, this::runLocked);
+    node = new PermitNode(nodeId, ThreadLocalRandom.current().nextLong(), clock, transport);
+    transport.serveRequests(
+        (senderId, request) -> callLocked(() -> node.handleRequest(senderId, request)));
   }
 
-  /** Applies {@code configuration} unless a newer version was applied. */
-  public synchronized void applyConfiguration(ClusterConfiguration configuration) {
-    if (configuration.getVersion() > version) {
-      version = configuration.getVersion();
-      configuration.getProvidersList().forEach(p -> getQueue(p.getName()).definition = p);
-    }
+  /** Applies {@code configuration}, unless this or a newer version was applied. */
+  public void applyConfiguration(ClusterConfiguration configuration) {
+    runLocked(() -> node.applyConfiguration(configuration));
   }
 
-  /** Returns the source of a partition whose thread is {@code partitionThread}. */
+  /** Returns a partition's source. {@code partitionThread} must defer tasks and never block. */
   public PermitSource createSource(Executor partitionThread) {
+    PermitSource source = node.createSource(partitionThread);
     return new PermitSource() {
       @Override
       public @Nullable Permit tryAcquire(PermitRequest request) {
-        synchronized (PermitService.this) {
-          ProviderQueue queue = getQueue(request.provider());
-          return queue.waiting.isEmpty() ? queue.takePermit() : null;
+        synchronized (lock) {
+          Permit permit = source.tryAcquire(request);
+          if (permit == null) {
+            return null;
+          }
+          updateTimer();
+          return new LockedPermit(permit);
         }
       }
 
       @Override
       public Ticket enqueue(PermitRequest request, Consumer<Permit> onGrant) {
-        Consumer<Permit> waiter = permit -> partitionThread.execute(() -> onGrant.accept(permit));
-        synchronized (PermitService.this) {
-          getQueue(request.provider()).waiting.add(waiter);
-        }
-        return new Ticket() {
-          @Override
-          public void cancel() {
-            synchronized (PermitService.this) {
-              getQueue(request.provider()).waiting.remove(waiter);
-            }
-          }
-
-          @Override
-          public WaitReason getWaitReason() {
-            return WaitReason.WAIT_REASON_RATE_LIMIT;
-          }
-        };
+        Consumer<Permit> lockingOnGrant = permit -> onGrant.accept(new LockedPermit(permit));
+        return new LockedTicket(callLocked(() -> source.enqueue(request, lockingOnGrant)));
       }
     };
   }
 
-  /** Returns the status of each provider. */
+  /** Returns the cluster-wide status of each provider, as of the last exchange with the issuer. */
   public List<ProviderStatus> getStatus() {
-    return List.of();
+    return callLocked(node::getStatus);
   }
 
   @Override
   public void close() {
-    timer.shutdownNow();
+    thread.shutdownNow();
   }
 
-  private ProviderQueue getQueue(String provider) {
-    return queues.computeIfAbsent(provider, name -> new ProviderQueue());
-  }
-
-  private synchronized void grantPermits() {
-    for (ProviderQueue queue : queues.values()) {
-      Permit permit;
-      while (!queue.waiting.isEmpty() && (permit = queue.takePermit()) != null) {
-        queue.waiting.removeFirst().accept(permit);
-      }
+  private void runLocked(Runnable action) {
+    synchronized (lock) {
+      action.run();
+      updateTimer();
     }
   }
 
-  private final class ProviderQueue implements Permit {
-    final LinkedHashSet<Consumer<Permit>> waiting = new LinkedHashSet<>();
-    ProviderDefinition definition = ProviderDefinition.getDefaultInstance();
-    long nextNs = clock.getMonotonicNs();
-    int inFlightCount;
+  private <T> T callLocked(Supplier<T> action) {
+    synchronized (lock) {
+      T result = action.get();
+      updateTimer();
+      return result;
+    }
+  }
 
-    @Nullable Permit takePermit() {
-      long nowNs = clock.getMonotonicNs();
-      if (definition.getPaused() || inFlightCount >= 1024 || nextNs > nowNs) {
-        return null;
+  private void updateTimer() {
+    long delayNs = node.getWakeDelayNs();
+    long wakeNs = System.nanoTime() + delayNs;
+    if (timer != null) {
+      if (timerNs - wakeNs <= TIMER_SLACK_NS) {
+        return;
       }
-      if (definition.getLimit().hasRate()) {
-        Rate rate = definition.getLimit().getRate();
-        nextNs =
-            Math.max(nextNs, nowNs - 20_000_000)
-                + rate.getPeriodMs() * 1_000_000 / rate.getRequestCount();
+      timer.cancel(false);
+    }
+    timerNs = wakeNs;
+    timer = thread.schedule(this::runDueWork, delayNs, NANOSECONDS);
+  }
+
+  private void runDueWork() {
+    synchronized (lock) {
+      if (timer != null) {
+        timer.cancel(false); // It may have replaced the timer that is running now.
+        timer = null;
       }
-      inFlightCount++;
-      return this;
+      try {
+        node.runDueWork();
+      } catch (RuntimeException e) {
+        LOG.error("Provider scheduling failed", e);
+      }
+      updateTimer();
+    }
+  }
+
+  private final class LockedPermit implements Permit {
+    private final Permit permit;
+
+    LockedPermit(Permit permit) {
+      this.permit = permit;
     }
 
     @Override
-    public void start() {}
+    public void start() {
+      runLocked(permit::start);
+    }
 
     @Override
     public void cancel() {
-      synchronized (PermitService.this) {
-        inFlightCount--;
-      }
+      runLocked(permit::cancel);
     }
 
     @Override
     public void complete(Evidence evidence) {
-      cancel();
+      runLocked(() -> permit.complete(evidence));
+    }
+  }
+
+  private final class LockedTicket implements PermitSource.Ticket {
+    private final PermitSource.Ticket ticket;
+
+    LockedTicket(PermitSource.Ticket ticket) {
+      this.ticket = ticket;
+    }
+
+    @Override
+    public void cancel() {
+      runLocked(ticket::cancel);
+    }
+
+    @Override
+    public WaitReason getWaitReason() {
+      return callLocked(ticket::getWaitReason);
     }
   }
 }

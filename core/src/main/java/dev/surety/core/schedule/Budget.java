@@ -1,0 +1,308 @@
+package dev.surety.core.schedule;
+
+import dev.surety.protocol.PermitScope;
+import dev.surety.protocol.ProviderTotals;
+import dev.surety.protocol.ScopeFault;
+import dev.surety.protocol.ScopeGrant;
+import dev.surety.protocol.ScopeReport;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The issuer's cluster-wide state of one scope. */
+final class Budget extends TimerQueue.Element {
+  /** One node's unstarted tokens are at most this part of a window: the bunch after its stall. */
+  private static final int NODE_RESERVATION_DIVISOR = 6;
+
+  private static final int CLUSTER_RESERVATION_DIVISOR = 2;
+
+  /** This part of a window is spread over the nodes ahead of demand. */
+  private static final int SPARE_DIVISOR = 10;
+
+  /** Spare tokens stay recalled for this long after a node's demand could not be met. */
+  private static final long RECALL_NS = 200 * Timing.MILLISECOND_NS;
+
+  final PermitScope id;
+  private final long issuerStartNs;
+  private final Map<String, Holder> holders = new LinkedHashMap<>();
+  private final HolderSelector selector = new HolderSelector();
+  private final AdaptiveRate adaptiveRate = new AdaptiveRate();
+  private final ProbeSchedule probes = new ProbeSchedule();
+  private final RateWindow window;
+  private ScopeLimit limit;
+  private double ratePerSecond;
+  private long recallEndNs = Timing.DISTANT_PAST;
+
+  /** Sums over the holders, valid during {@link #issueTokens}. */
+  private int reservedCount;
+
+  private int inFlightCount;
+
+  Budget(PermitScope id, ScopeLimit limit, long issuerStartNs) {
+    this.id = id;
+    this.limit = limit;
+    this.issuerStartNs = issuerStartNs;
+    ratePerSecond = limit.ratePerSecond();
+    window = new RateWindow(issuerStartNs);
+  }
+
+  ScopeFault getFault() {
+    return probes.getFault();
+  }
+
+  void setLimit(ScopeLimit newLimit, long nowNs) {
+    probes.restartBackoff(nowNs); // The new configuration may have repaired the fault.
+    if (!newLimit.equals(limit)) {
+      limit = newLimit;
+      revokeTokens();
+    }
+  }
+
+  void applyReport(IssuerSession session, ScopeReport report, long nowNs) {
+    Holder holder = holders.computeIfAbsent(session.nodeId, nodeId -> new Holder(this));
+    holder.session = session;
+    holder.expiryNs = Timing.NEVER;
+    session.holders.add(holder);
+    if (holder.report.getDemandCount() == 0) {
+      selector.addHolder(holder);
+    }
+    int undeliveredCount = holder.undeliveredTokensNs.size();
+    int newReservedCount = report.getTokenCount() + report.getUnstartedCount() + undeliveredCount;
+    window.refundTokens(
+        Math.max(0, holder.reservedCount - report.getStartAgesUsCount() - newReservedCount));
+    for (long ageUs : report.getStartAgesUsList()) {
+      window.recordStart(nowNs - ageUs * Timing.MICROSECOND_NS);
+    }
+    holder.report = report;
+    holder.reservedCount = newReservedCount;
+    holder.inFlightCount = report.getInFlightCount();
+    holder.demandCount = Math.max(0, report.getDemandCount() - undeliveredCount);
+    holder.priorityCount = report.getPriorityCount() - report.getTokenCount() - undeliveredCount;
+    holder.requestDelivery();
+    applyEvents(report, nowNs);
+  }
+
+  /** Assumes the worst: the node has used every token, and its calls run until {@code expiryNs}. */
+  void detachHolder(Holder holder, long nowNs, long expiryNs) {
+    int deliveredCount = holder.reservedCount - holder.undeliveredTokensNs.size();
+    for (int count = 0; count < deliveredCount; count++) {
+      window.recordStart(nowNs);
+    }
+    holder.inFlightCount += deliveredCount;
+    holder.reservedCount = 0;
+    holder.demandCount = 0;
+    holder.undeliveredTokensNs.clear();
+    holder.report = ScopeReport.getDefaultInstance();
+    holder.session = null;
+    holder.expiryNs = expiryNs;
+  }
+
+  /** Assigns the tokens that are due soon. Returns when to call again, even without a report. */
+  long issueTokens(long nowNs) {
+    boolean wasThrottled = isThrottled();
+    ratePerSecond = adaptiveRate.getRatePerSecond(limit.ratePerSecond(), nowNs);
+    window.setRate(ratePerSecond, nowNs);
+    if (wasThrottled != isThrottled()) {
+      holders.values().forEach(Holder::requestDelivery);
+    }
+    long nextWakeNs = refreshHolders(nowNs);
+    if (holders.isEmpty()) {
+      return getIdleNs();
+    }
+    if (limit.paused() || (!limit.isLimited() && !isThrottled() && !probes.hasFault())) {
+      return nextWakeNs;
+    }
+    long demandWakeNs = serveDemand(nowNs);
+    return Math.min(nextWakeNs, demandWakeNs == Timing.NEVER ? addSpares(nowNs) : demandWakeNs);
+  }
+
+  boolean isRemovable(long nowNs) {
+    return holders.isEmpty() && nowNs >= getIdleNs();
+  }
+
+  ScopeGrant.Builder createGrant(Holder holder, long nowNs) {
+    ScopeGrant.Builder grant =
+        ScopeGrant.newBuilder()
+            .setScope(id)
+            .setRevoke(holder.revoke)
+            .setKeepSpare(getSpareTarget(nowNs) > 0)
+            .setFault(probes.getFault())
+            .setThrottled(isThrottled());
+    for (long dueNs : holder.undeliveredTokensNs) {
+      grant.addTokenDelaysUs(Math.ceilDiv(Math.max(0, dueNs - nowNs), Timing.MICROSECOND_NS));
+    }
+    holder.undeliveredTokensNs.clear();
+    holder.revoke = false;
+    return grant;
+  }
+
+  ProviderTotals.Builder createTotals() {
+    ProviderTotals.Builder totals =
+        ProviderTotals.newBuilder().setStartsPerSecond(getStartsPerSecond());
+    for (Holder holder : holders.values()) {
+      ScopeReport report = holder.report;
+      totals.setQueueLength(totals.getQueueLength() + report.getQueueLength());
+      totals.setInFlightCount(
+          totals.getInFlightCount() + report.getUnstartedCount() + report.getInFlightCount());
+    }
+    return Double.isFinite(ratePerSecond)
+        ? totals.setEffectiveLimitPerSecond(ratePerSecond)
+        : totals;
+  }
+
+  private void applyEvents(ScopeReport report, long nowNs) {
+    long previousResumeNs = adaptiveRate.getResumeNs();
+    if (report.hasThrottledStartAgeUs()) {
+      long startNs = nowNs - report.getThrottledStartAgeUs() * Timing.MICROSECOND_NS;
+      adaptiveRate.recordThrottled(startNs, limit.ratePerSecond(), getStartsPerSecond(), nowNs);
+    }
+    if (report.getRetryAfterUs() > 0) {
+      if (!isThrottled()) { // A new issuer hears of the pause, but not of its cause.
+        adaptiveRate.recordThrottled(nowNs, limit.ratePerSecond(), getStartsPerSecond(), nowNs);
+      }
+      adaptiveRate.pauseUntil(nowNs + report.getRetryAfterUs() * Timing.MICROSECOND_NS);
+    }
+    if (adaptiveRate.getResumeNs() > previousResumeNs) {
+      revokeTokens();
+    }
+    if (report.hasFault() && report.getFault() != probes.getFault()) {
+      probes.setFault(report.getFault(), nowNs);
+      revokeTokens();
+    }
+  }
+
+  private void revokeTokens() {
+    for (Holder holder : holders.values()) {
+      int undeliveredCount = holder.undeliveredTokensNs.size();
+      window.refundTokens(undeliveredCount);
+      holder.reservedCount -= undeliveredCount;
+      holder.demandCount =
+          Math.min(holder.report.getDemandCount(), holder.demandCount + undeliveredCount);
+      holder.undeliveredTokensNs.clear();
+      holder.revoke = true;
+      holder.requestDelivery();
+    }
+  }
+
+  /** Removes idle and expired holders and sums the rest. Returns the next expiry. */
+  private long refreshHolders(long nowNs) {
+    long nextExpiryNs = Timing.NEVER;
+    reservedCount = 0;
+    inFlightCount = 0;
+    for (var iterator = holders.values().iterator(); iterator.hasNext(); ) {
+      Holder holder = iterator.next();
+      if (holder.isIdle() || nowNs >= holder.expiryNs) {
+        iterator.remove();
+        if (holder.session != null) {
+          holder.session.holders.remove(holder);
+        }
+      } else {
+        reservedCount += holder.reservedCount;
+        inFlightCount += holder.inFlightCount;
+        nextExpiryNs = Math.min(nextExpiryNs, holder.expiryNs);
+      }
+    }
+    return nextExpiryNs;
+  }
+
+  /** Returns when the next token can be assigned, or NEVER if that depends on a report. */
+  private long serveDemand(long nowNs) {
+    int maxReservedCount = Math.max(2, window.getCapacity() / NODE_RESERVATION_DIVISOR);
+    for (Holder holder;
+        (holder = selector.selectHolder(holders.values(), maxReservedCount)) != null; ) {
+      long dueNs = getNextTokenNs(nowNs);
+      if (dueNs > nowNs + Timing.LOOKAHEAD_NS) {
+        if (dueNs == Timing.NEVER || window.isFull(reservedCount)) {
+          recallSpares(nowNs);
+        }
+        return dueNs == Timing.NEVER ? dueNs : dueNs - Timing.LOOKAHEAD_NS;
+      }
+      selector.chargeToken(holder);
+      assignToken(holder, dueNs);
+    }
+    return Timing.NEVER;
+  }
+
+  /** Tops up the nodes that prefetch, the emptiest first. Returns when to continue. */
+  private long addSpares(long nowNs) {
+    int spareTarget = getSpareTarget(nowNs);
+    for (Holder holder; (holder = findEmptiestHolder(spareTarget)) != null; ) {
+      long dueNs = getNextTokenNs(nowNs);
+      if (dueNs > nowNs) {
+        return dueNs;
+      }
+      assignToken(holder, dueNs);
+    }
+    return nowNs < recallEndNs ? recallEndNs : Timing.NEVER;
+  }
+
+  private @Nullable Holder findEmptiestHolder(int spareTarget) {
+    Holder emptiest = null;
+    for (Holder holder : holders.values()) {
+      if (holder.report.getPrefetch()
+          && holder.demandCount == 0
+          && holder.getSpareCount() < spareTarget
+          && holder.reservedCount < Math.max(2, window.getCapacity() / NODE_RESERVATION_DIVISOR)
+          && (emptiest == null || holder.getSpareCount() < emptiest.getSpareCount())) {
+        emptiest = holder;
+      }
+    }
+    return emptiest;
+  }
+
+  private void recallSpares(long nowNs) {
+    if (nowNs >= recallEndNs) {
+      holders.values().forEach(Holder::requestDelivery);
+    }
+    recallEndNs = nowNs + RECALL_NS;
+  }
+
+  /** Returns how many tokens each node may hold without demand. */
+  private int getSpareTarget(long nowNs) {
+    if (nowNs < recallEndNs || probes.hasFault() || !(limit.isLimited() || isThrottled())) {
+      return 0;
+    }
+    int nodeCount = Math.max(1, holders.size());
+    int capacity = window.getCapacity();
+    int byRate = Math.max(capacity / SPARE_DIVISOR / nodeCount, capacity >= 3 * nodeCount ? 1 : 0);
+    return Math.min(
+        Scope.DEFAULT_CONCURRENCY, Math.min(byRate, limit.concurrency() / 2 / nodeCount));
+  }
+
+  private long getNextTokenNs(long nowNs) {
+    int concurrency = probes.hasFault() ? 1 : limit.concurrency();
+    if (reservedCount + inFlightCount >= concurrency
+        || reservedCount >= Math.max(4, window.getCapacity() / CLUSTER_RESERVATION_DIVISOR)) {
+      return Timing.NEVER;
+    }
+    long notBeforeNs =
+        Math.max(issuerStartNs, Math.max(adaptiveRate.getResumeNs(), probes.getNotBeforeNs()));
+    return Math.max(Math.max(nowNs, notBeforeNs), window.getNextTokenNs(reservedCount));
+  }
+
+  private void assignToken(Holder holder, long dueNs) {
+    window.issueToken(reservedCount, dueNs);
+    probes.recordProbe(dueNs);
+    reservedCount++;
+    holder.reservedCount++;
+    holder.undeliveredTokensNs.add(dueNs);
+    holder.requestDelivery();
+  }
+
+  private boolean isThrottled() {
+    return ratePerSecond < limit.ratePerSecond();
+  }
+
+  private double getStartsPerSecond() {
+    double sum = 0;
+    for (Holder holder : holders.values()) {
+      sum += holder.report.getStartsPerSecond();
+    }
+    return sum;
+  }
+
+  private long getIdleNs() {
+    return Math.max(
+        window.getIdleNs(), Math.max(probes.getIdleNs(), adaptiveRate.getRecoveredNs()));
+  }
+}

@@ -1,0 +1,53 @@
+package dev.surety.core.schedule;
+
+import dev.surety.protocol.ScopeReport;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The issuer's record of one node in one budget. */
+final class Holder {
+  final Budget budget;
+
+  /** The due times of the tokens that the node's next reply will carry. */
+  final List<Long> undeliveredTokensNs = new ArrayList<>();
+
+  /** Null after the session has ended. The node's calls then count until {@code expiryNs}. */
+  @Nullable IssuerSession session;
+
+  long expiryNs = Timing.NEVER;
+  ScopeReport report = ScopeReport.getDefaultInstance();
+
+  /** Tokens that may still become calls, undelivered ones included. */
+  int reservedCount;
+
+  int inFlightCount;
+  int demandCount;
+  int priorityCount;
+  boolean revoke;
+
+  /** The number of the last priority token that the node received. */
+  long lastPriorityTurn;
+
+  /** The virtual time of the last token that the node received by its weight. */
+  double virtualTime;
+
+  Holder(Budget budget) {
+    this.budget = budget;
+  }
+
+  int getSpareCount() {
+    return reservedCount - report.getUnstartedCount();
+  }
+
+  boolean isIdle() {
+    return reservedCount + inFlightCount + demandCount == 0 && !report.getPrefetch();
+  }
+
+  /** Makes the node's next reply include this budget. */
+  void requestDelivery() {
+    if (session != null) {
+      session.deliveries.add(this);
+    }
+  }
+}

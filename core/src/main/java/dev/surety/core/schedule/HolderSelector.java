@@ -1,0 +1,59 @@
+package dev.surety.core.schedule;
+
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides one budget's tokens among nodes. Every second token goes round robin to the nodes with
+ * priority work. The others are divided by weighted fair queuing, with waiting streams as weights.
+ */
+final class HolderSelector {
+  private long turn;
+  private double virtualTime;
+
+  /** Returns the next node with demand and fewer than {@code maxReservedCount} tokens, or null. */
+  @Nullable Holder selectHolder(Collection<Holder> holders, int maxReservedCount) {
+    Holder byPriority = null;
+    Holder byWeight = null;
+    for (Holder holder : holders) {
+      if (holder.demandCount == 0 || holder.reservedCount >= maxReservedCount) {
+        continue;
+      }
+      if (isPriorityTurn(holder)
+          && (byPriority == null || holder.lastPriorityTurn < byPriority.lastPriorityTurn)) {
+        byPriority = holder;
+      }
+      if (byWeight == null || getFinishTime(holder) < getFinishTime(byWeight)) {
+        byWeight = holder;
+      }
+    }
+    return byPriority != null ? byPriority : byWeight;
+  }
+
+  void chargeToken(Holder holder) {
+    if (isPriorityTurn(holder)) {
+      holder.lastPriorityTurn = turn + 1;
+      holder.priorityCount--;
+    } else {
+      // A node that was passed over, or whose weight has grown, gets no credit for the past.
+      virtualTime = Math.max(virtualTime, getFinishTime(holder));
+      holder.virtualTime = virtualTime;
+    }
+    holder.demandCount--;
+    turn++;
+  }
+
+  private boolean isPriorityTurn(Holder holder) {
+    return turn % 2 == 0 && holder.priorityCount > 0;
+  }
+
+  private static double getFinishTime(Holder holder) {
+    return holder.virtualTime + 1.0 / Math.max(1, holder.report.getStreamCount());
+  }
+
+  /** A node that has just joined waits for its turn like any other. */
+  void addHolder(Holder holder) {
+    holder.virtualTime = virtualTime;
+    holder.lastPriorityTurn = turn;
+  }
+}

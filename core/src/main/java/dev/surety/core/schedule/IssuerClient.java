@@ -1,0 +1,134 @@
+package dev.surety.core.schedule;
+
+import dev.surety.protocol.PermitSyncReply;
+import dev.surety.protocol.PermitSyncRequest;
+import dev.surety.protocol.ScopeGrant;
+import dev.surety.protocol.ScopeReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's session with the issuer: reports changes and fetches tokens, one request at a time.
+ */
+final class IssuerClient {
+  private static final long RETRY_NS = 25 * Timing.MILLISECOND_NS;
+
+  private final PermitScheduler scheduler;
+  private final ReportQueue reports;
+  private final PermitTransport transport;
+  private @Nullable String issuerId;
+  private long sessionId;
+  private long sequence;
+  private boolean awaitingReply;
+  private long lastRequestNs = Timing.DISTANT_PAST;
+  private long notBeforeNs;
+
+  IssuerClient(
+      PermitScheduler scheduler, ReportQueue reports, PermitTransport transport, long bootId) {
+    this.scheduler = scheduler;
+    this.reports = reports;
+    this.transport = transport;
+    sessionId = bootId;
+  }
+
+  long getNextWakeNs() {
+    return awaitingReply || scheduler.getProviders().isEmpty()
+        ? Timing.NEVER
+        : Math.max(notBeforeNs, lastRequestNs + reports.getSyncIntervalNs());
+  }
+
+  void runDueWork(@Nullable String leaderId, long nowNs) {
+    if (!Objects.equals(leaderId, issuerId)) {
+      issuerId = leaderId;
+      endSession(nowNs);
+    }
+    if (nowNs < getNextWakeNs()) {
+      return;
+    }
+    if (leaderId == null) {
+      notBeforeNs = nowNs + RETRY_NS;
+    } else {
+      sendRequest(leaderId, nowNs);
+    }
+  }
+
+  private void sendRequest(String leaderId, long nowNs) {
+    PermitSyncRequest.Builder request =
+        PermitSyncRequest.newBuilder().setSessionId(sessionId).setSequence(sequence++);
+    List<Scope> scopes = reports.takeScopes(scheduler.getProviders());
+    for (Scope scope : scopes) {
+      ScopeReport report = scope.createReport(nowNs);
+      reports.setRequestedCount(scope, report.getDemandCount());
+      request.addReports(report);
+    }
+    awaitingReply = true;
+    lastRequestNs = nowNs;
+    long requestSessionId = sessionId;
+    transport.sendRequest(
+        leaderId,
+        request.build(),
+        reply -> {
+          if (requestSessionId == sessionId) {
+            handleReply(reply, scopes);
+          }
+        });
+  }
+
+  private void handleReply(PermitSyncReply reply, List<Scope> reportedScopes) {
+    long nowNs = scheduler.getNowNs();
+    if (!reply.getAccepted()) {
+      endSession(nowNs);
+      notBeforeNs = nowNs + RETRY_NS;
+      return;
+    }
+    awaitingReply = false;
+    notBeforeNs = lastRequestNs + reply.getMinIntervalUs() * Timing.MICROSECOND_NS;
+    List<Scope> changedScopes = new ArrayList<>();
+    for (ScopeGrant grant : reply.getGrantsList()) {
+      Scope scope = scheduler.getOrCreateScope(grant.getScope(), nowNs);
+      reports.setRequestedCount(
+          scope, Math.max(0, scope.requestedCount - grant.getTokenDelaysUsCount()));
+      if (scope.applyGrant(grant, nowNs)) {
+        reports.addScope(scope, false);
+      }
+      changedScopes.add(scope);
+    }
+    scheduler.setLeaseEndNs(lastRequestNs + reply.getLeaseUs() * Timing.MICROSECOND_NS, nowNs);
+    // Inner scopes first, so that their waiters get the outer tokens that were set aside.
+    for (Scope scope : changedScopes) {
+      if (scope.parent != null && scope.getWaiterCount() > 0) {
+        scheduler.dispatchWaiters(scope, nowNs);
+      }
+    }
+    reportedScopes.forEach(scope -> scheduler.setAwaited(scope, false));
+    for (Scope scope : reportedScopes) {
+      Scope outer = scope.parent == null ? scope : scope.parent;
+      if (outer.getWaiterCount() > 0) {
+        scheduler.dispatchWaiters(outer, nowNs);
+      }
+    }
+  }
+
+  /** Drops every token, and makes the next request open a session with a full report. */
+  private void endSession(long nowNs) {
+    sessionId++;
+    sequence = 0;
+    awaitingReply = false;
+    lastRequestNs = Timing.DISTANT_PAST;
+    scheduler.setLeaseEndNs(Timing.DISTANT_PAST, nowNs);
+    for (Scope provider : scheduler.getProviders()) {
+      provider.totals = null;
+      provider.visitTree(
+          scope -> {
+            scope.dropTokens();
+            scope.health.repeatFaultReport();
+            reports.setRequestedCount(scope, 0);
+            scheduler.setAwaited(scope, false);
+            reports.recordChange(scope);
+            scheduler.dispatchWaiters(scope, nowNs);
+          });
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package dev.surety.core.schedule;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** The issuer's end of one node's session. */
+final class IssuerSession {
+  final String nodeId;
+  final long id;
+  final Set<Holder> holders = new LinkedHashSet<>();
+
+  /** The holders that the next reply has a grant for. */
+  final Set<Holder> deliveries = new LinkedHashSet<>();
+
+  long nextSequence;
+  long lastRequestNs;
+
+  IssuerSession(String nodeId, long id) {
+    this.nodeId = nodeId;
+    this.id = id;
+  }
+}

@@ -1,0 +1,134 @@
+package dev.surety.core.schedule;
+
+import dev.surety.protocol.PermitScope;
+import dev.surety.protocol.PermitSyncReply;
+import dev.surety.protocol.PermitSyncRequest;
+import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.ProviderTotals;
+import dev.surety.protocol.ScopeFault;
+import dev.surety.protocol.ScopeGrant;
+import dev.surety.protocol.ScopeReport;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Holds every budget of the cluster, in memory only. It works only when a request arrives. */
+final class PermitIssuer {
+  /** With n nodes, each waits n times this between requests: 5,000 a second in all. */
+  private static final long MIN_INTERVAL_PER_NODE_US = 200;
+
+  private static final int MAX_LISTED_ACCOUNT_COUNT = 16;
+
+  private final Map<String, ProviderDefinition> definitions;
+  private final long startNs;
+  private final Map<String, IssuerSession> sessions = new LinkedHashMap<>();
+  private final Map<PermitScope, Budget> budgets = new LinkedHashMap<>();
+  private final Set<Budget> misconfiguredBudgets = new LinkedHashSet<>();
+  private final TimerQueue<Budget> timers = new TimerQueue<>();
+
+  /**
+   * @param definitions a live view; the caller reports each change to {@link #updateLimits}
+   * @param startNs no token is due before this, because a previous issuer's may still be valid
+   */
+  PermitIssuer(Map<String, ProviderDefinition> definitions, long startNs) {
+    this.definitions = definitions;
+    this.startNs = startNs;
+  }
+
+  void updateLimits(ProviderDefinition definition, long nowNs) {
+    for (Budget budget : budgets.values()) {
+      if (budget.id.getProvider().equals(definition.getName())) {
+        budget.setLimit(ScopeLimit.of(definition, budget.id), nowNs);
+        timers.setWakeNs(budget, nowNs);
+      }
+    }
+  }
+
+  /** The reply's tokens are valid until {@code leaseEndNs} at most. */
+  PermitSyncReply handleRequest(
+      String nodeId, PermitSyncRequest request, long nowNs, long leaseEndNs) {
+    for (IssuerSession session : List.copyOf(sessions.values())) {
+      if (nowNs - session.lastRequestNs > Timing.FENCE_NS
+          || (request.getSequence() == 0 && session.nodeId.equals(nodeId))) {
+        endSession(session, nowNs);
+      }
+    }
+    if (request.getSequence() == 0) {
+      sessions.put(nodeId, new IssuerSession(nodeId, request.getSessionId()));
+    }
+    IssuerSession session = sessions.get(nodeId);
+    if (session == null
+        || session.id != request.getSessionId()
+        || session.nextSequence != request.getSequence()) {
+      return PermitSyncReply.getDefaultInstance();
+    }
+    session.nextSequence++;
+    session.lastRequestNs = nowNs;
+    for (ScopeReport report : request.getReportsList()) {
+      applyReport(session, report, nowNs);
+    }
+    issueDueTokens(nowNs);
+    PermitSyncReply.Builder reply =
+        PermitSyncReply.newBuilder()
+            .setAccepted(true)
+            .setLeaseUs(Math.max(0, leaseEndNs - nowNs) / Timing.MICROSECOND_NS)
+            .setMinIntervalUs(MIN_INTERVAL_PER_NODE_US * sessions.size());
+    session.deliveries.forEach(holder -> reply.addGrants(createGrant(holder, nowNs)));
+    session.deliveries.clear();
+    return reply.build();
+  }
+
+  private void applyReport(IssuerSession session, ScopeReport report, long nowNs) {
+    Budget budget =
+        budgets.computeIfAbsent(
+            report.getScope(),
+            id -> new Budget(id, ScopeLimit.of(definitions.get(id.getProvider()), id), startNs));
+    budget.applyReport(session, report, nowNs);
+    if (budget.getFault() == ScopeFault.SCOPE_FAULT_MISCONFIGURED && !budget.id.hasTarget()) {
+      misconfiguredBudgets.add(budget);
+    } else {
+      misconfiguredBudgets.remove(budget);
+    }
+    timers.setWakeNs(budget, nowNs);
+  }
+
+  private void issueDueTokens(long nowNs) {
+    for (Budget budget; (budget = timers.pollDueElement(nowNs)) != null; ) {
+      long wakeNs = budget.issueTokens(nowNs);
+      if (budget.isRemovable(nowNs)) {
+        budgets.remove(budget.id);
+        misconfiguredBudgets.remove(budget);
+      } else {
+        timers.setWakeNs(budget, wakeNs);
+      }
+    }
+  }
+
+  private ScopeGrant.Builder createGrant(Holder holder, long nowNs) {
+    Budget budget = holder.budget;
+    ScopeGrant.Builder grant = budget.createGrant(holder, nowNs);
+    if (budget.id.hasAccount()) {
+      return grant;
+    }
+    ProviderTotals.Builder totals = budget.createTotals();
+    misconfiguredBudgets.stream()
+        .filter(other -> other.id.getProvider().equals(budget.id.getProvider()))
+        .limit(MAX_LISTED_ACCOUNT_COUNT)
+        .forEach(other -> totals.addMisconfiguredAccounts(other.id.getAccount()));
+    return grant.setTotals(totals);
+  }
+
+  private void endSession(IssuerSession session, long nowNs) {
+    sessions.remove(session.nodeId);
+    for (Holder holder : session.holders) {
+      long callTimeoutMs =
+          definitions
+              .getOrDefault(holder.budget.id.getProvider(), ProviderDefinition.getDefaultInstance())
+              .getCallTimeoutMs();
+      holder.budget.detachHolder(holder, nowNs, nowNs + callTimeoutMs * Timing.MILLISECOND_NS);
+      timers.setWakeNs(holder.budget, nowNs);
+    }
+  }
+}

@@ -1,0 +1,312 @@
+package dev.surety.core.schedule;
+
+import dev.surety.protocol.PermitScope;
+import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.ProviderTotals;
+import dev.surety.protocol.ScopeGrant;
+import dev.surety.protocol.ScopeReport;
+import dev.surety.protocol.WaitReason;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One node's tokens, calls and waiters for a provider, an account or a target. */
+final class Scope extends TimerQueue.Element {
+  /** Permits per node for a provider without a concurrency limit. */
+  static final int DEFAULT_CONCURRENCY = 1024;
+
+  private static final long PREFETCH_RETENTION_NS = 10 * Timing.SECOND_NS;
+  private static final long HEALTH_RETENTION_NS = 60 * Timing.SECOND_NS;
+
+  final PermitScope id;
+  final @Nullable Scope parent;
+  final Scope root;
+  final Map<String, Scope> children = new HashMap<>();
+  final ScopeHealth health;
+  @Nullable FairQueue queue;
+
+  /** Whether a waiter has moved here and the issuer's first answer is outstanding. */
+  boolean awaited;
+
+  /** The awaited scopes inside this one. A token is set aside for each. */
+  int awaitedCount;
+
+  /** Tokens that the issuer was asked for and has not delivered. */
+  int requestedCount;
+
+  /** Whether the next request has to report this scope. */
+  boolean dirty;
+
+  /** For a provider: the waiters of all its scopes. */
+  long totalWaiterCount;
+
+  /** For a provider: the issuer's latest figures. */
+  @Nullable ProviderTotals totals;
+
+  private final RateMeter startMeter = new RateMeter();
+  private final ArrayDeque<Long> futureTokensNs = new ArrayDeque<>(1);
+  private final List<Long> unreportedStartsNs = new ArrayList<>();
+  private @Nullable ProviderDefinition definition;
+  private ScopeLimit limit;
+  private boolean targetsLimited;
+  private int dueTokenCount;
+  private int unstartedCount;
+  private int inFlightCount;
+  private boolean keepSpare;
+  private boolean prefetching;
+  private long lastUseNs;
+
+  Scope(PermitScope id, @Nullable Scope parent, long nowNs) {
+    this.id = id;
+    this.parent = parent;
+    root = parent == null ? this : parent.root;
+    health = new ScopeHealth(nowNs);
+    limit = ScopeLimit.of(parent == null ? null : parent.root.definition, id);
+    lastUseNs = nowNs;
+  }
+
+  Scope getOrCreateChild(String name, long nowNs) {
+    Scope child = children.get(name);
+    if (child == null) {
+      PermitScope.Builder childId = id.toBuilder();
+      child =
+          new Scope(
+              (parent == null ? childId.setAccount(name) : childId.setTarget(name)).build(),
+              this,
+              nowNs);
+      children.put(name, child);
+    }
+    return child;
+  }
+
+  /** For a provider: returns the innermost scope that a call has to pass. */
+  Scope resolveScope(String account, String target, long nowNs) {
+    Scope accountScope = getOrCreateChild(account, nowNs);
+    return targetsLimited
+        ? accountScope.getOrCreateChild(target, nowNs)
+        : accountScope.children.getOrDefault(target, accountScope);
+  }
+
+  /** Visits this scope and those inside it, innermost first. */
+  void visitTree(Consumer<Scope> visitor) {
+    List.copyOf(children.values()).forEach(child -> child.visitTree(visitor));
+    visitor.accept(this);
+  }
+
+  /** For a provider: applies {@code newDefinition} to each of its scopes. */
+  void setDefinition(ProviderDefinition newDefinition) {
+    definition = newDefinition;
+    targetsLimited = ScopeLimit.of(newDefinition.getTargetLimit(), false).isLimited();
+    visitTree(
+        scope -> {
+          ScopeLimit newLimit = ScopeLimit.of(newDefinition, scope.id);
+          if (!newLimit.equals(scope.limit)) {
+            scope.limit = newLimit;
+            scope.dropTokens();
+          }
+        });
+  }
+
+  ScopeLimit getLimit() {
+    return limit;
+  }
+
+  /** Returns whether each call needs a token from the issuer. */
+  boolean needsTokens() {
+    return limit.isLimited() || health.hasFault() || health.isThrottled();
+  }
+
+  /** Returns whether an operator's pause or a Retry-After forbids every call. */
+  boolean isSuspended(long nowNs) {
+    return limit.paused() || nowNs < health.getRetryNs();
+  }
+
+  boolean isUnrestricted(long nowNs) {
+    return !needsTokens() && !isSuspended(nowNs);
+  }
+
+  int getWaiterCount() {
+    return queue == null ? 0 : queue.size();
+  }
+
+  int getPermitCount() {
+    return unstartedCount + inFlightCount;
+  }
+
+  double getStartsPerSecond(long nowNs) {
+    return startMeter.getEventsPerSecond(nowNs);
+  }
+
+  /** Returns how many calls this scope allows now. */
+  int getAvailableCount(long nowNs, boolean leaseValid) {
+    while (!futureTokensNs.isEmpty() && futureTokensNs.getFirst() <= nowNs) {
+      futureTokensNs.removeFirst();
+      dueTokenCount++;
+    }
+    if (isSuspended(nowNs)) {
+      return 0;
+    }
+    return needsTokens() ? Math.min(getHeadroom(), leaseValid ? dueTokenCount : 0) : getHeadroom();
+  }
+
+  /** Returns when time alone can next raise the available count. */
+  long getNextChangeNs(long nowNs) {
+    if (nowNs < health.getRetryNs()) {
+      return health.getRetryNs();
+    }
+    return futureTokensNs.isEmpty() ? Timing.NEVER : futureTokensNs.getFirst();
+  }
+
+  int getDemandCount() {
+    return Math.max(0, getNeededCount() - getTokenCount());
+  }
+
+  void takeToken(long nowNs) {
+    if (needsTokens()) {
+      dueTokenCount--;
+    }
+    unstartedCount++;
+    lastUseNs = nowNs;
+  }
+
+  /** The issuer reuses the token after the next report. */
+  void releaseToken() {
+    unstartedCount--;
+  }
+
+  void recordStart(long nowNs) {
+    unstartedCount--;
+    inFlightCount++;
+    startMeter.recordEvent(nowNs);
+    if (needsTokens()) {
+      unreportedStartsNs.add(nowNs);
+    }
+  }
+
+  void recordEnd(long nowNs) {
+    inFlightCount--;
+    lastUseNs = nowNs;
+  }
+
+  void recordUse(long nowNs) {
+    lastUseNs = nowNs;
+  }
+
+  void dropTokens() {
+    dueTokenCount = 0;
+    futureTokensNs.clear();
+  }
+
+  /** Returns unneeded tokens to the issuer, by leaving them out of the report. */
+  ScopeReport createReport(long nowNs) {
+    prefetching =
+        parent == null
+            || (!id.hasTarget() && needsTokens() && nowNs - lastUseNs < PREFETCH_RETENTION_NS);
+    int retainedCount = keepSpare && prefetching ? Integer.MAX_VALUE : getNeededCount();
+    while (getTokenCount() > retainedCount) {
+      if (futureTokensNs.pollLast() == null) {
+        dueTokenCount--;
+      }
+    }
+    ScopeReport.Builder report =
+        ScopeReport.newBuilder()
+            .setScope(id)
+            .setDemandCount(getDemandCount())
+            .setTokenCount(getTokenCount())
+            .setPrefetch(prefetching)
+            .setStartsPerSecond(getStartsPerSecond(nowNs))
+            .setQueueLength(totalWaiterCount);
+    if (parent == null || needsTokens()) { // Otherwise no report would follow when the calls end.
+      report.setUnstartedCount(unstartedCount).setInFlightCount(inFlightCount);
+    }
+    if (queue != null) {
+      report.setPriorityCount(queue.getPriorityCount()).setStreamCount(queue.getStreamCount());
+    }
+    for (long startNs : unreportedStartsNs) {
+      report.addStartAgesUs((nowNs - startNs) / Timing.MICROSECOND_NS);
+    }
+    unreportedStartsNs.clear();
+    health.addToReport(report, nowNs);
+    return report.build();
+  }
+
+  /** Returns whether the issuer's record of this node is now out of date. */
+  boolean applyGrant(ScopeGrant grant, long nowNs) {
+    boolean neededTokens = needsTokens();
+    int previousTokenCount = getTokenCount();
+    if (grant.getRevoke()) {
+      dropTokens();
+    }
+    if (!health.hasUnreportedEvent()) { // Otherwise the tokens predate that event.
+      for (long delayUs : grant.getTokenDelaysUsList()) {
+        futureTokensNs.add(nowNs + delayUs * Timing.MICROSECOND_NS);
+      }
+    }
+    health.applyGrant(grant, nowNs);
+    keepSpare = grant.getKeepSpare();
+    if (grant.hasTotals()) {
+      totals = grant.getTotals();
+    }
+    return neededTokens != needsTokens()
+        || (grant.getRevoke() && previousTokenCount > 0)
+        || (!keepSpare && getTokenCount() > getNeededCount());
+  }
+
+  /** Returns whether the issuer still holds spare tokens ready for an account that is not used. */
+  boolean isPrefetchStale(long nowNs) {
+    return parent != null && prefetching && nowNs - lastUseNs >= PREFETCH_RETENTION_NS;
+  }
+
+  /** Returns whether forgetting this scope loses nothing. */
+  boolean isRemovable(long nowNs) {
+    return children.isEmpty()
+        && !dirty
+        && !awaited
+        && !prefetching
+        && getWaiterCount() + getPermitCount() + getTokenCount() + requestedCount == 0
+        && nowNs >= health.getRetryNs()
+        && nowNs - lastUseNs >= (health.isHealthy() ? Timing.SECOND_NS : HEALTH_RETENTION_NS);
+  }
+
+  /** Returns NONE if only the ordinary limits apply. */
+  WaitReason getRestrictionReason(long nowNs) {
+    if (limit.paused()) {
+      return WaitReason.WAIT_REASON_PAUSED;
+    }
+    return switch (health.getFault()) {
+      case SCOPE_FAULT_CIRCUIT_OPEN -> WaitReason.WAIT_REASON_CIRCUIT_OPEN;
+      case SCOPE_FAULT_MISCONFIGURED -> WaitReason.WAIT_REASON_MISCONFIGURED;
+      default ->
+          health.isThrottled() || isSuspended(nowNs)
+              ? WaitReason.WAIT_REASON_THROTTLED
+              : WaitReason.WAIT_REASON_NONE;
+    };
+  }
+
+  /** Judges by this node's calls alone. */
+  WaitReason getLimitReason() {
+    return limit.hasRate() && getHeadroom() > 0 && getPermitCount() < limit.concurrency()
+        ? WaitReason.WAIT_REASON_RATE_LIMIT
+        : WaitReason.WAIT_REASON_CONCURRENCY_LIMIT;
+  }
+
+  private int getTokenCount() {
+    return dueTokenCount + futureTokensNs.size();
+  }
+
+  private int getNeededCount() {
+    return needsTokens() && !limit.paused()
+        ? Math.min(getWaiterCount() + awaitedCount, getHeadroom())
+        : 0;
+  }
+
+  private int getHeadroom() {
+    return parent == null && !limit.hasConcurrency()
+        ? Math.max(0, DEFAULT_CONCURRENCY - getPermitCount())
+        : Integer.MAX_VALUE;
+  }
+}

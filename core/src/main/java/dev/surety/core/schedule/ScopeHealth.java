@@ -1,0 +1,123 @@
+package dev.surety.core.schedule;
+
+import dev.surety.protocol.ScopeFault;
+import dev.surety.protocol.ScopeGrant;
+import dev.surety.protocol.ScopeReport;
+
+/** What one node knows from the replies in one scope. It reacts at once and tells the issuer. */
+final class ScopeHealth {
+  /** With 1% of calls failing independently, this many in a row have a probability of 1e-16. */
+  private static final int TRIP_FAILURE_COUNT = 8;
+
+  /** So an outer breaker opens only if at least four of its inner scopes fail. */
+  private static final int PROPAGATED_FAILURE_COUNT = 2;
+
+  private ScopeFault fault = ScopeFault.SCOPE_FAULT_NONE;
+  private long faultStartNs;
+  private boolean faultUnreported;
+  private boolean throttled;
+  private long unreportedThrottledStartNs = Timing.DISTANT_PAST;
+  private long retryNs = Timing.DISTANT_PAST;
+  private long failureCount;
+  private long consecutiveFailureCount;
+
+  /**
+   * Only the failure of a call that started later than this counts towards the breaker. Timeouts
+   * end last, so after a burst they arrive in a row even if the provider is healthy.
+   */
+  private long lastSuccessStartNs;
+
+  ScopeHealth(long nowNs) {
+    lastSuccessStartNs = nowNs;
+  }
+
+  ScopeFault getFault() {
+    return fault;
+  }
+
+  boolean hasFault() {
+    return fault != ScopeFault.SCOPE_FAULT_NONE;
+  }
+
+  boolean isThrottled() {
+    return throttled;
+  }
+
+  /** Returns the end of the longest Retry-After. */
+  long getRetryNs() {
+    return retryNs;
+  }
+
+  boolean isHealthy() {
+    return !hasFault() && !throttled && failureCount == 0;
+  }
+
+  boolean hasUnreportedEvent() {
+    return faultUnreported || unreportedThrottledStartNs != Timing.DISTANT_PAST;
+  }
+
+  /**
+   * Records any definite reply.
+   *
+   * @param authorized whether the reply also shows that the route and the credentials work
+   */
+  void recordReply(long startNs, boolean authorized, long nowNs) {
+    lastSuccessStartNs = Math.max(lastSuccessStartNs, startNs);
+    failureCount = 0;
+    consecutiveFailureCount = 0;
+    if (startNs >= faultStartNs && (authorized || fault == ScopeFault.SCOPE_FAULT_CIRCUIT_OPEN)) {
+      setFault(ScopeFault.SCOPE_FAULT_NONE, nowNs);
+    }
+  }
+
+  /** Returns whether the failure also counts for the enclosing scope. */
+  boolean recordFailure(long startNs, long nowNs) {
+    if (startNs >= lastSuccessStartNs
+        && ++consecutiveFailureCount >= TRIP_FAILURE_COUNT
+        && !hasFault()) {
+      setFault(ScopeFault.SCOPE_FAULT_CIRCUIT_OPEN, nowNs);
+    }
+    return ++failureCount <= PROPAGATED_FAILURE_COUNT;
+  }
+
+  void recordThrottled(long startNs, long retryAtNs) {
+    throttled = true;
+    unreportedThrottledStartNs = Math.max(unreportedThrottledStartNs, startNs);
+    retryNs = Math.max(retryNs, retryAtNs);
+  }
+
+  void setFault(ScopeFault newFault, long nowNs) {
+    if (fault != newFault) {
+      fault = newFault;
+      faultStartNs = nowNs;
+      faultUnreported = true;
+    }
+  }
+
+  /** A new issuer does not know the fault. */
+  void repeatFaultReport() {
+    faultUnreported |= hasFault();
+  }
+
+  void addToReport(ScopeReport.Builder report, long nowNs) {
+    if (faultUnreported) {
+      report.setFault(fault);
+    }
+    if (unreportedThrottledStartNs != Timing.DISTANT_PAST) {
+      report.setThrottledStartAgeUs((nowNs - unreportedThrottledStartNs) / Timing.MICROSECOND_NS);
+    }
+    report.setRetryAfterUs(Math.max(0, retryNs - nowNs) / Timing.MICROSECOND_NS);
+    faultUnreported = false;
+    unreportedThrottledStartNs = Timing.DISTANT_PAST;
+  }
+
+  /** Adopts the issuer's view, unless this node has seen something newer. */
+  void applyGrant(ScopeGrant grant, long nowNs) {
+    if (!faultUnreported && fault != grant.getFault()) {
+      fault = grant.getFault();
+      faultStartNs = nowNs;
+      consecutiveFailureCount = 0;
+    }
+    throttled = grant.getThrottled() || unreportedThrottledStartNs != Timing.DISTANT_PAST;
+  }
+}

@@ -1,0 +1,54 @@
+package dev.surety.core.schedule;
+
+import dev.surety.protocol.AccountDefinition;
+import dev.surety.protocol.CallLimit;
+import dev.surety.protocol.PermitScope;
+import dev.surety.protocol.ProviderDefinition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the configuration says about one scope.
+ *
+ * @param ratePerSecond infinite if there is no rate limit
+ * @param concurrency Integer.MAX_VALUE if there is no concurrency limit
+ */
+record ScopeLimit(double ratePerSecond, int concurrency, boolean paused) {
+  /** A provider whose {@code definition} has not arrived yet counts as paused. */
+  static ScopeLimit of(@Nullable ProviderDefinition definition, PermitScope scope) {
+    if (definition == null) {
+      return of(CallLimit.getDefaultInstance(), !scope.hasAccount());
+    }
+    if (scope.hasTarget()) {
+      return of(definition.getTargetLimit(), false);
+    }
+    if (!scope.hasAccount()) {
+      return of(definition.getLimit(), definition.getPaused());
+    }
+    AccountDefinition account =
+        definition.getAccountsOrDefault(scope.getAccount(), AccountDefinition.getDefaultInstance());
+    return of(
+        account.hasLimit() ? account.getLimit() : definition.getAccountLimit(),
+        definition.getPausedAccountsList().contains(scope.getAccount()));
+  }
+
+  static ScopeLimit of(CallLimit limit, boolean paused) {
+    return new ScopeLimit(
+        limit.hasRate()
+            ? limit.getRate().getRequestCount() * 1000.0 / limit.getRate().getPeriodMs()
+            : Double.POSITIVE_INFINITY,
+        limit.getConcurrency() > 0 ? limit.getConcurrency() : Integer.MAX_VALUE,
+        paused);
+  }
+
+  boolean hasRate() {
+    return Double.isFinite(ratePerSecond);
+  }
+
+  boolean hasConcurrency() {
+    return concurrency != Integer.MAX_VALUE;
+  }
+
+  boolean isLimited() {
+    return hasRate() || hasConcurrency();
+  }
+}

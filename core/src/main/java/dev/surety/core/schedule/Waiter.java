@@ -1,0 +1,54 @@
+package dev.surety.core.schedule;
+
+import dev.surety.core.port.Permit;
+import dev.surety.core.port.PermitRequest;
+import dev.surety.core.port.PermitSource;
+import dev.surety.protocol.WaitReason;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A queued request. */
+final class Waiter extends IndexedHeap.Element implements PermitSource.Ticket {
+  /** Caps the sort key, so that lanes with deadlines cannot starve the stream's other lanes. */
+  private static final long MAX_DEADLINE_MS = 600_000;
+
+  final PermitRequest request;
+  final Consumer<Permit> onGrant;
+
+  /** Milliseconds of the scheduler's monotonic clock. */
+  final long deadlineMs;
+
+  final long recordedMs;
+
+  /** The scope in whose queue this waits, or null after the grant or the cancellation. */
+  @Nullable Scope queueScope;
+
+  /** If set, this holds a token of each scope from here up to, but without, {@code queueScope}. */
+  @Nullable Scope innermostScope;
+
+  private final PermitScheduler scheduler;
+
+  Waiter(
+      PermitScheduler scheduler,
+      PermitRequest request,
+      Consumer<Permit> onGrant,
+      long nowNs,
+      long wallMs) {
+    this.scheduler = scheduler;
+    this.request = request;
+    this.onGrant = onGrant;
+    long nowMs = nowNs / Timing.MILLISECOND_NS;
+    deadlineMs = nowMs + Math.min(request.expiresAtMs(), wallMs + MAX_DEADLINE_MS) - wallMs;
+    recordedMs = nowMs - request.waitingMs();
+  }
+
+  @Override
+  public void cancel() {
+    scheduler.cancelWaiter(this);
+  }
+
+  @Override
+  public WaitReason getWaitReason() {
+    return scheduler.getWaitReason(this);
+  }
+}
