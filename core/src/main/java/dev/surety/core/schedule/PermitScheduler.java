@@ -207,7 +207,7 @@ final class PermitScheduler {
     if (waiter == null) {
       return false;
     }
-    if (hasSuspendedInnerScope(waiter, scope, nowNs)) {
+    if (holdsVoidToken(waiter, scope, nowNs)) {
       releaseInnerTokens(waiter, scope);
     }
     if (waiter.innermostScope != null) {
@@ -244,6 +244,9 @@ final class PermitScheduler {
   private void admitWaiter(Waiter waiter, Scope innermost, Scope scope, long nowNs) {
     if (scope.parent != null) {
       waiter.innermostScope = innermost;
+      // A target's queue admits to its account's, which admits to the provider's.
+      waiter.tokenGeneration =
+          scope.tokenGeneration + (innermost.equals(scope) ? 0 : innermost.tokenGeneration);
       addWaiter(scope.parent, waiter, nowNs);
       return;
     }
@@ -276,15 +279,18 @@ final class PermitScheduler {
     }
   }
 
-  private static boolean hasSuspendedInnerScope(Waiter waiter, Scope outer, long nowNs) {
+  /** A waiter may hold inner tokens for long, through a pause or the end of a session. */
+  private boolean holdsVoidToken(Waiter waiter, Scope outer, long nowNs) {
+    int generation = 0;
     for (Scope scope = waiter.innermostScope;
         scope != null && !scope.equals(outer);
         scope = scope.parent) {
-      if (scope.isSuspended(nowNs)) {
+      if (scope.isSuspended(nowNs) || (scope.needsTokens() && nowNs >= leaseEndNs)) {
         return true;
       }
+      generation += scope.tokenGeneration;
     }
-    return false;
+    return generation != waiter.tokenGeneration;
   }
 
   private void releaseInnerTokens(Waiter waiter, Scope outer) {
@@ -295,6 +301,7 @@ final class PermitScheduler {
       reports.recordChange(scope);
     }
     waiter.innermostScope = null;
+    waiter.tokenGeneration = 0;
   }
 
   private void addWaiter(Scope scope, Waiter waiter, long nowNs) {

@@ -38,6 +38,9 @@ final class Scope extends TimerQueue.Element {
   /** Tokens that the issuer was asked for and has not delivered. */
   int requestedCount;
 
+  /** Grows whenever the scope's tokens become void, those that waiters hold included. */
+  int tokenGeneration;
+
   /** Whether the next request has to report this scope. */
   boolean dirty;
 
@@ -197,6 +200,7 @@ final class Scope extends TimerQueue.Element {
   }
 
   void dropTokens() {
+    tokenGeneration++;
     dueTokenCount = 0;
     futureTokensNs.clear();
   }

@@ -26,6 +26,9 @@ final class Waiter extends IndexedHeap.Element implements PermitSource.Ticket {
   /** If set, this holds a token of each scope from here up to, but without, {@code queueScope}. */
   @Nullable Scope innermostScope;
 
+  /** The sum of the token generations of those scopes when it took their tokens. */
+  int tokenGeneration;
+
   private final PermitScheduler scheduler;
 
   Waiter(

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import dev.surety.core.schedule.PermitTransport;
+import dev.surety.node.PeerServices;
 import dev.surety.protocol.PermitSyncReply;
 import dev.surety.protocol.PermitSyncRequest;
 import dev.surety.raft.PeerNetwork;
@@ -24,7 +25,6 @@ import org.slf4j.LoggerFactory;
  */
 final class PeerTransport implements PermitTransport {
   private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
-  private static final int SERVICE_ID = 40;
   private static final Duration TIMEOUT = Duration.ofMillis(500);
 
   private final PeerNetwork network;
@@ -42,7 +42,7 @@ final class PeerTransport implements PermitTransport {
 
   void serveRequests(BiFunction<String, PermitSyncRequest, PermitSyncReply> handler) {
     network.registerHandler(
-        SERVICE_ID,
+        PeerServices.PERMITS,
         (senderId, bytes) ->
             CompletableFuture.supplyAsync(
                     () ->
@@ -69,7 +69,7 @@ final class PeerTransport implements PermitTransport {
     startCall(
         () ->
             network
-                .sendRequest(nodeId, SERVICE_ID, request.toByteArray(), TIMEOUT)
+                .sendRequest(nodeId, PeerServices.PERMITS, request.toByteArray(), TIMEOUT)
                 .thenApply(bytes -> parseMessage(PermitSyncReply.parser(), bytes)),
         PermitSyncReply.getDefaultInstance(),
         onReply);

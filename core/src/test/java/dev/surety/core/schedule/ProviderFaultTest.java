@@ -1,0 +1,185 @@
+package dev.surety.core.schedule;
+
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_APPLIED;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_MISCONFIGURED;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_THROTTLED;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_UNKNOWN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.surety.core.schedule.ProviderStatus.BreakerState;
+import dev.surety.core.schedule.SimulatedLanes.Lane;
+import dev.surety.core.schedule.SimulatedLanes.Reply;
+import dev.surety.protocol.Evidence;
+import dev.surety.protocol.RefusalScope;
+import dev.surety.protocol.WaitReason;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ProviderFaultTest extends SchedulingFixture {
+  private static final Reply APPLIED = new Reply(EVIDENCE_KIND_APPLIED, 0.05);
+  private static final Reply SERVER_ERROR = new Reply(EVIDENCE_KIND_UNKNOWN, 0.01);
+  private static final Reply TIMEOUT = new Reply(EVIDENCE_KIND_UNKNOWN, 2);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8, 20_000})
+  void outageGetsSingleProbesAndEndsWithoutABurst(int targetCount) {
+    startCluster(3, createProvider(200));
+    List<Lane> backlog = lanes.addBacklog(20_000, 3);
+    backlog.forEach(lane -> lane.target = "t" + random.nextInt(targetCount));
+    time.runFor(2);
+    lanes.provider = request -> SERVER_ERROR;
+    time.runFor(1);
+
+    assertThat(runFor(29).getPeakConcurrency()).isEqualTo(1);
+    assertThat(lanes.log.countCalls(EVIDENCE_KIND_UNKNOWN)).isLessThan(100);
+    assertThat(backlog.get(10_000).ticket.getWaitReason())
+        .isEqualTo(WaitReason.WAIT_REASON_CIRCUIT_OPEN);
+    assertThat(getStatus(1).breakerState())
+        .isEqualTo(targetCount == 1 ? BreakerState.CLOSED : BreakerState.OPEN);
+    lanes.provider = request -> APPLIED;
+    time.runFor(2.2);
+    assertThat(runFor(20).countCalls()).isGreaterThan((int) (0.98 * 20 * 200));
+    assertThat(getStatus(1).breakerState()).isEqualTo(BreakerState.CLOSED);
+    assertThat(lanes.log.getPeakCount(1)).isLessThanOrEqualTo(200);
+  }
+
+  @Test
+  void providerWithoutALimitRecoversFromAnOutageAcrossAFailover() {
+    startCluster(3, createProvider());
+    lanes.provider = request -> SERVER_ERROR;
+    List<Lane> arrivals = lanes.addArrivals(500, 10, 3);
+    time.runFor(5);
+    cluster.electLeader(2);
+
+    assertThat(runFor(5).countCalls()).isBetween(5, 25);
+    lanes.provider = request -> APPLIED;
+    time.runFor(12);
+    assertThat(arrivals).allMatch(lane -> lane.remainingCount == 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20_000})
+  void timeoutsThatEndTogetherAfterABurstOpenNoBreaker(int targetCount) {
+    startCluster(1, createProvider());
+    lanes.provider = request -> random.nextInt(100) == 0 ? TIMEOUT : APPLIED;
+    lanes.addBacklog(20_000, 1).forEach(lane -> lane.target = "t" + random.nextInt(targetCount));
+    lanes.addArrivals(1, 5, 1);
+    time.runFor(1.5);
+    int queuedCount = lanes.queuedCount;
+    time.runFor(5);
+
+    assertThat(lanes.log.countCalls(EVIDENCE_KIND_UNKNOWN)).isGreaterThan(100);
+    assertThat(lanes.queuedCount).isEqualTo(queuedCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void deadTargetGetsProbesAndOthersGetTheBudget(boolean hangs) {
+    startCluster(3, createProvider(200));
+    Reply failure = hangs ? TIMEOUT : SERVER_ERROR;
+    lanes.provider = request -> request.target().equals("dead") ? failure : APPLIED;
+    lanes.addBacklog(5000, 3).forEach(lane -> lane.target = "dead");
+    time.runFor(6);
+    assertThat(getStatus(0).breakerState()).isEqualTo(BreakerState.CLOSED);
+    lanes.addBacklog(5000, 3);
+
+    assertThat(runFor(10).countCalls(EVIDENCE_KIND_APPLIED)).isGreaterThan(1930);
+  }
+
+  @Test
+  void doubtsOfManyDeadTargetsLeaveHalfOfTheBudget() {
+    startCluster(3, createProvider(200));
+    lanes.maxBackoffSeconds = 0.1;
+    lanes.provider = request -> request.target().startsWith("dead") ? SERVER_ERROR : APPLIED;
+    for (Lane lane : lanes.addBacklog(10_000, 3)) {
+      lane.target = random.nextInt(5) == 0 ? "dead-" + lane.stream : lane.stream;
+    }
+
+    // First sends get 100 a second, and four in five of them go to a live target.
+    assertThat(runFor(30).countCalls(EVIDENCE_KIND_APPLIED)).isGreaterThan(30 * 75);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200,100,1000", "200,100,0", "200,180,1000", "1000,20,1000", "0,100,1000"})
+  void rateAdaptsToALowerRealLimit(int configuredRate, int realRate, long retryAfterMs) {
+    startCluster(3, configuredRate == 0 ? createProvider() : createProvider(configuredRate));
+    lanes.provider = new TokenBucketProvider(time, realRate, retryAfterMs);
+    lanes.addBacklog(40_000, 3);
+    time.runFor(30);
+    CallLog calls = runFor(120);
+
+    assertThat(calls.countCalls(EVIDENCE_KIND_APPLIED)).isGreaterThan((int) (0.9 * 120 * realRate));
+    assertThat(calls.countCalls(EVIDENCE_KIND_THROTTLED)).isLessThan(calls.countCalls() / 50);
+  }
+
+  @Test
+  void rateClimbsBackWhenTheRealLimitRises() {
+    startCluster(3, createProvider(200));
+    var provider = new TokenBucketProvider(time, 50, 1000);
+    lanes.provider = provider;
+    lanes.addBacklog(20_000, 3);
+    time.runFor(30);
+    assertThat(getStatus(1).effectiveLimitPerSecond()).isBetween(30.0, 80.0);
+    provider.ratePerSecond = 200;
+    time.runFor(50);
+
+    assertThat(runFor(5).countCalls(EVIDENCE_KIND_APPLIED)).isGreaterThan(980);
+    assertThat(getStatus(1).effectiveLimitPerSecond()).isEqualTo(200);
+  }
+
+  @Test
+  void retryAfterStopsEveryNodeAndSurvivesAFailover() {
+    startCluster(3, createProvider(200));
+    lanes.addBacklog(5000, 3);
+    time.runFor(2);
+    Evidence throttled =
+        Evidence.newBuilder().setKind(EVIDENCE_KIND_THROTTLED).setRetryAfterMs(10_000).build();
+    lanes.provider =
+        request -> {
+          lanes.provider = next -> APPLIED;
+          return new Reply(throttled, 0.001);
+        };
+    time.runFor(0.05);
+    time.schedule(3, () -> cluster.electLeader(1));
+
+    assertThat(runFor(9.9).countCalls()).isZero();
+    assertThat(runFor(2).countCalls()).isGreaterThan(250);
+  }
+
+  @Test
+  void throttledTargetDoesNotSlowTheOthers() {
+    startCluster(3, createProvider(200));
+    Evidence.Builder throttled =
+        Evidence.newBuilder().setKind(EVIDENCE_KIND_THROTTLED).setRetryAfterMs(5000);
+    var refusal = new Reply(throttled.setScope(RefusalScope.REFUSAL_SCOPE_TARGET).build(), 0.01);
+    lanes.provider = request -> request.target().equals("hot") ? refusal : APPLIED;
+    lanes.addBacklog(6000, 3).forEach(lane -> lane.target = random.nextBoolean() ? "hot" : "cold");
+    CallLog calls = runFor(10);
+
+    assertThat(calls.countCalls(EVIDENCE_KIND_APPLIED)).isGreaterThan(1950);
+    assertThat(calls.countCalls(EVIDENCE_KIND_THROTTLED)).isLessThan(20);
+  }
+
+  @Test
+  void misconfiguredAccountGetsProbesUntilItIsRepaired() {
+    startCluster(3, createProvider(200));
+    var refusal = new Reply(EVIDENCE_KIND_MISCONFIGURED, 0.01);
+    lanes.provider = request -> request.account().equals("rotated") ? refusal : APPLIED;
+    List<Lane> rotated = lanes.addBacklog(600, 3);
+    rotated.forEach(lane -> lane.account = "rotated");
+    List<Lane> others = lanes.addArrivals(100, 29, 3);
+
+    assertThat(runFor(30).countCalls(EVIDENCE_KIND_MISCONFIGURED)).isBetween(30, 80);
+    assertThat(SimulatedLanes.getLatencyQuantile(others, 0.99)).isLessThan(0.1);
+    assertThat(getStatus(2).misconfiguredAccounts()).containsExactly("rotated");
+    assertThat(rotated.get(300).ticket.getWaitReason())
+        .isEqualTo(WaitReason.WAIT_REASON_MISCONFIGURED);
+    lanes.provider = request -> APPLIED;
+    time.runFor(6);
+    assertThat(rotated).allMatch(lane -> lane.remainingCount == 0);
+    assertThat(getStatus(2).misconfiguredAccounts()).isEmpty();
+  }
+}
