@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 class FairQueueTest {
   private static final long NO_DEADLINE = Long.MAX_VALUE;
 
-  private final PermitScheduler scheduler = new PermitScheduler(new VirtualTime(), new ReportQueue());
+  private final PermitScheduler scheduler =
+      new PermitScheduler(new VirtualTime(), new ReportQueue());
   private final FairQueue queue = new FairQueue();
 
   @Test

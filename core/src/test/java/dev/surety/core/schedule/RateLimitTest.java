@@ -41,7 +41,9 @@ class RateLimitTest extends SchedulingFixture {
     lanes.addBacklog(5000, 3);
     lanes.commitSeconds =
         nodeIndex ->
-            nodeIndex == 1 && time.getSeconds() > 5 ? Math.max(0.002, 9 - time.getSeconds()) : 0.002;
+            nodeIndex == 1 && time.getSeconds() > 5
+                ? Math.max(0.002, 9 - time.getSeconds())
+                : 0.002;
     time.runFor(15);
 
     assertThat(lanes.log.getPeakCount(1)).isLessThanOrEqualTo(200);

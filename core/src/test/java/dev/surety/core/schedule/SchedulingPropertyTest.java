@@ -68,7 +68,8 @@ class SchedulingPropertyTest {
       injectClusterFault(fixture);
       fixture.cluster.getNode(random.nextInt(NODE_COUNT)).setPaused(random.nextInt(4) == 0);
       if (random.nextInt(3) == 0) {
-        ProviderDefinition.Builder provider = drawProvider(random).setPaused(random.nextInt(5) == 0);
+        ProviderDefinition.Builder provider =
+            drawProvider(random).setPaused(random.nextInt(5) == 0);
         fixture.cluster.setProvider(provider.addPausedAccounts("a" + random.nextInt(6)).build());
       }
       double failureProbability = random.nextInt(3) / 2.0;
@@ -128,7 +129,8 @@ class SchedulingPropertyTest {
     switch (random.nextInt(6)) {
       case 0 -> fixture.cluster.electLeader(random.nextInt(-1, NODE_COUNT));
       case 1 -> fixture.cluster.electLeader(random.nextInt(NODE_COUNT));
-      case 2 -> fixture.cluster.getNode(random.nextInt(NODE_COUNT)).setIsolated(random.nextBoolean());
+      case 2 ->
+          fixture.cluster.getNode(random.nextInt(NODE_COUNT)).setIsolated(random.nextBoolean());
       case 3 -> fixture.cluster.lossProbability = random.nextBoolean() ? 0.02 : 0;
       default -> {}
     }
