@@ -11,6 +11,7 @@ import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.Sender;
+import dev.surety.simulation.LegalContracts;
 import dev.surety.simulation.explore.World.Item;
 import dev.surety.simulation.explore.World.KeyRecord;
 import dev.surety.simulation.explore.World.Message;
@@ -60,6 +61,13 @@ public final class Explorer {
     provider =
         ProviderDefinition.newBuilder().setContract(contract).setDoubtTimeoutMs(1L << 40).build();
     providerModel = new ProviderModel(contract);
+  }
+
+  /** The rules ignore enforces_deadline, which only changes how the leader learns of a lapse. */
+  public static List<Contract> listContracts() {
+    return LegalContracts.listContracts(100_000, 5_000, 5_000).stream()
+        .filter(contract -> !contract.getEnforcesDeadline())
+        .toList();
   }
 
   public Result explore() {

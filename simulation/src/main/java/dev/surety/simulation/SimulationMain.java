@@ -1,0 +1,64 @@
+package dev.surety.simulation;
+
+import dev.surety.protocol.Contract;
+import dev.surety.simulation.cluster.SimulatedCluster;
+import dev.surety.simulation.explore.Explorer;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+
+/** Runs many seeds, or a deeper exploration than the tests do. Exits with 1 on a violation. */
+public final class SimulationMain {
+  private static final String USAGE =
+      "Usage: bin/simulate seeds FIRST_SEED SEED_COUNT\n"
+          + "       bin/simulate explore ATTEMPT_COUNT MESSAGE_COUNT";
+
+  private final Map<String, Long> totals = new ConcurrentSkipListMap<>();
+  private final AtomicLong violationCount = new AtomicLong();
+
+  private SimulationMain() {}
+
+  public static void main(String[] arguments) {
+    if (!String.join(" ", arguments).matches("(seeds|explore) [0-9]{1,9} [0-9]{1,9}")) {
+      System.err.println(USAGE);
+      System.exit(2);
+    }
+    int first = Integer.parseInt(arguments[1]);
+    int second = Integer.parseInt(arguments[2]);
+    var run = new SimulationMain();
+    if (arguments[0].equals("seeds")) {
+      LongStream.range(first, (long) first + second).parallel().forEach(run::runSeed);
+    } else {
+      var bounds = new Explorer.Bounds(first, second);
+      Explorer.listContracts().parallelStream().forEach(contract -> run.explore(contract, bounds));
+    }
+    System.out.println(run.violationCount + " violations; " + run.totals);
+    System.exit(run.violationCount.get() == 0 ? 0 : 1);
+  }
+
+  private void runSeed(long seed) {
+    totals.merge("seeds", 1L, Long::sum);
+    try {
+      SimulatedCluster.Result result = SimulatedCluster.runSeed(seed);
+      totals.merge("steps", result.stepCount(), Long::sum);
+      result.counts().forEach((name, count) -> totals.merge(name, count, Long::sum));
+    } catch (AssertionError e) {
+      violationCount.incrementAndGet();
+      System.out.println(String.valueOf(e.getMessage()).replaceAll("\\s+", " "));
+      if (e.getCause() instanceof RuntimeException cause) {
+        cause.printStackTrace(System.out);
+      }
+    }
+  }
+
+  private void explore(Contract contract, Explorer.Bounds bounds) {
+    Explorer.Result result = new Explorer(contract, bounds).explore();
+    totals.merge("contracts", 1L, Long::sum);
+    totals.merge("states", (long) result.stateCount(), Long::sum);
+    if (result.violation() != null) {
+      violationCount.incrementAndGet();
+    }
+    System.out.println(contract.toString().replace('\n', ' ') + result);
+  }
+}

@@ -1,0 +1,159 @@
+package dev.surety.simulation.cluster;
+
+import static dev.surety.simulation.cluster.PromiseChecker.require;
+
+import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.StreamKeys;
+import dev.surety.core.state.Table;
+import dev.surety.core.store.BaseStore;
+import dev.surety.core.store.Key;
+import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.StreamRecord;
+import dev.surety.sdk.StateKey;
+import dev.surety.simulation.cluster.SimulatedProcessors.Order;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Checks a cluster that has settled: every event was processed once, and the replicas agree. */
+final class FinalChecker {
+  private static final List<Table> WORK_INDEXES =
+      List.of(
+          Table.OPEN_OBLIGATIONS,
+          Table.LANES,
+          Table.SUPERSEDE_KEYS,
+          Table.BEHIND_STREAMS,
+          Table.FAILURES,
+          Table.TIMERS,
+          Table.DUE_TIMERS);
+
+  private final SimulatedCluster cluster;
+  private final PromiseChecker checker;
+
+  FinalChecker(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    checker = cluster.checker;
+  }
+
+  /** Returns the indexes that still list work. */
+  List<Table> listNonEmptyIndexes() {
+    checker.machines.forEach(machine -> machine.flushChanges());
+    return WORK_INDEXES.stream()
+        .filter(table -> checker.stores.stream().anyMatch(store -> !isEmpty(store, table)))
+        .toList();
+  }
+
+  void checkStream(String stream, boolean rebuilt) {
+    List<StreamRecord> records = checker.getRecords(stream);
+    Set<String> eventIds = new HashSet<>();
+    long nonceSum = 0;
+    long missingTimerCount = 0;
+    long missingEchoCount = 0;
+    for (int offset = 0; offset < records.size(); offset++) {
+      StreamRecord record = records.get(offset);
+      require(!record.hasEvent() || eventIds.add(record.getEvent().getId()), "repeated id", record);
+      if (hasType(record, SimulatedProcessors.ORDER_TYPE)) {
+        Order order = Order.decode(record.getEvent().getData());
+        require(
+            countObligations(records, offset) == order.effects().size(),
+            "obligation count",
+            record);
+        missingTimerCount += order.timerMs() >= 0 ? 1 : 0;
+        missingEchoCount += order.emitsEcho() ? 1 : 0;
+      } else if (record.hasObligationRecorded()) {
+        nonceSum +=
+            Long.parseLong(
+                record.getObligationRecorded().getRequest().getPayloadJson().toStringUtf8());
+      }
+      missingTimerCount -= record.hasTimerFired() ? 1 : 0;
+      missingEchoCount -= hasType(record, SimulatedProcessors.ECHO_TYPE) ? 1 : 0;
+    }
+    require(
+        missingTimerCount == 0 && missingEchoCount == 0, "timers or emitted events differ", stream);
+    require(
+        rebuilt
+            || nonceSum
+                == getStateValue(
+                    stream, SimulatedProcessors.MAIN_ID, SimulatedProcessors.NONCE_SUM),
+        "state and obligations come from different tries",
+        stream);
+    checkOffsetHash(
+        stream,
+        SimulatedProcessors.MAIN_ID,
+        record -> record.hasTimerFired() || hasType(record, SimulatedProcessors.ORDER_TYPE));
+    checkOffsetHash(
+        stream,
+        SimulatedProcessors.FOLLOWER_ID,
+        record -> record.hasObligationSettled() || hasType(record, SimulatedProcessors.ECHO_TYPE));
+  }
+
+  /** Returns a hash of all stores, which a second run of the seed has to reproduce. */
+  int checkReplicas() {
+    int hash = 0;
+    for (int index = 0; index < Scenario.PARTITION_COUNT; index++) {
+      checker.machines.get(index).flushChanges();
+      List<String> expected = dumpStore(checker.stores.get(index));
+      hash = hash * 31 + expected.hashCode();
+      for (SimulatedNode node : cluster.nodes) {
+        node.getProcess().getPartition(index).flushChanges();
+        node.disks.get(index).completeWrites();
+        require(dumpStore(node.disks.get(index)).equals(expected), "replica differs", node.id);
+      }
+    }
+    return hash;
+  }
+
+  private void checkOffsetHash(String stream, String processorId, Predicate<StreamRecord> filter) {
+    long expected = 0;
+    List<StreamRecord> records = checker.getRecords(stream);
+    for (int offset = 0; offset < records.size(); offset++) {
+      if (filter.test(records.get(offset))) {
+        expected = SimulatedProcessors.addOffset(expected, offset);
+      }
+    }
+    require(
+        getStateValue(stream, processorId, SimulatedProcessors.OFFSET_HASH) == expected,
+        "a processor did not see each event once, in order",
+        processorId + " on " + stream);
+  }
+
+  private long getStateValue(String stream, String processorId, StateKey<Long> key) {
+    PartitionState state = checker.getState(stream);
+    var keys = new StreamKeys(stream);
+    Checkpoint checkpoint = state.findCheckpoint(keys, processorId);
+    return checkpoint == null
+        ? 0
+        : state.getProcessorState(keys, checkpoint).stream()
+            .filter(entry -> entry.getKey().equals(key.name()))
+            .mapToLong(entry -> Long.parseLong(entry.getValueJson().toStringUtf8()))
+            .sum();
+  }
+
+  private static long countObligations(List<StreamRecord> records, long sourceOffset) {
+    return records.stream()
+        .filter(StreamRecord::hasObligationRecorded)
+        .filter(record -> record.getObligationRecorded().getSourceOffset() == sourceOffset)
+        .count();
+  }
+
+  private static boolean hasType(StreamRecord record, String type) {
+    return record.getEvent().getType().equals(type);
+  }
+
+  private static boolean isEmpty(BaseStore store, Table table) {
+    Key prefix = table.createKey();
+    return store.scan(prefix.getBytes(), prefix.getPrefixEnd().getBytes(), 1).isEmpty();
+  }
+
+  private static List<String> dumpStore(BaseStore store) {
+    return store.scan(new byte[0], new byte[] {(byte) 0xff}, Integer.MAX_VALUE).stream()
+        .map(
+            entry ->
+                HexFormat.of().formatHex(entry.key())
+                    + ":"
+                    + HexFormat.of().formatHex(entry.value()))
+        .toList();
+  }
+}

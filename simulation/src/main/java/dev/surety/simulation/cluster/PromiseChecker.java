@@ -1,0 +1,243 @@
+package dev.surety.simulation.cluster;
+
+import dev.surety.core.effect.Contracts;
+import dev.surety.core.port.ProviderCall;
+import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.StateMachine;
+import dev.surety.core.state.StateObserver;
+import dev.surety.core.state.StreamKeys;
+import dev.surety.core.store.MemoryStore;
+import dev.surety.protocol.AppendRequest;
+import dev.surety.protocol.AppendResponse;
+import dev.surety.protocol.CallKind;
+import dev.surety.protocol.CommandBatch;
+import dev.surety.protocol.Contract;
+import dev.surety.protocol.ObligationId;
+import dev.surety.protocol.ObligationRecorded;
+import dev.surety.protocol.ObligationSettled;
+import dev.surety.protocol.OpenObligation;
+import dev.surety.protocol.Outcome;
+import dev.surety.protocol.Rate;
+import dev.surety.protocol.ReadResponse;
+import dev.surety.protocol.StreamHash;
+import dev.surety.protocol.StreamRecord;
+import dev.surety.simulation.Promises;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the promises at each commit, request, effect and response. It follows the committed logs
+ * with replicas of its own, which never crash.
+ */
+final class PromiseChecker {
+  private static final class Tracked {
+    final ObligationRecorded recorded;
+    int sendCount;
+    int effectCount;
+    boolean rejected;
+    @Nullable ObligationSettled settled;
+
+    Tracked(ObligationRecorded recorded) {
+      this.recorded = recorded;
+    }
+  }
+
+  final List<MemoryStore> stores = new ArrayList<>();
+  final List<StateMachine> machines = new ArrayList<>();
+
+  private final Scenario scenario;
+  private final Map<String, List<StreamRecord>> streams = new HashMap<>();
+  private final Map<ObligationId, Tracked> obligations = new HashMap<>();
+  private final Map<String, Deque<Long>> recentCalls = new HashMap<>();
+  private final Set<String> idempotencyKeys = new HashSet<>();
+  private final Map<List<String>, Long> lastEffectOffsets = new HashMap<>();
+  private final Map<String, Long> acknowledgedEndOffsets = new HashMap<>();
+
+  PromiseChecker(Scenario scenario) {
+    this.scenario = scenario;
+    for (int index = 0; index < Scenario.PARTITION_COUNT; index++) {
+      stores.add(new MemoryStore());
+      machines.add(new StateMachine(stores.getLast()));
+    }
+  }
+
+  static void require(boolean condition, String message, Object subject) {
+    if (!condition) {
+      throw new AssertionError(message + ": " + subject);
+    }
+  }
+
+  PartitionState getState(String stream) {
+    return machines.get(StreamHash.getPartition(stream, Scenario.PARTITION_COUNT)).getState();
+  }
+
+  List<StreamRecord> getRecords(String stream) {
+    return streams.computeIfAbsent(stream, ignored -> new ArrayList<>());
+  }
+
+  long getAcknowledgedEndOffset(String stream) {
+    return acknowledgedEndOffsets.getOrDefault(stream, 0L);
+  }
+
+  void checkCommit(int partition, CommandBatch batch) {
+    StateMachine machine = machines.get(partition);
+    List<String> changedStreams = new ArrayList<>();
+    machine.applyBatch(
+        machine.getState().getAppliedIndex() + 1,
+        batch,
+        new StateObserver() {
+          @Override
+          public void onStreamChanged(String stream, boolean behind) {
+            changedStreams.add(stream);
+          }
+        });
+    for (String stream : changedStreams) {
+      var keys = new StreamKeys(stream);
+      List<StreamRecord> records = getRecords(stream);
+      while (records.size() < machine.getState().getHead(keys).getNextOffset()) {
+        StreamRecord record = machine.getState().getRecord(keys, records.size());
+        checkRecord(new ObligationId(stream, records.size()), record);
+        records.add(record);
+      }
+    }
+  }
+
+  /** Each send needs an attempt of its own that is already committed. */
+  void checkRequest(ProviderCall call) {
+    Tracked tracked = getTracked(call.id());
+    if (call.kind() == CallKind.CALL_KIND_SEND) {
+      OpenObligation open =
+          getState(call.id().stream())
+              .findOpenObligation(new StreamKeys(call.id().stream()), call.id().offset());
+      var history =
+          open != null ? open.getHistory() : Objects.requireNonNull(tracked.settled).getHistory();
+      require(
+          ++tracked.sendCount <= history.getAttemptCount(), "send without an attempt", call.id());
+    }
+    require(
+        call.obligation().getRequest().equals(tracked.recorded.getRequest())
+            && call.obligation().getIdempotencyKey().equals(tracked.recorded.getIdempotencyKey()),
+        "the request differs from the obligation",
+        call.id());
+  }
+
+  /** No window of one period may hold more calls than the limit and a tenth, plus one a node. */
+  void checkRate(ProviderCall call, long nowNs) {
+    if (call.provider().getLimit().hasRate()) {
+      Rate rate = call.provider().getLimit().getRate();
+      Deque<Long> startTimesNs =
+          recentCalls.computeIfAbsent(call.provider().getName(), name -> new ArrayDeque<>());
+      startTimesNs.addLast(nowNs);
+      while (startTimesNs.getFirst() <= nowNs - rate.getPeriodMs() * Timeline.NS_PER_MS) {
+        startTimesNs.removeFirst();
+      }
+      long maxCount = rate.getRequestCount() * 11 / 10 + Scenario.NODE_COUNT;
+      require(startTimesNs.size() <= maxCount, "burst above the rate limit", startTimesNs.size());
+    }
+  }
+
+  void recordRejection(ProviderCall call) {
+    getTracked(call.id()).rejected = true;
+  }
+
+  void checkEffect(ProviderCall call) {
+    ObligationId id = call.id();
+    Tracked tracked = getTracked(id);
+    require(++tracked.effectCount == 1, "duplicate effect", id);
+    if (tracked.settled != null) {
+      Outcome outcome = tracked.settled.getOutcome();
+      require(Promises.isTrueOutcome(outcome, 1), "effect after " + outcome.getCause(), id);
+    }
+    var request = tracked.recorded.getRequest();
+    Long previousOffset =
+        lastEffectOffsets.put(
+            List.of(id.stream(), request.getProvider(), request.getTarget()), id.offset());
+    require(previousOffset == null || previousOffset < id.offset(), "reordered effect", id);
+  }
+
+  void checkAcknowledgement(String stream, AppendRequest request, AppendResponse response) {
+    for (int index = 0; index < request.getEventsCount(); index++) {
+      long offset = response.getOffsets(index);
+      require(
+          offset < getRecords(stream).size()
+              && getRecords(stream).get((int) offset).getEvent().equals(request.getEvents(index)),
+          "acknowledged event is not at its offset",
+          request.getEvents(index).getId());
+      acknowledgedEndOffsets.merge(stream, offset + 1, Math::max);
+    }
+  }
+
+  void checkRead(String stream, long minEndOffset, ReadResponse response) {
+    require(response.getEndOffset() >= minEndOffset, "stale read", stream);
+    for (int index = 0; index < response.getRecordsCount(); index++) {
+      StreamRecord expected = getRecords(stream).get((int) response.getFirstOffset() + index);
+      StreamRecord actual = response.getRecords(index);
+      require(
+          expected.getBodyCase() == actual.getBodyCase()
+              && expected.getEvent().equals(actual.getEvent()),
+          "read differs from the log",
+          stream);
+    }
+  }
+
+  private void checkRecord(ObligationId id, StreamRecord record) {
+    if (record.hasObligationRecorded()) {
+      ObligationRecorded recorded = record.getObligationRecorded();
+      require(idempotencyKeys.add(recorded.getIdempotencyKey()), "idempotency key is reused", id);
+      obligations.put(id, new Tracked(recorded));
+    } else if (record.hasObligationSettled()) {
+      ObligationSettled settled = record.getObligationSettled();
+      checkOutcome(
+          new ObligationId(id.stream(), settled.getObligationOffset()),
+          settled,
+          record.getTimeMs());
+    }
+  }
+
+  private void checkOutcome(ObligationId id, ObligationSettled settled, long timeMs) {
+    Tracked tracked = getTracked(id);
+    require(tracked.settled == null, "second outcome", id);
+    tracked.settled = settled;
+    Outcome outcome = settled.getOutcome();
+    require(Promises.isTrueOutcome(outcome, tracked.effectCount), "untrue outcome", settled);
+    boolean justified =
+        switch (outcome.getCause()) {
+          case CAUSE_NONE, CAUSE_CANCELLED -> true;
+          case CAUSE_SUPERSEDED -> !tracked.recorded.getRequest().getSupersedeKey().isEmpty();
+          case CAUSE_DEADLINE ->
+              tracked.recorded.hasExpiresAtMs()
+                  && timeMs >= tracked.recorded.getExpiresAtMs() - 2 * scenario.maxClockOffsetMs();
+          case CAUSE_INVALID, CAUSE_DECLINED -> tracked.rejected;
+          case CAUSE_OUTCOME_UNKNOWN ->
+              !scenario.resolvable() || !canResolveDoubt(settled.getProvider());
+          case UNRECOGNIZED -> false;
+        };
+    require(justified, "unjustified outcome", settled);
+  }
+
+  private boolean canResolveDoubt(String providerName) {
+    Contract contract =
+        scenario.providers().stream()
+            .filter(provider -> provider.getName().equals(providerName))
+            .findFirst()
+            .orElseThrow()
+            .getContract();
+    return contract.hasKeyRetentionMs() || Contracts.canProveAbsenceByLookup(contract);
+  }
+
+  private Tracked getTracked(ObligationId id) {
+    Tracked tracked = obligations.get(id);
+    if (tracked == null) {
+      throw new AssertionError("obligation is not recorded: " + id);
+    }
+    return tracked;
+  }
+}

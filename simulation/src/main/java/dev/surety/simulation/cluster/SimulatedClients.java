@@ -1,0 +1,136 @@
+package dev.surety.simulation.cluster;
+
+import dev.surety.protocol.AppendRequest;
+import dev.surety.protocol.Event;
+import dev.surety.protocol.OperatorRequest;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.ReadRequest;
+import dev.surety.protocol.StreamHash;
+import dev.surety.simulation.cluster.SimulatedProcessors.Effect;
+import dev.surety.simulation.cluster.SimulatedProcessors.Order;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Clients that append until they are acknowledged and read, and an operator who cancels. */
+final class SimulatedClients {
+  static final List<String> STREAMS = List.of("a", "b", "c", "d", "project/é");
+
+  private final SimulatedCluster cluster;
+  private final Timeline timeline;
+  private final Set<AppendRequest> unacknowledged = new HashSet<>();
+  private int eventCount;
+
+  SimulatedClients(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    timeline = cluster.timeline;
+    long intervalMs = cluster.scenario.faultDurationMs() / 20;
+    timeline.repeatWhile(cluster::hasFaults, intervalMs, this::appendEvents);
+    timeline.repeatWhile(cluster::hasFaults, intervalMs, this::readStream);
+    timeline.repeatWhile(cluster::hasFaults, intervalMs * 2, this::cancelObligation);
+  }
+
+  boolean hasUnacknowledgedAppend() {
+    return !unacknowledged.isEmpty();
+  }
+
+  private void appendEvents() {
+    AppendRequest.Builder builder = AppendRequest.newBuilder();
+    for (int count = timeline.drawChance(0.2) ? 3 : 1; count > 0; count--) {
+      builder.addEvents(
+          Event.newBuilder()
+              .setId("event-" + eventCount++)
+              .setType(SimulatedProcessors.ORDER_TYPE)
+              .setData(drawOrder().encode()));
+    }
+    AppendRequest request = builder.build();
+    unacknowledged.add(request);
+    sendUntilAcknowledged(timeline.drawItem(STREAMS), request);
+  }
+
+  private void sendUntilAcknowledged(String stream, AppendRequest append) {
+    if (!unacknowledged.contains(append)) {
+      return;
+    }
+    sendRequest(
+        PartitionRequest.newBuilder().setStream(stream).setAppend(append),
+        response -> {
+          if (response.hasAppend() && !cluster.drawFault(0.1)) {
+            cluster.checker.checkAcknowledgement(stream, append, response.getAppend());
+            unacknowledged.remove(append);
+          }
+        });
+    timeline.schedule(timeline.drawNs(400), () -> sendUntilAcknowledged(stream, append));
+  }
+
+  private void readStream() {
+    String stream = timeline.drawItem(STREAMS);
+    long minEndOffset = cluster.checker.getAcknowledgedEndOffset(stream);
+    ReadRequest.Builder read =
+        ReadRequest.newBuilder()
+            .setFromOffset(timeline.random.nextLong(minEndOffset + 2))
+            .setLimit(5)
+            .setWaitMs(timeline.drawChance(0.5) ? 1_000 : 0);
+    sendRequest(
+        PartitionRequest.newBuilder().setStream(stream).setRead(read),
+        response -> {
+          if (response.hasRead()) {
+            cluster.checker.checkRead(stream, minEndOffset, response.getRead());
+          }
+        });
+  }
+
+  private void cancelObligation() {
+    String stream = timeline.drawItem(STREAMS);
+    long offset = cluster.checker.getAcknowledgedEndOffset(stream) + timeline.random.nextInt(3);
+    sendRequest(
+        PartitionRequest.newBuilder()
+            .setStream(stream)
+            .setOperator(OperatorRequest.newBuilder().setOperator("root").setCancelOffset(offset)),
+        response -> {});
+  }
+
+  /** Asks every node, so that a deposed leader is asked too. */
+  private void sendRequest(
+      PartitionRequest.Builder builder, Consumer<PartitionResponse> onResponse) {
+    PartitionRequest request = builder.build();
+    int index = StreamHash.getPartition(request.getStream(), Scenario.PARTITION_COUNT);
+    for (SimulatedNode node : cluster.nodes) {
+      NodeProcess process = node.getProcess();
+      process.post(
+          timeline.drawLatencyNs(),
+          () -> process.getPartition(index).handleRequest(request, onResponse));
+    }
+  }
+
+  private Order drawOrder() {
+    List<Effect> effects = new ArrayList<>();
+    for (int count = timeline.random.nextInt(3); count > 0; count--) {
+      effects.add(
+          new Effect(
+              timeline.drawItem(cluster.scenario.providers()).getName(),
+              "target-" + timeline.random.nextInt(2),
+              drawDurationMs(0.3),
+              drawDurationMs(0.05),
+              drawKey(0.15)));
+    }
+    return new Order(
+        effects,
+        drawKey(0.1),
+        timeline.drawItem(List.of(0, 0, 100, 1_000, 3_000)),
+        drawDurationMs(0.1),
+        timeline.drawChance(0.1),
+        timeline.drawChance(0.02));
+  }
+
+  private long drawDurationMs(double probability) {
+    return timeline.drawChance(probability) ? timeline.random.nextLong(4_000) : -1;
+  }
+
+  private String drawKey(double probability) {
+    return timeline.drawChance(probability) ? "key-" + timeline.random.nextInt(2) : "";
+  }
+}

@@ -1,0 +1,234 @@
+package dev.surety.simulation.cluster;
+
+import dev.surety.core.port.ProviderCall;
+import dev.surety.core.record.RecordEvents;
+import dev.surety.core.record.WireNames;
+import dev.surety.core.state.Table;
+import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.Outcome;
+import dev.surety.protocol.ProviderDefinition;
+import dev.surety.worker.host.LoadedProcessor;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Runs the production state machine, dispatcher, reconciler, scheduler and host logic from one
+ * seed: first under faults, with the promises checked at each step, then without, until every
+ * obligation has settled.
+ */
+public final class SimulatedCluster {
+  private static final long SETTLE_TIMEOUT_MS = 3_600_000;
+  private static final int WORKER_COUNT = 2;
+
+  /**
+   * @param storeHash covers every stored byte
+   * @param counts what happened, to show that a run tested something
+   */
+  public record Result(long stepCount, int storeHash, Map<String, Long> counts) {}
+
+  final Timeline timeline;
+  final Scenario scenario;
+  final PromiseChecker checker;
+  final List<SimulatedNode> nodes = new ArrayList<>();
+  final List<SimulatedLog> logs = new ArrayList<>();
+
+  private final List<SimulatedWorker> workers = new ArrayList<>();
+
+  /** Each version of a provider is an endpoint that knows nothing of the others' keys. */
+  private final Map<String, SimulatedProvider> endpoints = new LinkedHashMap<>();
+
+  private final boolean rebuilds;
+  private ClusterConfiguration configuration;
+  private int release = 1;
+  private boolean faults = true;
+
+  private SimulatedCluster(long seed) {
+    timeline = new Timeline(seed);
+    scenario = Scenario.draw(timeline);
+    checker = new PromiseChecker(scenario);
+    rebuilds = timeline.drawChance(0.3);
+    configuration =
+        ClusterConfiguration.newBuilder()
+            .setClusterId("cluster-" + seed)
+            .addAllProviders(scenario.providers())
+            .build();
+  }
+
+  /** Throws AssertionError, naming the seed, if a promise is broken. */
+  public static Result runSeed(long seed) {
+    try {
+      return new SimulatedCluster(seed).run();
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
+    }
+  }
+
+  boolean hasFaults() {
+    return faults;
+  }
+
+  boolean drawFault(double probability) {
+    return faults && timeline.drawChance(probability);
+  }
+
+  ClusterConfiguration getConfiguration() {
+    return configuration;
+  }
+
+  SimulatedNode getNode(String id) {
+    return nodes.stream().filter(node -> node.id.equals(id)).findFirst().orElseThrow();
+  }
+
+  SimulatedProvider getProvider(ProviderCall call) {
+    ProviderDefinition provider = call.provider();
+    return endpoints.computeIfAbsent(
+        provider.getName() + "@" + provider.getVersion(),
+        name -> new SimulatedProvider(this, provider.getContract()));
+  }
+
+  private Result run() {
+    for (int index = 0; index < Scenario.NODE_COUNT; index++) {
+      nodes.add(new SimulatedNode(this, "node-" + index));
+    }
+    for (int index = 0; index < Scenario.PARTITION_COUNT; index++) {
+      int partition = index;
+      logs.add(
+          new SimulatedLog(timeline, index, nodes, batch -> checker.checkCommit(partition, batch)));
+    }
+    deployRelease(1);
+    var clients = new SimulatedClients(this);
+    timeline.repeatWhile(
+        this::hasFaults, timeline.drawItem(List.of(300L, 1_000L, 3_000L)), this::injectFault);
+    timeline.runFor(scenario.faultDurationMs());
+
+    faults = false;
+    for (SimulatedNode node : nodes) {
+      node.isolated = false;
+      node.wallOffsetMs = 0;
+      node.restartIfDead();
+    }
+    deployRelease(SimulatedProcessors.LAST_RELEASE);
+    var finalChecker = new FinalChecker(this);
+    for (long waitedMs = 0; !hasSettled(clients, finalChecker); waitedMs += 2_000) {
+      List<Table> indexes = finalChecker.listNonEmptyIndexes();
+      PromiseChecker.require(waitedMs < SETTLE_TIMEOUT_MS, "work never settled in", indexes);
+      timeline.runFor(2_000);
+    }
+    SimulatedClients.STREAMS.forEach(stream -> finalChecker.checkStream(stream, rebuilds));
+    return new Result(timeline.getStepCount(), finalChecker.checkReplicas(), countRecords());
+  }
+
+  private boolean hasSettled(SimulatedClients clients, FinalChecker finalChecker) {
+    for (int index = 0; index < logs.size(); index++) {
+      var state = checker.machines.get(index).getState();
+      if (state.getConfiguration().getVersion() < configuration.getVersion()
+          || state.getBackfill() != null) {
+        return false;
+      }
+      for (SimulatedNode node : nodes) {
+        if (node.getProcess().getPartition(index).getAppliedIndex()
+            < logs.get(index).getCommitIndex()) {
+          return false;
+        }
+      }
+    }
+    return !clients.hasUnacknowledgedAppend() && finalChecker.listNonEmptyIndexes().isEmpty();
+  }
+
+  private void injectFault() {
+    SimulatedNode node = timeline.drawItem(nodes);
+    SimulatedWorker worker = timeline.drawItem(workers);
+    List<Runnable> injectors =
+        List.of(
+            () -> timeline.drawItem(logs).electLeader(),
+            () -> timeline.drawItem(logs).electLeader(),
+            () -> killNode(node),
+            () -> (timeline.drawChance(0.3) ? nodes : List.of(node)).forEach(this::killNode),
+            () -> node.getProcess().pause(),
+            () -> isolateNode(node),
+            () -> stepClock(node),
+            worker::evictHosts,
+            worker::timeOutConnection,
+            () -> deployRelease(release),
+            () -> deployRelease(Math.min(release + 1, SimulatedProcessors.LAST_RELEASE - 1)),
+            this::startOutage,
+            this::moveProvider);
+    timeline.drawItem(injectors).run();
+  }
+
+  private void killNode(SimulatedNode node) {
+    node.getProcess().kill();
+    timeline.schedule(
+        timeline.drawNs(timeline.drawChance(0.1) ? 30_000 : 1_500), node::restartIfDead);
+  }
+
+  private void isolateNode(SimulatedNode node) {
+    node.isolated = true;
+    timeline.schedule(timeline.drawNs(5_000), () -> node.isolated = false);
+  }
+
+  private void stepClock(SimulatedNode node) {
+    long maxOffsetMs = scenario.maxClockOffsetMs();
+    node.wallOffsetMs =
+        timeline.drawChance(0.3) ? 0 : timeline.random.nextLong(-maxOffsetMs, maxOffsetMs);
+  }
+
+  private void startOutage() {
+    long durationNs =
+        timeline.drawNs(timeline.drawChance(0.3) ? scenario.faultDurationMs() : 2_000);
+    if (!endpoints.isEmpty()) {
+      timeline.drawItem(List.copyOf(endpoints.values())).startOutage(durationNs);
+    }
+  }
+
+  private void moveProvider() {
+    ClusterConfiguration.Builder changed = configuration.toBuilder();
+    ProviderDefinition.Builder provider =
+        changed.getProvidersBuilder(timeline.random.nextInt(changed.getProvidersCount()));
+    provider.setVersion(provider.getVersion() + 1);
+    publishConfiguration(changed);
+  }
+
+  private void deployRelease(int newRelease) {
+    List<LoadedProcessor> processors =
+        SimulatedProcessors.loadRelease(newRelease, rebuilds, timeline);
+    if (newRelease != release || workers.isEmpty()) {
+      ClusterConfiguration.Builder changed = configuration.toBuilder().clearProcessors();
+      processors.forEach(processor -> changed.addProcessors(processor.definition()));
+      publishConfiguration(changed);
+    }
+    release = newRelease;
+    workers.forEach(SimulatedWorker::kill);
+    workers.clear();
+    for (int index = 0; index < WORKER_COUNT; index++) {
+      workers.add(new SimulatedWorker(this, processors));
+    }
+  }
+
+  private void publishConfiguration(ClusterConfiguration.Builder changed) {
+    configuration = changed.setVersion(configuration.getVersion() + 1).build();
+    for (SimulatedNode node : nodes) {
+      NodeProcess process = node.getProcess();
+      process.post(timeline.drawLatencyNs(), () -> process.offerConfiguration(configuration));
+    }
+  }
+
+  private Map<String, Long> countRecords() {
+    Map<String, Long> counts = new TreeMap<>();
+    for (String stream : SimulatedClients.STREAMS) {
+      for (var record : checker.getRecords(stream)) {
+        counts.merge(RecordEvents.getType(record), 1L, Long::sum);
+        if (record.hasObligationSettled()) {
+          Outcome outcome = record.getObligationSettled().getOutcome();
+          String name =
+              WireNames.getName(outcome.getKind()) + "/" + WireNames.getName(outcome.getCause());
+          counts.merge(outcome.getLate() ? name + "/late" : name, 1L, Long::sum);
+        }
+      }
+    }
+    return counts;
+  }
+}

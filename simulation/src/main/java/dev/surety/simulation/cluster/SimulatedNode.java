@@ -1,0 +1,37 @@
+package dev.surety.simulation.cluster;
+
+import dev.surety.core.store.MemoryStore;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A machine: its disks, its wall clock, its network link and its current process. */
+final class SimulatedNode {
+  final String id;
+  final List<SimulatedDisk> disks = new ArrayList<>();
+  long wallOffsetMs;
+  boolean isolated;
+
+  private final SimulatedCluster cluster;
+  private NodeProcess process;
+
+  SimulatedNode(SimulatedCluster cluster, String id) {
+    this.cluster = cluster;
+    this.id = id;
+    for (int index = 0; index < Scenario.PARTITION_COUNT; index++) {
+      disks.add(new SimulatedDisk(cluster.timeline, new MemoryStore()));
+    }
+    process = new NodeProcess(cluster, this);
+  }
+
+  /** Returns the latest process, which may be dead. */
+  NodeProcess getProcess() {
+    return process;
+  }
+
+  void restartIfDead() {
+    if (!process.isAlive()) {
+      disks.replaceAll(SimulatedDisk::reopen);
+      process = new NodeProcess(cluster, this);
+    }
+  }
+}

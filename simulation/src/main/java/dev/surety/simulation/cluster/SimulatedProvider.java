@@ -1,0 +1,156 @@
+package dev.surety.simulation.cluster;
+
+import dev.surety.core.port.ProviderCall;
+import dev.surety.protocol.CallKind;
+import dev.surety.protocol.Contract;
+import dev.surety.protocol.Evidence;
+import dev.surety.protocol.EvidenceKind;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * One endpoint of a provider. It does what its contract says and is as unhelpful as that allows.
+ */
+final class SimulatedProvider {
+  /** What became of a key, or with a prepare contract of one prepared object. */
+  private static final class Operation {
+    EvidenceKind state = EvidenceKind.EVIDENCE_KIND_ABSENT;
+    long visibleAtMs;
+    long prunedAtMs;
+    boolean errorCached;
+  }
+
+  private final SimulatedCluster cluster;
+  private final Timeline timeline;
+  private final Contract contract;
+  private final Map<String, Operation> operations = new HashMap<>();
+  private long outageEndNs;
+  private int preparedCount;
+
+  SimulatedProvider(SimulatedCluster cluster, Contract contract) {
+    this.cluster = cluster;
+    this.timeline = cluster.timeline;
+    this.contract = contract;
+  }
+
+  void startOutage(long durationNs) {
+    outageEndNs = timeline.getNowNs() + durationNs;
+  }
+
+  void receiveRequest(ProviderCall call, Consumer<Evidence> onReply) {
+    double ambiguity = cluster.scenario.ambiguityProbability();
+    boolean outage = cluster.hasFaults() && timeline.getNowNs() < outageEndNs;
+    if (cluster.drawFault(ambiguity / 3) || (outage && timeline.drawChance(0.8))) {
+      return;
+    }
+    // A provider that checks the deadline needs no other bound on a request's delay.
+    boolean unbounded =
+        contract.getEnforcesDeadline()
+            && contract.hasLookupLagMs()
+            && !contract.hasKeyRetentionMs();
+    long maxDelayMs = unbounded ? 10_000 : Scenario.REQUEST_LIFETIME_MS;
+    timeline.schedule(
+        timeline.drawNs(cluster.drawFault(ambiguity / 3) ? maxDelayMs : 20),
+        () -> {
+          Evidence.Builder reply = Evidence.newBuilder();
+          reply.setKind(handleRequest(call, reply));
+          if (!outage && !cluster.drawFault(ambiguity / 3)) {
+            onReply.accept(reply.build());
+          }
+        });
+  }
+
+  private EvidenceKind handleRequest(ProviderCall call, Evidence.Builder reply) {
+    if (cluster.drawFault(0.05)) {
+      reply.setRetryAfterMs(timeline.random.nextLong(500));
+      return timeline.drawChance(0.9)
+          ? EvidenceKind.EVIDENCE_KIND_THROTTLED
+          : EvidenceKind.EVIDENCE_KIND_MISCONFIGURED;
+    }
+    if (call.kind() == CallKind.CALL_KIND_PREPARE) {
+      reply.setHandle("object-" + preparedCount++);
+      return EvidenceKind.EVIDENCE_KIND_PREPARED;
+    }
+    String name = call.obligation().getIdempotencyKey() + call.handle();
+    Operation operation = operations.computeIfAbsent(name, ignored -> new Operation());
+    return switch (call.kind()) {
+      case CALL_KIND_SEND -> handleSend(call, operation);
+      case CALL_KIND_LOOKUP -> handleLookup(call, operation, reply);
+      case CALL_KIND_ABORT -> handleAbort(operation);
+      case CALL_KIND_PREPARE, UNRECOGNIZED ->
+          throw new IllegalArgumentException("kind: unexpected " + call.kind());
+    };
+  }
+
+  private EvidenceKind handleSend(ProviderCall call, Operation operation) {
+    long nowMs = timeline.getWallMs();
+    if (contract.getEnforcesDeadline() && nowMs > call.notAfterMs().orElseThrow()) {
+      return EvidenceKind.EVIDENCE_KIND_NOT_APPLIED;
+    }
+    if (!cluster.scenario.resolvable() && cluster.drawFault(0.02)) {
+      cluster.checker.recordRejection(call);
+      return EvidenceKind.EVIDENCE_KIND_INVALID;
+    }
+    boolean known = operation.state != EvidenceKind.EVIDENCE_KIND_ABSENT;
+    if (operation.state == EvidenceKind.EVIDENCE_KIND_ABORTED
+        || (known && nowMs < operation.prunedAtMs)) {
+      return operation.errorCached ? EvidenceKind.EVIDENCE_KIND_UNKNOWN : operation.state;
+    }
+    if (contract.getAbort() && timeline.drawChance(0.02)) {
+      cluster.checker.recordRejection(call);
+      return EvidenceKind.EVIDENCE_KIND_DECLINED_PENDING_ABORT;
+    }
+    operation.prunedAtMs = nowMs + contract.getKeyRetentionMs();
+    operation.visibleAtMs = nowMs + contract.getLookupLagMs();
+    operation.errorCached = contract.getCachesErrors() && cluster.drawFault(0.1);
+    if (contract.hasLookupLagMs() && timeline.drawChance(0.2)) {
+      operation.state = EvidenceKind.EVIDENCE_KIND_PENDING;
+      timeline.schedule(
+          timeline.drawNs(5_000),
+          () -> {
+            if (operation.state != EvidenceKind.EVIDENCE_KIND_ABORTED) {
+              finishOperation(call, operation);
+            }
+          });
+    } else {
+      finishOperation(call, operation);
+    }
+    return operation.errorCached ? EvidenceKind.EVIDENCE_KIND_UNKNOWN : operation.state;
+  }
+
+  private void finishOperation(ProviderCall call, Operation operation) {
+    if (operation.state != EvidenceKind.EVIDENCE_KIND_APPLIED && timeline.drawChance(0.05)) {
+      operation.state = EvidenceKind.EVIDENCE_KIND_DECLINED;
+      cluster.checker.recordRejection(call);
+    } else {
+      operation.state = EvidenceKind.EVIDENCE_KIND_APPLIED;
+      cluster.checker.checkEffect(call);
+    }
+  }
+
+  /** A listing has the newest entries on its first page, so the cursor carries that page's view. */
+  private EvidenceKind handleLookup(
+      ProviderCall call, Operation operation, Evidence.Builder reply) {
+    long nowMs = timeline.getWallMs();
+    EvidenceKind state =
+        nowMs >= operation.visibleAtMs ? operation.state : EvidenceKind.EVIDENCE_KIND_ABSENT;
+    if (!call.pageCursor().isEmpty()) {
+      state = EvidenceKind.valueOf(call.pageCursor());
+    }
+    reply.setProviderTimeMs(nowMs);
+    if (timeline.drawChance(0.2)) {
+      reply.setHandle(state.name());
+      return EvidenceKind.EVIDENCE_KIND_MORE_PAGES;
+    }
+    return state;
+  }
+
+  private static EvidenceKind handleAbort(Operation operation) {
+    if (operation.state != EvidenceKind.EVIDENCE_KIND_APPLIED) {
+      operation.state = EvidenceKind.EVIDENCE_KIND_ABORTED;
+      operation.errorCached = false;
+    }
+    return operation.state;
+  }
+}

@@ -1,0 +1,21 @@
+package dev.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.surety.simulation.explore.Explorer;
+import org.junit.jupiter.api.Test;
+
+class ExplorationTest {
+  @Test
+  void findsNoViolationUnderAnyContract() {
+    Explorer.listContracts().parallelStream()
+        .forEach(
+            contract -> {
+              // Prepared objects multiply the states, so bin/simulate explores them more deeply.
+              var bounds = new Explorer.Bounds(2, contract.getPrepare() ? 1 : 2);
+              Explorer.Result result = new Explorer(contract, bounds).explore();
+              assertThat(result.violation()).as(contract.toString()).isNull();
+              assertThat(result.stateCount()).isGreaterThan(100);
+            });
+  }
+}

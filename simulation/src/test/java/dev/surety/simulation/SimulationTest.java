@@ -1,0 +1,36 @@
+package dev.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.surety.simulation.cluster.SimulatedCluster;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+  @Test
+  void keepsEveryPromiseAndReachesEveryKindOfOutcome() {
+    List<SimulatedCluster.Result> results =
+        LongStream.range(0, 500).parallel().mapToObj(SimulatedCluster::runSeed).toList();
+
+    assertThat(results.stream().flatMap(result -> result.counts().keySet().stream()).distinct())
+        .contains(
+            "fulfilled/none",
+            "fulfilled/none/late",
+            "expired/deadline",
+            "expired/cancelled",
+            "expired/superseded",
+            "failed/declined",
+            "failed/invalid",
+            "failed/outcome_unknown",
+            "surety.processor.parked",
+            "surety.timer.fired");
+  }
+
+  @Test
+  void repeatsASeedExactly() {
+    for (long seed = 0; seed < 10; seed++) {
+      assertThat(SimulatedCluster.runSeed(seed)).isEqualTo(SimulatedCluster.runSeed(seed));
+    }
+  }
+}
