@@ -1,6 +1,8 @@
 package dev.surety.harness.check;
 
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -11,31 +13,50 @@ import java.util.Set;
  * @param backlogProviders providers at which the run leaves obligations open on purpose
  * @param maxExpiredShare the largest share of obligations that may expire
  * @param clockTolerance the largest difference between the clocks of clients and nodes
+ * @param skippedRanges by stream, a bulk-loaded history that is not read
  */
 public record CheckOptions(
     Duration settleTimeout,
     Set<String> backlogProviders,
     double maxExpiredShare,
-    Duration clockTolerance) {
+    Duration clockTolerance,
+    Map<String, OffsetRange> skippedRanges) {
+
+  /** The offsets from {@code start} up to but excluding {@code end}. */
+  public record OffsetRange(long start, long end) {}
 
   /** For a run on one machine with no provider outage. */
   public static final CheckOptions DEFAULT =
-      new CheckOptions(Duration.ofMinutes(2), Set.of(), 0.05, Duration.ofMillis(2));
+      new CheckOptions(Duration.ofMinutes(2), Set.of(), 0.05, Duration.ofMillis(2), Map.of());
 
   public CheckOptions withSettleTimeout(Duration timeout) {
-    return new CheckOptions(timeout, backlogProviders, maxExpiredShare, clockTolerance);
+    return new CheckOptions(
+        timeout, backlogProviders, maxExpiredShare, clockTolerance, skippedRanges);
   }
 
   public CheckOptions withBacklogProviders(Set<String> providers) {
-    return new CheckOptions(settleTimeout, providers, maxExpiredShare, clockTolerance);
+    return new CheckOptions(
+        settleTimeout, providers, maxExpiredShare, clockTolerance, skippedRanges);
   }
 
   /** Lifts the limit on expiries, which holds only outside an outage. */
   public CheckOptions withOutage() {
-    return new CheckOptions(settleTimeout, backlogProviders, 1, clockTolerance);
+    return new CheckOptions(settleTimeout, backlogProviders, 1, clockTolerance, skippedRanges);
   }
 
   public CheckOptions withClockTolerance(Duration tolerance) {
-    return new CheckOptions(settleTimeout, backlogProviders, maxExpiredShare, tolerance);
+    return new CheckOptions(
+        settleTimeout, backlogProviders, maxExpiredShare, tolerance, skippedRanges);
+  }
+
+  /**
+   * Skips a range that holds only effect.requested events without effects, which the send log
+   * omits. The relay processor must still have counted each of them.
+   */
+  public CheckOptions withSkippedRange(String stream, long start, long end) {
+    Map<String, OffsetRange> ranges = new HashMap<>(skippedRanges);
+    ranges.put(stream, new OffsetRange(start, end));
+    return new CheckOptions(
+        settleTimeout, backlogProviders, maxExpiredShare, clockTolerance, ranges);
   }
 }

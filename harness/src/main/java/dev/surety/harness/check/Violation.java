@@ -20,7 +20,7 @@ public record Violation(Kind kind, String detail) {
     UNEXPECTED_OBLIGATION,
     WRONG_OBLIGATION,
     WRONG_STATE,
-    PROCESSOR_BEHIND,
+    PROCESSOR_PARKED,
     // Promise 2: every obligation has exactly one outcome, and it is justified.
     OPEN_OBLIGATION,
     UNEXPECTED_OUTCOME,

@@ -16,6 +16,10 @@ import java.util.function.UnaryOperator;
 
 /** Controls a running {@code surety mock-providers} process and reads its log. Thread-safe. */
 public final class MockProviders {
+  /** No effect happens later than this after its request. */
+  public static final Duration MAX_EFFECT_DELAY =
+      Duration.ofMillis(MockContext.MAX_COMMIT_DELAY_MS + 2_000);
+
   private static final HttpClient HTTP =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 

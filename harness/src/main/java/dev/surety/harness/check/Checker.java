@@ -1,0 +1,178 @@
+package dev.surety.harness.check;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.surety.harness.check.Violation.Kind;
+import dev.surety.harness.cluster.ClusterClient;
+import dev.surety.harness.cluster.ClusterException;
+import dev.surety.harness.cluster.Waits;
+import dev.surety.harness.provider.MockProviders;
+import dev.surety.harness.provider.MockStatus;
+import dev.surety.harness.provider.ProviderLogEntry;
+import dev.surety.harness.provider.ProviderLogEntry.Result;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Judges a finished run by what outsiders saw: the clients' send log, the streams as the API serves
+ * them, and the providers' log.
+ *
+ * <p>It reads the streams first and the providers' log last, so that the log has every effect of
+ * every outcome. The heap holds stream names and unsettled obligations; the rest is in mapped
+ * files.
+ */
+public final class Checker {
+  private static final int READER_COUNT = 32;
+
+  /** The providers' side of a run. */
+  interface Providers {
+    /** Returns the configured limit of each provider that has one, in requests per second. */
+    Map<String, Double> getLimits() throws IOException;
+
+    /** Reads the whole log, once no received request can still take effect. */
+    void readLog(Consumer<ProviderLogEntry> consumer) throws IOException;
+  }
+
+  private Checker() {}
+
+  /**
+   * Waits until the streams of {@code sendLog} have settled, and checks them. The send log must
+   * have every event of those streams, and the mocks must have served no other stream.
+   */
+  public static Verdict check(
+      List<URI> nodeUrls, String token, SendLog sendLog, MockProviders mocks, CheckOptions options)
+      throws IOException {
+    return check(new ClusterClient(nodeUrls, token), sendLog, mocks, options, new Findings());
+  }
+
+  /** Adds to the findings of checks that ran during the load. */
+  public static Verdict check(
+      ClusterClient client,
+      SendLog sendLog,
+      MockProviders mocks,
+      CheckOptions options,
+      Findings findings)
+      throws IOException {
+    return check(client::getJson, sendLog, new RemoteProviders(mocks), options, findings);
+  }
+
+  static Verdict check(
+      Function<String, JsonNode> api,
+      SendLog sendLog,
+      Providers providers,
+      CheckOptions options,
+      Findings findings)
+      throws IOException {
+    try (SentEvents sentEvents = new SentEvents(sendLog, findings)) {
+      List<String> streams = sentEvents.listStreams();
+      try (EffectCheck effects = new EffectCheck(streams, sendLog.getDirectory(), findings)) {
+        long deadlineNanos = System.nanoTime() + options.settleTimeout().toNanos();
+        var context =
+            new StreamCheck.Context(api, sentEvents, effects, findings, options, deadlineNanos);
+        if (checkStreams(context, streams)) {
+          sentEvents.reportLostEvents();
+          checkProviderLog(providers, effects, findings);
+          checkExpiredShare(options, findings);
+        }
+      }
+    }
+    return findings.toVerdict();
+  }
+
+  /** Returns false if a stream could not be read, which leaves the other checks without data. */
+  private static boolean checkStreams(StreamCheck.Context context, List<String> streams) {
+    AtomicInteger nextIndex = new AtomicInteger();
+    try (ExecutorService executor = Executors.newFixedThreadPool(READER_COUNT)) {
+      return Stream.generate(
+              () ->
+                  CompletableFuture.supplyAsync(
+                      () -> checkRemainingStreams(context, streams, nextIndex), executor))
+          .limit(READER_COUNT)
+          .toList()
+          .stream()
+          .allMatch(CompletableFuture::join);
+    }
+  }
+
+  private static boolean checkRemainingStreams(
+      StreamCheck.Context context, List<String> streams, AtomicInteger nextIndex) {
+    for (int index; (index = nextIndex.getAndIncrement()) < streams.size(); ) {
+      try {
+        new StreamCheck(context, index, streams.get(index)).checkStream();
+      } catch (ClusterException e) {
+        context.findings().report(Kind.UNREADABLE_STREAM, String.valueOf(e.getMessage()));
+        nextIndex.set(streams.size());
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static void checkProviderLog(Providers providers, EffectCheck effects, Findings findings)
+      throws IOException {
+    Map<String, RateCheck> rates = new HashMap<>();
+    providers
+        .getLimits()
+        .forEach((name, limit) -> rates.put(name, new RateCheck(name, limit, findings)));
+    providers.readLog(
+        entry -> {
+          effects.checkEntry(entry);
+          if (entry.isRequest()) {
+            findings.addCount("request_count", 1);
+            findings.addCount("throttled_count", entry.result() == Result.THROTTLED ? 1 : 0);
+            RateCheck rate = rates.get(entry.provider());
+            if (rate != null) {
+              rate.checkRequest(entry);
+            }
+          }
+        });
+    rates.values().forEach(RateCheck::reportPeak);
+    effects.checkOutcomes();
+  }
+
+  private static void checkExpiredShare(CheckOptions options, Findings findings) {
+    Verdict verdict = findings.toVerdict();
+    long expiredCount = verdict.getCount("expired_count");
+    long obligationCount = verdict.getCount("obligation_count");
+    if (expiredCount > options.maxExpiredShare() * obligationCount) {
+      findings.report(
+          Kind.TOO_MANY_EXPIRED,
+          "%d of %d obligations expired; the largest allowed share is %s"
+              .formatted(expiredCount, obligationCount, options.maxExpiredShare()));
+    }
+  }
+
+  private record RemoteProviders(MockProviders mocks) implements Providers {
+    @Override
+    public Map<String, Double> getLimits() throws IOException {
+      Map<String, Double> limits = new HashMap<>();
+      for (MockStatus status : mocks.getStatuses()) {
+        if (status.configuredRequestsPerSecond() > 0) {
+          limits.put(status.name(), status.configuredRequestsPerSecond());
+        }
+      }
+      return limits;
+    }
+
+    @Override
+    public void readLog(Consumer<ProviderLogEntry> consumer) throws IOException {
+      // A provider with a backlog is never idle, so the wait ends after the longest commit delay.
+      long deadlineNanos = System.nanoTime() + MockProviders.MAX_EFFECT_DELAY.toNanos();
+      while (System.nanoTime() - deadlineNanos < 0
+          && mocks.getStatuses().stream().anyMatch(status -> status.pendingCommitCount() > 0)) {
+        Waits.sleep(Duration.ofMillis(100));
+      }
+      mocks.readLog(0, consumer);
+    }
+  }
+}

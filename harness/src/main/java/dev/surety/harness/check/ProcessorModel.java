@@ -1,0 +1,48 @@
+package dev.surety.harness.check;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What an example processor is documented to record for an event.
+ *
+ * @param provider empty for relay, whose events name their providers
+ * @param fields the fields that it copies into the payload
+ */
+record ProcessorModel(String id, String provider, List<String> fields) {
+  static final ProcessorModel RELAY = new ProcessorModel("relay", "", List.of("payload"));
+
+  static final Map<String, ProcessorModel> BY_EVENT_TYPE =
+      Map.of(
+          "effect.requested", RELAY,
+          "message.requested", new ProcessorModel("chat", "chat", List.of("text")),
+          "charge.requested",
+              new ProcessorModel("charge", "payments", List.of("amount_cents", "currency")),
+          "review.requested", new ProcessorModel("review", "reviews", List.of("title", "branch")),
+          "sandbox.requested", new ProcessorModel("sandbox", "sandboxes", List.of("image")));
+
+  static final long NO_TTL = -1;
+
+  /** An obligation that the processor has to record. */
+  record Expected(String provider, String target, JsonNode payload, long ttlMs) {}
+
+  List<Expected> listObligations(String eventId, long eventCount, JsonNode data) {
+    List<Expected> obligations = new ArrayList<>(1);
+    for (JsonNode request : provider.isEmpty() ? data.path("effects") : List.of(data)) {
+      ObjectNode payload = JsonNodeFactory.instance.objectNode();
+      payload.put("event_id", eventId).put("event_count", eventCount);
+      fields.forEach(field -> payload.set(field, request.get(field)));
+      obligations.add(
+          new Expected(
+              provider.isEmpty() ? request.path("provider").asText() : provider,
+              request.path("target").asText(),
+              payload,
+              request.path("ttl_ms").asLong(NO_TTL)));
+    }
+    return obligations;
+  }
+}
