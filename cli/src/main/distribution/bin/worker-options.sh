@@ -1,7 +1,11 @@
-# Sourced by the launcher. Sets class_path, main_class and options for a worker.
+# Sourced by the launcher. Sets class_path, main_class and options for a worker, and maintains its
+# AOT cache. The cache holds the runtime's classes and none of the user's, so it outlives a deploy.
+# SURETY_CACHE_DIR is its directory; an empty value turns it off. See journal/worker-startup.md.
+worker_jars=()
 class_path=
 for library in surety-worker surety-sdk surety-protocol protobuf-java jackson-core jackson-databind \
   jackson-annotations jackson-datatype-jsr310 jackson-datatype-jdk8; do
+  worker_jars+=("$surety_home/lib/$library.jar")
   class_path+=${class_path:+:}$surety_home/lib/$library.jar
 done
 main_class=dev.surety.worker.WorkerMain
@@ -10,3 +14,76 @@ options+=(
   -XX:-ExitOnOutOfMemoryError
   -XX:+UseSerialGC -Xmx1g -Xmn64m
 )
+cache_directory=${SURETY_CACHE_DIR-${XDG_CACHE_HOME:-${HOME:+$HOME/.cache}}}
+[[ -n ${SURETY_CACHE_DIR+set} || -z $cache_directory ]] || cache_directory+=/surety
+
+# Prints a name that changes with the JDK, the options, and the path or content of any jar.
+get_cache_name() {
+  local checksum
+  checksum=$({
+    cksum "$java_home/release" "${worker_jars[@]}"
+    echo "${options[*]}"
+  } | cksum)
+  echo "worker-${checksum%% *}.aot"
+}
+
+# The JVM rejects a cache that is older than a jar, even if the content is the same.
+is_cache_current() {
+  local jar
+  [[ -r $cache_file ]] || return 1
+  for jar in "${worker_jars[@]}"; do
+    [[ $jar -nt $cache_file ]] && return 1
+  done
+  return 0
+}
+
+# Runs the arguments, which start a JVM, in training mode. Publishes only a complete cache.
+build_cache() {
+  local directory status=0
+  directory=$(mktemp -d "$cache_directory/training.XXXXXX") || return 1
+  # SURETY_JAVA_OPTS is left out, because it may name agents, ports and log files.
+  "$@" "${options[@]}" "-XX:AOTCacheOutput=$directory/cache" -cp "$class_path" \
+    dev.surety.worker.TrainingRun >"$directory/log" 2>&1 &&
+    [[ $cache_file == "$cache_directory/$(get_cache_name)" ]] &&
+    chmod 644 "$directory/cache" && mv -f "$directory/cache" "$cache_file" || status=1
+  ((status == 0)) || mv -f "$directory/log" "$cache_file.log"
+  rm -rf "$directory"
+  # Keeps the 8 newest caches.
+  (cd "$cache_directory" && ls -t worker-*.aot | tail -n +9 | xargs rm -f) 2>/dev/null || true
+  return "$status"
+}
+
+# One process trains at a time. The lock of a training run that failed or was killed expires.
+build_cache_in_background() {
+  find "$cache_directory" -maxdepth 1 \( -name 'training.*' -o -name 'worker-*.lock' \) -mmin +10 \
+    -exec rm -rf {} + || true
+  mkdir "$cache_file.lock" && build_cache nice "$java_home/bin/java" && rmdir "$cache_file.lock"
+}
+
+if [[ ${1:-} == --prepare ]]; then
+  if (($# > 1)) || [[ -z $cache_directory ]]; then
+    echo "surety worker: --prepare takes no other option, and needs SURETY_CACHE_DIR or HOME" >&2
+    exit 2
+  fi
+  (umask 022 && mkdir -p "$cache_directory")
+  cache_file=$cache_directory/$(get_cache_name)
+  if ! is_cache_current && ! build_cache "$java_home/bin/java"; then
+    echo "surety worker: cannot build the start-up cache. See $cache_file.log" >&2
+    exit 1
+  fi
+  echo "$cache_file"
+  exit 0
+fi
+
+if [[ -n $cache_directory && $* == *--nodes* ]]; then
+  [[ -d $cache_directory ]] || (umask 077 && mkdir -p "$cache_directory") 2>/dev/null || true
+  cache_file=$cache_directory/$(get_cache_name)
+  if is_cache_current; then
+    # A cache is code. Only this user's or root's is trusted.
+    if [[ -O $cache_file || -n $(find "$cache_file" -user 0) ]]; then
+      options+=("-XX:AOTCache=$cache_file")
+    fi
+  elif [[ -O $cache_directory && -w $cache_directory ]]; then
+    (build_cache_in_background </dev/null >/dev/null 2>&1 &)
+  fi
+fi

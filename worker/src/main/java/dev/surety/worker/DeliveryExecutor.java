@@ -18,8 +18,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs deliveries on platform threads. It uses as few threads as keep up with the queue, and adds
- * one for each that is blocked in a processor, so that a slow stream does not delay the others.
+ * Runs deliveries on platform threads. One thread serves the queue, and their number doubles, up to
+ * the core count, on each tick that finds a backlog. A thread that is blocked in a processor does
+ * not count, so that a slow stream does not delay the others.
  *
  * <p>Its time advances only in {@link #runTick}, so events read no clock, and a pause of the whole
  * process does not count toward an event's timeout. The executor's monitor guards its fields.
@@ -29,11 +30,10 @@ final class DeliveryExecutor {
   static final int MAX_ABANDONED_COUNT = 32;
 
   private static final int MAX_THREAD_COUNT = 512;
-  private static final int QUEUED_COUNT_PER_THREAD = 16;
   private static final int MAX_UNFLUSHED_COUNT = 128;
 
   /** After this time in one event, a thread no longer counts as one that serves the queue. */
-  private static final int STALL_MS = 2 * TICK_MS;
+  private static final int STALL_MS = 3 * TICK_MS;
 
   /** After this time, a delivery commits what it has. */
   private static final int MAX_DELIVERY_MS = 50;
@@ -71,9 +71,9 @@ final class DeliveryExecutor {
 
   synchronized void submitDeliveries(List<Delivery> deliveries, ResultSink sink) {
     for (Delivery delivery : deliveries) {
-      queue.addTask(new Task(delivery, sink));
+      queue.addTask(new Task(delivery, sink, nowMs));
     }
-    activateThreads(Math.ceilDiv(queue.getReadyCount(), QUEUED_COUNT_PER_THREAD));
+    activateThreads(1);
   }
 
   /** Call every {@link #TICK_MS}. Returns the executor's time. */
@@ -84,7 +84,11 @@ final class DeliveryExecutor {
     for (ProcessorThread thread : List.copyOf(activeThreads)) {
       inspectThread(thread);
     }
-    activateThreads(queue.getReadyCount() + getServingCount());
+    Task oldest = queue.peekTask();
+    if (oldest != null) {
+      boolean backlogged = tickMs - oldest.queuedMs > TICK_MS;
+      activateThreads(backlogged ? getServingCount() + Math.max(1, activeThreads.size()) : 1);
+    }
     flushResults();
     while (!idleThreads.isEmpty() && nowMs - idleThreads.getLast().idleMs > THREAD_KEEP_ALIVE_MS) {
       idleThreads.removeLast().retire();
@@ -177,7 +181,7 @@ final class DeliveryExecutor {
     }
     stalledCount -= thread.stalled ? 1 : 0;
     thread.stalled = false;
-    Task next = queue.pollTask();
+    Task next = getServingCount() > parallelism ? null : queue.pollTask();
     thread.task = next;
     thread.run = null;
     thread.eventStartMs = nowMs;

@@ -19,12 +19,14 @@ final class DeliveryQueue {
   static final class Task {
     final Delivery delivery;
     final ResultSink sink;
+    final long queuedMs;
     private final HostId host;
 
     /** Later deliveries for the same host, which only a second leader can have sent. */
     private @Nullable List<Task> successors;
 
-    Task(Delivery delivery, ResultSink sink) {
+    Task(Delivery delivery, ResultSink sink, long queuedMs) {
+      this.queuedMs = queuedMs;
       this.delivery = delivery;
       this.sink = sink;
       host = HostId.of(delivery);
@@ -48,9 +50,8 @@ final class DeliveryQueue {
     }
   }
 
-  /** Returns how many tasks could start now. */
-  int getReadyCount() {
-    return readyTasks.size() + (canStartTracedTask() ? 1 : 0);
+  @Nullable Task peekTask() {
+    return canStartTracedTask() ? tracedTasks.peek() : readyTasks.peek();
   }
 
   @Nullable Task pollTask() {

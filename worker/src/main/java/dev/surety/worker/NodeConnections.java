@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -24,7 +25,7 @@ final class NodeConnections {
 
   private final List<URI> configuredUrls;
   private final Credentials credentials;
-  private final WorkerHello hello;
+  private final CompletableFuture<WorkerHello> hello;
   private final DeliveryExecutor executor;
   private final Consumer<String> onRefused;
 
@@ -41,7 +42,7 @@ final class NodeConnections {
   NodeConnections(
       List<URI> configuredUrls,
       Credentials credentials,
-      WorkerHello hello,
+      CompletableFuture<WorkerHello> hello,
       DeliveryExecutor executor,
       Consumer<String> onRefused) {
     this.configuredUrls = configuredUrls;
@@ -157,10 +158,11 @@ final class NodeConnections {
     private Duration connectOnce() {
       try (NodeSocket socket = credentials.openSocket(url)) {
         nodeId = socket.getNodeId();
+        WorkerHello message = hello.join();
         var session = new NodeSession(socket, executor);
         if (addSession(nodeId, session)) {
           try {
-            session.runReader(hello, this::handleControlMessage);
+            session.runReader(message, this::handleControlMessage);
           } finally {
             removeSession(nodeId);
           }

@@ -30,6 +30,9 @@ final class ProcessorFinder {
   /** The start of the constant pool entries for Processor, ProcessorSpec and ProcessorContext. */
   private static final String MARKER = "dev/surety/sdk/Processor";
 
+  /** A jar that bundles the test kit has the worker's classes, and so its training processor. */
+  private static final String WORKER_DIRECTORY = "dev/surety/worker/";
+
   private static final String CLASS_SUFFIX = ".class";
   private static final int MIN_PARALLEL_CLASS_COUNT = 200;
 
@@ -45,6 +48,18 @@ final class ProcessorFinder {
 
   /** Throws IllegalArgumentException unless there is a processor and all of them are valid. */
   static List<LoadedProcessor> findProcessors(List<Path> paths, ClassLoader loader) {
+    List<LoadedProcessor> processors = loadProcessors(findCandidates(paths), loader);
+    if (processors.isEmpty()) {
+      throw new IllegalArgumentException(
+          "--processors: "
+              + paths
+              + " has no class that implements dev.surety.sdk.Processor and has @ProcessorSpec");
+    }
+    return processors;
+  }
+
+  /** Returns the sorted names of the classes that mention the SDK's processor types. */
+  static List<String> findCandidates(List<Path> paths) {
     SortedSet<String> classFiles = new TreeSet<>();
     for (Path path : paths) {
       try {
@@ -54,9 +69,12 @@ final class ProcessorFinder {
             "--processors: cannot read " + path + " as a jar or class directory: " + e, e);
       }
     }
+    return classFiles.stream().map(ProcessorFinder::toClassName).toList();
+  }
+
+  static List<LoadedProcessor> loadProcessors(List<String> classNames, ClassLoader loader) {
     List<LoadedProcessor> processors = new ArrayList<>();
-    for (String classFile : classFiles) {
-      String className = toClassName(classFile);
+    for (String className : classNames) {
       try {
         Class<?> type = Class.forName(className, false, loader);
         if (isProcessor(type)) {
@@ -67,12 +85,6 @@ final class ProcessorFinder {
             className + ": cannot be loaded. Is every library in --processors? " + describeError(e),
             e);
       }
-    }
-    if (processors.isEmpty()) {
-      throw new IllegalArgumentException(
-          "--processors: "
-              + paths
-              + " has no class that implements dev.surety.sdk.Processor and has @ProcessorSpec");
     }
     return processors;
   }
@@ -129,6 +141,7 @@ final class ProcessorFinder {
   private static boolean isCandidate(String fileName) {
     return fileName.endsWith(CLASS_SUFFIX)
         && !fileName.startsWith("META-INF/")
+        && !fileName.startsWith(WORKER_DIRECTORY)
         && !ProcessorClassLoader.isShared(toClassName(fileName));
   }
 

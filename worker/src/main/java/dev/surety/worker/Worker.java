@@ -6,6 +6,7 @@ import dev.surety.worker.host.StateCache;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -24,7 +25,10 @@ public final class Worker implements AutoCloseable {
   private volatile boolean closed;
 
   private Worker(
-      WorkerOptions options, List<LoadedProcessor> processors, Consumer<String> onFatalError)
+      WorkerOptions options,
+      List<LoadedProcessor> processors,
+      CompletableFuture<Void> warmUp,
+      Consumer<String> onFatalError)
       throws IOException {
     // The cache must leave room for deliveries and for the processors themselves.
     cache =
@@ -37,7 +41,7 @@ public final class Worker implements AutoCloseable {
         new NodeConnections(
             options.nodeUrls(),
             new Credentials(options.tokenFile(), options.caFile()),
-            runner.createHello(id),
+            warmUp.handle((ignored, error) -> runner.createHello(id)),
             executor,
             onFatalError);
   }
@@ -50,7 +54,17 @@ public final class Worker implements AutoCloseable {
   public static Worker start(
       WorkerOptions options, List<LoadedProcessor> processors, Consumer<String> onFatalError)
       throws IOException {
-    var worker = new Worker(options, processors, onFatalError);
+    return start(options, processors, CompletableFuture.completedFuture(null), onFatalError);
+  }
+
+  /** Offers the processors only after {@code warmUp}, so that no stream has to wait for it. */
+  static Worker start(
+      WorkerOptions options,
+      List<LoadedProcessor> processors,
+      CompletableFuture<Void> warmUp,
+      Consumer<String> onFatalError)
+      throws IOException {
+    var worker = new Worker(options, processors, warmUp, onFatalError);
     worker.connections.start();
     Thread.ofPlatform().name("surety-timer").daemon().start(worker::runTimer);
     return worker;

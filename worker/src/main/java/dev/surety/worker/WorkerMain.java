@@ -3,6 +3,7 @@ package dev.surety.worker;
 import dev.surety.worker.host.LoadedProcessor;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 
 /** The {@code surety worker} command. */
@@ -28,7 +29,12 @@ public final class WorkerMain {
       return;
     }
     try {
-      Worker worker = startWorker(options);
+      CompletableFuture<Void> warmUp = WarmUp.start();
+      ClassLoader loader = ProcessorFinder.createClassLoader(options.processorPaths());
+      Thread.currentThread().setContextClassLoader(loader);
+      Worker worker =
+          startWorker(
+              options, ProcessorFinder.findProcessors(options.processorPaths(), loader), warmUp);
       Runtime.getRuntime().addShutdownHook(new Thread(worker::close, "surety-drain"));
     } catch (IllegalArgumentException | IOException e) {
       haltProcess(String.valueOf(e.getMessage()));
@@ -36,12 +42,10 @@ public final class WorkerMain {
     new CountDownLatch(1).await();
   }
 
-  static Worker startWorker(WorkerOptions options) throws IOException {
-    ClassLoader loader = ProcessorFinder.createClassLoader(options.processorPaths());
-    Thread.currentThread().setContextClassLoader(loader);
-    List<LoadedProcessor> processors =
-        ProcessorFinder.findProcessors(options.processorPaths(), loader);
-    Worker worker = Worker.start(options, processors, WorkerMain::haltProcess);
+  static Worker startWorker(
+      WorkerOptions options, List<LoadedProcessor> processors, CompletableFuture<Void> warmUp)
+      throws IOException {
+    Worker worker = Worker.start(options, processors, warmUp, WorkerMain::haltProcess);
     Log.logInfo(
         "Started "
             + worker.getId()

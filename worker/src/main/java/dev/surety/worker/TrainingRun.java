@@ -1,0 +1,112 @@
+package dev.surety.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.surety.protocol.DeliveryResult;
+import dev.surety.protocol.NodeMessage;
+import dev.surety.protocol.WorkerMessage;
+import dev.surety.protocol.WorkerProtocol;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * The run from which the JVM builds a worker's AOT cache: a real worker with {@link
+ * TrainingProcessor}, against a stand-in for a node in the same process. It runs no user code.
+ */
+public final class TrainingRun {
+  private static final int BATCH_COUNT = 600;
+  private static final int BATCH_SIZE = 100;
+  private static final int SOCKET_TIMEOUT_MS = 60_000;
+
+  private final DataInputStream input;
+  private final DataOutputStream output;
+
+  private TrainingRun(Socket socket) throws IOException {
+    socket.setTcpNoDelay(true);
+    socket.setSoTimeout(SOCKET_TIMEOUT_MS);
+    input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+    output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    Path tokenFile = Files.writeString(Files.createTempFile("surety-training", ".token"), "none");
+    try (var server = new ServerSocket(0, 1, InetAddress.getByAddress(new byte[] {127, 0, 0, 1}))) {
+      server.setSoTimeout(SOCKET_TIMEOUT_MS);
+      String url = "http://127.0.0.1:" + server.getLocalPort();
+      Worker worker = startWorker(url, tokenFile);
+      try (Socket socket = server.accept()) {
+        new TrainingRun(socket).serveWorker(url);
+      }
+      worker.close();
+    } finally {
+      Files.delete(tokenFile);
+    }
+  }
+
+  private static Worker startWorker(String url, Path tokenFile) throws IOException {
+    WorkerOptions options =
+        WorkerOptions.parse(
+            List.of("--nodes", url, "--token-file", tokenFile.toString(), "--processors", "none"));
+    List<Path> jars =
+        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
+            .map(Path::of)
+            .toList();
+    CompletableFuture<Void> warmUp = WarmUp.start();
+    ProcessorFinder.findCandidates(jars);
+    return WorkerMain.startWorker(
+        options,
+        ProcessorFinder.loadProcessors(
+            List.of(TrainingProcessor.class.getName()), ProcessorFinder.createClassLoader(jars)),
+        warmUp);
+  }
+
+  private void serveWorker(String url) throws IOException {
+    int lastBytes = 0;
+    while (lastBytes != 0x0d0a0d0a) {
+      lastBytes = lastBytes << 8 | input.readUnsignedByte();
+    }
+    String response = "HTTP/1.1 101 OK\r\n" + WorkerProtocol.NODE_ID_HEADER + ": training\r\n\r\n";
+    output.write(response.getBytes(UTF_8));
+    writeMessage(NodeMessage.newBuilder().setAccepted(true).putNodeUrls("training", url));
+    for (int batch = 0; batch < BATCH_COUNT; batch++) {
+      NodeMessage.Builder message = NodeMessage.newBuilder();
+      for (int index = 0; index < BATCH_SIZE; index++) {
+        message.addDeliveries(TrainingDeliveries.createDelivery(batch * BATCH_SIZE + index));
+      }
+      writeMessage(message);
+      readResults(BATCH_SIZE);
+    }
+  }
+
+  private void readResults(int expectedCount) throws IOException {
+    int resultCount = 0;
+    while (resultCount < expectedCount) {
+      WorkerMessage message = WorkerMessage.parseFrom(input.readNBytes(input.readInt()));
+      for (DeliveryResult result : message.getResultsList()) {
+        if (!result.getError().isEmpty()) {
+          throw new IOException("A training event failed: " + result.getError());
+        }
+        resultCount++;
+      }
+    }
+  }
+
+  private void writeMessage(NodeMessage.Builder builder) throws IOException {
+    NodeMessage message = builder.build();
+    output.writeInt(message.getSerializedSize());
+    message.writeTo(output);
+    output.flush();
+  }
+}

@@ -1,0 +1,34 @@
+package dev.surety.worker;
+
+import com.google.protobuf.ByteString;
+import dev.surety.protocol.NodeMessage;
+import dev.surety.sdk.Json;
+import dev.surety.worker.host.HostRunner;
+import dev.surety.worker.host.LoadedProcessor;
+import dev.surety.worker.host.StateCache;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Initializes Jackson and protobuf while the main thread loads the user's jar and connects. They
+ * would otherwise initialize one after the other during the first delivery.
+ */
+final class WarmUp {
+  private WarmUp() {}
+
+  static CompletableFuture<Void> start() {
+    Executor newThread = task -> Thread.ofPlatform().name("surety-warm-up").daemon().start(task);
+    return CompletableFuture.allOf(
+        CompletableFuture.runAsync(() -> Json.encode("warm-up", 0L), newThread),
+        CompletableFuture.supplyAsync(WarmUp::runDelivery, newThread));
+  }
+
+  private static ByteString runDelivery() {
+    ByteString nodeUrls =
+        NodeMessage.newBuilder().putNodeUrls("node", "url").build().toByteString();
+    var runner =
+        new HostRunner(List.of(LoadedProcessor.of(new TrainingProcessor())), new StateCache(0));
+    return nodeUrls.concat(runner.runDelivery(TrainingDeliveries.createDelivery(3)).toByteString());
+  }
+}
