@@ -1,0 +1,175 @@
+package dev.surety.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.surety.node.storage.DurableFiles;
+import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.ReplicaStatus;
+import dev.surety.protocol.SetProviderPaused;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nodes that come back with their own, an empty, a corrupt or a foreign disk. */
+class NodeRestartTest {
+  private static final String PROVIDERS =
+      """
+      providers:
+        payments:
+          connector: http
+          url: http://127.0.0.1:1/effects
+          rate_limit: 10/s
+          contract: {key_retention: 24h}
+      """;
+
+  @TempDir Path directory;
+  private TestCluster cluster;
+  private String configOption;
+
+  @BeforeEach
+  void createCluster() throws IOException {
+    cluster = new TestCluster(directory);
+    configOption = "--config=" + Files.writeString(directory.resolve("providers.yaml"), PROVIDERS);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void keepsEventsAndAnOperatorsPauseOnANodeThatRunsAlone() throws IOException {
+    cluster.startNode("a", configOption);
+    cluster.appendEvents("a", 60);
+    MetadataCommand pause =
+        MetadataCommand.newBuilder()
+            .setSetProviderPaused(
+                SetProviderPaused.newBuilder().setProvider("payments").setPaused(true))
+            .build();
+    assertThat(cluster.getNode("a").metadata().submitCommand(pause).join().hasError()).isFalse();
+    cluster.stopNode("a");
+
+    cluster.startNode("a", configOption);
+    cluster.waitUntilReady();
+    cluster.checkEvents("a");
+    assertThat(getConfiguration("a").getProviders(0).getPaused()).isTrue();
+  }
+
+  @Test
+  void servesThroughARollingRestartThatEmptiesEveryDisk() throws IOException {
+    cluster.startCluster("a", "b", "c");
+    for (String id : List.of("a", "b", "c")) {
+      cluster.appendEvents(id, 40);
+      cluster.stopNode(id);
+      cluster.appendEvents(id.equals("a") ? "b" : "a", 12);
+      DurableFiles.deleteDirectory(cluster.getDataDirectory(id));
+      cluster.startNode(id);
+      cluster.waitUntilReady();
+    }
+    cluster.checkEvents("c");
+    cluster.waitUntil(
+        "each node leads one partition",
+        () -> Stream.of("a", "b", "c").allMatch(id -> countLeaderships(id) == 1));
+  }
+
+  @Test
+  void rebuildsCorruptReplicasAfterAFullRestart() throws IOException {
+    cluster.startCluster("a", "b", "c");
+    cluster.appendEvents("a", 60);
+    cluster.stopAll();
+    for (String id : List.of("a", "b", "c")) {
+      cluster.startNode(id);
+    }
+    cluster.waitUntilReady();
+    cluster.stopNode("c");
+    try (Stream<Path> files = Files.walk(cluster.getDataDirectory("c").resolve("state"))) {
+      for (Path file : files.filter(each -> each.toString().endsWith(".sst")).toList()) {
+        Files.write(file, new byte[(int) Files.size(file)]);
+      }
+    }
+    Files.writeString(cluster.getDataDirectory("c").resolve("metadata"), "garbage");
+
+    cluster.startNode("c");
+    cluster.waitUntilReady();
+    cluster.waitUntil("the rebuilt node leads a partition", () -> countLeaderships("c") > 0);
+    cluster.checkEvents("c");
+    assertThat(cluster.getDataDirectory("c").resolve("state/partition-0.corrupt")).exists();
+  }
+
+  @Test
+  void refusesTheDirectoryOfAnotherCluster() throws IOException {
+    cluster.startNode("c");
+    cluster.waitUntilReady();
+    cluster.stopNode("c");
+    Path foreign = Files.move(cluster.getDataDirectory("c"), directory.resolve("foreign"));
+    cluster.startCluster("a", "b", "c");
+    cluster.stopNode("c");
+    DurableFiles.deleteDirectory(cluster.getDataDirectory("c"));
+    Files.move(foreign, cluster.getDataDirectory("c"));
+
+    cluster.startNode("c");
+    cluster.waitUntil("the node fails", () -> !cluster.failures.isEmpty());
+    assertThat(cluster.failures.removeFirst()).contains("The data directory belongs to cluster");
+    assertThat(cluster.getNode("c").status().getLocalStatus().getReplicasList()).isEmpty();
+  }
+
+  @Test
+  void recoversFromOneSurvivorWithEveryProviderPaused() throws IOException {
+    cluster.addPeers("a", "b", "c");
+    for (String id : List.of("a", "b", "c")) {
+      cluster.startNode(id, configOption);
+    }
+    cluster.waitUntilReady();
+    cluster.appendEvents("a", 60);
+    cluster.stopNode("b");
+    cluster.appendEvents("a", 12);
+    cluster.stopAll();
+    DurableFiles.deleteDirectory(cluster.getDataDirectory("c"));
+
+    cluster.startNode("a", configOption, "--force-recovery=a");
+    cluster.waitUntilReady();
+    cluster.checkEvents("a");
+    assertThat(getConfiguration("a").getRecoveryCount()).isEqualTo(1);
+    assertThat(getConfiguration("a").getProviders(0).getPaused()).isTrue();
+
+    cluster.startNode("b", configOption);
+    cluster.waitUntil("the node with the old history fails", () -> !cluster.failures.isEmpty());
+    cluster.stopNode("b");
+    assertThat(cluster.failures).allMatch(failure -> failure.contains("forced recovery without"));
+    cluster.failures.clear();
+
+    cluster.stopNode("a");
+    assertThatThrownBy(() -> cluster.startNode("a", "--force-recovery=a"))
+        .hasMessageContaining("start without --force-recovery");
+    DurableFiles.deleteDirectory(cluster.getDataDirectory("b"));
+    for (String id : List.of("a", "b", "c")) {
+      cluster.startNode(id, configOption);
+    }
+    cluster.waitUntil(
+        "every partition has three replicas again",
+        () ->
+            cluster.getNode("a").metadata().getMetadata().getPartitionsList().stream()
+                .allMatch(placement -> placement.getReplicaIdsCount() == 3));
+    cluster.waitUntilReady();
+    cluster.stopNode("a");
+    cluster.checkEvents("b");
+  }
+
+  private ClusterConfiguration getConfiguration(String id) {
+    return cluster.getNode(id).metadata().getMetadata().getConfiguration();
+  }
+
+  private long countLeaderships(String id) {
+    return cluster.getNode(id).status().getLocalStatus().getReplicasList().stream()
+        .filter(ReplicaStatus::getLeading)
+        .count();
+  }
+}

@@ -1,0 +1,197 @@
+package dev.surety.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import com.google.protobuf.ByteString;
+import dev.surety.protocol.AppendRequest;
+import dev.surety.protocol.Event;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.ReadRequest;
+import dev.surety.raft.SnapshotPolicy;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import picocli.CommandLine;
+
+/** Real nodes in this JVM, which take a snapshot every few events, and what they acknowledged. */
+final class TestCluster implements AutoCloseable {
+  static final int PARTITION_COUNT = 3;
+  private static final int STREAM_COUNT = 12;
+  private static final Duration TIMEOUT = Duration.ofSeconds(90);
+  private static final SnapshotPolicy SNAPSHOTS =
+      new SnapshotPolicy(32 << 10, Duration.ofMinutes(5), 0, 100L << 20);
+
+  /** The failures that would have ended a node's process, as "reason: cause". */
+  final List<String> failures = new CopyOnWriteArrayList<>();
+
+  private final Path directory;
+  private final Map<String, Integer> peerPorts = new TreeMap<>();
+  private final Map<String, Node> nodes = new ConcurrentHashMap<>();
+  private final Map<String, List<String>> acknowledgedIds = new HashMap<>();
+  private int nextPort = 20_000 + new Random().nextInt(10_000);
+  private int eventCount;
+
+  TestCluster(Path directory) throws IOException {
+    this.directory = directory;
+    Files.writeString(directory.resolve("token"), "test-token\n");
+  }
+
+  /** Lists {@code ids} in the --peers of each node that starts later. */
+  void addPeers(String... ids) {
+    for (String id : ids) {
+      peerPorts.put(id, findFreePort());
+    }
+  }
+
+  void startCluster(String... ids) throws IOException {
+    addPeers(ids);
+    for (String id : ids) {
+      startNode(id);
+    }
+    waitUntilReady();
+  }
+
+  void startNode(String id, String... extraArguments) throws IOException {
+    List<String> arguments = new ArrayList<>(List.of(extraArguments));
+    arguments.add("--id=" + id);
+    arguments.add("--data=" + getDataDirectory(id));
+    arguments.add("--listen=127.0.0.1:" + findFreePort());
+    arguments.add("--token-file=" + directory.resolve("token"));
+    arguments.addAll(List.of("--partitions=" + PARTITION_COUNT, "--threads=1"));
+    if (!peerPorts.isEmpty()) {
+      arguments.add(
+          peerPorts.entrySet().stream()
+              .map(peer -> peer.getKey() + "=127.0.0.1:" + peer.getValue())
+              .collect(Collectors.joining(",", "--peers=", "")));
+    }
+    NodeOptions parsed =
+        CommandLine.populateCommand(new NodeCommand(), arguments.toArray(String[]::new))
+            .createOptions();
+    var options =
+        new NodeOptions(
+            parsed.dataDirectory(),
+            parsed.cluster(),
+            parsed.createRaftOptions().andThen(raft -> raft.withSnapshots(SNAPSHOTS)),
+            parsed.api(),
+            parsed.connectors(),
+            parsed.eventLoopCount(),
+            parsed.storageMemoryBytes());
+    nodes.put(id, Node.start(options, (reason, cause) -> failures.add(reason + ": " + cause)));
+  }
+
+  void stopNode(String id) {
+    nodes.remove(id).close();
+  }
+
+  void stopAll() {
+    List.copyOf(nodes.keySet()).parallelStream().forEach(this::stopNode);
+  }
+
+  NodeContext getNode(String id) {
+    return nodes.get(id).getContext();
+  }
+
+  Path getDataDirectory(String id) {
+    return directory.resolve(id);
+  }
+
+  void waitUntilReady() {
+    waitUntil(
+        "every node is ready",
+        () -> nodes.keySet().stream().allMatch(id -> getNode(id).status().getNotReadyReason() == null));
+  }
+
+  void waitUntil(String description, BooleanSupplier condition) {
+    long deadlineNs = System.nanoTime() + TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() > deadlineNs) {
+        fail(
+            "Timed out until %s; failures: %s; statuses: %s",
+            description,
+            failures,
+            nodes.keySet().stream().map(id -> getNode(id).status().getLocalStatus()).toList());
+      }
+      LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+    }
+  }
+
+  /** Appends {@code count} events of 4 KiB through one node, in turn to each stream. */
+  void appendEvents(String nodeId, int count) {
+    for (int index = 0; index < count; index++) {
+      String stream = "stream-" + eventCount % STREAM_COUNT;
+      Event event =
+          Event.newBuilder()
+              .setId("event-" + eventCount++)
+              .setType("test")
+              .setData(ByteString.copyFromUtf8('"' + "x".repeat(4096) + '"'))
+              .build();
+      List<String> ids = acknowledgedIds.computeIfAbsent(stream, _ -> new ArrayList<>());
+      PartitionRequest.Builder request =
+          PartitionRequest.newBuilder()
+              .setStream(stream)
+              .setAppend(AppendRequest.newBuilder().addEvents(event));
+      assertThat(runRequest(nodeId, request).getAppend().getOffsetsList())
+          .containsExactly((long) ids.size());
+      ids.add(event.getId());
+    }
+  }
+
+  /** Reads every stream through one node, and expects exactly the acknowledged events. */
+  void checkEvents(String nodeId) {
+    acknowledgedIds.forEach(
+        (stream, ids) -> {
+          PartitionRequest.Builder request =
+              PartitionRequest.newBuilder()
+                  .setStream(stream)
+                  .setRead(ReadRequest.newBuilder().setLimit(1000));
+          assertThat(runRequest(nodeId, request).getRead().getRecordsList())
+              .extracting(record -> record.getEvent().getId())
+              .isEqualTo(ids);
+        });
+  }
+
+  @Override
+  public void close() {
+    stopAll();
+    assertThat(failures).isEmpty();
+  }
+
+  /** Repeats the request while it is unavailable, as a client does. */
+  private PartitionResponse runRequest(String nodeId, PartitionRequest.Builder request) {
+    List<PartitionResponse> responses = new ArrayList<>();
+    waitUntil(
+        "a request succeeds",
+        () -> {
+          responses.add(getNode(nodeId).router().routeRequest(request.build()).join());
+          return !responses.getLast().hasError();
+        });
+    return responses.getLast();
+  }
+
+  /** Stays below the ephemeral range, where an outgoing connection could take the port. */
+  private int findFreePort() {
+    while (true) {
+      try (var socket = new ServerSocket(nextPort++, 1, InetAddress.getLoopbackAddress())) {
+        return socket.getLocalPort();
+      } catch (IOException e) {
+        assertThat(nextPort).as("the next port to try, after %s", e).isLessThan(32_768);
+      }
+    }
+  }
+}

@@ -1,0 +1,196 @@
+package dev.surety.node.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.surety.core.port.Clock;
+import dev.surety.core.query.Responses;
+import dev.surety.protocol.AppendRequest;
+import dev.surety.protocol.AppendResponse;
+import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.Event;
+import dev.surety.protocol.OperatorRequest;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
+import dev.surety.raft.PeerNetwork;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** Three routers for one partition, whose leader answers only when the test says so. */
+class PartitionRouterTest {
+  private static final PartitionRequest CANCEL =
+      PartitionRequest.newBuilder()
+          .setStream("stream")
+          .setOperator(OperatorRequest.newBuilder().setCancelOffset(1))
+          .build();
+
+  private final Map<String, FakeNode> nodes = new HashMap<>();
+  private final FakeNode local = new FakeNode("local");
+  private final FakeNode first = new FakeNode("first");
+  private final FakeNode second = new FakeNode("second");
+  private String leaderId = "first";
+  private long nowNs;
+  private int messageCount;
+
+  @Test
+  void batchesAppendsBehindThoseInFlightAndMatchesTheirResponses() {
+    List<CompletableFuture<PartitionResponse>> results = new ArrayList<>();
+    for (int offset = 0; offset < 50; offset++) {
+      results.add(local.router.routeRequest(createAppend(offset, 0)));
+    }
+    first.answerAll();
+
+    assertThat(messageCount).isEqualTo(3);
+    for (int offset = 0; offset < 50; offset++) {
+      assertThat(results.get(offset).getNow(null).getAppend().getOffsets(0)).isEqualTo(offset);
+    }
+  }
+
+  @Test
+  void repeatsAnAppendThatAPausedLeaderHolds() {
+    CompletableFuture<PartitionResponse> result = local.router.routeRequest(createAppend(7, 0));
+    leaderId = "second";
+    advanceTime(Duration.ofSeconds(1));
+    second.answerAll();
+    assertThat(result.getNow(null).getAppend().getOffsetsList()).containsExactly(7L);
+  }
+
+  @Test
+  void neverRepeatsAnOperatorRequestWhoseResultIsUnknown() {
+    CompletableFuture<PartitionResponse> result = local.router.routeRequest(CANCEL);
+    leaderId = "second";
+    advanceTime(Duration.ofSeconds(1));
+    assertThat(result.getNow(null).getError().getCode()).isEqualTo(ErrorCode.ERROR_CODE_UNAVAILABLE);
+    assertThat(second.pending).isEmpty();
+  }
+
+  @Test
+  void repeatsAnOperatorRequestThatFoundNoLeader() {
+    leaderId = null;
+    CompletableFuture<PartitionResponse> result = local.router.routeRequest(CANCEL);
+    leaderId = "local";
+    advanceTime(Duration.ofSeconds(1));
+    local.answerAll();
+    assertThat(result.getNow(null).hasError()).isFalse();
+  }
+
+  @Test
+  void answersUnavailableAfterSecondsWithoutALeader() {
+    leaderId = null;
+    CompletableFuture<PartitionResponse> result = local.router.routeRequest(createAppend(0, 0));
+    advanceTime(Duration.ofSeconds(4));
+    assertThat(result).isNotDone();
+    advanceTime(Duration.ofSeconds(2));
+    assertThat(result.getNow(null).getError().getCode()).isEqualTo(ErrorCode.ERROR_CODE_UNAVAILABLE);
+  }
+
+  @Test
+  void refusesRequestsPastTheByteLimitUntilOthersFinish() {
+    leaderId = "local";
+    PartitionRequest large = createAppend(0, 10 << 20);
+    for (int count = 0; count < 19; count++) {
+      assertThat(local.router.routeRequest(large)).isNotDone();
+    }
+    assertThat(local.router.routeRequest(large).getNow(null).getError().getCode())
+        .isEqualTo(ErrorCode.ERROR_CODE_OVERLOADED);
+    local.answerAll();
+    assertThat(local.router.routeRequest(large)).isNotDone();
+  }
+
+  private void advanceTime(Duration duration) {
+    nowNs += duration.toNanos();
+    local.router.retryRequests();
+  }
+
+  private static PartitionRequest createAppend(long offset, int dataBytes) {
+    return PartitionRequest.newBuilder()
+        .setStream("stream")
+        .setAppend(
+            AppendRequest.newBuilder()
+                .setExpectedOffset(offset)
+                .addEvents(Event.newBuilder().setData(ByteString.copyFrom(new byte[dataBytes]))))
+        .build();
+  }
+
+  private final class FakeNode implements LocalLeaders, PeerNetwork, Clock {
+    private final String id;
+    private final Deque<Runnable> pending = new ArrayDeque<>();
+    private final PartitionRouter router;
+    private Handler handler;
+
+    FakeNode(String id) {
+      this.id = id;
+      nodes.put(id, this);
+      router = new PartitionRouter(id, this, _ -> leaderId, this, this);
+    }
+
+    void answerAll() {
+      while (!pending.isEmpty()) {
+        pending.removeFirst().run();
+      }
+    }
+
+    @Override
+    public int getCount() {
+      return 1;
+    }
+
+    @Override
+    public boolean isLeading(int partition) {
+      return id.equals(leaderId);
+    }
+
+    @Override
+    public void submitRequest(
+        int partition, PartitionRequest request, Consumer<PartitionResponse> onResponse) {
+      PartitionResponse response =
+          PartitionResponse.newBuilder()
+              .setAppend(
+                  AppendResponse.newBuilder().addOffsets(request.getAppend().getExpectedOffset()))
+              .build();
+      pending.add(() -> onResponse.accept(isLeading(partition) ? response : Responses.NOT_LEADER));
+    }
+
+    @Override
+    public void setAddress(String nodeId, InetSocketAddress address) {}
+
+    @Override
+    public void removeAddress(String nodeId) {}
+
+    @Override
+    public void registerHandler(int serviceId, Handler registered) {
+      handler = registered;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> sendRequest(
+        String nodeId, int serviceId, byte[] request, Duration timeout) {
+      messageCount++;
+      return nodes.get(nodeId).handler.handleRequest(id, request);
+    }
+
+    @Override
+    public boolean isReachable(String nodeId) {
+      return true;
+    }
+
+    @Override
+    public long getWallMs() {
+      return 0;
+    }
+
+    @Override
+    public long getMonotonicNs() {
+      return nowNs;
+    }
+  }
+}

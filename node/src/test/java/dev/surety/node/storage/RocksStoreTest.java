@@ -1,0 +1,126 @@
+package dev.surety.node.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.surety.core.store.BufferedStore;
+import dev.surety.core.store.Key;
+import dev.surety.protocol.OffsetValue;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RocksStoreTest {
+  private final RocksResources resources = new RocksResources(16 << 20);
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  @TempDir Path directory;
+
+  @AfterEach
+  void closeResources() {
+    resources.close();
+  }
+
+  @Test
+  void readsAndScansBothKindsOfTableAfterAReopen() {
+    try (RocksStore store = openStore("live")) {
+      writeKeys(store, "R2", "R1", "S1", "o1", "o2", "o3", "s1");
+      var buffer = new BufferedStore(store);
+      buffer.delete(createKey("o2"));
+      buffer.flush();
+    }
+    try (RocksStore store = openStore("live")) {
+      assertThat(store.get(createKey("S1").getBytes())).isNotNull();
+      assertThat(store.get(createKey("o2").getBytes())).isNull();
+      assertThat(scanKeys(store, "R", "S", 10)).containsExactly("R1", "R2");
+      assertThat(scanKeys(store, "o", "p", 10)).containsExactly("o1", "o3");
+      assertThat(scanKeys(store, "o", "p", 1)).containsExactly("o1");
+    }
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void installsASnapshotWithExactlyTheEarlierWrites() throws IOException {
+    Path snapshot = directory.resolve("snapshot");
+    try (RocksStore store = openStore("live")) {
+      writeKeys(store, "R1", "o1");
+      store.saveSnapshot(snapshot, 17);
+      writeKeys(store, "R2", "o2");
+    }
+    assertThat(SnapshotFiles.readAppliedIndex(snapshot)).isEqualTo(17);
+
+    // The second pass shows that using an installed copy leaves the snapshot intact.
+    for (int pass = 0; pass < 2; pass++) {
+      SnapshotFiles.installSnapshot(snapshot, directory.resolve("live"));
+      try (RocksStore store = openStore("live")) {
+        assertThat(scanKeys(store, "R", "S", 10)).containsExactly("R1");
+        assertThat(scanKeys(store, "o", "p", 10)).containsExactly("o1");
+        writeKeys(store, "R3");
+      }
+    }
+  }
+
+  @Test
+  void reportsAFlippedBitAsCorruption() throws IOException {
+    try (RocksStore store = openStore("live")) {
+      writeKeys(store, "R1");
+    }
+    Path file =
+        DurableFiles.listFiles(directory.resolve("live")).stream()
+            .filter(each -> each.toString().endsWith(".sst"))
+            .findAny()
+            .orElseThrow();
+    byte[] content = Files.readAllBytes(file);
+    content[4] ^= 1;
+    Files.write(file, content);
+
+    try (RocksStore store = openStore("live")) {
+      assertThatThrownBy(() -> store.get(createKey("R1").getBytes()))
+          .isInstanceOf(CorruptStateException.class);
+      assertThatThrownBy(store::verifyChecksums).isInstanceOf(CorruptStateException.class);
+    }
+    Files.delete(file);
+    assertThatThrownBy(() -> openStore("live")).isInstanceOf(CorruptStateException.class);
+  }
+
+  @Test
+  void writesNothingAfterAFailure() throws IOException {
+    Path notADirectory = Files.createFile(directory.resolve("file"));
+    try (RocksStore store = openStore("live")) {
+      assertThatThrownBy(() -> store.saveSnapshot(notADirectory, 1).join())
+          .hasMessageContaining("failed");
+      writeKeys(store, "R1");
+    }
+    assertThat(failures).hasSize(1);
+    try (RocksStore store = openStore("live")) {
+      assertThat(scanKeys(store, "R", "S", 10)).isEmpty();
+    }
+  }
+
+  private RocksStore openStore(String name) {
+    return new RocksStore(directory.resolve(name), resources, failures::add);
+  }
+
+  private static void writeKeys(RocksStore store, String... keys) {
+    var buffer = new BufferedStore(store);
+    for (String key : keys) {
+      buffer.put(createKey(key), OffsetValue.newBuilder().setOffset(1).build());
+    }
+    buffer.flush();
+  }
+
+  private static List<String> scanKeys(RocksStore store, String from, String to, int limit) {
+    return store.scan(from.getBytes(UTF_8), to.getBytes(UTF_8), limit).stream()
+        .map(entry -> new String(entry.key(), UTF_8))
+        .toList();
+  }
+
+  private static Key createKey(String text) {
+    return new Key(text.getBytes(UTF_8));
+  }
+}
