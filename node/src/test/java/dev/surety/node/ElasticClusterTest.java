@@ -32,7 +32,9 @@ class ElasticClusterTest {
           cluster,
           MetadataCommand.newBuilder()
               .setSetMemberState(
-                  SetMemberState.newBuilder().setId("b").setState(MemberState.MEMBER_STATE_DRAINING)));
+                  SetMemberState.newBuilder()
+                      .setId("b")
+                      .setState(MemberState.MEMBER_STATE_DRAINING)));
       appendUntil(cluster, "b has no replica", () -> countReplicas(cluster, "b") == 0);
       cluster.waitUntil(
           "b has deleted its replicas",
@@ -78,7 +80,13 @@ class ElasticClusterTest {
 
   private static void submitCommand(TestCluster cluster, MetadataCommand.Builder command) {
     assertThat(
-            cluster.getNode("a").metadata().submitCommand(command.build()).join().getError().getMessage())
+            cluster
+                .getNode("a")
+                .metadata()
+                .submitCommand(command.build())
+                .join()
+                .getError()
+                .getMessage())
         .isEmpty();
   }
 

@@ -114,7 +114,9 @@ final class TestCluster implements AutoCloseable {
   void waitUntilReady() {
     waitUntil(
         "every node is ready",
-        () -> nodes.keySet().stream().allMatch(id -> getNode(id).status().getNotReadyReason() == null));
+        () ->
+            nodes.keySet().stream()
+                .allMatch(id -> getNode(id).status().getNotReadyReason() == null));
   }
 
   void waitUntil(String description, BooleanSupplier condition) {

@@ -22,7 +22,8 @@ final class MetadataFixture {
   MetadataFixture(int nodeCount, int zoneCount, int partitionCount) {
     List<Member> members =
         IntStream.range(0, nodeCount)
-            .mapToObj(index -> createMember("n" + index, zoneCount == 0 ? "" : "z" + index % zoneCount))
+            .mapToObj(
+                index -> createMember("n" + index, zoneCount == 0 ? "" : "z" + index % zoneCount))
             .toList();
     applyCommand(
         command ->
@@ -31,7 +32,8 @@ final class MetadataFixture {
                     .setClusterId("cluster")
                     .setPartitionCount(partitionCount)
                     .addAllMembers(members)
-                    .addAllMetadataVoterIds(members.stream().map(Member::getId).limit(3).toList())));
+                    .addAllMetadataVoterIds(
+                        members.stream().map(Member::getId).limit(3).toList())));
   }
 
   static Member createMember(String id, String zone) {

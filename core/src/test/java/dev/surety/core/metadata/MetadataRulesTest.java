@@ -139,7 +139,8 @@ class MetadataRulesTest {
             group
                 .getRefusal(
                     command ->
-                        command.setSetProviderPaused(SetProviderPaused.newBuilder().setProvider("x")))
+                        command.setSetProviderPaused(
+                            SetProviderPaused.newBuilder().setProvider("x")))
                 .getCode())
         .isEqualTo(ErrorCode.ERROR_CODE_NOT_FOUND);
   }
@@ -152,7 +153,8 @@ class MetadataRulesTest {
     TokenRecord token = TokenRecord.newBuilder().setId("ci").setSecretSha256(first).build();
     group.applyCommand(command -> command.setCreateToken(token));
     group.applyCommand(
-        command -> command.setRotateToken(RotateToken.newBuilder().setId("ci").setSecretSha256(second)));
+        command ->
+            command.setRotateToken(RotateToken.newBuilder().setId("ci").setSecretSha256(second)));
 
     assertThat(group.state.getTokens(0).getSecretSha256()).isEqualTo(second);
     assertThat(group.state.getTokens(0).getPreviousSecretSha256()).isEqualTo(first);
@@ -176,11 +178,13 @@ class MetadataRulesTest {
 
   @Test
   void refusesTheIdOfARemovedNode() {
-    group.applyCommand(command -> command.setAnnounceMember(MetadataFixture.createMember("n3", "")));
+    group.applyCommand(
+        command -> command.setAnnounceMember(MetadataFixture.createMember("n3", "")));
     group.applyCommand(command -> command.setRemoveMemberId("n3"));
     assertThat(
             group
-                .getRefusal(command -> command.setAnnounceMember(MetadataFixture.createMember("n3", "")))
+                .getRefusal(
+                    command -> command.setAnnounceMember(MetadataFixture.createMember("n3", "")))
                 .getMessage())
         .contains("new id");
   }
@@ -214,7 +218,8 @@ class MetadataRulesTest {
   private void register(ProcessorDefinition processor) {
     group.applyCommand(
         command ->
-            command.setRegisterProcessors(RegisterProcessors.newBuilder().addProcessors(processor)));
+            command.setRegisterProcessors(
+                RegisterProcessors.newBuilder().addProcessors(processor)));
   }
 
   private String getRefusal(ProcessorDefinition.Builder processor) {

@@ -139,7 +139,7 @@ class PlacementPolicyTest {
                           id,
                           group.state.getPartitionsList(),
                           leaderIds,
-                          (other, _) -> !unreachableIds.contains(other))
+                          (other, partition) -> !unreachableIds.contains(other))
                           .stream())
               .findFirst();
       if (transfer.isEmpty()) {
@@ -179,7 +179,8 @@ class PlacementPolicyTest {
   }
 
   private void addMember(String id, String zone) {
-    group.applyCommand(command -> command.setAnnounceMember(MetadataFixture.createMember(id, zone)));
+    group.applyCommand(
+        command -> command.setAnnounceMember(MetadataFixture.createMember(id, zone)));
   }
 
   private List<String> listIds() {
@@ -187,7 +188,9 @@ class PlacementPolicyTest {
   }
 
   private long countReplicas(String id) {
-    return group.state.getPartitionsList().stream().filter(each -> Groups.includes(each, id)).count();
+    return group.state.getPartitionsList().stream()
+        .filter(each -> Groups.includes(each, id))
+        .count();
   }
 
   private long countZones(Placement placement) {

@@ -69,7 +69,8 @@ class PartitionRouterTest {
     CompletableFuture<PartitionResponse> result = local.router.routeRequest(CANCEL);
     leaderId = "second";
     advanceTime(Duration.ofSeconds(1));
-    assertThat(result.getNow(null).getError().getCode()).isEqualTo(ErrorCode.ERROR_CODE_UNAVAILABLE);
+    assertThat(result.getNow(null).getError().getCode())
+        .isEqualTo(ErrorCode.ERROR_CODE_UNAVAILABLE);
     assertThat(second.pending).isEmpty();
   }
 
@@ -90,7 +91,8 @@ class PartitionRouterTest {
     advanceTime(Duration.ofSeconds(4));
     assertThat(result).isNotDone();
     advanceTime(Duration.ofSeconds(2));
-    assertThat(result.getNow(null).getError().getCode()).isEqualTo(ErrorCode.ERROR_CODE_UNAVAILABLE);
+    assertThat(result.getNow(null).getError().getCode())
+        .isEqualTo(ErrorCode.ERROR_CODE_UNAVAILABLE);
   }
 
   @Test
