@@ -17,13 +17,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class FairQueue {
   private enum TrafficClass {
-    DOUBT(8),
+    DOUBT(6),
     /** Waiters that already hold the tokens of their inner scopes. */
     ADMITTED(8),
-    /** The sends of streams without a backlog, newest first. They are in SEND as well. */
-    SPARSE(4),
+    /** The recent sends of streams without a backlog, newest first. They are in SEND as well. */
+    RECENT(4),
     POLL(4),
-    SEND(4);
+    /** The same without the age limit: a retry, or what was recorded just before a restart. */
+    SPARSE(1),
+    SEND(5);
 
     final int quantum;
 
@@ -50,7 +52,7 @@ final class FairQueue {
    */
   private static final int SPARSE_MAX_COUNT = 8;
 
-  private static final long SPARSE_MAX_AGE_MS = 2_000;
+  private static final long RECENT_MAX_AGE_MS = 2_000;
 
   private final SequencedMap<String, Flow> doubts = new LinkedHashMap<>();
   private final SequencedMap<String, Flow> polls = new LinkedHashMap<>();
@@ -116,7 +118,7 @@ final class FairQueue {
       for (int index = 0; index < CLASSES.length; index++) {
         Waiter waiter =
             servedCounts[index] < (probing ? 1 : CLASSES[index].quantum)
-                ? findFirst(CLASSES[index])
+                ? findFirst(CLASSES[index], nowNs)
                 : null;
         if (waiter != null) {
           servedCounts[index]++;
@@ -131,17 +133,21 @@ final class FairQueue {
   }
 
   @Nullable Waiter pollAdmitted(long nowNs) {
-    Waiter waiter = findFirst(TrafficClass.ADMITTED);
+    Waiter waiter = findFirst(TrafficClass.ADMITTED, nowNs);
     if (waiter != null) {
       remove(waiter, nowNs);
     }
     return waiter;
   }
 
-  private @Nullable Waiter findFirst(TrafficClass trafficClass) {
+  private @Nullable Waiter findFirst(TrafficClass trafficClass, long nowNs) {
     return switch (trafficClass) {
       case DOUBT -> findFirst(doubts);
       case ADMITTED -> admitted.isEmpty() ? null : admitted.getFirst();
+      case RECENT -> {
+        Waiter newest = findFirst(TrafficClass.SPARSE, nowNs);
+        yield newest != null && isRecent(newest, nowNs) ? newest : null;
+      }
       case SPARSE -> sparseFlows.isEmpty() ? null : sparseFlows.getFirst().waiters.getFirst();
       case POLL -> findFirst(polls);
       case SEND -> findFirst(sends);
@@ -166,11 +172,14 @@ final class FairQueue {
       return;
     }
     Waiter head = flow.waiters.getFirst();
-    if (head.request.streamOpenCount() <= SPARSE_MAX_COUNT
-        || nowNs / Timing.MILLISECOND_NS - head.recordedMs <= SPARSE_MAX_AGE_MS) {
+    if (head.request.streamOpenCount() <= SPARSE_MAX_COUNT || isRecent(head, nowNs)) {
       flow.headRecordedMs = head.recordedMs;
       sparseFlows.add(flow);
     }
+  }
+
+  private static boolean isRecent(Waiter waiter, long nowNs) {
+    return nowNs / Timing.MILLISECOND_NS - waiter.recordedMs <= RECENT_MAX_AGE_MS;
   }
 
   private SequencedMap<String, Flow> getFlows(Waiter waiter) {

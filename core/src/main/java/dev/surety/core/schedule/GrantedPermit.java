@@ -23,6 +23,9 @@ final class GrantedPermit implements Permit {
   private State state = State.GRANTED;
   private long startNs;
 
+  /** Whether the stall detector counts this call. It ignores targets that are known to fail. */
+  private boolean monitored;
+
   GrantedPermit(PermitScheduler scheduler, Scope innermostScope, String account, String target) {
     this.scheduler = scheduler;
     this.innermostScope = innermostScope;
@@ -36,6 +39,10 @@ final class GrantedPermit implements Permit {
     startNs = scheduler.getNowNs();
     for (Scope scope = innermostScope; scope != null; scope = scope.parent) {
       scope.recordStart(startNs);
+    }
+    monitored = !innermostScope.id.hasTarget() || innermostScope.health.isHealthy();
+    if (monitored) {
+      getAccountOrProvider(startNs).stallDetector.recordStart(target, startNs);
     }
     scheduler.recordChanges(innermostScope);
   }
@@ -70,6 +77,7 @@ final class GrantedPermit implements Permit {
   }
 
   private void recordReply(boolean authorized, long nowNs) {
+    getAccountOrProvider(nowNs).stallDetector.recordReply(nowNs - startNs);
     Scope first = innermostScope.root.resolveScope(account, target, nowNs);
     for (Scope scope = first; scope != null; scope = scope.parent) {
       scope.health.recordReply(startNs, authorized, nowNs);
@@ -77,6 +85,9 @@ final class GrantedPermit implements Permit {
   }
 
   private void recordFailure(long nowNs) {
+    if (monitored) {
+      getAccountOrProvider(nowNs).stallDetector.recordFailure(startNs);
+    }
     Scope accountScope = innermostScope.root.getOrCreateChild(account, nowNs);
     if (innermostScope.root.health.hasFault() || accountScope.health.hasFault()) {
       return; // A failed probe says nothing about its target.
@@ -104,7 +115,7 @@ final class GrantedPermit implements Permit {
         switch (evidence.getScope()) {
           case REFUSAL_SCOPE_TARGET -> accountScope.getOrCreateChild(target, nowNs);
           case REFUSAL_SCOPE_PROVIDER -> innermostScope.root;
-          default -> account.isEmpty() ? innermostScope.root : accountScope;
+          default -> getAccountOrProvider(nowNs);
         };
     if (evidence.getKind() == EvidenceKind.EVIDENCE_KIND_THROTTLED) {
       long retryAfterMs = Math.clamp(evidence.getRetryAfterMs(), 0, MAX_RETRY_AFTER_MS);
@@ -113,6 +124,12 @@ final class GrantedPermit implements Permit {
       scope.health.setFault(ScopeFault.SCOPE_FAULT_MISCONFIGURED, nowNs);
     }
     scope.dropTokens();
+  }
+
+  /** The account of an obligation that names none is the whole provider. */
+  private Scope getAccountOrProvider(long nowNs) {
+    Scope provider = innermostScope.root;
+    return account.isEmpty() ? provider : provider.getOrCreateChild(account, nowNs);
   }
 
   private void changeState(State expected, State next) {

@@ -27,6 +27,7 @@ final class Scope extends TimerQueue.Element {
   final Scope root;
   final Map<String, Scope> children = new HashMap<>();
   final ScopeHealth health;
+  final StallDetector stallDetector = new StallDetector();
   @Nullable FairQueue queue;
 
   /** Whether a waiter has moved here and the issuer's first answer is outstanding. */
@@ -123,9 +124,9 @@ final class Scope extends TimerQueue.Element {
     return limit.isLimited() || health.hasFault() || health.isThrottled();
   }
 
-  /** Returns whether an operator's pause or a Retry-After forbids every call. */
+  /** Returns whether an operator's pause, a Retry-After or a stall forbids every call. */
   boolean isSuspended(long nowNs) {
-    return limit.paused() || nowNs < health.getRetryNs();
+    return limit.paused() || nowNs < health.getRetryNs() || stallDetector.isStalled(nowNs);
   }
 
   boolean isUnrestricted(long nowNs) {
@@ -280,6 +281,9 @@ final class Scope extends TimerQueue.Element {
   WaitReason getRestrictionReason(long nowNs) {
     if (limit.paused()) {
       return WaitReason.WAIT_REASON_PAUSED;
+    }
+    if (stallDetector.isStalled(nowNs)) {
+      return WaitReason.WAIT_REASON_CIRCUIT_OPEN;
     }
     return switch (health.getFault()) {
       case SCOPE_FAULT_CIRCUIT_OPEN -> WaitReason.WAIT_REASON_CIRCUIT_OPEN;

@@ -25,10 +25,10 @@ class FairQueueTest {
       addWaiter("s" + index, Purpose.SEND, NO_DEADLINE, 0);
       addWaiter("s" + index, Purpose.DOUBT, NO_DEADLINE, 0);
     }
-    List<Purpose> purposes = pollWaiters(24).stream().map(w -> w.request.purpose()).toList();
+    List<Purpose> purposes = pollWaiters(22).stream().map(w -> w.request.purpose()).toList();
 
-    assertThat(purposes.subList(0, 8)).containsOnly(Purpose.DOUBT);
-    assertThat(Collections.frequency(purposes, Purpose.SEND)).isEqualTo(8);
+    assertThat(purposes.subList(0, 6)).containsOnly(Purpose.DOUBT);
+    assertThat(Collections.frequency(purposes, Purpose.SEND)).isEqualTo(10);
   }
 
   @Test

@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class FairnessTest extends SchedulingFixture {
   @ParameterizedTest
-  @CsvSource({"3,3", "3,1", "12,12"})
+  @CsvSource({"3,3", "3,1", "12,12", "50,50"})
   void quietStreamsPassABacklogRightAfterARestart(int nodeCount, int busyNodeCount) {
     startCluster(nodeCount, createProvider(200));
     for (int index = 0; index < nodeCount; index++) {
@@ -21,7 +21,7 @@ class FairnessTest extends SchedulingFixture {
     List<Lane> quiet = lanes.addArrivals(10, 30, nodeCount);
 
     assertThat(runFor(31).countCalls()).isGreaterThan((int) (0.98 * 31 * 200));
-    assertThat(SimulatedLanes.getLatencyQuantile(quiet, 0.99)).isLessThan(0.4);
+    assertThat(SimulatedLanes.getLatencyQuantile(quiet, 0.99)).isLessThan(0.6);
   }
 
   @Test

@@ -47,6 +47,30 @@ class ProviderFaultTest extends SchedulingFixture {
   }
 
   @Test
+  void providerThatHangsGetsFewCallsBeforeTheFirstTimeout() {
+    startCluster(3, createProvider(200));
+    lanes.addBacklog(20_000, 3);
+    time.runFor(2);
+    lanes.provider = request -> new Reply(EVIDENCE_KIND_UNKNOWN, 10);
+
+    assertThat(runFor(30).countCalls()).isLessThan(100);
+    lanes.provider = request -> APPLIED;
+    time.runFor(12);
+    assertThat(runFor(10).countCalls()).isGreaterThan(1950);
+  }
+
+  @Test
+  void providerThatBecomesSlowReturnsToTheFullRate() {
+    startCluster(3, createProvider(200));
+    lanes.addBacklog(20_000, 3);
+    time.runFor(2);
+    lanes.provider = request -> new Reply(EVIDENCE_KIND_APPLIED, random.nextDouble(3, 5));
+    time.runFor(15);
+
+    assertThat(runFor(20).countCalls()).isGreaterThan((int) (0.98 * 20 * 200));
+  }
+
+  @Test
   void providerWithoutALimitRecoversFromAnOutageAcrossAFailover() {
     startCluster(3, createProvider());
     lanes.provider = request -> SERVER_ERROR;
