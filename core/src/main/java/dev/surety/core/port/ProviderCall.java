@@ -12,7 +12,7 @@ import java.util.OptionalLong;
  * @param provider the pinned definition
  * @param recordedAtMs the obligation's commit time, before which no request for it existed
  * @param handle the prepared or accepted object at the provider, or empty
- * @param pageCursor for a lookup, the cursor that the previous page returned, or empty
+ * @param pageCursor for a lookup or prepare, the cursor that the previous call returned, or empty
  * @param notAfterMs for a send, the attempt's not-after time if the contract has request_lifetime
  * @param leaseEndNs no byte may be written once {@link Clock#getMonotonicNs} has reached this
  */

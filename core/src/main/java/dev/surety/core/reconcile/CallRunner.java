@@ -133,7 +133,8 @@ final class CallRunner {
     }
     var keys = new StreamKeys(lane.id.stream());
     ProviderDefinition provider = state.getProvider(obligation);
-    String pageCursor = progress.lookup == null ? "" : progress.lookup.pageCursor();
+    String lookupCursor = progress.lookup == null ? "" : progress.lookup.pageCursor();
+    String pageCursor = kind == CallKind.CALL_KIND_PREPARE ? progress.prepareCursor : lookupCursor;
     startCall(
         new Call(lane, keys, offset, obligation, provider, kind, null, permit), pageCursor, nowNs);
   }
@@ -234,6 +235,9 @@ final class CallRunner {
     }
     if (call.kind() == CallKind.CALL_KIND_PREPARE) {
       evidence.setProviderVersion(call.provider().getVersion());
+      if (reply.getKind() == EvidenceKind.EVIDENCE_KIND_MORE_PAGES) {
+        call.lane().getProgress(call.offset()).prepareCursor = reply.getHandle();
+      }
     } else if (call.kind() == CallKind.CALL_KIND_LOOKUP) {
       evidence.addAllLapsedAttemptNumbers(advanceLookup(call, reply));
     }

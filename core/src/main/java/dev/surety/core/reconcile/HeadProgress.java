@@ -37,6 +37,9 @@ final class HeadProgress {
   /** When each attempt was first seen. The number is negated for when it was first seen closed. */
   final Map<Integer, Long> attemptSeenNs = new HashMap<>();
 
+  /** The cursor from the last MORE_PAGES reply to a prepare call, or empty. */
+  String prepareCursor = "";
+
   @Nullable Lookup lookup;
   boolean lookedUp;
   boolean lastReplyWasPage;
