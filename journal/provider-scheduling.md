@@ -1,0 +1,103 @@
+# Provider scheduling
+
+## The problem
+
+One budget per provider for the whole cluster, used to 98% under backlog, with no burst above it; a permit on hand when the provider is under its
+limit; and new work served quickly beside 50,000 waiting streams. One fact makes it harder than an ordinary distributed rate limiter: a log commit
+lies between the grant and the call. It takes 1 to 50 ms, sometimes seconds, and the scheduler cannot delay the call after it.
+
+## Method
+
+The test bed is the one that the unit tests use (`SimulatedCluster`, `SimulatedLanes`): production code in virtual time, messages of 0.1 to 0.5 ms,
+commits of 1 to 5 ms unless stated, 200/s. Each figure is one deterministic run (seed 1). To repeat one, after `mvn -pl core -am test-compile`:
+
+```sh
+E=journal/experiments/provider-scheduling
+CP=core/target/classes:core/target/test-classes:protocol/target/classes:$PROTOBUF_JAR:$JSPECIFY_JAR
+git apply $E/round-robin.patch      # a variant, if any
+javac -cp $CP -d out core/src/main/java/dev/surety/core/schedule/*.java $E/*.java
+java -cp out:$CP dev.surety.core.schedule.Comparison fairness    # or: reactions, budget [tokens|leases|static]
+```
+
+## The cluster-wide budget
+
+1. **Static split**: each node paces itself at the rate over the node count.
+2. **Rate leases**: every 100 ms the shares are recomputed from demand. Modelled with no message delay and no failure, which flatters it.
+3. **Tokens, paced**: the issuer hands out single tokens with due times (`pacing-only.patch`).
+4. **Tokens, paced, with a sliding window** over reported start times plus every token that can still start. Chosen.
+
+Each cell is the share of the limit used / the most calls in any second. The limit is 200.
+
+| Case | Static | Leases | Paced tokens | Tokens and window |
+|---|---|---|---|---|
+| 3 busy nodes | 1.001 / 207 | 1.001 / 207 | 1.002 / 228 | 0.997 / 200 |
+| 1 busy node of 3 | 0.367 / 86 | 0.993 / 203 | 1.002 / 222 | 0.997 / 200 |
+| 50 busy nodes | 1.000 / 217 | 1.000 / 217 | 1.005 / 260 | 0.997 / 200 |
+| 1 busy node of 50 | 0.069 / 27 | 0.998 / 206 | 1.005 / 221 | 0.997 / 200 |
+| Commits of 1 to 50 ms | 1.000 / 207 | 1.000 / 207 | 1.002 / 224 | 0.975 / 200 |
+| All commits stall for 2 s in every 20 | 1.001 / 600 | 1.001 / 600 | 0.929 / 309 | 0.900 / 200 |
+| 1/s on 12 nodes: most calls in a second | 12 | 12 | 2 | 1 |
+| Half load: permit on hand, 3 / 12 / 50 nodes | 0.96 / 0.50 / 0.50 | 0.92 / 0.55 / 0.78 | 1.00 / 0.97 / 1.00 | 1.00 / 0.97 / 1.00 |
+| Half load: p99 wait in ms, 3 / 12 / 50 nodes | 18 / 238 / 1,230 | 35 / 126 / 119 | 5 / 5 / 5 | 5 / 5 / 5 |
+| Requests per second at the issuer, 3 / 50 busy nodes | 0 | 30 / 500 by design | 194 / 3,243 | 194 / 3,242 |
+
+Leases are cheaper and would do for high rates. They fail at low ones, where fractional shares fill up in step, and a per-target limit of 1/s is the
+common case. Their stall row could be repaired with a cap on unstarted permits, but that is what the third column has, and it still reaches 309.
+Tokens also treat concurrency, probes and rates alike: a probe is a token with a concurrency of 1.
+
+The window costs the mean commit time once per second: 0.3% normally, and 2.5% with commits of 1 to 50 ms, which misses the 98% target in that case.
+We kept the strict bound, because one 429 with `Retry-After: 1` costs more than that. Having both needs a permit that can delay the call after the
+commit, at the price of more attempts in doubt at a crash. Not built.
+
+Designs rejected on paper:
+- *Pushing tokens to nodes.* It needs cumulative counters per scope and node that survive loss and garbage collection on both sides. With one request
+  outstanding and absolute counts in each report, the whole recovery protocol is "drop your tokens and report again".
+- *Handing out tokens only when they are due.* A token would wait half a poll interval while it counts against the window: 0.75% of the quota. Tokens
+  are assigned 30 ms ahead instead.
+- *Taking the target's token first.* A lane would hold a channel's only token for the 250 s that it then waits for the provider. Lanes wait at the
+  provider first and move inwards only at their turn.
+- *Writing the budget to the log.* A new issuer assumes that every scope has just been used. That costs one interval, capped at a minute so that a
+  fresh cluster does not wait 2.4 hours for the first call of a 10/day limit.
+
+## Fairness
+
+10 events/s go to quiet streams for 60 s, on 3 nodes. Each cell is p50 / p99 of their wait.
+
+| Design | 50,000 old streams after a restart | 50,000 streams that are just as new | One stream with 100,000 lanes |
+|---|---|---|---|
+| Round robin over streams (`round-robin.patch`) | 223 s / 251 s | 223 s / 251 s | 28 / 66 ms |
+| A FIFO of new streams, as in FQ-CoDel (`new-flows-fifo.patch`) | 223 s / 251 s | 223 s / 251 s | 28 / 66 ms |
+| That FIFO, only for work recorded in the last 2 s (`young-flows-fifo.patch`) | 11 / 48 ms | 223 s / 251 s | 28 / 66 ms |
+| Newest first, with every stream in the round robin as well. Chosen | 12 / 58 ms | 13 / 70 ms | 28 / 68 ms |
+
+FQ-CoDel's list gains nothing here, because a stream with one obligation is always new. An age limit repairs the restart but not a mass event, which
+fills the list for minutes. Newest first needs no demotion: what it passes over is served by the round robin, which keeps half of the sends.
+
+The first version had one such class with no age limit. With 50 busy nodes the quiet p99 was 1,456 ms: old single obligations used up the class's
+quantum, and a node gets only 4 tokens a second. A class of its own for recent work brought that to 454 ms (and 107 to 59 ms on 3 nodes).
+
+## Reactions
+
+| Configured / real limit, `Retry-After` | First 30 s: used, throttled | Next 240 s: used, throttled |
+|---|---|---|
+| 200 / 100, 1 s | 1.000, 0.27% | 0.999, 0.08% |
+| 200 / 100, none | 1.030, 0.23% | 1.000, 0.09% |
+| 200 / 180, 1 s | 0.985, 0.04% | 0.983, 0.03% |
+| 1,000 / 20, 1 s | 0.987, 25% | 0.994, 0.42% |
+| none / 100, 1 s | 1.003, 50% | 1.000, 0.08% |
+
+The provider here is a bucket that holds one second, so it refills during the pause. A provider with fixed windows would give less.
+The last row's 50% is the first 3,072 calls, which start before any reply. Configure a limit.
+
+The breaker counts a failure only if no call that started later has succeeded. Timeouts end last, so after a burst the 1% of ambiguous calls arrive in
+a row, and a plain count of consecutive failures would open the breaker on a healthy provider.
+
+A 30 s outage with quick errors put 54 obligations in doubt, most of them probes. One in which calls hang put **425** in doubt, since the breaker hears
+nothing for a whole `call_timeout`; with a timeout of 30 s it would be 3,072. `StallDetector` stops at a silence longer than TCP's retransmission
+timeout would be, and brought it to **66**.
+
+## Cost
+
+`cost/ServiceCost.java`, on 3 cores of a shared machine: acquire, start and complete take 0.5 us together on one thread and 1.0 us on three, so one lock
+is enough for 40,000 a second (4% of its time). A ticket takes 188 bytes with its request, or 342 if it is its stream's only one. A cancel takes
+0.9 us among a million.
