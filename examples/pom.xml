@@ -18,5 +18,41 @@
       <groupId>dev.surety</groupId>
       <artifactId>surety-sdk</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.surety</groupId>
+      <artifactId>surety-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <!-- The order example follows every outcome, so it has a jar of its own. -->
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-jar</id>
+            <configuration>
+              <excludes>
+                <exclude>dev/surety/examples/order/**</exclude>
+              </excludes>
+            </configuration>
+          </execution>
+          <execution>
+            <id>order-jar</id>
+            <goals>
+              <goal>jar</goal>
+            </goals>
+            <configuration>
+              <classifier>order</classifier>
+              <includes>
+                <include>dev/surety/examples/order/**</include>
+              </includes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

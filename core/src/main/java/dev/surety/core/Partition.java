@@ -34,9 +34,6 @@ import org.jspecify.annotations.Nullable;
  * calls back from inside a call that the partition made.
  */
 public final class Partition {
-  /** Changes wait this long in the write-back buffer, unless it fills first. */
-  private static final long FLUSH_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
-
   private final int index;
   private final PartitionPorts ports;
   private final PartitionSettings settings;
@@ -62,7 +59,7 @@ public final class Partition {
     this.ports = ports;
     this.settings = settings;
     machine = new StateMachine(store);
-    nextFlushNs = ports.clock().getMonotonicNs() + FLUSH_INTERVAL_NS;
+    nextFlushNs = ports.clock().getMonotonicNs() + settings.flushInterval().toNanos();
   }
 
   /** Returns this replica's state, which on a follower may be stale. */
@@ -201,7 +198,7 @@ public final class Partition {
   public long runPending() {
     long nowNs = ports.clock().getMonotonicNs();
     if (nowNs >= nextFlushNs) {
-      nextFlushNs = nowNs + FLUSH_INTERVAL_NS;
+      nextFlushNs = nowNs + settings.flushInterval().toNanos();
       machine.flushChanges();
       pastReconcilers.values().removeIf(past -> !past.hasCallInFlight());
     }

@@ -7,7 +7,7 @@ import java.time.Instant;
 import java.util.Map;
 
 /** Presents a delivered event to a processor. */
-record HostEvent(String stream, DeliveredEvent delivered) implements Event {
+public record HostEvent(String stream, DeliveredEvent delivered) implements Event {
   private static final ByteString JSON_NULL = ByteString.copyFromUtf8("null");
 
   @Override

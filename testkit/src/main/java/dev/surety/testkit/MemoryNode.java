@@ -1,0 +1,118 @@
+package dev.surety.testkit;
+
+import dev.surety.core.Partition;
+import dev.surety.core.PartitionSettings;
+import dev.surety.core.port.LeaderLog;
+import dev.surety.core.port.PartitionPorts;
+import dev.surety.core.port.PeerGateway;
+import dev.surety.core.port.PermitSource;
+import dev.surety.core.port.ProviderGateway;
+import dev.surety.core.port.WorkerLink;
+import dev.surety.core.store.MemoryStore;
+import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.CommandBatch;
+import dev.surety.protocol.Delivery;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.Sender;
+import dev.surety.protocol.WorkerHello;
+import dev.surety.worker.host.HostRunner;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** The production partition as the only replica, with one worker, on virtual time. */
+final class MemoryNode implements LeaderLog, PeerGateway {
+  /** Nothing is lost here, so periodic work would only make long advances of the clock slow. */
+  private static final PartitionSettings SETTINGS =
+      new PartitionSettings(Duration.ofDays(1), Duration.ofDays(1), () -> false);
+
+  private final VirtualTime time;
+  private final Partition partition;
+  private @Nullable WorkerLink worker;
+
+  MemoryNode(VirtualTime time, PermitSource permits, ProviderGateway providers) {
+    this.time = time;
+    var ports =
+        new PartitionPorts("test", 1, time, new SplittableRandom(1), permits, providers, this);
+    partition = new Partition(0, new MemoryStore(), ports, SETTINGS);
+    partition.startLeading(1, this);
+  }
+
+  /** Replaces the worker and commits {@code configuration}, as a deploy does. */
+  void deploy(ClusterConfiguration configuration, HostRunner runner) {
+    if (worker != null) {
+      partition.removeWorker(worker);
+    }
+    partition.offerConfiguration(configuration);
+    advanceTime(Duration.ZERO);
+    worker = new MemoryWorker(runner);
+    partition.addWorker(worker);
+  }
+
+  void advanceTime(Duration duration) {
+    time.advance(duration, partition::runPending);
+  }
+
+  /** Throws IllegalArgumentException if the request is refused. */
+  PartitionResponse sendRequest(PartitionRequest.Builder request) {
+    List<PartitionResponse> responses = new ArrayList<>();
+    partition.handleRequest(request.build(), responses::add);
+    advanceTime(Duration.ZERO);
+    PartitionResponse response = responses.getFirst();
+    if (response.hasError()) {
+      throw new IllegalArgumentException(response.getError().getMessage());
+    }
+    return response;
+  }
+
+  @Override
+  public void propose(CommandBatch batch, Object attachment) {
+    runSoon(() -> partition.applyBatch(partition.getAppliedIndex() + 1, batch, attachment));
+  }
+
+  @Override
+  public void confirmLeadership(Runnable onConfirmed, Runnable onFailed) {
+    runSoon(onConfirmed);
+  }
+
+  @Override
+  public void probeSender(Sender sender, Runnable onStopped) {
+    if (partition.hasStopped(sender)) {
+      runSoon(onStopped);
+    }
+  }
+
+  @Override
+  public void forwardToLeader(PartitionRequest request) {
+    runSoon(() -> partition.handleRequest(request, response -> {}));
+  }
+
+  private void runSoon(Runnable action) {
+    time.schedule(Duration.ZERO, action);
+  }
+
+  private final class MemoryWorker implements WorkerLink {
+    private final HostRunner runner;
+    private final WorkerHello hello;
+
+    MemoryWorker(HostRunner runner) {
+      this.runner = runner;
+      hello = runner.createHello("test");
+    }
+
+    @Override
+    public WorkerHello getHello() {
+      return hello;
+    }
+
+    @Override
+    public void sendDeliveries(List<Delivery> deliveries) {
+      for (Delivery delivery : deliveries) {
+        runSoon(() -> partition.handleDeliveryResult(this, runner.runDelivery(delivery)));
+      }
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package dev.surety.testkit;
+
+import dev.surety.core.port.Permit;
+import dev.surety.core.port.PermitRequest;
+import dev.surety.core.port.PermitSource;
+import dev.surety.protocol.Evidence;
+import dev.surety.protocol.WaitReason;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Grants every permit at once, except for a paused provider. */
+final class PausablePermits implements PermitSource {
+  private static final Permit PERMIT =
+      new Permit() {
+        @Override
+        public void start() {}
+
+        @Override
+        public void cancel() {}
+
+        @Override
+        public void complete(Evidence evidence) {}
+      };
+
+  private final VirtualTime time;
+  private final Predicate<String> isPaused;
+  private final Set<Waiter> waiters = new LinkedHashSet<>();
+
+  PausablePermits(VirtualTime time, Predicate<String> isPaused) {
+    this.time = time;
+    this.isPaused = isPaused;
+  }
+
+  @Override
+  public @Nullable Permit tryAcquire(PermitRequest request) {
+    return isPaused.test(request.provider()) ? null : PERMIT;
+  }
+
+  @Override
+  public Ticket enqueue(PermitRequest request, Consumer<Permit> onGrant) {
+    var waiter = new Waiter(request.provider(), onGrant);
+    waiters.add(waiter);
+    if (!isPaused.test(request.provider())) {
+      grantPermits();
+    }
+    return waiter;
+  }
+
+  void grantPermits() {
+    for (Waiter waiter : List.copyOf(waiters)) {
+      if (!isPaused.test(waiter.provider)) {
+        waiters.remove(waiter);
+        time.schedule(Duration.ZERO, () -> waiter.onGrant.accept(PERMIT));
+      }
+    }
+  }
+
+  private final class Waiter implements Ticket {
+    private final String provider;
+    private final Consumer<Permit> onGrant;
+
+    Waiter(String provider, Consumer<Permit> onGrant) {
+      this.provider = provider;
+      this.onGrant = onGrant;
+    }
+
+    @Override
+    public void cancel() {
+      waiters.remove(this);
+    }
+
+    @Override
+    public WaitReason getWaitReason() {
+      return WaitReason.WAIT_REASON_PAUSED;
+    }
+  }
+}

@@ -1,0 +1,280 @@
+package dev.surety.testkit;
+
+import com.google.protobuf.ByteString;
+import dev.surety.core.record.RecordEvents;
+import dev.surety.protocol.AppendRequest;
+import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.DeliveredEvent;
+import dev.surety.protocol.FailurePage;
+import dev.surety.protocol.FailureView;
+import dev.surety.protocol.GetStreamRequest;
+import dev.surety.protocol.InputValidator;
+import dev.surety.protocol.ListFailuresRequest;
+import dev.surety.protocol.OperatorRequest;
+import dev.surety.protocol.ParkedEvent;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.ReadRequest;
+import dev.surety.protocol.ReadResponse;
+import dev.surety.protocol.StreamRecord;
+import dev.surety.protocol.WorkerProtocol;
+import dev.surety.sdk.Event;
+import dev.surety.sdk.Json;
+import dev.surety.sdk.Outcome;
+import dev.surety.sdk.Processor;
+import dev.surety.sdk.StateKey;
+import dev.surety.sdk.connector.Contract;
+import dev.surety.worker.host.HostEvent;
+import dev.surety.worker.host.HostRunner;
+import dev.surety.worker.host.LoadedProcessor;
+import dev.surety.worker.host.StateCache;
+import java.lang.reflect.Constructor;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Runs processors in memory, on the state machine, reconciler and host logic of production. Each
+ * call returns once everything that needs no passing of time has happened: events are processed,
+ * providers are called and outcomes are delivered. Not thread-safe, and there is nothing to close.
+ *
+ * <p>A failed event throws an AssertionError, unless {@link #allowFailures} was called.
+ */
+public final class ProcessorTestKit {
+  /** The virtual time at which a kit starts by default. */
+  public static final Instant DEFAULT_START_TIME = Instant.parse("2030-01-01T00:00:00Z");
+
+  /** Idempotency keys, lookups and aborts, as the best providers offer. */
+  private static final Contract DEFAULT_CONTRACT =
+      Contract.builder()
+          .keyRetention(Duration.ofHours(24))
+          .lookupLag(Duration.ZERO)
+          .abort(true)
+          .build();
+
+  private static final int PAGE_SIZE = 1000;
+
+  private final VirtualTime time;
+  private final PausablePermits permits;
+  private final MemoryNode node;
+  private final Map<String, FakeProvider> providers = new LinkedHashMap<>();
+  private final Map<String, ProcessorDefinition> definitions = new LinkedHashMap<>();
+  private List<Supplier<? extends Processor>> factories = List.of();
+  private boolean failuresAllowed;
+  private long configurationVersion;
+  private long eventCount;
+
+  private ProcessorTestKit(Instant startTime) {
+    time = new VirtualTime(startTime);
+    permits = new PausablePermits(time, name -> getProvider(name).isPaused());
+    node =
+        new MemoryNode(
+            time,
+            permits,
+            (call, onEvidence) ->
+                getProvider(call.provider().getName()).startCall(call, onEvidence));
+  }
+
+  /** Creates a kit without providers, in which {@code factory} creates the only processor. */
+  public static ProcessorTestKit create(Supplier<? extends Processor> factory) {
+    return create(DEFAULT_START_TIME, List.of(factory));
+  }
+
+  public static ProcessorTestKit create(
+      Instant startTime, List<Supplier<? extends Processor>> factories) {
+    var kit = new ProcessorTestKit(startTime);
+    kit.deploy(factories);
+    return kit;
+  }
+
+  /** Adds a provider that has idempotency keys, lookups and aborts. */
+  public FakeProvider addProvider(String name) {
+    return addProvider(name, DEFAULT_CONTRACT);
+  }
+
+  public FakeProvider addProvider(String name, Contract contract) {
+    var provider = new FakeProvider(name, contract, time, this::grantPermits);
+    if (providers.putIfAbsent(name, provider) != null) {
+      throw new IllegalArgumentException("provider \"" + name + "\": is already added");
+    }
+    evict();
+    return provider;
+  }
+
+  /** Lets events fail, to be inspected with {@link #getFailures}. */
+  public void allowFailures() {
+    failuresAllowed = true;
+  }
+
+  /** Appends an event with a fresh id and {@code data} as JSON, and returns its offset. */
+  public long append(String stream, String type, Object data) {
+    return append(stream, "event-" + ++eventCount, type, data);
+  }
+
+  /** Appends an event, unless the stream has one with {@code id}, and returns its offset. */
+  public long append(String stream, String id, String type, Object data) {
+    AppendRequest request =
+        AppendRequest.newBuilder()
+            .addEvents(
+                dev.surety.protocol.Event.newBuilder()
+                    .setId(id)
+                    .setType(type)
+                    .setData(ByteString.copyFrom(Json.encode("data", data))))
+            .build();
+    InputValidator.validateAppend(stream, request);
+    long offset =
+        node.sendRequest(createRequest(stream).setAppend(request)).getAppend().getOffsets(0);
+    checkFailures();
+    return offset;
+  }
+
+  public Instant getTime() {
+    return Instant.ofEpochMilli(time.getWallMs());
+  }
+
+  /** Moves the clock. Timers, expiries and retries happen on the way, each at its own time. */
+  public void advanceTime(Duration duration) {
+    if (duration.isNegative()) {
+      throw new IllegalArgumentException("duration: must not be negative, actual " + duration);
+    }
+    node.advanceTime(duration);
+    checkFailures();
+  }
+
+  /** Replaces the worker: every host is evicted, and every processor is a new instance. */
+  public void evict() {
+    deploy(factories);
+  }
+
+  /** Replaces the worker with one that runs only the processor that {@code factory} creates. */
+  public void deploy(Supplier<? extends Processor> factory) {
+    deploy(List.of(factory));
+  }
+
+  /** Replaces the worker. Versions and start positions have the effect that they have in reality. */
+  public void deploy(List<Supplier<? extends Processor>> newFactories) {
+    List<LoadedProcessor> processors =
+        newFactories.stream().map(factory -> LoadedProcessor.of(factory.get())).toList();
+    var runner = new HostRunner(processors, new StateCache(Long.MAX_VALUE));
+    for (LoadedProcessor processor : processors) {
+      definitions.merge(
+          processor.definition().getId(), processor.definition(), WorkerProtocol::mergeProcessor);
+    }
+    factories = List.copyOf(newFactories);
+    node.deploy(
+        ClusterConfiguration.newBuilder()
+            .setClusterId("test")
+            .setVersion(++configurationVersion)
+            .addAllProviders(providers.values().stream().map(FakeProvider::getDefinition).toList())
+            .addAllProcessors(definitions.values())
+            .build(),
+        runner);
+    advanceTime(Duration.ZERO);
+  }
+
+  /** Returns a value of a processor's committed state in a stream. */
+  public <T> Optional<T> getState(String stream, String processorId, StateKey<T> key) {
+    if (!definitions.containsKey(processorId)) {
+      throw new IllegalArgumentException(
+          "processorId: expected one of " + definitions.keySet() + ", actual " + processorId);
+    }
+    var request = GetStreamRequest.newBuilder().setStateProcessorId(processorId);
+    return node
+        .sendRequest(createRequest(stream).setGetStream(request))
+        .getStream()
+        .getStateList()
+        .stream()
+        .filter(entry -> entry.getKey().equals(key.name()))
+        .findFirst()
+        .map(entry -> key.decodeValue(entry.getValueJson().toByteArray()));
+  }
+
+  /** Returns the whole stream, with emitted events and the runtime's own. */
+  public List<Event> getEvents(String stream) {
+    List<Event> events = new ArrayList<>();
+    ReadResponse page;
+    do {
+      var request = ReadRequest.newBuilder().setFromOffset(events.size()).setLimit(PAGE_SIZE);
+      page = node.sendRequest(createRequest(stream).setRead(request)).getRead();
+      for (StreamRecord record : page.getRecordsList()) {
+        DeliveredEvent event =
+            DeliveredEvent.newBuilder()
+                .setOffset(events.size())
+                .setTimeMs(record.hasOriginTimeMs() ? record.getOriginTimeMs() : record.getTimeMs())
+                .setEvent(RecordEvents.toEvent(stream, events.size(), record))
+                .build();
+        events.add(new HostEvent(stream, event));
+      }
+    } while (events.size() < page.getEndOffset());
+    return events;
+  }
+
+  /** Returns the outcomes of a stream, in the order in which they were recorded. */
+  public List<Outcome> getOutcomes(String stream) {
+    return getEvents(stream).stream().flatMap(event -> event.outcome().stream()).toList();
+  }
+
+  /** Returns the events that processors are retrying or are parked at. */
+  public List<ProcessorFailure> getFailures() {
+    List<ProcessorFailure> failures = new ArrayList<>();
+    FailurePage page = FailurePage.getDefaultInstance();
+    do {
+      var request =
+          ListFailuresRequest.newBuilder()
+              .setLimit(PAGE_SIZE)
+              .setPageToken(page.getNextPageToken());
+      page = node.sendRequest(createRequest("").setListFailures(request)).getFailures();
+      for (FailureView view : page.getFailuresList()) {
+        failures.add(
+            new ProcessorFailure(
+                view.getStream(),
+                view.getProcessorId(),
+                view.getFailure().getEventOffset(),
+                view.getFailure().getError(),
+                view.getFailure().getParked()));
+      }
+    } while (!page.getNextPageToken().isEmpty());
+    return failures;
+  }
+
+  /** Skips the event at which a processor is parked, as an operator would. */
+  public void skipEvent(ProcessorFailure failure) {
+    var event =
+        ParkedEvent.newBuilder()
+            .setProcessorId(failure.processorId())
+            .setEventOffset(failure.eventOffset());
+    node.sendRequest(
+        createRequest(failure.stream())
+            .setOperator(OperatorRequest.newBuilder().setOperator("test").setSkip(event)));
+  }
+
+  private FakeProvider getProvider(String name) {
+    return Optional.ofNullable(providers.get(name)).orElseThrow();
+  }
+
+  private void grantPermits() {
+    permits.grantPermits();
+    advanceTime(Duration.ZERO);
+  }
+
+  private void checkFailures() {
+    List<ProcessorFailure> failures = failuresAllowed ? List.of() : getFailures();
+    if (!failures.isEmpty()) {
+      ProcessorFailure failure = failures.getFirst();
+      throw new AssertionError(
+          "Processor \"%s\" failed on stream \"%s\" at offset %d: %s"
+              .formatted(
+                  failure.processorId(), failure.stream(), failure.eventOffset(), failure.error()));
+    }
+  }
+
+  private static PartitionRequest.Builder createRequest(String stream) {
+    return PartitionRequest.newBuilder().setStream(stream);
+  }
+}
