@@ -10,7 +10,8 @@ import java.util.function.BooleanSupplier;
  * @param flushInterval how long changes wait in the write-back buffer, unless it fills first
  * @param dropMark asked for each notification from the state machine; true loses it
  */
-public record PartitionSettings(Duration rescanInterval, Duration flushInterval, BooleanSupplier dropMark) {
+public record PartitionSettings(
+    Duration rescanInterval, Duration flushInterval, BooleanSupplier dropMark) {
   public static final PartitionSettings DEFAULT =
       new PartitionSettings(Duration.ofSeconds(30), () -> false);
 

@@ -1,23 +1,27 @@
 package dev.surety.testkit;
 
 import com.google.protobuf.ByteString;
+import dev.surety.core.metadata.MetadataRules;
 import dev.surety.core.record.RecordEvents;
 import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.DeliveredEvent;
 import dev.surety.protocol.FailurePage;
 import dev.surety.protocol.FailureView;
 import dev.surety.protocol.GetStreamRequest;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.ListFailuresRequest;
+import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.MetadataResponse;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.ParkedEvent;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ReadRequest;
 import dev.surety.protocol.ReadResponse;
+import dev.surety.protocol.RegisterProcessors;
 import dev.surety.protocol.StreamRecord;
-import dev.surety.protocol.WorkerProtocol;
 import dev.surety.sdk.Event;
 import dev.surety.sdk.Json;
 import dev.surety.sdk.Outcome;
@@ -28,7 +32,6 @@ import dev.surety.worker.host.HostEvent;
 import dev.surety.worker.host.HostRunner;
 import dev.surety.worker.host.LoadedProcessor;
 import dev.surety.worker.host.StateCache;
-import java.lang.reflect.Constructor;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -37,7 +40,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Runs processors in memory, on the state machine, reconciler and host logic of production. Each
@@ -64,7 +66,7 @@ public final class ProcessorTestKit {
   private final PausablePermits permits;
   private final MemoryNode node;
   private final Map<String, FakeProvider> providers = new LinkedHashMap<>();
-  private final Map<String, ProcessorDefinition> definitions = new LinkedHashMap<>();
+  private ClusterMetadata metadata = ClusterMetadata.newBuilder().setVersion(1).build();
   private List<Supplier<? extends Processor>> factories = List.of();
   private boolean failuresAllowed;
   private long configurationVersion;
@@ -157,22 +159,21 @@ public final class ProcessorTestKit {
     deploy(List.of(factory));
   }
 
-  /** Replaces the worker. Versions and start positions have the effect that they have in reality. */
+  /**
+   * Replaces the worker. Versions and start positions have the effect that they have in reality.
+   */
   public void deploy(List<Supplier<? extends Processor>> newFactories) {
     List<LoadedProcessor> processors =
         newFactories.stream().map(factory -> LoadedProcessor.of(factory.get())).toList();
     var runner = new HostRunner(processors, new StateCache(Long.MAX_VALUE));
-    for (LoadedProcessor processor : processors) {
-      definitions.merge(
-          processor.definition().getId(), processor.definition(), WorkerProtocol::mergeProcessor);
-    }
+    registerProcessors(processors.stream().map(LoadedProcessor::definition).toList());
     factories = List.copyOf(newFactories);
     node.deploy(
         ClusterConfiguration.newBuilder()
             .setClusterId("test")
             .setVersion(++configurationVersion)
             .addAllProviders(providers.values().stream().map(FakeProvider::getDefinition).toList())
-            .addAllProcessors(definitions.values())
+            .addAllProcessors(metadata.getConfiguration().getProcessorsList())
             .build(),
         runner);
     advanceTime(Duration.ZERO);
@@ -180,9 +181,13 @@ public final class ProcessorTestKit {
 
   /** Returns a value of a processor's committed state in a stream. */
   public <T> Optional<T> getState(String stream, String processorId, StateKey<T> key) {
-    if (!definitions.containsKey(processorId)) {
+    List<String> ids =
+        metadata.getConfiguration().getProcessorsList().stream()
+            .map(ProcessorDefinition::getId)
+            .toList();
+    if (!ids.contains(processorId)) {
       throw new IllegalArgumentException(
-          "processorId: expected one of " + definitions.keySet() + ", actual " + processorId);
+          "processorId: expected one of " + ids + ", actual " + processorId);
     }
     var request = GetStreamRequest.newBuilder().setStateProcessorId(processorId);
     return node
@@ -252,6 +257,20 @@ public final class ProcessorTestKit {
     node.sendRequest(
         createRequest(failure.stream())
             .setOperator(OperatorRequest.newBuilder().setOperator("test").setSkip(event)));
+  }
+
+  private void registerProcessors(List<ProcessorDefinition> definitions) {
+    MetadataResponse response =
+        MetadataRules.applyCommand(
+            metadata,
+            MetadataCommand.newBuilder()
+                .setRegisterProcessors(
+                    RegisterProcessors.newBuilder().addAllProcessors(definitions))
+                .build());
+    if (response.hasError()) {
+      throw new IllegalArgumentException(response.getError().getMessage());
+    }
+    metadata = response.getMetadata();
   }
 
   private FakeProvider getProvider(String name) {

@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
 /** A clock that moves only on request, and the tasks that wait for it. */
 final class VirtualTime implements Clock {
   /** Steps in which the clock does not move. More than this means an endless loop. */
-  private static final int MAX_STEP_COUNT = 200_000;
+  private static final int MAX_STEP_COUNT = 50_000;
 
   private record Task(long dueNs, long sequence, Runnable action) {}
 

@@ -127,7 +127,8 @@ public final class OrderProcessor implements Processor {
       Progress progress, SettledObligation obligation, String status, ProcessorContext context) {
     Order order = progress.order();
     context.set(
-        PROGRESS.forId(order.orderId()), new Progress(order, Stage.ESCALATED, progress.paymentId()));
+        PROGRESS.forId(order.orderId()),
+        new Progress(order, Stage.ESCALATED, progress.paymentId()));
     postMessage(
         OPERATIONS_CHANNEL,
         "Order %s needs a decision: the outcome of obligation %s at %s %s"

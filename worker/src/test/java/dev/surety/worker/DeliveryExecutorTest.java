@@ -1,0 +1,178 @@
+package dev.surety.worker;
+
+import static dev.surety.worker.host.Deliveries.createDelivery;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.surety.protocol.Delivery;
+import dev.surety.protocol.DeliveryResult;
+import dev.surety.protocol.DeliveryStarted;
+import dev.surety.sdk.Event;
+import dev.surety.sdk.Obligation;
+import dev.surety.sdk.ProcessorContext;
+import dev.surety.worker.host.Deliveries;
+import dev.surety.worker.host.StateCache;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The test's thread runs the ticks, so no result depends on the speed of the machine. */
+@Timeout(120)
+class DeliveryExecutorTest implements ResultSink {
+  private static final Duration EVENT_TIMEOUT = Duration.ofMinutes(30);
+  private static final long TIMEOUT_TICK_COUNT =
+      EVENT_TIMEOUT.toMillis() / DeliveryExecutor.TICK_MS;
+
+  private final BlockingQueue<DeliveryResult> results = new LinkedBlockingQueue<>();
+  private final BlockingQueue<String> fatalErrors = new LinkedBlockingQueue<>();
+  private final Semaphore blockedEvents = new Semaphore(0);
+  private final Semaphore releases = new Semaphore(0);
+  private final DeliveryExecutor executor =
+      new DeliveryExecutor(
+          Deliveries.createRunner(this::process, new StateCache(0)),
+          EVENT_TIMEOUT,
+          fatalErrors::add);
+
+  private void process(Event event, ProcessorContext context) throws InterruptedException {
+    context.recordObligation(Obligation.of("p", "t", 1));
+    switch (event.type()) {
+      case "block" -> {
+        blockedEvents.release();
+        releases.acquireUninterruptibly();
+      }
+      case "interrupt" -> Thread.currentThread().interrupt();
+      case "sleep" -> Thread.sleep(1);
+      default -> {}
+    }
+  }
+
+  @AfterEach
+  void stopExecutor() {
+    executor.close();
+    releases.release(1000);
+  }
+
+  @Test
+  void blockedStreamsDoNotStarveOthers() throws Exception {
+    for (int index = 0; index < 100; index++) {
+      submit(createDelivery("blocked-" + index, index, "block").setTraced(index == 0));
+    }
+    submit(createDelivery("a", 1000, "ok"));
+    submit(createDelivery("b", 1001, "ok").setTraced(true));
+
+    runTicksUntil(() -> results.size() == 2);
+
+    assertThat(results)
+        .extracting(DeliveryResult::getEpoch)
+        .containsExactlyInAnyOrder(1000L, 1001L);
+  }
+
+  @Test
+  void neverRunsOneHostConcurrently() throws Exception {
+    submit(createDelivery("s", 1, "block"));
+    submit(createDelivery("s", 2, "ok"));
+    submit(createDelivery("other", 3, "ok"));
+
+    runTicksUntil(() -> !results.isEmpty());
+    assertThat(results.take().getEpoch()).isEqualTo(3);
+    releases.release();
+
+    assertThat(results.take().getEpoch()).isEqualTo(1);
+    assertThat(results.take().getEpoch()).isEqualTo(2);
+  }
+
+  @Test
+  void timeoutFailsOnlyTheHungEvent() throws Exception {
+    submit(createDelivery("s", 1, "ok", "block", "ok"));
+    blockedEvents.acquire();
+
+    runTicks(TIMEOUT_TICK_COUNT);
+    assertThat(results).isEmpty();
+    runTicks(1);
+    DeliveryResult result = results.take();
+    releases.release();
+    submit(createDelivery("s", 2, "ok"));
+
+    assertThat(result.getError()).contains("timed out", "DeliveryExecutorTest.process");
+    assertThat(result.getProcessedCount()).isEqualTo(1);
+    assertThat(result.getOutputsCount()).isEqualTo(1);
+    assertThat(results.take().getEpoch()).isEqualTo(2);
+    assertThat(results.poll(100, TimeUnit.MILLISECONDS)).isNull();
+  }
+
+  @Test
+  void tooManyAbandonedThreadsAreFatal() throws Exception {
+    int hungCount = DeliveryExecutor.MAX_ABANDONED_COUNT + 1;
+    for (int index = 0; index < hungCount; index++) {
+      submit(createDelivery("s" + index, index, "block"));
+    }
+    runTicksUntil(() -> blockedEvents.availablePermits() == hungCount);
+    assertThat(fatalErrors).isEmpty();
+
+    runTicks(TIMEOUT_TICK_COUNT + 1);
+
+    assertThat(fatalErrors).singleElement().asString().contains("still running");
+  }
+
+  @Test
+  void longDeliveryStopsEarly() throws Exception {
+    submit(createDelivery("s", 1, "block", "ok"));
+    blockedEvents.acquire();
+    runTicks(10);
+    releases.release();
+
+    DeliveryResult result = results.take();
+
+    assertThat(result.getProcessedCount()).isEqualTo(1);
+    assertThat(result.getError()).isEmpty();
+  }
+
+  @Test
+  void interruptDoesNotReachTheNextEvent() throws Exception {
+    submit(createDelivery("s", 1, "interrupt", "sleep"));
+
+    assertThat(results.take().getProcessedCount()).isEqualTo(2);
+  }
+
+  private void submit(Delivery.Builder delivery) {
+    executor.submitDeliveries(List.of(delivery.build()), this);
+  }
+
+  private void runTicks(long tickCount) {
+    for (long index = 0; index < tickCount; index++) {
+      executor.runTick();
+    }
+  }
+
+  private void runTicksUntil(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      executor.runTick();
+      Thread.sleep(1);
+    }
+  }
+
+  @Override
+  public boolean isOpen() {
+    return true;
+  }
+
+  @Override
+  public void queueResult(DeliveryResult result) {
+    results.add(result);
+  }
+
+  @Override
+  public void flushResults() {}
+
+  @Override
+  public void writeResults() {}
+
+  @Override
+  public void writeStarted(DeliveryStarted started) {}
+}

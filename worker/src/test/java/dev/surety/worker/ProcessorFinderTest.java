@@ -1,0 +1,110 @@
+package dev.surety.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.surety.protocol.WorkerHello;
+import dev.surety.worker.host.HostRunner;
+import dev.surety.worker.host.StateCache;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.spi.ToolProvider;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Compiles and packages processors as a user would. */
+class ProcessorFinderTest {
+  private static final String SPEC = "@ProcessorSpec(id = \"a\", start = StartPosition.LATEST)";
+  private static final String METHOD = "public void process(Event e, ProcessorContext c) {}";
+
+  @TempDir Path directory;
+  private final List<String> sourceFiles = new ArrayList<>();
+
+  @Test
+  void findsProcessorInJarAndInDirectory() throws IOException {
+    addClass("user", "Base", "public abstract class Base implements Processor {" + METHOD + "}");
+    addClass("user", "A", SPEC + " public class A extends Base {}");
+
+    for (Path path : List.of(buildJar(), directory.resolve("classes"))) {
+      assertThat(loadHello(path).getProcessorsList())
+          .singleElement()
+          .satisfies(definition -> assertThat(definition.getId()).isEqualTo("a"));
+    }
+  }
+
+  @Test
+  void bundledLibraryWinsOverTheWorkersOwn() throws IOException {
+    addClass("com.google.protobuf", "Any", "public class Any { public static void userOnly() {} }");
+    addClass(
+        "user",
+        "A",
+        SPEC
+            + " public class A implements Processor {"
+            + " public A() { com.google.protobuf.Any.userOnly(); }"
+            + METHOD
+            + "}");
+
+    assertThat(loadHello(buildJar()).getProcessorsCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          public class A {}                                        | has no class that implements
+          public class A implements Processor { METHOD }           | user.A: has no id and no start position
+          SPEC public class A {}                                   | does not implement
+          SPEC class A implements Processor { METHOD }             | expected a public, concrete class
+          SPEC public class A implements Processor { public A(int x) {} METHOD } | constructor without parameters
+          SPEC public class A implements Processor { public A() { throw new Error("x"); } METHOD } | its constructor threw java.lang.Error: x
+          SPEC public class A implements Processor { static int x = Integer.parseInt("y"); METHOD } | NumberFormatException
+          SPEC public class A implements Processor { METHOD SPEC public static class B extends A {} } | declared by both user.A
+          @ProcessorSpec(id = "", start = StartPosition.LATEST) public class A implements Processor { METHOD } | user.A: id: is required
+          @ProcessorSpec(id = "a", start = StartPosition.LATEST, eventTypes = "*.b") public class A implements Processor { METHOD } | only at the end
+          """)
+  void namesTheMistake(String source, String expectedError) throws IOException {
+    addClass("user", "A", source.replace("SPEC", SPEC).replace("METHOD", METHOD));
+    Path jar = buildJar();
+
+    assertThatThrownBy(() -> loadHello(jar)).hasMessageContaining(expectedError);
+  }
+
+  @Test
+  void namesFileThatIsNoJar() throws IOException {
+    Path file = Files.writeString(directory.resolve("broken.jar"), "text");
+
+    assertThatThrownBy(() -> loadHello(file)).hasMessageContaining("cannot read " + file);
+  }
+
+  private static WorkerHello loadHello(Path path) throws IOException {
+    ClassLoader loader = ProcessorFinder.createClassLoader(List.of(path));
+    return new HostRunner(ProcessorFinder.findProcessors(List.of(path), loader), new StateCache(0))
+        .createHello("test");
+  }
+
+  private void addClass(String packageName, String name, String declaration) throws IOException {
+    String source = "package " + packageName + "; import dev.surety.sdk.*; " + declaration;
+    sourceFiles.add(Files.writeString(directory.resolve(name + ".java"), source).toString());
+  }
+
+  private Path buildJar() {
+    String classes = directory.resolve("classes").toString();
+    Path jar = directory.resolve("user.jar");
+    List<String> arguments = new ArrayList<>(List.of("-proc:none", "-d", classes));
+    arguments.addAll(sourceFiles);
+    runTool("javac", arguments.toArray(String[]::new));
+    runTool("jar", "-cf", jar.toString(), "-C", classes, ".");
+    return jar;
+  }
+
+  private static void runTool(String name, String... arguments) {
+    assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments))
+        .isZero();
+  }
+}
