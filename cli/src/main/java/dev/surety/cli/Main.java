@@ -9,6 +9,7 @@ import dev.surety.cli.operator.ProvidersCommand;
 import dev.surety.cli.operator.ReadCommand;
 import dev.surety.cli.operator.TailCommand;
 import dev.surety.cli.operator.TokensCommand;
+import dev.surety.harness.chaos.ChaosCommand;
 import dev.surety.harness.provider.MockProvidersCommand;
 import dev.surety.node.NodeCommand;
 import java.io.FileDescriptor;
@@ -53,6 +54,7 @@ public final class Main {
     commands.put("certificates", CertificatesCommand::new);
     commands.put("node", NodeCommand::new);
     commands.put("mock-providers", MockProvidersCommand::new);
+    commands.put("chaos", ChaosCommand::new);
     return commands;
   }
 

@@ -40,6 +40,7 @@ public record Violation(Kind kind, String detail) {
     RATE_LIMIT,
     // Found by a fault run.
     NO_RECOVERY,
+    PROCESS_CRASH,
     UNEXPECTED_REPLY
   }
 

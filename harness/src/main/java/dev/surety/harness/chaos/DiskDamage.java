@@ -1,0 +1,98 @@
+package dev.surety.harness.chaos;
+
+import dev.surety.harness.cluster.Commands;
+import dev.surety.harness.cluster.Directories;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Damages the data directory of a node that is not running. */
+final class DiskDamage {
+  private static final int MAX_TORN_BYTES = 64 << 10;
+  private static final int MAX_CORRUPT_BYTES = 512;
+
+  private DiskDamage() {}
+
+  /** Cuts off, zeroes or garbles the end of the newest log segment. Returns what it did. */
+  static String tearLogTail(Path dataDirectory, RandomGenerator random) throws IOException {
+    List<Path> segments = listFiles(dataDirectory, ".wal");
+    if (segments.isEmpty()) {
+      throw new IOException("no log segment (*.wal) in " + dataDirectory);
+    }
+    Path segment = segments.getLast();
+    int usedLength = getUsedLength(segment);
+    int tornLength = 1 + random.nextInt(Math.min(usedLength, MAX_TORN_BYTES));
+    String method = List.of("truncated", "zeroed", "garbled").get(random.nextInt(3));
+    if (method.equals("truncated")) {
+      try (var file = new RandomAccessFile(segment.toFile(), "rw")) {
+        file.setLength(usedLength - tornLength);
+      }
+    } else {
+      byte[] bytes = new byte[tornLength];
+      if (method.equals("garbled")) {
+        random.nextBytes(bytes);
+      }
+      overwrite(segment, usedLength - tornLength, bytes);
+    }
+    return "%s the last %d bytes of %s"
+        .formatted(method, tornLength, dataDirectory.relativize(segment));
+  }
+
+  /** Overwrites a few bytes of a log segment, a table file or any file. Returns what it did. */
+  static String corruptFile(Path dataDirectory, RandomGenerator random) throws IOException {
+    List<Path> files = listFiles(dataDirectory, List.of(".wal", ".sst", "").get(random.nextInt(3)));
+    if (files.isEmpty()) {
+      files = listFiles(dataDirectory, "");
+    }
+    Path file = files.get(random.nextInt(files.size()));
+    int usedLength = getUsedLength(file);
+    int position = random.nextInt(usedLength);
+    byte[] bytes = new byte[1 + random.nextInt(Math.min(usedLength - position, MAX_CORRUPT_BYTES))];
+    random.nextBytes(bytes);
+    overwrite(file, position, bytes);
+    return "%d bytes at %d of %s".formatted(bytes.length, position, dataDirectory.relativize(file));
+  }
+
+  static void copyDirectory(Path source, Path destination) {
+    Directories.deleteRecursively(destination);
+    Commands.run("cp", "-pR", source.toString(), destination.toString());
+  }
+
+  static void replaceDirectory(Path directory, Path replacement) throws IOException {
+    Directories.deleteRecursively(directory);
+    Files.move(replacement, directory);
+  }
+
+  /** Returns the non-empty files, sorted, except those that the node has set aside as damaged. */
+  private static List<Path> listFiles(Path directory, String suffix) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths
+          .filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0)
+          .filter(path -> path.toString().endsWith(suffix))
+          .filter(path -> !directory.relativize(path).toString().contains("damaged"))
+          .sorted()
+          .toList();
+    }
+  }
+
+  /** Returns the length without the zeros of preallocation, and at least one. */
+  private static int getUsedLength(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    int length = bytes.length;
+    while (length > 1 && bytes[length - 1] == 0) {
+      length--;
+    }
+    return length;
+  }
+
+  private static void overwrite(Path path, long position, byte[] bytes) throws IOException {
+    try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+      file.seek(position);
+      file.write(bytes);
+    }
+  }
+}

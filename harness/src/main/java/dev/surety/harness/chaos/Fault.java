@@ -1,0 +1,56 @@
+package dev.surety.harness.chaos;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+
+/** The faults of a run. Those of one track take turns, and the tracks run at the same time. */
+enum Fault {
+  KILL_NODE(Track.NODES),
+  KILL_TWO_NODES(Track.NODES),
+  KILL_ALL_NODES(Track.NODES),
+  RESTART_NODE(Track.NODES),
+  PAUSE_NODE(Track.NODES),
+  PAUSE_TWO_NODES(Track.NODES),
+  PAUSE_ALL_NODES(Track.NODES),
+  ISOLATE_NODE(Track.NODES),
+  ISOLATE_NODE_ONE_WAY(Track.NODES),
+  CUT_LINK(Track.NODES),
+  ISOLATE_ALL_NODES(Track.NODES),
+  SLOW_DISK(Track.NODES),
+  FULL_DISK(Track.NODES),
+  TORN_LOG_TAIL(Track.NODES),
+  CORRUPT_FILE(Track.NODES),
+  WIPED_DISK(Track.NODES),
+  OLD_DISK(Track.NODES),
+  OLD_DISK_FROM_LAST_RUN(Track.NODES),
+  WIPED_DISK_WITH_LAGGING_REPLICA(Track.NODES),
+  OLD_DISK_WITH_LAGGING_REPLICA(Track.NODES),
+  EVICT(Track.WORKERS),
+  DEPLOY(Track.WORKERS),
+  ROLLING_DEPLOY(Track.WORKERS),
+  KILL_WORKER(Track.WORKERS),
+  PAUSE_WORKER(Track.WORKERS),
+  PAUSE_ALL_WORKERS(Track.WORKERS),
+  PROVIDER_OUTAGE(Track.PROVIDERS),
+  PROVIDER_THROTTLING(Track.PROVIDERS),
+  AMBIGUOUS_CALLS(Track.PROVIDERS),
+  LATE_EFFECTS(Track.PROVIDERS);
+
+  enum Track {
+    NODES,
+    WORKERS,
+    PROVIDERS
+  }
+
+  final Track track;
+
+  Fault(Track track) {
+    this.track = track;
+  }
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

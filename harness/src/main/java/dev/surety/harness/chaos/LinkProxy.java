@@ -1,0 +1,109 @@
+package dev.surety.harness.chaos;
+
+import dev.surety.harness.cluster.Waits;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Forwards TCP connections between two loopback ports. While a direction is blocked its bytes are
+ * held, and so is a close, as they are by a sender whose packets are lost.
+ */
+final class LinkProxy implements AutoCloseable {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  private final ServerSocket listener;
+  private final int targetPort;
+  private final BooleanSupplier requestsBlocked;
+  private final BooleanSupplier repliesBlocked;
+  private final Set<Socket> clients = ConcurrentHashMap.newKeySet();
+  private final AtomicLong forwardedByteCount = new AtomicLong();
+
+  LinkProxy(
+      int port, int targetPort, BooleanSupplier requestsBlocked, BooleanSupplier repliesBlocked)
+      throws IOException {
+    this.listener = new ServerSocket(port, 64, InetAddress.getLoopbackAddress());
+    this.targetPort = targetPort;
+    this.requestsBlocked = requestsBlocked;
+    this.repliesBlocked = repliesBlocked;
+    Thread.ofPlatform().daemon().start(this::acceptConnections);
+  }
+
+  long getForwardedByteCount() {
+    return forwardedByteCount.get();
+  }
+
+  /** Closes every connection, and drops the bytes that are held. */
+  void resetConnections() throws IOException {
+    for (Socket client : clients) {
+      client.close();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+    resetConnections();
+  }
+
+  private void acceptConnections() {
+    try {
+      while (true) {
+        Socket client = listener.accept();
+        clients.add(client);
+        Thread.ofPlatform().daemon().start(() -> serveConnection(client));
+      }
+    } catch (IOException e) {
+      // The listener was closed.
+    }
+  }
+
+  private void serveConnection(Socket client) {
+    waitWhileBlocked(requestsBlocked, client);
+    try (client;
+        Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort)) {
+      Thread.ofPlatform()
+          .daemon()
+          .start(() -> forwardBytes(server, client, repliesBlocked, client));
+      forwardBytes(client, server, requestsBlocked, client);
+    } catch (IOException e) {
+      // The target is down. Closing the client's connection tells it so.
+    } finally {
+      clients.remove(client);
+    }
+  }
+
+  private void forwardBytes(Socket source, Socket sink, BooleanSupplier blocked, Socket client) {
+    byte[] buffer = new byte[64 << 10];
+    try (sink) {
+      sink.setTcpNoDelay(true);
+      while (true) {
+        int length;
+        try {
+          length = source.getInputStream().read(buffer);
+        } finally {
+          waitWhileBlocked(blocked, client);
+        }
+        if (length < 0 || client.isClosed()) {
+          return;
+        }
+        sink.getOutputStream().write(buffer, 0, length);
+        forwardedByteCount.addAndGet(length);
+      }
+    } catch (IOException e) {
+      // One side has gone. Closing the sink passes that on.
+    }
+  }
+
+  private static void waitWhileBlocked(BooleanSupplier blocked, Socket client) {
+    while (blocked.getAsBoolean() && !client.isClosed()) {
+      Waits.sleep(POLL_INTERVAL);
+    }
+  }
+}

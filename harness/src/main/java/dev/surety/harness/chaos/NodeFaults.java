@@ -1,0 +1,255 @@
+package dev.surety.harness.chaos;
+
+import static dev.surety.harness.chaos.FaultInjector.sleepBetween;
+
+import dev.surety.harness.check.Findings;
+import dev.surety.harness.check.Violation.Kind;
+import dev.surety.harness.cluster.ClusterException;
+import dev.surety.harness.cluster.Directories;
+import dev.surety.harness.cluster.LocalCluster;
+import dev.surety.harness.cluster.ManagedProcess;
+import dev.surety.harness.cluster.Readiness;
+import dev.surety.harness.cluster.Waits;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Faults of the three nodes, their network and their disks. The promises cover one damaged disk at
+ * a time, so every node must be ready before and after a fault that damages one.
+ */
+final class NodeFaults implements FaultInjector {
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+
+  private final LocalCluster cluster;
+  private final PeerLinks links;
+  private final @Nullable DiskShim diskShim;
+  private final Timeline timeline;
+  private final Findings findings;
+
+  NodeFaults(
+      LocalCluster cluster,
+      PeerLinks links,
+      @Nullable DiskShim diskShim,
+      Timeline timeline,
+      Findings findings) {
+    this.cluster = cluster;
+    this.links = links;
+    this.diskShim = diskShim;
+    this.timeline = timeline;
+    this.findings = findings;
+  }
+
+  @Override
+  public void injectFault(Fault fault, Random random) throws IOException {
+    List<Integer> order = new ArrayList<>(List.of(0, 1, 2));
+    Collections.shuffle(order, random);
+    int victim = order.getFirst();
+    restartCrashedNodes();
+    timeline.record(fault + ": order " + order.stream().map(LocalCluster::getNodeId).toList());
+    switch (fault) {
+      case KILL_NODE -> killNodes(order.subList(0, 1), random);
+      case KILL_TWO_NODES -> killNodes(order.subList(0, 2), random);
+      case KILL_ALL_NODES -> killNodes(order, random);
+      case RESTART_NODE -> restartNode(victim);
+      case PAUSE_NODE -> pauseNodes(order.subList(0, 1), random);
+      case PAUSE_TWO_NODES -> pauseNodes(order.subList(0, 2), random);
+      case PAUSE_ALL_NODES -> pauseNodes(order, random);
+      case ISOLATE_NODE, ISOLATE_NODE_ONE_WAY, CUT_LINK, ISOLATE_ALL_NODES ->
+          partitionNetwork(fault, order, random);
+      case SLOW_DISK -> slowDisks(order.subList(0, 1 + random.nextInt(3)), random);
+      case FULL_DISK -> fillDisks(order.subList(0, 1 + random.nextInt(3)), random);
+      default -> {
+        waitForRecovery();
+        damageDisk(fault, order, random);
+        waitForRecovery();
+      }
+    }
+    // Without a wait, the next fault hits a cluster that is still recovering.
+    if (random.nextInt(3) > 0) {
+      waitForRecovery();
+    }
+  }
+
+  /** Throws ClusterException unless every node becomes ready. */
+  void waitForRecovery() {
+    long startNanos = System.nanoTime();
+    if (!Waits.waitUntil(RECOVERY_TIMEOUT, () -> findProblem().isEmpty())) {
+      throw new ClusterException(
+          "not ready after " + RECOVERY_TIMEOUT.toSeconds() + " s: " + findProblem().orElse(""));
+    }
+    long elapsedMs = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
+    if (elapsedMs >= 1_000) {
+      timeline.record("every node is ready after " + elapsedMs + " ms");
+    }
+  }
+
+  private Optional<String> findProblem() {
+    restartCrashedNodes();
+    return Readiness.findProblem(cluster.getClient(), cluster.getClient().getNodeUrls(), 0);
+  }
+
+  /** Only a full disk entitles a node to exit, and that fault restarts the node itself. */
+  private void restartCrashedNodes() {
+    for (ManagedProcess node : cluster.getNodes()) {
+      if (node.hasCrashed()) {
+        findings.report(Kind.PROCESS_CRASH, node.describeExit());
+        timeline.record(node.getName() + " crashed");
+        Waits.sleep(Duration.ofSeconds(1));
+        node.start();
+      }
+    }
+  }
+
+  private void killNodes(List<Integer> indexes, Random random) {
+    List<ManagedProcess> nodes = indexes.stream().map(this::getNode).toList();
+    ManagedProcess.killAll(nodes);
+    for (ManagedProcess node : nodes) {
+      sleepBetween(0, 4_000 / nodes.size(), random);
+      node.start();
+    }
+  }
+
+  private void restartNode(int index) {
+    if (!getNode(index).terminate(Duration.ofMinutes(1))) {
+      findings.report(Kind.NO_RECOVERY, getNode(index).getName() + " ignored SIGTERM for 60 s");
+    }
+    getNode(index).start();
+  }
+
+  private void pauseNodes(List<Integer> indexes, Random random) {
+    indexes.forEach(index -> getNode(index).pause());
+    for (int index : indexes) {
+      sleepBetween(500, 9_000 / indexes.size(), random);
+      getNode(index).resume();
+    }
+  }
+
+  private void partitionNetwork(Fault fault, List<Integer> order, Random random)
+      throws IOException {
+    boolean outbound = random.nextBoolean();
+    switch (fault) {
+      case ISOLATE_NODE -> links.isolateNode(order.get(0), true, true);
+      case ISOLATE_NODE_ONE_WAY -> links.isolateNode(order.get(0), outbound, !outbound);
+      case CUT_LINK -> {
+        links.blockLink(order.get(0), order.get(1));
+        if (outbound) {
+          links.blockLink(order.get(1), order.get(0));
+        }
+      }
+      default -> order.forEach(index -> links.isolateNode(index, true, true));
+    }
+    sleepBetween(2_000, 8_000, random);
+    links.healLinks(random.nextBoolean());
+  }
+
+  private void slowDisks(List<Integer> indexes, Random random) throws IOException {
+    DiskShim shim = Objects.requireNonNull(diskShim);
+    for (int index : indexes) {
+      shim.setSyncDelay(index, Duration.ofMillis(20L << random.nextInt(8)));
+    }
+    sleepBetween(3_000, 7_000, random);
+    for (int index : indexes) {
+      shim.clearFault(index);
+    }
+  }
+
+  private void fillDisks(List<Integer> indexes, Random random) throws IOException {
+    DiskShim shim = Objects.requireNonNull(diskShim);
+    for (int index : indexes) {
+      shim.setFull(index);
+    }
+    sleepBetween(2_000, 5_000, random);
+    for (int index : indexes) {
+      // A node that cannot write exits. It may be doing so now, so it is restarted in any case.
+      findings.addCount("full_disk_exit_count", getNode(index).hasCrashed() ? 1 : 0);
+      getNode(index).kill();
+      shim.clearFault(index);
+      getNode(index).start();
+    }
+  }
+
+  private void damageDisk(Fault fault, List<Integer> order, Random random) throws IOException {
+    int victim = order.getFirst();
+    Path data = cluster.getDataDirectory(victim);
+    switch (fault) {
+      case TORN_LOG_TAIL, CORRUPT_FILE -> {
+        getNode(victim).kill();
+        timeline.record(
+            fault
+                + ": "
+                + (fault == Fault.TORN_LOG_TAIL
+                    ? DiskDamage.tearLogTail(data, random)
+                    : DiskDamage.corruptFile(data, random)));
+        getNode(victim).start();
+      }
+      case WIPED_DISK -> cluster.replaceNode(victim);
+      case OLD_DISK, OLD_DISK_FROM_LAST_RUN -> {
+        Path copy = copyDisk(victim, fault == Fault.OLD_DISK);
+        sleepBetween(1_000, 3_000, random);
+        getNode(victim).kill();
+        DiskDamage.replaceDirectory(data, copy);
+        getNode(victim).start();
+      }
+      case WIPED_DISK_WITH_LAGGING_REPLICA -> loseWritesOfQuorumMember(order, null, random);
+      case OLD_DISK_WITH_LAGGING_REPLICA ->
+          loseWritesOfQuorumMember(order, copyDisk(victim, random.nextBoolean()), random);
+      default -> throw new IllegalArgumentException("fault: not a node fault: " + fault);
+    }
+  }
+
+  /** Copies a node's disk, either between two runs of its process or during one. */
+  private Path copyDisk(int index, boolean restart) {
+    Path copy = cluster.getOptions().directory().resolve("old-disk");
+    if (restart) {
+      getNode(index).kill();
+      DiskDamage.copyDirectory(cluster.getDataDirectory(index), copy);
+      getNode(index).start();
+    } else {
+      getNode(index).pause();
+      Waits.sleep(Duration.ofMillis(200)); // System calls that were under way complete.
+      DiskDamage.copyDirectory(cluster.getDataDirectory(index), copy);
+      getNode(index).resume();
+    }
+    waitForRecovery();
+    return copy;
+  }
+
+  /**
+   * Two nodes acknowledge writes that the third misses. One of the two then forgets them while the
+   * other is down, so the forgetful node and the lagging one are a majority without those writes.
+   *
+   * @param oldCopy the disk that the forgetful node returns with; null for an empty one
+   */
+  private void loseWritesOfQuorumMember(List<Integer> order, @Nullable Path oldCopy, Random random)
+      throws IOException {
+    ManagedProcess forgetful = getNode(order.get(0));
+    ManagedProcess witness = getNode(order.get(1));
+    links.isolateNode(order.get(2), true, true);
+    sleepBetween(4_000, 6_000, random);
+    ManagedProcess.killAll(List.of(forgetful, witness));
+    Path data = cluster.getDataDirectory(order.get(0));
+    if (oldCopy == null) {
+      Directories.deleteRecursively(data);
+    } else {
+      DiskDamage.replaceDirectory(data, oldCopy);
+    }
+    links.healLinks(true);
+    forgetful.start();
+    timeline.record(
+        forgetful.getName() + " starts; only " + witness.getName() + " has every write");
+    sleepBetween(8_000, 10_000, random);
+    witness.start();
+  }
+
+  private ManagedProcess getNode(int index) {
+    return cluster.getNodes().get(index);
+  }
+}
