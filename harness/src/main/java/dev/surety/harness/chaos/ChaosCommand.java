@@ -40,11 +40,6 @@ public final class ChaosCommand implements Callable<Integer> {
   private static final double MAX_EVENTS_PER_SECOND = 10_000;
   private static final Duration MAX_DURATION = Duration.ofHours(24);
 
-  enum ProviderSet {
-    MOCK,
-    VENDOR
-  }
-
   /** The options that select a running cluster. */
   static final class ExistingCluster {
     @Option(
@@ -190,8 +185,7 @@ public final class ChaosCommand implements Callable<Integer> {
         duration,
         eventsPerSecond,
         faults == null ? List.of(Fault.values()) : faults,
-        ChaosWorkload.MOCK_PROVIDERS,
-        ChaosWorkload::createMockEffect,
+        providerSet,
         CheckOptions.DEFAULT
             .withOutage()
             .withSettleTimeout(settleTimeout)
@@ -237,7 +231,7 @@ public final class ChaosCommand implements Callable<Integer> {
     return new ExistingTarget(
         new ClusterClient(existing.nodeUrls, token),
         new MockProviders(existing.mocksUrl),
-        options.providers(),
+        providerSet.listNames(),
         timeline);
   }
 }

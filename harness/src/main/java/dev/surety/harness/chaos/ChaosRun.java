@@ -31,18 +31,13 @@ final class ChaosRun {
   /** The load goes on until the last fault is removed, for at most this much longer. */
   private static final Duration MAX_OVERRUN = Duration.ofSeconds(40);
 
-  /**
-   * The parameters of a run.
-   *
-   * @param providers the providers that {@code effects} names
-   */
+  /** The parameters of a run. */
   record Options(
       long seed,
       Duration duration,
       double eventsPerSecond,
       List<Fault> faults,
-      List<String> providers,
-      ChaosWorkload.EffectFactory effects,
+      ProviderSet providers,
       CheckOptions checkOptions) {}
 
   private final Options options;
@@ -57,7 +52,7 @@ final class ChaosRun {
 
   Verdict execute(ChaosTarget target, FaultSchedule schedule, Path directory)
       throws IOException, InterruptedException {
-    for (String provider : options.providers()) {
+    for (String provider : options.providers().listNames()) {
       target
           .getMocks()
           .updateBehavior(
@@ -73,7 +68,7 @@ final class ChaosRun {
           ReadProbes probes = new ReadProbes(target.getClient(), streamPrefix, sendLog, findings)) {
         LoadRun load =
             generator.startRun(
-                new ChaosWorkload(options.seed(), streamPrefix, options.effects()),
+                new ChaosWorkload(options.seed(), streamPrefix, options.providers()),
                 options.eventsPerSecond(),
                 options.duration().plus(MAX_OVERRUN));
         Waits.sleep(WARM_UP);

@@ -8,8 +8,6 @@ import dev.surety.harness.load.EventData;
 import dev.surety.harness.load.LoadEvent;
 import dev.surety.harness.load.StreamSet;
 import dev.surety.harness.load.Workload;
-import dev.surety.harness.provider.StandardMocks;
-import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
@@ -17,41 +15,20 @@ import java.util.random.RandomGenerator;
  * lane, TTLs shorter than a late commit, and state that is large enough to be cached and evicted.
  */
 final class ChaosWorkload implements Workload {
-  static final List<String> MOCK_PROVIDERS =
-      List.of(
-          StandardMocks.PAYMENTS,
-          StandardMocks.SANDBOXES,
-          StandardMocks.REVIEWS,
-          StandardMocks.CHAT,
-          StandardMocks.CHAT_NO_DEADLINE);
-
   private static final int RELAY_STREAM_COUNT = 500;
   private static final int TARGET_COUNT = 2;
   private static final int STATE_BYTES = 6_000;
 
-  /** Creates an entry of a relay event's effects, without a TTL. */
-  interface EffectFactory {
-    ObjectNode createEffect(RandomGenerator random, String stream, int targetIndex);
-  }
-
   private final long seed;
-  private final EffectFactory effects;
+  private final ProviderSet providers;
   private final Workload balsa;
   private final StreamSet relayStreams;
 
-  ChaosWorkload(long seed, String streamPrefix, EffectFactory effects) {
+  ChaosWorkload(long seed, String streamPrefix, ProviderSet providers) {
     this.seed = seed;
-    this.effects = effects;
+    this.providers = providers;
     this.balsa = BalsaWorkload.create(seed, streamPrefix, BalsaWorkload.Route.TYPED_PROCESSORS);
     this.relayStreams = StreamSet.createUniform(streamPrefix + "-relay", RELAY_STREAM_COUNT);
-  }
-
-  static ObjectNode createMockEffect(RandomGenerator random, String stream, int targetIndex) {
-    return JsonNodeFactory.instance
-        .objectNode()
-        .put("provider", MOCK_PROVIDERS.get(random.nextInt(MOCK_PROVIDERS.size())))
-        .put("target", stream + "/" + targetIndex)
-        .put("payload", EventData.createText(random, 16));
   }
 
   @Override
@@ -67,9 +44,10 @@ final class ChaosWorkload implements Workload {
     }
     ArrayNode entries = data.putArray("effects");
     if (random.nextInt(3) == 0) {
-      ObjectNode effect = effects.createEffect(random, stream, random.nextInt(TARGET_COUNT));
+      String provider = providers.listNames().get(random.nextInt(providers.listNames().size()));
+      int targetIndex = random.nextInt(TARGET_COUNT);
       for (int count = 1 + random.nextInt(3); count > 0; count--) {
-        ObjectNode entry = effect.deepCopy();
+        ObjectNode entry = providers.createEffect(random, provider, stream, targetIndex);
         entries.add(
             random.nextInt(3) == 0 ? entry.put("ttl_ms", random.nextInt(20, 4_000)) : entry);
       }

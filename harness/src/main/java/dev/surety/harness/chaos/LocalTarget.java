@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +59,9 @@ final class LocalTarget implements ChaosTarget {
         new ProcessSpec("mock-providers")
             .setOption("--port", cluster.getOptions().ports().getProviderPort())
             .setOption("--seed", options.seed())
-            .setOption("--log-file", configFile.resolveSibling("providers.log"));
+            .setOption("--log-file", configFile.resolveSibling("providers.log"))
+            .addArguments(
+                options.providers() == ProviderSet.VENDOR ? List.of("--vendor") : List.of());
     cluster.addAuxiliary("mock-providers", spec).start();
     mocks.waitUntilReady(Duration.ofMinutes(1));
     Files.writeString(configFile, mocks.getConfigurationYaml());
@@ -94,7 +97,7 @@ final class LocalTarget implements ChaosTarget {
             Fault.Track.WORKERS,
             workerFaults,
             Fault.Track.PROVIDERS,
-            new ProviderFaults(mocks, options.providers(), timeline)),
+            new ProviderFaults(mocks, options.providers().listNames(), timeline)),
         duration);
     findings.addCount("proxied_peer_byte_count", links.getForwardedByteCount());
   }

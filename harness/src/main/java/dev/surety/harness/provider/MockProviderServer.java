@@ -7,6 +7,7 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.net.SocketAddress;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -77,14 +78,12 @@ public final class MockProviderServer implements AutoCloseable {
   }
 
   private void listen(Options options) {
-    // Vert.x shares one random port among the servers that ask for the same negative port.
-    int port = options.port() == 0 ? -1 : options.port();
+    SocketAddress address =
+        options.port() == 0
+            ? SocketAddress.sharedRandomPort(1, host)
+            : SocketAddress.inetSocketAddress(options.port(), host);
     HttpServerOptions serverOptions =
-        new HttpServerOptions()
-            .setHost(host)
-            .setPort(port)
-            .setAcceptBacklog(4_096)
-            .setHttp2ClearTextEnabled(false);
+        new HttpServerOptions().setAcceptBacklog(4_096).setHttp2ClearTextEnabled(false);
     Supplier<Deployable> listener =
         () ->
             _ ->
@@ -94,7 +93,7 @@ public final class MockProviderServer implements AutoCloseable {
                     .requestHandler(
                         request ->
                             request.body().onSuccess(body -> route(request, body.getBytes())))
-                    .listen()
+                    .listen(address)
                     .onSuccess(server -> boundPort = server.actualPort());
     vertx
         .deployVerticle(listener, new DeploymentOptions().setInstances(options.threadCount()))

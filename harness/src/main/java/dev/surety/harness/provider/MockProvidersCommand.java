@@ -1,8 +1,11 @@
 package dev.surety.harness.provider;
 
+import dev.surety.harness.vendor.VendorMocks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -30,6 +33,9 @@ public final class MockProvidersCommand implements Callable<Integer> {
   @Option(names = "--threads", description = "Event loop count.")
   int threadCount = 3;
 
+  @Option(names = "--vendor", description = "Also serve the mocks of vendors' APIs.")
+  boolean vendor;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Path file = logFile;
@@ -38,12 +44,20 @@ public final class MockProvidersCommand implements Callable<Integer> {
       file.toFile().deleteOnExit();
     }
     var options = new MockProviderServer.Options(host, port, file, seed, threadCount);
-    try (MockProviderServer server = MockProviderServer.start(options, StandardMocks::createAll)) {
+    try (MockProviderServer server = MockProviderServer.start(options, this::createMocks)) {
       System.out.println(
           "Mock providers are running. Cluster configuration: "
               + server.getUrl().resolve("/control/configuration"));
       Thread.currentThread().join();
     }
     return 0;
+  }
+
+  private List<ProviderMock> createMocks(MockContext.Factory contexts) {
+    List<ProviderMock> mocks = new ArrayList<>(StandardMocks.createAll(contexts));
+    if (vendor) {
+      mocks.addAll(VendorMocks.createAll(contexts));
+    }
+    return mocks;
   }
 }
