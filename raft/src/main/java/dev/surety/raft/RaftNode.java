@@ -1,21 +1,136 @@
 package dev.surety.raft;
 
+import dev.surety.raft.jraft.JRaftThreads;
+import dev.surety.raft.net.PeerTransport;
+import dev.surety.raft.replica.LogCompactor;
+import dev.surety.raft.replica.Replica;
+import dev.surety.raft.replica.Replica.StartMode;
+import dev.surety.raft.replica.ReplicaContext;
+import dev.surety.raft.replica.ReplicaService;
+import dev.surety.raft.replica.ReplicaStorage;
+import dev.surety.raft.snapshot.Throttle;
+import dev.surety.raft.wal.DurableFiles;
+import dev.surety.raft.wal.GroupLog;
+import dev.surety.raft.wal.LogStore;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One node's replicas, their shared write-ahead log and the peer network. Thread-safe. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class RaftNode implements AutoCloseable {
-  private RaftNode() {}
+  private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
+  private static final Pattern GROUP_ID = Pattern.compile("[A-Za-z][A-Za-z0-9_-]{0,63}");
+  private static final long TICK_MILLIS = 100;
+  private static final long COMPACTION_MILLIS = 1000;
+  private static final int MIN_SEGMENT_BYTES = 16 << 10;
+  private static final int MAX_SEGMENT_BYTES = 16 << 20;
+  private static final int MIN_RETAINED_SEGMENT_COUNT = 4;
+
+  /** Grows on demand. Every source of its tasks has only a bounded number outstanding. */
+  private static final Executor BLOCKING_EXECUTOR =
+      new ThreadPoolExecutor(
+          0,
+          Integer.MAX_VALUE,
+          10,
+          TimeUnit.SECONDS,
+          new SynchronousQueue<>(),
+          Thread.ofPlatform().daemon().name("raft-blocking-", 1).factory());
+
+  static {
+    JRaftThreads.configureLibrary();
+  }
+
+  private final Map<String, Replica> replicas = new ConcurrentHashMap<>();
+  private final Path snapshotsDirectory;
+  private final LogStore store;
+  private final PeerTransport transport;
+  private final ReplicaContext context;
+  private final LogCompactor compactor;
+
+  /** Shared by changes to different groups; exclusive for compaction and closing. */
+  private final ReadWriteLock storageLock = new ReentrantReadWriteLock();
+
+  /** The groups that are open, or whose data is being changed. */
+  private final Set<String> claimedGroupIds = ConcurrentHashMap.newKeySet();
+
+  private final ScheduledExecutorService timer =
+      new ScheduledThreadPoolExecutor(
+          2,
+          Thread.ofPlatform().daemon().name("raft-timer-", 1).factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+
+  private RaftNode(RaftNodeOptions options) throws IOException {
+    SnapshotPolicy policy = options.snapshots();
+    int segmentBytes =
+        Math.clamp(
+            policy.retainedLogBytes() / MIN_RETAINED_SEGMENT_COUNT,
+            MIN_SEGMENT_BYTES,
+            MAX_SEGMENT_BYTES);
+    snapshotsDirectory = options.dataDirectory().resolve("snapshots");
+    transport =
+        new PeerTransport(
+            options,
+            BLOCKING_EXECUTOR,
+            (nodeId, isConnected) ->
+                replicas
+                    .values()
+                    .forEach(replica -> replica.onConnectionChange(nodeId, isConnected)));
+    try {
+      store = new LogStore(options.dataDirectory(), segmentBytes);
+    } catch (IOException | RuntimeException e) {
+      transport.close();
+      throw e;
+    }
+    context =
+        new ReplicaContext(
+            options,
+            transport,
+            timer,
+            BLOCKING_EXECUTOR,
+            new Throttle(policy.installBytesPerSecond()),
+            new Throttle(policy.installBytesPerSecond()));
+    compactor =
+        new LogCompactor(
+            store,
+            replicas,
+            snapshotsDirectory,
+            Math.max(MIN_RETAINED_SEGMENT_COUNT, policy.retainedLogBytes() / segmentBytes));
+  }
 
   /** Locks and recovers the data directory, and starts to listen for peers. */
   public static RaftNode open(RaftNodeOptions options) throws IOException {
-    throw new UnsupportedOperationException();
+    var node = new RaftNode(options);
+    try {
+      new ReplicaService(node.replicas, BLOCKING_EXECUTOR).registerHandlers(node.transport);
+      node.transport.start();
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      throw e;
+    }
+    node.timer.scheduleWithFixedDelay(
+        node::runTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    node.timer.scheduleWithFixedDelay(
+        node::compactLog, COMPACTION_MILLIS, COMPACTION_MILLIS, TimeUnit.MILLISECONDS);
+    return node;
   }
 
   public PeerNetwork getNetwork() {
-    throw new UnsupportedOperationException();
+    return transport;
   }
 
   /**
@@ -29,27 +144,90 @@ public final class RaftNode implements AutoCloseable {
    */
   public ReplicatedLog openLog(String groupId, List<String> initialVoterIds, LogListener listener)
       throws IOException {
-    throw new UnsupportedOperationException();
+    return openReplica(groupId, initialVoterIds, listener, StartMode.CHECKED);
   }
 
   /**
-   * Like {@link #openLog}, for an operator's forced recovery: skips the disk check and makes {@code
-   * survivorIds} the only voters. Acknowledged entries may be lost. Every survivor must be opened
-   * this way, once.
+   * Like {@link #openLog}, for an operator's forced recovery: makes {@code survivorIds} the only
+   * voters, and continues with the newest log among them. Acknowledged entries may be lost. Every
+   * survivor must be opened this way, with a listener that has no state of its own: state that is
+   * ahead of the log would make it skip new entries. Any other replica that returns with entries
+   * fails with a {@link CorruptLogException}.
    */
   public ReplicatedLog openLogForced(String groupId, List<String> survivorIds, LogListener listener)
       throws IOException {
-    throw new UnsupportedOperationException();
+    if (!survivorIds.contains(context.options().nodeId())) {
+      throw new IllegalArgumentException(
+          "survivorIds " + survivorIds + " must include " + context.options().nodeId());
+    }
+    LOG.warn(
+        "Forcing a recovery of group {} from {}; acknowledged entries may be lost",
+        groupId,
+        survivorIds);
+    return openReplica(groupId, survivorIds, listener, StartMode.FORCED);
+  }
+
+  ReplicatedLog openReplica(
+      String groupId, List<String> voterIds, LogListener listener, StartMode mode)
+      throws IOException {
+    claimGroup(groupId);
+    Replica replica = null;
+    try {
+      ReplicaStorage storage =
+          ReplicaStorage.open(store, groupId, snapshotsDirectory.resolve(groupId));
+      replica = new Replica(context, storage, listener, () -> releaseGroup(groupId));
+      replicas.put(groupId, replica);
+      replica.start(voterIds, mode);
+      return replica;
+    } catch (IOException | RuntimeException e) {
+      if (replica == null) {
+        releaseGroup(groupId);
+      } else {
+        replica.close();
+      }
+      throw e;
+    } finally {
+      storageLock.readLock().unlock();
+    }
+  }
+
+  /** Claims a closed group and takes the shared storage lock. */
+  private void claimGroup(String groupId) throws IOException {
+    if (!GROUP_ID.matcher(groupId).matches()) {
+      throw new IllegalArgumentException(
+          "groupId must match " + GROUP_ID + ", but is '" + groupId + "'");
+    }
+    storageLock.readLock().lock();
+    if (timer.isShutdown() || !claimedGroupIds.add(groupId)) {
+      storageLock.readLock().unlock();
+      throw new IOException(
+          timer.isShutdown() ? "the node is closed" : "group " + groupId + " is open");
+    }
+  }
+
+  private void releaseGroup(String groupId) {
+    replicas.remove(groupId);
+    claimedGroupIds.remove(groupId);
   }
 
   /** Returns the groups that have data on this node, open or not. */
   public Set<String> getStoredGroupIds() {
-    throw new UnsupportedOperationException();
+    return store.listGroups().stream()
+        .filter(log -> log.getState() != null)
+        .map(GroupLog::getGroupId)
+        .collect(Collectors.toSet());
   }
 
   /** Deletes the log and snapshots of a closed replica that is no longer a voter. */
   public void deleteLog(String groupId) throws IOException {
-    throw new UnsupportedOperationException();
+    claimGroup(groupId);
+    try {
+      store.getGroup(groupId).deleteData(null);
+      DurableFiles.deleteRecursively(snapshotsDirectory.resolve(groupId));
+    } finally {
+      releaseGroup(groupId);
+      storageLock.readLock().unlock();
+    }
   }
 
   /**
@@ -57,10 +235,46 @@ public final class RaftNode implements AutoCloseable {
    * an empty state machine, it catches up from the other replicas before it votes.
    */
   public void discardLog(String groupId) throws IOException {
-    throw new UnsupportedOperationException();
+    claimGroup(groupId);
+    try {
+      ReplicaStorage.discardData(store, groupId, snapshotsDirectory.resolve(groupId));
+    } finally {
+      releaseGroup(groupId);
+      storageLock.readLock().unlock();
+    }
+  }
+
+  private void runTick() {
+    replicas.values().forEach(replica -> replica.tryRun(replica::runTick));
+  }
+
+  private void compactLog() {
+    if (storageLock.writeLock().tryLock()) {
+      try {
+        if (!timer.isShutdown()) {
+          compactor.runPass();
+        }
+      } catch (IOException | RuntimeException e) {
+        LOG.warn("Cannot compact the write-ahead log: {}", e.toString());
+      } finally {
+        storageLock.writeLock().unlock();
+      }
+    }
   }
 
   /** Closes every open replica, the network and the write-ahead log. */
   @Override
-  public void close() {}
+  public void close() {
+    timer.shutdown();
+    storageLock.writeLock().lock();
+    try {
+      replicas.values().forEach(Replica::close);
+      transport.close();
+      store.close();
+    } catch (IOException e) {
+      LOG.warn("Cannot close the write-ahead log: {}", e.toString());
+    } finally {
+      storageLock.writeLock().unlock();
+    }
+  }
 }

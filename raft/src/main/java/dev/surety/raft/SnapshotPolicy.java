@@ -15,5 +15,5 @@ import java.time.Duration;
 public record SnapshotPolicy(
     long logBytes, Duration maxAge, long retainedLogBytes, long installBytesPerSecond) {
   public static final SnapshotPolicy DEFAULT =
-      new SnapshotPolicy(16L << 20, Duration.ofMinutes(5), 1L << 30, 100L << 20);
+      new SnapshotPolicy(8L << 20, Duration.ofMinutes(5), 512L << 20, 100L << 20);
 }

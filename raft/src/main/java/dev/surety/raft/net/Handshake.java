@@ -1,0 +1,188 @@
+package dev.surety.raft.net;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import dev.surety.raft.proto.HandshakeMessage;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.codec.TooLongFrameException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Authenticates a new connection. Both sides send a greeting; the dialer then proves that it knows
+ * the secret, and only then the acceptor does, so an unauthenticated dialer learns nothing.
+ */
+final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
+  static final int FORMAT_VERSION = 1;
+  private static final int MAX_GREETING_BYTES = 1024;
+  private static final int MAX_FRAME_BYTES = 256 << 20;
+  private static final int NONCE_BYTES = 32;
+  private static final int TIMEOUT_SECONDS = 10;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final String secret;
+  private final @Nullable String dialedId;
+  private final HandshakeMessage greeting;
+  private final CompletableFuture<String> peerId = new CompletableFuture<>();
+  private @Nullable HandshakeMessage peerGreeting;
+
+  /** {@code dialedId} is the node that this side dialed, or null on the accepting side. */
+  Handshake(String nodeId, String secret, @Nullable String dialedId) {
+    this.secret = secret;
+    this.dialedId = dialedId;
+    byte[] nonce = new byte[NONCE_BYTES];
+    RANDOM.nextBytes(nonce);
+    greeting =
+        HandshakeMessage.newBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .setNodeId(nodeId)
+            .setNonce(ByteString.copyFrom(nonce))
+            .build();
+  }
+
+  /** Completes on the event loop with the authenticated id, before the next frame is read. */
+  CompletableFuture<String> getPeerId() {
+    return peerId;
+  }
+
+  /** Returns the connection's frame decoder, which accepts large frames only once authenticated. */
+  LengthFieldBasedFrameDecoder createFrameDecoder() {
+    return new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES) {
+      @Override
+      protected Object decode(ChannelHandlerContext context, ByteBuf input) throws Exception {
+        boolean isAuthenticated = peerId.isDone() && !peerId.isCompletedExceptionally();
+        if (!isAuthenticated
+            && input.readableBytes() >= Integer.BYTES
+            && input.getUnsignedInt(input.readerIndex()) > MAX_GREETING_BYTES) {
+          input.skipBytes(input.readableBytes());
+          throw new TooLongFrameException(
+              "the other side is not a Surety peer port, or only one side uses TLS");
+        }
+        return super.decode(context, input);
+      }
+    };
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    sendMessage(context, greeting);
+    var timeout =
+        context
+            .executor()
+            .schedule(
+                () ->
+                    exceptionCaught(
+                        context, new IOException("no handshake in " + TIMEOUT_SECONDS + " s")),
+                TIMEOUT_SECONDS,
+                TimeUnit.SECONDS);
+    peerId.whenComplete((_, _) -> timeout.cancel(false));
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame)
+      throws IOException, GeneralSecurityException {
+    if (peerId.isDone()) {
+      return;
+    }
+    HandshakeMessage message = HandshakeMessage.parseFrom(frame.nioBuffer());
+    if (!message.getRefusal().isEmpty()) {
+      throw new IOException("the peer refused the connection: " + message.getRefusal());
+    }
+    if (peerGreeting == null) {
+      acceptGreeting(context, message);
+    } else {
+      acceptProof(context, peerGreeting, message.getProof());
+    }
+  }
+
+  private void acceptGreeting(ChannelHandlerContext context, HandshakeMessage message)
+      throws GeneralSecurityException {
+    peerGreeting = message;
+    if (message.getFormatVersion() != FORMAT_VERSION) {
+      refuseConnection(
+          context,
+          "unknown peer format version "
+              + message.getFormatVersion()
+              + "; "
+              + greeting.getNodeId()
+              + " supports version "
+              + FORMAT_VERSION);
+    } else if (message.getNodeId().equals(greeting.getNodeId())) {
+      refuseConnection(context, "both nodes have the id " + greeting.getNodeId());
+    } else if (dialedId != null && !dialedId.equals(message.getNodeId())) {
+      refuseConnection(context, "the address of " + dialedId + " belongs to another node");
+    } else if (dialedId != null) {
+      sendProof(context, message);
+    }
+  }
+
+  private void acceptProof(ChannelHandlerContext context, HandshakeMessage peer, ByteString proof)
+      throws GeneralSecurityException {
+    if (!MessageDigest.isEqual(
+        computeProof(dialedId == null, peer, greeting), proof.toByteArray())) {
+      refuseConnection(context, "the nodes have different cluster secrets");
+      return;
+    }
+    if (dialedId == null) {
+      sendProof(context, peer);
+    }
+    context.pipeline().remove(this);
+    peerId.complete(peer.getNodeId());
+  }
+
+  private void sendProof(ChannelHandlerContext context, HandshakeMessage peer)
+      throws GeneralSecurityException {
+    byte[] proof = computeProof(dialedId != null, greeting, peer);
+    sendMessage(
+        context, HandshakeMessage.newBuilder().setProof(ByteString.copyFrom(proof)).build());
+  }
+
+  private byte[] computeProof(boolean isDialer, HandshakeMessage prover, HandshakeMessage verifier)
+      throws GeneralSecurityException {
+    Mac mac = Mac.getInstance("HmacSHA256");
+    mac.init(new SecretKeySpec(secret.getBytes(UTF_8), mac.getAlgorithm()));
+    mac.update((byte) (isDialer ? 1 : 0));
+    for (HandshakeMessage message : new HandshakeMessage[] {prover, verifier}) {
+      mac.update(ByteBuffer.allocate(Integer.BYTES).putInt(message.getSerializedSize()).flip());
+      mac.update(message.toByteArray());
+    }
+    return mac.doFinal();
+  }
+
+  private void refuseConnection(ChannelHandlerContext context, String reason) {
+    peerId.completeExceptionally(new IOException(reason));
+    sendMessage(context, HandshakeMessage.newBuilder().setRefusal(reason).build())
+        .addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private static ChannelFuture sendMessage(
+      ChannelHandlerContext context, HandshakeMessage message) {
+    byte[] bytes = message.toByteArray();
+    return context.writeAndFlush(context.alloc().buffer().writeInt(bytes.length).writeBytes(bytes));
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    peerId.completeExceptionally(new IOException("the connection closed during the handshake"));
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    peerId.completeExceptionally(cause);
+    context.close();
+  }
+}

@@ -1,0 +1,225 @@
+package dev.surety.raft.replica;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.surety.raft.CorruptLogException;
+import dev.surety.raft.jraft.FailureHandler;
+import dev.surety.raft.jraft.JRaftNode;
+import dev.surety.raft.jraft.JRaftTypes;
+import dev.surety.raft.proto.DiskCondition;
+import dev.surety.raft.proto.DiskReport;
+import dev.surety.raft.proto.DiskReportRequest;
+import dev.surety.raft.proto.LogPosition;
+import dev.surety.raft.proto.Voters;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a replica out of Raft after every start, until the other replicas have shown what it may
+ * have forgotten; then keeps it from voting against that. The rules are in {@link DiskVerdict}.
+ */
+final class DiskCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskCheck.class);
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(10);
+
+  /** A forced recovery moves the term to the next multiple of this, which marks older logs. */
+  private static final long RECOVERY_TERM_STEP = 1L << 32;
+
+  private final ReplicaContext context;
+  private final JRaftNode node;
+  private final ReplicaStorage storage;
+  private final FailureHandler failures;
+  private final Runnable onPassed;
+  private final Set<String> contactIds = ConcurrentHashMap.newKeySet();
+  private final Set<String> pendingIds = ConcurrentHashMap.newKeySet();
+  private final Map<String, DiskReport> reports = new HashMap<>();
+  private volatile List<String> survivorIds = List.of();
+  private volatile long recoveryTerm;
+  private volatile String objection = "checking the disk";
+  private volatile @Nullable DiskVerdict passedVerdict;
+  private volatile boolean isCaughtUp;
+
+  DiskCheck(
+      ReplicaContext context,
+      JRaftNode node,
+      ReplicaStorage storage,
+      FailureHandler failures,
+      Runnable onPassed) {
+    this.context = context;
+    this.node = node;
+    this.storage = storage;
+    this.failures = failures;
+    this.onPassed = onPassed;
+  }
+
+  /** Replaces the check with a forced recovery, before the replica starts in {@code term}. */
+  void forceRecovery(List<String> nodeIds, long term) {
+    survivorIds = List.copyOf(nodeIds);
+    recoveryTerm = (term / RECOVERY_TERM_STEP + 1) * RECOVERY_TERM_STEP;
+  }
+
+  /** Passes without asking anyone, before the replica starts. Safe only for a sole voter. */
+  void skipCheck() throws IOException {
+    storage.markChecked(LogPosition.getDefaultInstance());
+    passedVerdict =
+        new DiskVerdict(Voters.getDefaultInstance(), null, 0, LogPosition.getDefaultInstance());
+  }
+
+  boolean hasPassed() {
+    return passedVerdict != null;
+  }
+
+  /** Returns whether a candidate, this replica included, may get this replica's vote. */
+  boolean allowsVote(long term, long lastLogTerm, long lastLogIndex) {
+    DiskVerdict verdict = passedVerdict;
+    return verdict != null
+        && term > verdict.termFloor()
+        && DiskVerdict.LOG_ORDER.compare(
+                JRaftTypes.toPosition(lastLogTerm, lastLogIndex), verdict.logFloor())
+            >= 0;
+  }
+
+  @Nullable String getQuarantineReason() {
+    DiskVerdict verdict = passedVerdict;
+    if (verdict == null) {
+      return objection;
+    }
+    if (isCaughtUp) {
+      return null;
+    }
+    LogPosition last = node.getLastLogPosition();
+    LogPosition floor = verdict.logFloor();
+    if (DiskVerdict.LOG_ORDER.compare(last, floor) >= 0) {
+      isCaughtUp = true;
+      return null;
+    }
+    return "catching up from entry "
+        + last.getIndex()
+        + " of term "
+        + last.getTerm()
+        + " to entry "
+        + floor.getIndex()
+        + " of term "
+        + floor.getTerm();
+  }
+
+  /** Refuses a term from after a forced recovery that this replica's entries took no part in. */
+  void checkTerm(long oldTerm, long newTerm) throws CorruptLogException {
+    if (newTerm / RECOVERY_TERM_STEP > oldTerm / RECOVERY_TERM_STEP
+        && recoveryTerm == 0
+        && storage.hasEntries()) {
+      throw new CorruptLogException(
+          "group "
+              + node.getGroupId()
+              + " went through a forced recovery without this replica, whose entries may conflict with it");
+    }
+  }
+
+  /** Returns this replica's report. Blocks until its log is durable. */
+  DiskReport createReport() {
+    // Read first: a replica turns intact only after it has stored its term and its floor.
+    DiskCondition condition = storage.getCondition();
+    return DiskReport.newBuilder()
+        .setCondition(condition)
+        .setLastLog(node.flushLog())
+        .setTerm(node.peekTerm())
+        .setVoters(node.peekVoters())
+        .setLogFloor(storage.getStoredFloor())
+        .setRecoveryTerm(recoveryTerm)
+        .build();
+  }
+
+  /** Notes that {@code nodeId} runs this group, and asks it at once if it has not reported. */
+  void noteContact(String nodeId) {
+    if (!hasPassed()) {
+      contactIds.add(nodeId);
+      context
+          .blockingExecutor()
+          .execute(
+              () -> {
+                if (!hasReport(nodeId)) {
+                  requestReport(nodeId);
+                }
+              });
+    }
+  }
+
+  private synchronized boolean hasReport(String nodeId) {
+    return reports.containsKey(nodeId);
+  }
+
+  /** Asks every known replica again, since what blocks the check may have changed. */
+  void requestReports() {
+    if (!hasPassed()) {
+      contactIds.forEach(this::requestReport);
+    }
+  }
+
+  private void requestReport(String nodeId) {
+    if (nodeId.equals(context.getNodeId()) || !pendingIds.add(nodeId)) {
+      return;
+    }
+    byte[] request =
+        DiskReportRequest.newBuilder().setGroupId(node.getGroupId()).build().toByteArray();
+    context
+        .network()
+        .sendRequest(nodeId, ReplicaService.DISK_REPORT, request, REPORT_TIMEOUT)
+        .whenComplete(
+            (reply, error) -> {
+              pendingIds.remove(nodeId);
+              if (error == null) {
+                context
+                    .blockingExecutor()
+                    .execute(() -> failures.tryRun(() -> addReport(nodeId, reply)));
+              }
+            });
+  }
+
+  private synchronized void addReport(String nodeId, byte[] reply)
+      throws InvalidProtocolBufferException {
+    reports.put(nodeId, DiskReport.parseFrom(reply));
+    evaluateReports();
+  }
+
+  /** Passes the check if the reports so far allow it. Blocks. */
+  synchronized void evaluateReports() {
+    if (hasPassed() || !node.getNodeState().isActive()) {
+      return;
+    }
+    reports.computeIfAbsent(context.getNodeId(), _ -> createReport());
+    DiskVerdict verdict =
+        recoveryTerm == 0
+            ? DiskVerdict.decideOnRestart(context.getNodeId(), reports)
+            : DiskVerdict.decideOnForcedRecovery(survivorIds, reports);
+    if (verdict.objection() != null) {
+      objection = verdict.objection();
+      DiskVerdict.listMembers(verdict.voters()).stream()
+          .filter(contactIds::add)
+          .forEach(this::requestReport);
+    } else if (failures.tryRun(() -> applyVerdict(verdict))) {
+      onPassed.run();
+    }
+  }
+
+  private void applyVerdict(DiskVerdict verdict) throws IOException {
+    checkTerm(node.peekTerm(), verdict.termFloor());
+    if (recoveryTerm != 0 || (!storage.hasEntries() && verdict.logFloor().getIndex() > 0)) {
+      node.assumeVoters(verdict.voters());
+    }
+    node.stepDownTo(verdict.termFloor(), "the disk check passed");
+    // Only a replica that is known to have lost data passes its floor on to others. Otherwise the
+    // loss of the one disk with an uncommitted entry could leave every voter waiting for that
+    // entry.
+    boolean isIntact = storage.getCondition() == DiskCondition.INTACT && recoveryTerm == 0;
+    storage.markChecked(isIntact ? storage.getStoredFloor() : verdict.logFloor());
+    passedVerdict = verdict;
+    LOG.debug("Group {} passed the disk check in term {}", node.getGroupId(), verdict.termFloor());
+  }
+}

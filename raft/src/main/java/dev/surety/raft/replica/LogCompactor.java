@@ -1,0 +1,120 @@
+package dev.surety.raft.replica;
+
+import dev.surety.raft.CorruptLogException;
+import dev.surety.raft.snapshot.SnapshotStore;
+import dev.surety.raft.wal.GroupLog;
+import dev.surety.raft.wal.LogStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a node's write-ahead log at its retained size. Entries in older segments are released if a
+ * snapshot covers them, and are otherwise copied forward, so an idle group pins nothing.
+ */
+public final class LogCompactor {
+  /**
+   * While a snapshot is being sent the log may grow by this factor: the follower needs the rest.
+   */
+  private static final int TRANSFER_GROWTH_FACTOR = 32;
+
+  /** Passes for which the log is still kept after a transfer, while the follower reads it. */
+  private static final int CATCH_UP_PASS_COUNT = 30;
+
+  private record Hold(long index, int remainingPassCount) {}
+
+  private final LogStore store;
+  private final Map<String, Replica> replicas;
+  private final Path snapshotsDirectory;
+  private final long retainedSegmentCount;
+  private final Map<String, Hold> holds = new HashMap<>();
+  private long releasedSequence;
+
+  public LogCompactor(
+      LogStore store,
+      Map<String, Replica> replicas,
+      Path snapshotsDirectory,
+      long retainedSegmentCount) {
+    this.store = store;
+    this.replicas = replicas;
+    this.snapshotsDirectory = snapshotsDirectory;
+    this.retainedSegmentCount = retainedSegmentCount;
+  }
+
+  /** Runs about once a second; never while a replica is being added or its data deleted. */
+  public void runPass() throws IOException {
+    // Released by the previous pass, so that no read of these segments is still in progress.
+    boolean isDeleted = true;
+    while (isDeleted && store.getFirstSequence() <= releasedSequence) {
+      isDeleted = store.tryDeleteFirstSegment();
+    }
+    updateHolds();
+    long sequence = findLastExpiredSequence();
+    for (GroupLog log : store.listGroups()) {
+      releaseSegments(log, sequence);
+    }
+    releasedSequence = sequence;
+  }
+
+  private void updateHolds() throws IOException {
+    holds.replaceAll((_, hold) -> new Hold(hold.index(), hold.remainingPassCount() - 1));
+    holds.values().removeIf(hold -> hold.remainingPassCount() <= 0);
+    for (Map.Entry<String, Replica> entry : replicas.entrySet()) {
+      SnapshotStore snapshots = entry.getValue().getStorage().snapshots();
+      long index = snapshots.getOldestIndexInUse();
+      if (index != Long.MAX_VALUE) {
+        holds.put(entry.getKey(), new Hold(index, CATCH_UP_PASS_COUNT));
+      }
+      snapshots.deleteUnusedSnapshots();
+    }
+  }
+
+  private long findLastExpiredSequence() {
+    long sequence = store.getLastSequence() - retainedSegmentCount;
+    long minSequence = store.getLastSequence() - TRANSFER_GROWTH_FACTOR * retainedSegmentCount;
+    for (Map.Entry<String, Hold> hold : holds.entrySet()) {
+      GroupLog log = store.getGroup(hold.getKey());
+      while (sequence > Math.max(0, minSequence)
+          && log.findPinningIndex(sequence) >= hold.getValue().index()) {
+        sequence--;
+      }
+    }
+    return Math.max(0, sequence);
+  }
+
+  private void releaseSegments(GroupLog log, long sequence) throws IOException {
+    long pinningIndex = log.findPinningIndex(sequence);
+    if (pinningIndex == 0) {
+      return;
+    }
+    Replica replica = replicas.get(log.getGroupId());
+    long snapshotIndex =
+        replica != null
+            ? replica.getStorage().snapshots().getNewestPosition().getIndex()
+            : SnapshotStore.findNewestIndex(snapshotsDirectory.resolve(log.getGroupId()));
+    long coveredIndex = Math.min(pinningIndex, snapshotIndex);
+    if (coveredIndex < log.getFirstIndex()) {
+      relocateEntries(log, replica);
+    } else if (replica != null && replica.isRunning()) {
+      replica.releaseEntries(coveredIndex);
+    } else if (replica == null || replica.hasFailed()) {
+      log.truncatePrefix(coveredIndex + 1);
+    }
+  }
+
+  /** Gives up a group whose entries cannot be read, because they would pin the log for ever. */
+  private void relocateEntries(GroupLog log, @Nullable Replica replica) throws IOException {
+    try {
+      log.relocateEntries();
+    } catch (CorruptLogException e) {
+      if (replica != null) {
+        replica.failReplica(e);
+      } else {
+        ReplicaStorage.discardData(
+            store, log.getGroupId(), snapshotsDirectory.resolve(log.getGroupId()));
+      }
+    }
+  }
+}

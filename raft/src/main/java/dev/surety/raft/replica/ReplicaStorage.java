@@ -1,0 +1,108 @@
+package dev.surety.raft.replica;
+
+import dev.surety.raft.CorruptLogException;
+import dev.surety.raft.jraft.JRaftTypes;
+import dev.surety.raft.proto.DiskCondition;
+import dev.surety.raft.proto.LogPosition;
+import dev.surety.raft.proto.ReplicaState;
+import dev.surety.raft.proto.SnapshotManifest;
+import dev.surety.raft.proto.Voters;
+import dev.surety.raft.snapshot.SnapshotStore;
+import dev.surety.raft.wal.DurableFiles;
+import dev.surety.raft.wal.GroupLog;
+import dev.surety.raft.wal.LogRecord;
+import dev.surety.raft.wal.LogStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One replica's log and snapshots, and what is known about their completeness. */
+public record ReplicaStorage(LogStore store, GroupLog log, SnapshotStore snapshots) {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaStorage.class);
+
+  /** Equals no damage id, so the replica counts as damaged until it passes the disk check. */
+  private static final String DISCARDED = "discarded";
+
+  /** Opens the data of {@code groupId}. Sets aside what is unusable. */
+  public static ReplicaStorage open(LogStore store, String groupId, Path snapshotDirectory)
+      throws IOException {
+    GroupLog log = store.getGroup(groupId);
+    SnapshotStore snapshots;
+    try {
+      snapshots = new SnapshotStore(snapshotDirectory);
+      long snapshotIndex = snapshots.getNewestPosition().getIndex();
+      if (log.getFirstIndex() > snapshotIndex + 1) {
+        throw new CorruptLogException(
+            "entries "
+                + (snapshotIndex + 1)
+                + " to "
+                + (log.getFirstIndex() - 1)
+                + " are in neither the log nor a snapshot");
+      }
+    } catch (CorruptLogException e) {
+      LOG.error("Setting the data of group {} aside: {}", groupId, e.getMessage());
+      discardData(store, groupId, snapshotDirectory);
+      snapshots = new SnapshotStore(snapshotDirectory);
+    }
+    return new ReplicaStorage(store, log, snapshots);
+  }
+
+  /** Empties a replica, and marks it as one that has lost data. */
+  public static void discardData(LogStore store, String groupId, Path snapshotDirectory)
+      throws IOException {
+    store
+        .getGroup(groupId)
+        .deleteData(ReplicaState.newBuilder().setCheckedDamageId(DISCARDED).build());
+    if (Files.exists(snapshotDirectory)) {
+      DurableFiles.movePath(snapshotDirectory, store.prepareDamagedPath("snapshots-" + groupId));
+    }
+  }
+
+  DiskCondition getCondition() {
+    ReplicaState state = log.getState();
+    if (state != null) {
+      return state.getCheckedDamageId().equals(store.getDamageId())
+          ? DiskCondition.INTACT
+          : DiskCondition.DAMAGED;
+    }
+    return store.hasEverBeenDamaged() || hasEntries() ? DiskCondition.DAMAGED : DiskCondition.EMPTY;
+  }
+
+  boolean hasEntries() {
+    return log.getLastIndex() > 0 || snapshots.getNewest() != null;
+  }
+
+  LogPosition getStoredFloor() {
+    ReplicaState state = log.getState();
+    return state == null ? LogPosition.getDefaultInstance() : state.getLogFloor();
+  }
+
+  void markChecked(LogPosition floor) throws IOException {
+    log.updateState(state -> state.setCheckedDamageId(store.getDamageId()).setLogFloor(floor));
+  }
+
+  LogPosition readLastPosition() throws IOException {
+    LogRecord last = log.readEntry(log.getLastIndex());
+    LogPosition snapshot = snapshots.getNewestPosition();
+    return last == null || last.index() <= snapshot.getIndex()
+        ? snapshot
+        : JRaftTypes.toPosition(last.term(), last.index());
+  }
+
+  /** Returns the newest stored voters, or {@code initialVoterIds}. */
+  Voters readVoters(List<String> initialVoterIds) throws IOException {
+    List<Long> indexes = log.getVotersIndexes();
+    if (!indexes.isEmpty() && indexes.getLast() > snapshots.getNewestPosition().getIndex()) {
+      return Voters.parseFrom(
+          Objects.requireNonNull(log.readEntry(indexes.getLast())).payload().duplicate());
+    }
+    SnapshotManifest snapshot = snapshots.getNewest();
+    return snapshot != null
+        ? snapshot.getVoters()
+        : Voters.newBuilder().addAllNodeIds(initialVoterIds).build();
+  }
+}

@@ -1,0 +1,65 @@
+package dev.surety.raft.wal;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** File operations that survive a power loss. */
+public final class DurableFiles {
+  private DurableFiles() {}
+
+  /** Flushes a file's content, or a directory's list of names. */
+  public static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+
+  public static Path createDirectories(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      Path parent = createDirectories(getParent(directory));
+      Files.createDirectories(directory);
+      syncPath(parent);
+    }
+    return directory;
+  }
+
+  public static void movePath(Path source, Path target) throws IOException {
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    syncPath(getParent(target));
+  }
+
+  /** Replaces {@code file} atomically. */
+  public static void writeFile(Path file, byte[] content) throws IOException {
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    syncPath(Files.write(temporaryFile, content));
+    movePath(temporaryFile, file);
+  }
+
+  /** Returns the sorted children of {@code directory}, or none if it does not exist. */
+  public static List<Path> listDirectory(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      return List.of();
+    }
+    try (Stream<Path> children = Files.list(directory)) {
+      return children.sorted().toList();
+    }
+  }
+
+  public static void deleteRecursively(Path path) throws IOException {
+    for (Path child : listDirectory(path)) {
+      deleteRecursively(child);
+    }
+    Files.deleteIfExists(path);
+  }
+
+  private static Path getParent(Path path) {
+    return Objects.requireNonNull(path.toAbsolutePath().getParent());
+  }
+}

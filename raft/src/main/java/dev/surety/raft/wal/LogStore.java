@@ -1,0 +1,165 @@
+package dev.surety.raft.wal;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.surety.raft.proto.ReplicaState;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's data directory: its lock, its format version, and the logs of all groups. */
+public final class LogStore implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
+  private static final String FORMAT_PREFIX = "format-";
+  private static final String FORMAT_VERSION = "1";
+  private static final String DAMAGE_ID_FILE = "damage-id";
+
+  private final Path directory;
+  private final FileChannel lockFile;
+  private final Map<String, GroupLog> groups = new ConcurrentHashMap<>();
+  private final WriteAheadLog wal;
+  private String damageId = "none";
+
+  /** Locks and recovers {@code directory}. A damaged log is cut before its first invalid record. */
+  public LogStore(Path directory, int segmentBytes) throws IOException {
+    this.directory = DurableFiles.createDirectories(directory);
+    lockFile = lockDirectory(directory);
+    try {
+      if (Files.exists(directory.resolve(DAMAGE_ID_FILE))) {
+        damageId = Files.readString(directory.resolve(DAMAGE_ID_FILE), ISO_8859_1);
+      }
+      wal =
+          new WriteAheadLog(
+              directory.resolve("wal"),
+              segmentBytes,
+              new RecoveryVisitor(),
+              this::listStateRecords);
+    } catch (IOException | RuntimeException e) {
+      lockFile.close();
+      throw e;
+    }
+  }
+
+  /** The version is in the name of an empty file, where damaged content cannot change it. */
+  private static FileChannel lockDirectory(Path directory) throws IOException {
+    Path formatFile = directory.resolve(FORMAT_PREFIX + FORMAT_VERSION);
+    for (Path file : DurableFiles.listDirectory(directory)) {
+      String name = file.getFileName().toString();
+      if (name.startsWith(FORMAT_PREFIX) && !file.equals(formatFile)) {
+        throw new IOException(
+            directory
+                + " has the unknown format version "
+                + name.substring(FORMAT_PREFIX.length())
+                + "; this release supports version "
+                + FORMAT_VERSION);
+      }
+    }
+    FileChannel channel =
+        FileChannel.open(formatFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      if (channel.tryLock() != null) {
+        return channel;
+      }
+    } catch (OverlappingFileLockException e) {
+      LOG.debug("This process holds the lock of {}", directory, e);
+    }
+    channel.close();
+    throw new IOException(directory + " is in use by another node");
+  }
+
+  private final class RecoveryVisitor implements WalRecovery.Visitor {
+    @Override
+    public void visitRecord(LogRecord record, long position) throws IOException {
+      getGroup(record.groupId()).applyRecord(record, position);
+    }
+
+    @Override
+    public Path recordDamage(String description) throws IOException {
+      damageId = UUID.randomUUID().toString();
+      DurableFiles.writeFile(directory.resolve(DAMAGE_ID_FILE), damageId.getBytes(UTF_8));
+      Path target = prepareDamagedPath("wal");
+      LOG.error(
+          "The write-ahead log is damaged: {}. The rest of it moves to {}", description, target);
+      return DurableFiles.createDirectories(target);
+    }
+  }
+
+  /** Returns an unused path for damaged files. Deletes what was last set aside as {@code name}. */
+  public Path prepareDamagedPath(String name) throws IOException {
+    Path target = DurableFiles.createDirectories(directory.resolve("damaged")).resolve(name);
+    DurableFiles.deleteRecursively(target);
+    return target;
+  }
+
+  private List<LogRecord> listStateRecords() {
+    List<LogRecord> records = new ArrayList<>();
+    for (GroupLog group : groups.values()) {
+      ReplicaState state = group.getState();
+      if (state != null) {
+        records.add(group.createStateRecord(state));
+      }
+    }
+    return records;
+  }
+
+  /** Returns an id that changes whenever recovery finds damage, which may concern any group. */
+  public String getDamageId() {
+    return damageId;
+  }
+
+  public boolean hasEverBeenDamaged() {
+    return Files.exists(directory.resolve(DAMAGE_ID_FILE));
+  }
+
+  /** Returns the log of {@code groupId}, which is empty if nothing is stored. */
+  public GroupLog getGroup(String groupId) {
+    return groups.computeIfAbsent(groupId, _ -> new GroupLog(groupId, this::getWal));
+  }
+
+  private WriteAheadLog getWal() {
+    return wal;
+  }
+
+  public Collection<GroupLog> listGroups() {
+    return groups.values();
+  }
+
+  public long getFirstSequence() {
+    return wal.getFirstSequence();
+  }
+
+  public long getLastSequence() {
+    return wal.getLastSequence();
+  }
+
+  /** Deletes the oldest segment if it is not the newest and no group pins it. */
+  public boolean tryDeleteFirstSegment() throws IOException {
+    long sequence = getFirstSequence();
+    if (sequence == getLastSequence()
+        || groups.values().stream().anyMatch(group -> group.isPinning(sequence))) {
+      return false;
+    }
+    groups.values().forEach(group -> group.forgetSegment(sequence));
+    wal.deleteFirstSegment();
+    return true;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (lockFile) {
+      wal.close();
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package dev.surety.raft.wal;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replays the longest valid prefix of a write-ahead log, and cuts the log there.
+ *
+ * <p>A batch is written only after the previous one is durable. So an invalid batch with nothing
+ * behind it is a torn write that was never acknowledged, and any other invalid batch is damage.
+ */
+final class WalRecovery {
+  interface Visitor {
+    /** The payload of {@code record} is valid only during the call. */
+    void visitRecord(LogRecord record, long position) throws IOException;
+
+    /** Called before anything is cut. Returns the directory that receives the damaged files. */
+    Path recordDamage(String description) throws IOException;
+  }
+
+  private final Visitor visitor;
+  private final List<Path> files;
+  private int validFileCount;
+  private long lastSequence;
+  private int lastSize;
+
+  WalRecovery(Path directory, Visitor visitor) throws IOException {
+    this.visitor = visitor;
+    files =
+        DurableFiles.listDirectory(directory).stream()
+            .filter(file -> file.toString().endsWith(SegmentHeader.FILE_SUFFIX))
+            .toList();
+  }
+
+  /** Returns the header of the segment that continues the log. */
+  SegmentHeader recoverLog(long salt) throws IOException {
+    String damage = null;
+    for (int i = 0; i < files.size() && damage == null; i++) {
+      try (Arena arena = Arena.ofConfined();
+          FileChannel channel = FileChannel.open(files.get(i))) {
+        damage =
+            replaySegment(
+                files.get(i),
+                channel
+                    .map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena)
+                    .asByteBuffer());
+      }
+    }
+    if (damage != null) {
+      Path damagedDirectory = visitor.recordDamage(damage);
+      for (Path file : files.subList(validFileCount, files.size()).reversed()) {
+        DurableFiles.movePath(file, damagedDirectory.resolve(file.getFileName()));
+      }
+      if (validFileCount > 0) {
+        Path file = files.get(validFileCount - 1);
+        Files.copy(file, damagedDirectory.resolve(file.getFileName()));
+      }
+    }
+    if (validFileCount > 0) {
+      // Also flushes a batch that a killed process wrote but did not sync.
+      try (FileChannel channel =
+          FileChannel.open(files.get(validFileCount - 1), StandardOpenOption.WRITE)) {
+        channel.truncate(lastSize).force(true);
+      }
+    }
+    return new SegmentHeader(lastSequence + 1, lastSize, salt);
+  }
+
+  /** Returns a description of the damage, or null. */
+  private @Nullable String replaySegment(Path file, ByteBuffer segment) throws IOException {
+    SegmentHeader header = SegmentHeader.decodeFrom(segment);
+    if (header == null) {
+      return file + " has an invalid header";
+    }
+    if (validFileCount > 0
+        && (header.sequence() != lastSequence + 1 || header.previousSize() != lastSize)) {
+      return "records are missing or invalid between offset "
+          + lastSize
+          + " of "
+          + files.get(validFileCount - 1)
+          + " and "
+          + file;
+    }
+    validFileCount++;
+    lastSequence = header.sequence();
+    lastSize = SegmentHeader.BYTES;
+    while (replayBatch(header, segment)) {
+      lastSize += SegmentHeader.BATCH_HEADER_BYTES + segment.getInt(lastSize);
+    }
+    // The first batch is durable before the file gets its name, so it is never torn.
+    boolean isDamaged =
+        lastSize == SegmentHeader.BYTES
+            || (validFileCount == files.size() && hasLaterBatch(header, segment));
+    return isDamaged ? file + " has an invalid record at offset " + lastSize : null;
+  }
+
+  /** Replays all records of the batch at {@code lastSize}, or none if any is invalid. */
+  private boolean replayBatch(SegmentHeader header, ByteBuffer segment) throws IOException {
+    int start = lastSize + SegmentHeader.BATCH_HEADER_BYTES;
+    if (!hasBatchMarker(header, segment, lastSize)
+        || segment.getInt(lastSize) > segment.limit() - start) {
+      return false;
+    }
+    ByteBuffer batch = segment.slice(start, segment.getInt(lastSize));
+    List<LogRecord> records = new ArrayList<>();
+    while (batch.hasRemaining()) {
+      LogRecord record = LogRecord.decodeFrom(batch);
+      if (record == null) {
+        return false;
+      }
+      records.add(record);
+    }
+    long position = WriteAheadLog.createPosition(header.sequence(), start);
+    for (LogRecord record : records) {
+      visitor.visitRecord(record, position);
+      position += record.getEncodedSize();
+    }
+    return true;
+  }
+
+  private boolean hasLaterBatch(SegmentHeader header, ByteBuffer segment) {
+    for (int offset = lastSize + 1; offset < segment.limit(); offset++) {
+      if (hasBatchMarker(header, segment, offset)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasBatchMarker(SegmentHeader header, ByteBuffer segment, int offset) {
+    return offset <= segment.limit() - SegmentHeader.BATCH_HEADER_BYTES
+        && segment.getLong(offset + Integer.BYTES)
+            == header.computeBatchMarker(offset, segment.getInt(offset));
+  }
+}

@@ -1,0 +1,309 @@
+package dev.surety.raft.wal;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.surety.raft.CorruptLogException;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The segment files that all groups of a node append to. There is no writer thread: the first
+ * caller in line writes the records of everyone behind it, with one write and one fdatasync.
+ */
+final class WriteAheadLog implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(WriteAheadLog.class);
+  private static final int BUFFER_BYTES = 1 << 20;
+  private static final int MAX_BATCH_BYTES = 64 << 20;
+
+  private static final class Append {
+    final List<LogRecord> records;
+    final int size;
+
+    /** Completes when the append is done, or is first in line and has to write. */
+    final CompletableFuture<@Nullable Void> wakeUp = new CompletableFuture<>();
+
+    boolean isDone;
+    long position;
+    @Nullable IOException failure;
+
+    Append(List<LogRecord> records) {
+      this.records = records;
+      size = sumSizes(records);
+    }
+  }
+
+  private final Path directory;
+  private final int segmentBytes;
+  private final Supplier<List<LogRecord>> stateRecords;
+
+  /** Not channels, because an interrupted reader would close a channel for everyone. */
+  private final NavigableMap<Long, RandomAccessFile> readers = new ConcurrentSkipListMap<>();
+
+  private final ArrayDeque<Append> queue = new ArrayDeque<>();
+  private volatile @Nullable IOException failure;
+
+  // Used only by the caller that is first in the queue.
+  private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
+  private CompletableFuture<Boolean> spare = CompletableFuture.completedFuture(false);
+  private SegmentHeader header;
+  private FileChannel channel;
+  private int usedBytes;
+  private boolean isPreallocated;
+
+  /**
+   * Recovers the log and starts a new segment.
+   *
+   * @param stateRecords every group's state, repeated in each segment so that old ones can go
+   */
+  WriteAheadLog(
+      Path directory,
+      int segmentBytes,
+      WalRecovery.Visitor visitor,
+      Supplier<List<LogRecord>> stateRecords)
+      throws IOException {
+    this.directory = DurableFiles.createDirectories(directory);
+    this.segmentBytes = segmentBytes;
+    this.stateRecords = stateRecords;
+    header = new WalRecovery(directory, visitor).recoverLog(ThreadLocalRandom.current().nextLong());
+    for (long sequence = header.sequence() - 1;
+        Files.exists(SegmentHeader.getPath(directory, sequence));
+        sequence--) {
+      openReader(sequence);
+    }
+    startSegment();
+  }
+
+  static long createPosition(long sequence, int offset) {
+    return sequence << Integer.SIZE | offset;
+  }
+
+  static long getSequence(long position) {
+    return position >>> Integer.SIZE;
+  }
+
+  private static int sumSizes(List<LogRecord> records) {
+    int size = 0;
+    for (LogRecord record : records) {
+      size = Math.addExact(size, record.getEncodedSize());
+    }
+    return size;
+  }
+
+  /**
+   * Makes {@code records} durable, all or none, and returns the position of the first. After one
+   * failure every call fails, because the content of the file is unknown.
+   */
+  long appendRecords(List<LogRecord> records) throws IOException {
+    var append = new Append(records);
+    boolean isFirst;
+    synchronized (queue) {
+      isFirst = queue.isEmpty();
+      queue.add(append);
+    }
+    if (!isFirst) {
+      append.wakeUp.join();
+    }
+    if (!append.isDone) {
+      writeQueuedAppends();
+    }
+    if (append.failure != null) {
+      throw append.failure;
+    }
+    return append.position;
+  }
+
+  private void writeQueuedAppends() {
+    List<Append> appends = new ArrayList<>();
+    List<LogRecord> records = new ArrayList<>();
+    int size = 0;
+    synchronized (queue) {
+      for (Append append : queue) {
+        if (size > MAX_BATCH_BYTES) {
+          break;
+        }
+        appends.add(append);
+        records.addAll(append.records);
+        size += append.size;
+      }
+    }
+    long position = tryWriteBatch(records);
+    Append next;
+    synchronized (queue) {
+      appends.forEach(_ -> queue.remove());
+      next = queue.peek();
+    }
+    if (next != null) {
+      next.wakeUp.complete(null);
+    }
+    for (Append append : appends) {
+      append.position = position;
+      append.failure = position < 0 ? failure : null;
+      append.isDone = true;
+      append.wakeUp.complete(null);
+      position += position < 0 ? 0 : append.size;
+    }
+  }
+
+  /** Returns the position of the first record, or -1 with {@code failure} set. */
+  private long tryWriteBatch(List<LogRecord> records) {
+    if (failure != null) {
+      return -1;
+    }
+    try {
+      if (usedBytes >= segmentBytes || (!isPreallocated && spare.getNow(false))) {
+        channel.close();
+        header =
+            new SegmentHeader(
+                header.sequence() + 1, usedBytes, ThreadLocalRandom.current().nextLong());
+        startSegment();
+      }
+      long position =
+          createPosition(header.sequence(), usedBytes + SegmentHeader.BATCH_HEADER_BYTES);
+      writeBatch(records);
+      return position;
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+      failure = new IOException("cannot write the log in " + directory + ": " + e, e);
+      return -1;
+    }
+  }
+
+  private void writeBatch(List<LogRecord> records) throws IOException {
+    int size = sumSizes(records);
+    int capacity = SegmentHeader.BYTES + SegmentHeader.BATCH_HEADER_BYTES + size;
+    ByteBuffer output = capacity <= BUFFER_BYTES ? buffer.clear() : ByteBuffer.allocate(capacity);
+    if (usedBytes == 0) {
+      header.encodeTo(output);
+    }
+    long marker = header.computeBatchMarker(usedBytes + output.position(), size);
+    output.putInt(size).putLong(marker);
+    for (LogRecord record : records) {
+      record.encodeTo(output);
+    }
+    output.flip();
+    while (output.hasRemaining()) {
+      // In slices, because the JDK copies a heap buffer to a direct one that it keeps per thread.
+      ByteBuffer slice =
+          output.slice(output.position(), Math.min(output.remaining(), BUFFER_BYTES));
+      int writtenBytes = channel.write(slice, usedBytes);
+      output.position(output.position() + writtenBytes);
+      usedBytes += writtenBytes;
+    }
+    channel.force(false);
+  }
+
+  /** Starts the segment of {@code header}, in the preallocated spare file if that is ready. */
+  private void startSegment() throws IOException {
+    isPreallocated = spare.getNow(false);
+    Path file = directory.resolve(isPreallocated ? "spare" : "new");
+    channel =
+        isPreallocated
+            ? FileChannel.open(file, WRITE)
+            : FileChannel.open(file, WRITE, CREATE, TRUNCATE_EXISTING);
+    usedBytes = 0;
+    writeBatch(stateRecords.get());
+    DurableFiles.movePath(file, SegmentHeader.getPath(directory, header.sequence()));
+    openReader(header.sequence());
+    if (isPreallocated || (spare.isDone() && !spare.join())) {
+      spare =
+          CompletableFuture.supplyAsync(
+              this::createSpare,
+              task -> Thread.ofPlatform().daemon().name("raft-preallocate").start(task));
+    }
+  }
+
+  /** Writes zeros, so that a later fdatasync of this file has no file metadata to commit. */
+  private boolean createSpare() {
+    byte[] zeros = new byte[Math.min(segmentBytes, BUFFER_BYTES / 4)];
+    try (var file = new RandomAccessFile(directory.resolve("spare").toFile(), "rw")) {
+      file.setLength(0);
+      for (int offset = 0; offset < segmentBytes; offset += zeros.length) {
+        file.write(zeros);
+        // Small flushes, so that a commit never waits behind a large one.
+        file.getFD().sync();
+      }
+      return true;
+    } catch (IOException e) {
+      LOG.warn("Cannot preallocate a log segment in {}: {}", directory, e.toString());
+      return false;
+    }
+  }
+
+  private void openReader(long sequence) throws IOException {
+    readers.put(
+        sequence, new RandomAccessFile(SegmentHeader.getPath(directory, sequence).toFile(), "r"));
+  }
+
+  LogRecord readRecord(long position, int size) throws IOException {
+    RandomAccessFile reader = Objects.requireNonNull(readers.get(getSequence(position)));
+    byte[] bytes = new byte[size];
+    int offset = (int) position;
+    try {
+      synchronized (reader) {
+        reader.seek(offset);
+        reader.readFully(bytes);
+      }
+    } catch (IOException e) {
+      throw new CorruptLogException(
+          "cannot read the record at " + describePosition(position) + ": " + e);
+    }
+    LogRecord record = LogRecord.decodeFrom(ByteBuffer.wrap(bytes));
+    if (record == null) {
+      throw new CorruptLogException(
+          "the record at " + describePosition(position) + " has a wrong checksum");
+    }
+    return record;
+  }
+
+  private String describePosition(long position) {
+    return "offset "
+        + (int) position
+        + " of "
+        + SegmentHeader.getPath(directory, getSequence(position));
+  }
+
+  long getFirstSequence() {
+    return readers.firstKey();
+  }
+
+  long getLastSequence() {
+    return readers.lastKey();
+  }
+
+  /** Deletes the oldest segment, which must not be the newest. */
+  void deleteFirstSegment() throws IOException {
+    long sequence = getFirstSequence();
+    Objects.requireNonNull(readers.remove(sequence)).close();
+    Files.delete(SegmentHeader.getPath(directory, sequence));
+    // Otherwise a power loss could restore this segment without its successor, which is damage.
+    DurableFiles.syncPath(directory);
+  }
+
+  /** No append may be in progress. */
+  @Override
+  public void close() throws IOException {
+    failure = new IOException("the log in " + directory + " is closed");
+    spare.join();
+    channel.close();
+    for (RandomAccessFile reader : readers.values()) {
+      reader.close();
+    }
+  }
+}

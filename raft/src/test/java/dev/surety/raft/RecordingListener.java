@@ -1,0 +1,86 @@
+package dev.surety.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A state machine whose state is the list of its entries. */
+final class RecordingListener implements LogListener {
+  private final List<String> entries = new ArrayList<>();
+  private final Set<Object> proposals = ConcurrentHashMap.newKeySet();
+  volatile ReplicatedLog log;
+  volatile long leaderTerm;
+  volatile int loadCount;
+  volatile long savedEntryCount;
+  volatile Throwable failure;
+
+  /** Completes when the entry is delivered here, and fails if leadership ends first. */
+  CompletableFuture<Void> proposeEntry(String entry) {
+    var result = new CompletableFuture<Void>();
+    proposals.add(result);
+    long term = leaderTerm;
+    if (term == 0) {
+      result.completeExceptionally(new IOException("not the leader"));
+    }
+    log.propose(term, entry.getBytes(UTF_8), result);
+    return result.whenComplete((_, _) -> proposals.remove(result));
+  }
+
+  synchronized List<String> getEntries() {
+    return List.copyOf(entries);
+  }
+
+  @Override
+  public synchronized void onCommitted(long index, ByteBuffer data, Object attachment) {
+    entries.add(UTF_8.decode(data).toString());
+    if (attachment instanceof CompletableFuture<?> result) {
+      result.complete(null);
+    }
+  }
+
+  @Override
+  public void onLeaderStart(long term) {
+    leaderTerm = term;
+  }
+
+  @Override
+  public void onLeaderStop() {
+    leaderTerm = 0;
+    proposals.forEach(
+        result ->
+            ((CompletableFuture<?>) result)
+                .completeExceptionally(new IOException("leadership ended")));
+  }
+
+  @Override
+  public synchronized CompletableFuture<Void> saveSnapshot(Path directory) {
+    try {
+      Files.write(directory.resolve("entries"), entries);
+      savedEntryCount = entries.size();
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Synchronized.
+  public synchronized void loadSnapshot(Path directory, long index) throws IOException {
+    entries.clear();
+    entries.addAll(Files.readAllLines(directory.resolve("entries")));
+    loadCount++;
+  }
+
+  @Override
+  public void onFailure(Throwable cause) {
+    failure = cause;
+  }
+}

@@ -1,0 +1,229 @@
+package dev.surety.raft;
+
+import static dev.surety.raft.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.surety.raft.replica.Replica.StartMode;
+import dev.surety.raft.wal.DurableFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ReplicationTest {
+  private static final SnapshotPolicy SMALL_LOG =
+      new SnapshotPolicy(16 << 10, Duration.ofHours(1), 64 << 10, 100 << 20);
+
+  private TestCluster cluster;
+
+  @BeforeEach
+  void createCluster(@TempDir Path directory) {
+    cluster = new TestCluster(directory);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void replicatesInOrderAndSurvivesFullRestart() throws Exception {
+    cluster.startNodes("a", "b", "c");
+    cluster.commitEntries(2000, 10);
+    cluster.commitEntries(2, 3 << 20);
+    cluster.verifyReplicas("a", "b", "c");
+    cluster.stopNodes("a", "b", "c");
+    cluster.startNodes("a", "b", "c");
+    cluster.verifyReplicas("a", "b", "c");
+  }
+
+  @Test
+  void singleNodeCommitsAndRestarts() throws Exception {
+    cluster.policy = SMALL_LOG;
+    cluster.startNode("a", List.of("a"), StartMode.CHECKED);
+    cluster.commitEntries(100, 1000);
+    waitUntil("a snapshot exists", () -> countFiles("a", "snapshots/group") > 0);
+    cluster.commitEntries(3, 0);
+    cluster.getListener("a").log.awaitReadBarrier().join();
+    cluster.stopNodes("a");
+    cluster.startNode("a", List.of("a"), StartMode.CHECKED);
+    cluster.verifyReplicas("a");
+  }
+
+  @Test
+  void closedConnectionStartsElectionWithoutTheTimeout() throws Exception {
+    cluster.electionTimeout = Duration.ofMinutes(10);
+    cluster.startNodes("a", "b", "c");
+    cluster.verifyReplicas("a", "b", "c");
+    cluster.crashNode(cluster.waitForLeader());
+    cluster.commitEntries(10, 0);
+    assertThat(cluster.getListener(cluster.waitForLeader()).getEntries())
+        .containsSubsequence(cluster.acknowledged);
+  }
+
+  @Test
+  void readBarrierCoversCommittedEntriesAndNeedsQuorum() throws Exception {
+    cluster.startNodes("a", "b", "c");
+    cluster.verifyReplicas("a", "b", "c");
+    cluster.moveLeadership("a");
+    cluster.commitEntries(10, 0);
+    cluster.getListener("b").log.awaitReadBarrier().join();
+    assertThat(cluster.getListener("b").getEntries()).containsSubsequence(cluster.acknowledged);
+    cluster.stopNodes("b", "c");
+    assertThatThrownBy(() -> cluster.getListener("a").log.awaitReadBarrier().join())
+        .hasMessageContaining("group");
+    assertThatThrownBy(() -> cluster.getListener("a").proposeEntry("alone").join())
+        .hasRootCauseInstanceOf(IOException.class);
+  }
+
+  @Test
+  void laggingFollowerCatchesUpFromTheLogBehindSnapshots() throws Exception {
+    cluster.policy = new SnapshotPolicy(16 << 10, Duration.ofHours(1), 8 << 20, 100 << 20);
+    cluster.startNodes("a", "b", "c");
+    cluster.verifyReplicas("a", "b", "c");
+    cluster.stopNodes("c");
+    for (int i = 0; i < 4; i++) {
+      long savedCount = cluster.getListener("a").savedEntryCount;
+      cluster.commitEntries(50, 1000);
+      waitUntil("a takes a snapshot", () -> cluster.getListener("a").savedEntryCount > savedCount);
+    }
+    cluster.startNodes("c");
+    cluster.verifyReplicas("a", "b", "c");
+    assertThat(cluster.getListener("c").loadCount).isZero();
+  }
+
+  @Test
+  void followerBehindTheCompactedLogInstallsSnapshot() throws Exception {
+    cluster.policy = SMALL_LOG;
+    cluster.startNodes("a", "b", "c");
+    cluster.verifyReplicas("a", "b", "c");
+    cluster.stopNodes("c");
+    for (int i = 0; i < 30; i++) {
+      cluster.commitEntries(2, 20_000);
+    }
+    waitUntil(
+        "the logs are compacted", () -> countFiles("a", "wal") <= 7 && countFiles("b", "wal") <= 7);
+    cluster.startNodes("c");
+    cluster.verifyReplicas("a", "b", "c");
+    assertThat(cluster.getListener("c").loadCount).isPositive();
+    cluster.stopNodes("a", "b", "c");
+    cluster.startNodes("a", "b", "c");
+    cluster.verifyReplicas("a", "b", "c");
+  }
+
+  @Test
+  void idleAndClosedGroupsDoNotPinSegments() throws Exception {
+    cluster.policy = SMALL_LOG;
+    cluster.startNode("a", List.of("a"), StartMode.CHECKED);
+    for (String groupId : List.of("idle", "closed")) {
+      RecordingListener listener = openSoleVoter(groupId);
+      listener.proposeEntry(groupId).join();
+      if (groupId.equals("closed")) {
+        listener.log.close();
+      }
+    }
+    for (int i = 0; i < 30; i++) {
+      cluster.commitEntries(1, 20_000);
+    }
+    waitUntil("the log is compacted", () -> countFiles("a", "wal") <= 7);
+    cluster.stopNodes("a");
+    cluster.startNode("a", List.of("a"), StartMode.CHECKED);
+    cluster.verifyReplicas("a");
+    assertThat(openSoleVoter("idle").getEntries()).containsExactly("idle");
+    assertThat(openSoleVoter("closed").getEntries()).containsExactly("closed");
+  }
+
+  @Test
+  void snapshotIsTakenByAge() throws Exception {
+    cluster.policy = new SnapshotPolicy(1 << 30, Duration.ofMillis(200), 1 << 20, 100 << 20);
+    cluster.startNode("a", List.of("a"), StartMode.CHECKED);
+    cluster.commitEntries(3, 0);
+    waitUntil("the entries are in a snapshot", () -> cluster.getListener("a").savedEntryCount == 3);
+  }
+
+  @Test
+  void replacesDeadVoterAndMovesLeadershipUnderLoad() throws Exception {
+    cluster.policy = SMALL_LOG;
+    cluster.startNodes("a", "b", "c");
+    cluster.verifyReplicas("a", "b", "c");
+    var isLoadRunning = new AtomicBoolean(true);
+    CompletableFuture<Void> load =
+        CompletableFuture.runAsync(
+            () -> {
+              while (isLoadRunning.get()) {
+                cluster.commitEntries(5, 0);
+                LockSupport.parkNanos(5_000_000);
+              }
+            },
+            task -> new Thread(task).start());
+    cluster.moveLeadership("b");
+    cluster.moveLeadership("a");
+    cluster.crashNode("c");
+    cluster.startNode("d", List.of(), StartMode.CHECKED);
+    changeVoters("a", "b", "d");
+    cluster.moveLeadership("d");
+    changeVoters("a", "b");
+    waitUntil("d hands over", () -> cluster.getListener("d").leaderTerm == 0);
+    isLoadRunning.set(false);
+    load.join();
+    cluster.verifyReplicas("a", "b");
+    assertThat(cluster.getListener("a").log.getVoterIds()).containsExactly("a", "b");
+    cluster.getListener("d").log.close();
+    cluster.getNode("d").deleteLog(TestCluster.GROUP_ID);
+    cluster.stopNodes("d");
+    cluster.startNode("d", List.of(), StartMode.CHECKED);
+    assertThat(cluster.getNode("d").getStoredGroupIds()).isEmpty();
+  }
+
+  @Test
+  void failedTransferEndsTheTerm() throws Exception {
+    cluster.startNodes("a", "b", "c");
+    cluster.verifyReplicas("a", "b", "c");
+    cluster.moveLeadership("a");
+    long term = cluster.getListener("a").leaderTerm;
+    cluster.getListener("c").log.close();
+    cluster.getListener("a").log.transferLeadership("c");
+    waitUntil("a's term ends", () -> cluster.getListener("a").leaderTerm != term);
+    cluster.verifyReplicas("a", "b");
+    assertThat(cluster.getListener(cluster.waitForLeader()).leaderTerm).isGreaterThan(term);
+  }
+
+  private void changeVoters(String... nodeIds) {
+    waitUntil(
+        "the voters change",
+        () ->
+            cluster
+                .getListener(cluster.waitForLeader())
+                .log
+                .changeVoters(Set.of(nodeIds))
+                .handle((_, error) -> error == null)
+                .join());
+  }
+
+  private RecordingListener openSoleVoter(String groupId) throws IOException {
+    var listener = new RecordingListener();
+    listener.log = cluster.getNode("a").openLog(groupId, List.of("a"), listener);
+    waitUntil(groupId + " has a leader", () -> listener.leaderTerm > 0);
+    return listener;
+  }
+
+  private int countFiles(String nodeId, String path) {
+    try {
+      return DurableFiles.listDirectory(cluster.getDirectory(nodeId).resolve(path)).size();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

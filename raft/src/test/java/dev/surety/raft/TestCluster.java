@@ -1,0 +1,218 @@
+package dev.surety.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.surety.raft.replica.Replica.StartMode;
+import dev.surety.raft.wal.DurableFiles;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** Nodes in this JVM, on real sockets and files, with one group. */
+final class TestCluster implements AutoCloseable {
+  static final String GROUP_ID = "group";
+  static final List<String> VOTER_IDS = List.of("a", "b", "c");
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private final Path directory;
+  private final String secret = UUID.randomUUID().toString();
+  private final Map<String, InetSocketAddress> addresses = new ConcurrentHashMap<>();
+  private final Map<String, RaftNode> nodes = new ConcurrentHashMap<>();
+  private final Map<String, RecordingListener> listeners = new ConcurrentHashMap<>();
+  final List<String> acknowledged = new ArrayList<>();
+  SnapshotPolicy policy = new SnapshotPolicy(1 << 20, Duration.ofHours(1), 4 << 20, 100 << 20);
+  Duration electionTimeout = RaftNodeOptions.DEFAULT_ELECTION_TIMEOUT;
+  StartMode startMode = StartMode.CHECKED;
+
+  TestCluster(Path directory) {
+    this.directory = directory;
+    List.of("a", "b", "c", "d").forEach(nodeId -> addresses.put(nodeId, findFreeAddress()));
+  }
+
+  /** Below the ephemeral range, so that no outgoing connection takes a stopped node's port. */
+  static InetSocketAddress findFreeAddress() {
+    while (true) {
+      try (var socket =
+          new ServerSocket(
+              ThreadLocalRandom.current().nextInt(20_000, 32_000),
+              1,
+              InetAddress.getLoopbackAddress())) {
+        return (InetSocketAddress) socket.getLocalSocketAddress();
+      } catch (IOException e) {
+        Thread.onSpinWait();
+      }
+    }
+  }
+
+  static void waitUntil(String description, BooleanSupplier condition) {
+    assertThat(holdsWithin(TIMEOUT, condition)).as("waiting until " + description).isTrue();
+  }
+
+  static boolean holdsWithin(Duration timeout, BooleanSupplier condition) {
+    long deadline = System.nanoTime() + timeout.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() > deadline) {
+        return false;
+      }
+      LockSupport.parkNanos(5_000_000);
+    }
+    return true;
+  }
+
+  void startNodes(String... nodeIds) throws IOException {
+    for (String nodeId : nodeIds) {
+      startNode(nodeId, VOTER_IDS, startMode);
+    }
+  }
+
+  void startNode(String nodeId, List<String> voterIds, StartMode mode) throws IOException {
+    nodes.put(
+        nodeId,
+        RaftNode.open(
+            RaftNodeOptions.of(
+                    nodeId, getDirectory(nodeId), addresses.get(nodeId), addresses, secret)
+                .withSnapshots(policy)
+                .withElectionTimeout(electionTimeout)));
+    openLog(nodeId, voterIds, mode);
+  }
+
+  void openLog(String nodeId, List<String> voterIds, StartMode mode) throws IOException {
+    var listener = new RecordingListener();
+    listener.log = nodes.get(nodeId).openReplica(GROUP_ID, voterIds, listener, mode);
+    listeners.put(nodeId, listener);
+  }
+
+  void stopNodes(String... nodeIds) {
+    for (String nodeId : nodeIds) {
+      listeners.remove(nodeId);
+      nodes.remove(nodeId).close();
+    }
+  }
+
+  /**
+   * Closes the connections first, as a killed process does, so that no leadership is handed over.
+   */
+  void crashNode(String nodeId) throws Exception {
+    ((AutoCloseable) nodes.get(nodeId).getNetwork()).close();
+    stopNodes(nodeId);
+  }
+
+  RaftNode getNode(String nodeId) {
+    return nodes.get(nodeId);
+  }
+
+  RecordingListener getListener(String nodeId) {
+    return listeners.get(nodeId);
+  }
+
+  String getQuarantineReason(String nodeId) {
+    return Objects.toString(listeners.get(nodeId).log.getQuarantineReason(), "");
+  }
+
+  Path getDirectory(String nodeId) {
+    return directory.resolve(nodeId);
+  }
+
+  void wipeDisk(String nodeId) throws IOException {
+    DurableFiles.deleteRecursively(getDirectory(nodeId));
+  }
+
+  /** Replaces the directory {@code target} with a copy of the files of {@code source}. */
+  void copyDisk(String source, String target) throws IOException {
+    wipeDisk(target);
+    try (Stream<Path> paths = Files.walk(getDirectory(source))) {
+      for (Path path : paths.filter(path -> !path.endsWith("spare")).toList()) {
+        Files.copy(path, getDirectory(target).resolve(getDirectory(source).relativize(path)));
+      }
+    }
+  }
+
+  String findLeaderId() {
+    return listeners.entrySet().stream()
+        .filter(entry -> entry.getValue().leaderTerm > 0)
+        .map(Map.Entry::getKey)
+        .findAny()
+        .orElse(null);
+  }
+
+  String waitForLeader() {
+    String[] leaderId = new String[1];
+    waitUntil(
+        "there is a leader",
+        () -> {
+          leaderId[0] = findLeaderId();
+          return leaderId[0] != null;
+        });
+    return leaderId[0];
+  }
+
+  void moveLeadership(String nodeId) {
+    waitUntil(
+        nodeId + " leads",
+        () -> {
+          listeners.values().forEach(listener -> listener.log.transferLeadership(nodeId));
+          return holdsWithin(Duration.ofSeconds(2), () -> nodeId.equals(findLeaderId()));
+        });
+  }
+
+  /** Commits new entries of at least {@code entryBytes}, and records them as acknowledged. */
+  void commitEntries(int entryCount, int entryBytes) {
+    int targetCount = acknowledged.size() + entryCount;
+    waitUntil(
+        "the entries are committed",
+        () -> {
+          RecordingListener leader = listeners.get(waitForLeader());
+          List<String> entries =
+              Stream.generate(() -> UUID.randomUUID() + "x".repeat(entryBytes))
+                  .limit(targetCount - acknowledged.size())
+                  .toList();
+          List<CompletableFuture<Void>> results =
+              entries.stream().map(leader::proposeEntry).toList();
+          for (int i = 0; i < entries.size(); i++) {
+            if (results
+                .get(i)
+                .orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                .handle((_, error) -> error == null)
+                .join()) {
+              acknowledged.add(entries.get(i));
+            }
+          }
+          return acknowledged.size() == targetCount;
+        });
+  }
+
+  /** Waits until the replicas are equal, out of quarantine and have every acknowledged entry. */
+  void verifyReplicas(String... nodeIds) {
+    commitEntries(1, 0);
+    for (String nodeId : nodeIds) {
+      waitUntil(
+          nodeId + " has the last entry",
+          () -> getListener(nodeId).getEntries().contains(acknowledged.getLast()));
+      assertThat(getListener(nodeId).getEntries())
+          .containsSubsequence(acknowledged)
+          .isEqualTo(getListener(nodeIds[0]).getEntries());
+      assertThat(getQuarantineReason(nodeId)).isEmpty();
+    }
+  }
+
+  @Override
+  public void close() {
+    nodes.values().forEach(RaftNode::close);
+  }
+}
