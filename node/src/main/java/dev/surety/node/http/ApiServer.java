@@ -51,6 +51,7 @@ public final class ApiServer implements AutoCloseable {
     routes.addAll(new ClusterRoutes(api).listRoutes());
     routes.addAll(new TokenRoutes(api).listRoutes());
     routes.add(new MetricsRoute(api, registry).createRoute());
+    routes.add(OpenApiRoute.createRoute());
     router = new Router(api, routes, new RequestMetrics(registry));
     Authenticator authenticator = api.authenticator();
     authenticator.setRootTokens(options.tokenFile().getTokens());

@@ -1,0 +1,619 @@
+# Served as /openapi.json. The tests check every route and every response against it.
+openapi: 3.1.0
+info:
+  title: Surety
+  version: "1"
+  description: Event streams whose processors cause side effects exactly once. Any node serves any stream.
+security: [{token: []}]
+components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      description: Each operation names its scope in x-scope. The admin scope includes the others.
+  responses:
+    Problem:
+      description: A refusal or failure. After a 503 an append may be stored; repeat it with the same ids.
+      headers:
+        Retry-After: {description: Seconds; sent with 429 and 503, schema: {type: integer}}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Health: {description: Healthy, content: {application/json: {schema: {type: object, required: [status], properties: {status: {enum: [live, ready]}}}}}}
+    Obligation: {description: The obligation, content: {application/json: {schema: {$ref: "#/components/schemas/Obligation"}}}}
+    ObligationPage:
+      description: One page, which may be short or empty before the end
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [obligations, next_page_token]
+            properties:
+              obligations: {type: array, items: {$ref: "#/components/schemas/Obligation"}}
+              next_page_token: {type: [string, "null"]}
+    Stream: {description: The stream, content: {application/json: {schema: {$ref: "#/components/schemas/Stream"}}}}
+    Provider: {description: The provider after the change, content: {application/json: {schema: {$ref: "#/components/schemas/Provider"}}}}
+    Providers:
+      description: Every provider
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [providers]
+            properties:
+              providers: {type: array, items: {$ref: "#/components/schemas/Provider"}}
+              complete: {type: boolean, description: Every partition answered and has read its indexes}
+    Members:
+      description: The members after the change
+      content: {application/json: {schema: {type: object, required: [members], properties: {members: {type: array, items: {$ref: "#/components/schemas/Node"}}}}}}
+    Token: {description: The token with its secret, content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}}
+    Tokens:
+      description: Every scoped token
+      content: {application/json: {schema: {type: object, required: [tokens], properties: {tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}}}}}
+  parameters:
+    stream: {name: stream, in: path, required: true, description: 1 to 1024 bytes of UTF-8, schema: {type: string}}
+    obligation: {name: obligation, in: path, required: true, schema: {type: string}}
+    processor: {name: processor, in: path, required: true, schema: {type: string}}
+    provider: {name: provider, in: path, required: true, schema: {type: string}}
+    account: {name: account, in: path, required: true, schema: {type: string}}
+    member: {name: member, in: path, required: true, schema: {type: string}}
+    name: {name: name, in: path, required: true, schema: {type: string}}
+    state: {name: state, in: query, description: settled and all need a stream, schema: {enum: [open, in_doubt, outcome_unknown, settled, all], default: open}}
+    provider_filter: {name: provider, in: query, schema: {type: string}}
+    limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
+    page_token: {name: page_token, in: query, description: The previous page's next_page_token, schema: {type: string}}
+  requestBodies:
+    Comment:
+      content: {application/json: {schema: {type: object, properties: {comment: {type: string, maxLength: 4096}}}}}
+    ParkedEvent:
+      required: true
+      content: {application/json: {schema: {type: object, required: [event_offset], properties: {event_offset: {type: integer}, comment: {type: string, maxLength: 4096}}}}}
+  schemas:
+    Time: {type: [string, "null"], format: date-time}
+    Strings: {type: array, items: {type: string}}
+    Problem:
+      type: object
+      required: [type, title, status, detail]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string}
+        field: {type: string}
+        limit: {type: integer}
+    Event:
+      type: object
+      description: A CloudEvent. As plain application/json, specversion and source are optional.
+      required: [id, type]
+      properties:
+        specversion: {const: "1.0"}
+        id: {type: string}
+        source: {type: string}
+        type: {type: string}
+        subject: {type: string}
+        time: {type: string, format: date-time}
+        dataschema: {type: string}
+        datacontenttype: {type: string}
+        data: {}
+        data_base64: {type: string}
+      additionalProperties: {type: [string, integer, boolean, "null"]}
+    Events: {type: array, minItems: 1, maxItems: 10000, items: {$ref: "#/components/schemas/Event"}}
+    Record:
+      type: object
+      required: [offset, committed_at, event]
+      properties:
+        offset: {type: integer}
+        committed_at: {$ref: "#/components/schemas/Time"}
+        event: {$ref: "#/components/schemas/Event"}
+    Failure:
+      type: [object, "null"]
+      required: [event_offset, parked, error]
+      properties:
+        stream: {type: string, description: Only in /v1/failures}
+        processor: {type: string, description: Only in /v1/failures}
+        event_offset: {type: integer}
+        parked: {type: boolean}
+        failure_count: {type: integer}
+        error: {type: string}
+        time: {$ref: "#/components/schemas/Time"}
+        processor_version: {type: integer}
+    Stream:
+      type: object
+      required: [stream, next_offset, open_obligation_count, processors]
+      properties:
+        stream: {type: string}
+        next_offset: {type: integer}
+        open_obligation_count: {type: integer}
+        processors:
+          type: array
+          items:
+            type: object
+            required: [id, cursor, behind, lag, failure]
+            properties:
+              id: {type: string}
+              cursor: {type: integer}
+              behind: {type: boolean}
+              lag: {type: integer, description: Records up to the last event that it has to see}
+              state_bytes: {type: integer}
+              failure: {$ref: "#/components/schemas/Failure"}
+    Note:
+      type: object
+      description: What was learned after an outcome_unknown
+      required: [time, outcome]
+      properties:
+        time: {$ref: "#/components/schemas/Time"}
+        outcome: {enum: [fulfilled, expired, failed]}
+        result: {}
+        late: {type: boolean}
+        cause: {type: string}
+        reason: {type: string}
+        message: {type: string}
+        operator: {type: string}
+    Obligation:
+      type: object
+      required: [obligation_id, stream, offset, state, provider, target, payload, idempotency_key, in_doubt, waiting_reason, attempts, evidence, outcome]
+      properties:
+        obligation_id: {type: string}
+        stream: {type: string}
+        offset: {type: integer}
+        state: {enum: [open, settled]}
+        provider: {type: string}
+        target: {type: string}
+        account: {type: [string, "null"]}
+        payload: {}
+        idempotency_key: {type: string}
+        processor: {type: string}
+        source_offset: {type: integer}
+        tag: {type: [string, "null"]}
+        supersede_key: {type: [string, "null"]}
+        traceparent: {type: [string, "null"]}
+        recorded_at: {$ref: "#/components/schemas/Time"}
+        not_before: {$ref: "#/components/schemas/Time"}
+        expires_at: {$ref: "#/components/schemas/Time"}
+        resubmitted_from: {type: [string, "null"]}
+        resubmitted_as: {type: [string, "null"]}
+        in_doubt: {type: boolean}
+        accepted: {type: boolean, description: The provider answered pending}
+        withdrawn: {type: [string, "null"], description: The cause for which an open obligation was withdrawn}
+        waiting_reason:
+          enum: [behind_earlier_obligation, not_before, rate_limit, concurrency_limit, paused, circuit_open, misconfigured,
+                 throttled, call_in_flight, retry_backoff, accepted, in_doubt, ready, none, null]
+        waiting_detail: {type: [string, "null"], description: The reason as a sentence}
+        blocked_by: {type: [string, "null"], description: The head of its lane}
+        attempt_count: {type: integer}
+        attempts:
+          type: array
+          description: Every open attempt, and the latest closed ones
+          items:
+            type: object
+            properties:
+              number: {type: integer}
+              node: {type: string}
+              started_at: {$ref: "#/components/schemas/Time"}
+              not_after: {$ref: "#/components/schemas/Time"}
+              open: {type: boolean, description: Its request may have taken effect}
+              call_closed: {type: boolean, description: Its sender will write nothing more}
+        evidence:
+          type: array
+          items:
+            type: object
+            properties:
+              time: {$ref: "#/components/schemas/Time"}
+              call: {enum: [send, prepare, lookup, abort]}
+              kind: {type: string}
+              attempt: {type: [integer, "null"]}
+              message: {type: [string, "null"]}
+              handle: {type: [string, "null"]}
+              retry_after_ms: {type: [integer, "null"]}
+        settled_at: {$ref: "#/components/schemas/Time"}
+        outcome: {enum: [fulfilled, expired, failed, null]}
+        result: {}
+        late: {type: boolean}
+        cause: {enum: [deadline, cancelled, superseded]}
+        reason: {enum: [declined, invalid, outcome_unknown]}
+        message: {type: string}
+        operator: {type: string}
+        notes: {type: array, items: {$ref: "#/components/schemas/Note"}}
+    Limit:
+      type: object
+      properties:
+        rate: {type: [string, "null"], examples: [200/s]}
+        per_second: {type: [number, "null"]}
+        concurrency: {type: [integer, "null"]}
+    LimitChange:
+      type: object
+      description: An absent field keeps its value
+      properties:
+        rate: {type: string, examples: [200/s, 80/m, unlimited]}
+        concurrency: {oneOf: [{type: integer, minimum: 1}, {const: unlimited}]}
+    Provider:
+      type: object
+      description: Only GET /v1/providers has the counts and the scheduling state.
+      required: [name, connector, paused, limit, contract]
+      properties:
+        name: {type: string}
+        connector: {type: string}
+        version: {type: integer}
+        paused: {type: boolean}
+        paused_accounts: {$ref: "#/components/schemas/Strings"}
+        accounts: {$ref: "#/components/schemas/Strings"}
+        removed: {type: boolean}
+        limit: {$ref: "#/components/schemas/Limit"}
+        account_limit: {$ref: "#/components/schemas/Limit"}
+        target_limit: {$ref: "#/components/schemas/Limit"}
+        call_timeout_ms: {type: integer}
+        doubt_timeout_ms: {type: integer}
+        contract:
+          type: object
+          properties:
+            key_retention_ms: {type: [integer, "null"]}
+            lookup_lag_ms: {type: [integer, "null"]}
+            abort: {type: boolean}
+            request_lifetime_ms: {type: [integer, "null"]}
+            enforces_deadline: {type: boolean}
+        open_count: {type: integer}
+        in_doubt_count: {type: integer}
+        in_flight_count: {type: integer}
+        waiting_lane_count: {type: integer}
+        outcome_unknown_count: {type: integer, description: Neither resolved nor resubmitted}
+        fulfilled_count: {type: integer}
+        expired_count: {type: integer}
+        failed_count: {type: integer}
+        attempt_count: {type: integer}
+        calls_per_second: {type: number}
+        effective_limit_per_second: {type: [number, "null"], description: Below the limit after throttled calls}
+        breaker_state: {enum: [closed, open]}
+        misconfigured_accounts: {$ref: "#/components/schemas/Strings"}
+        drain_seconds: {type: [integer, "null"], description: open_count divided by calls_per_second}
+    Node:
+      type: object
+      description: Only GET /v1/cluster has the fields after state.
+      required: [id, url, state]
+      properties:
+        id: {type: string}
+        url: {type: [string, "null"]}
+        peer_address: {type: [string, "null"]}
+        zone: {type: [string, "null"]}
+        state: {enum: [active, draining, dead]}
+        reachable: {type: boolean}
+        ready: {type: boolean}
+        not_ready_reason: {type: [string, "null"]}
+        started_at: {$ref: "#/components/schemas/Time"}
+        replica_count: {type: integer}
+        leader_count: {type: integer}
+        stored_bytes: {type: integer}
+    Cluster:
+      type: object
+      required: [cluster_id, nodes, partitions, workers, processors]
+      properties:
+        node_id: {type: string, description: The node that answered}
+        metadata_leader: {type: [string, "null"]}
+        cluster_id: {type: string}
+        recovery_count: {type: integer}
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        partitions:
+          type: array
+          items:
+            type: object
+            properties:
+              index: {type: integer}
+              leader: {type: [string, "null"]}
+              available: {type: boolean}
+              recovered: {type: boolean, description: Its leader has read its indexes}
+              recovery_read_count: {type: integer}
+              moving_to: {$ref: "#/components/schemas/Strings"}
+              replicas:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    node: {type: string}
+                    reachable: {type: boolean}
+                    applied_index: {type: [integer, "null"]}
+                    quarantine_reason: {type: [string, "null"]}
+        workers:
+          type: array
+          items:
+            type: object
+            properties:
+              id: {type: string}
+              draining: {type: boolean}
+              nodes: {$ref: "#/components/schemas/Strings"}
+              processors: {type: array, items: {type: object, properties: {id: {type: string}, version: {type: integer}}}}
+        processors:
+          type: array
+          items:
+            type: object
+            properties:
+              id: {type: string}
+              version: {type: integer}
+              state_version: {type: integer}
+              start_position: {enum: [earliest, latest]}
+              event_types: {$ref: "#/components/schemas/Strings"}
+              worker_count: {type: integer}
+        behind_host_count: {type: integer}
+        parked_host_count: {type: integer}
+        complete: {type: boolean}
+    Scopes: {type: array, minItems: 1, items: {enum: [append, read, worker, admin]}}
+    Token:
+      type: object
+      required: [name, scopes]
+      properties:
+        name: {type: string}
+        scopes: {$ref: "#/components/schemas/Scopes"}
+        stream_prefix: {type: [string, "null"]}
+        created_at: {$ref: "#/components/schemas/Time"}
+        expires_at: {$ref: "#/components/schemas/Time"}
+        previous_secret_expires_at: {$ref: "#/components/schemas/Time"}
+        token: {type: string, description: The secret. Only a creation and a rotation return it}
+paths:
+  /v1/streams/{stream}/events:
+    parameters: [&stream {$ref: "#/components/parameters/stream"}]
+    post:
+      operationId: appendEvents
+      summary: Append events atomically. A repeated id returns its first offset, or 409 if its content differs
+      x-scope: append
+      parameters:
+        - {name: expected_offset, in: query, description: 409 unless this is the stream's next offset, schema: {type: integer, minimum: 0}}
+        - {name: traceparent, in: header, schema: {type: string}}
+        - {name: tracestate, in: header, schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {oneOf: [{$ref: "#/components/schemas/Event"}, {$ref: "#/components/schemas/Events"}]}}
+          application/cloudevents+json: {schema: {$ref: "#/components/schemas/Event"}}
+          application/cloudevents-batch+json: {schema: {$ref: "#/components/schemas/Events"}}
+          "*/*": {schema: {description: The data of a binary-mode event whose attributes are ce- headers}}
+      responses:
+        "200":
+          description: Stored on a quorum's disks
+          content: {application/json: {schema: {type: object, required: [offsets], properties: {offsets: {type: array, items: {type: integer}}}}}}
+        default: &problem {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: readEvents
+      summary: Read a page of records, or follow the stream as server-sent events
+      x-scope: read
+      parameters:
+        - {name: from, in: query, description: A negative offset counts from the end, schema: {type: integer, default: 0}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - {name: Last-Event-ID, in: header, description: A live tail resumes after this offset, schema: {type: integer}}
+      responses:
+        "200":
+          description: Records
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [records, next_offset, end_offset]
+                properties:
+                  records: {type: array, items: {$ref: "#/components/schemas/Record"}}
+                  next_offset: {type: integer}
+                  end_offset: {type: integer, description: The stream's length}
+            text/event-stream: {schema: {type: string, description: Each event's id is the offset and its data is a Record}}
+        default: *problem
+  /v1/streams/{stream}:
+    parameters: [*stream]
+    get:
+      operationId: getStream
+      summary: The stream's length and each processor's position
+      x-scope: read
+      responses: &streamResponses {"200": {$ref: "#/components/responses/Stream"}, default: *problem}
+  /v1/streams/{stream}/processors/{processor}/state:
+    parameters: &host [*stream, {$ref: "#/components/parameters/processor"}]
+    get:
+      operationId: getProcessorState
+      summary: One processor's state in the stream
+      x-scope: read
+      responses:
+        "200": {description: The state, content: {application/json: {schema: {type: object, required: [state], properties: {state: {type: object}}}}}}
+        default: *problem
+  /v1/streams/{stream}/processors/{processor}/retry:
+    parameters: *host
+    post: {operationId: retryEvent, summary: Run a parked event again, x-scope: admin, requestBody: &parked {$ref: "#/components/requestBodies/ParkedEvent"}, responses: *streamResponses}
+  /v1/streams/{stream}/processors/{processor}/skip:
+    parameters: *host
+    post: {operationId: skipEvent, summary: Continue after a parked event, x-scope: admin, requestBody: *parked, responses: *streamResponses}
+  /v1/failures:
+    get:
+      operationId: listFailures
+      summary: The processors whose last event failed, parked or not
+      x-scope: read
+      parameters: [&limit {$ref: "#/components/parameters/limit"}, &pageToken {$ref: "#/components/parameters/page_token"}]
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [failures, next_page_token]
+                properties:
+                  failures: {type: array, items: {$ref: "#/components/schemas/Failure"}}
+                  next_page_token: {type: [string, "null"]}
+        default: *problem
+  /v1/streams/{stream}/obligations:
+    parameters: [*stream]
+    get:
+      operationId: listStreamObligations
+      summary: One stream's obligations, each with the reason why it waits
+      x-scope: read
+      parameters: &listing [{$ref: "#/components/parameters/state"}, {$ref: "#/components/parameters/provider_filter"}, *limit, *pageToken]
+      responses: &pageResponses {"200": {$ref: "#/components/responses/ObligationPage"}, default: *problem}
+  /v1/obligations:
+    get: {operationId: listObligations, summary: The obligations of every stream that the token may read, x-scope: read, parameters: *listing, responses: *pageResponses}
+  /v1/obligations/{obligation}:
+    parameters: &obligation [{$ref: "#/components/parameters/obligation"}]
+    get:
+      operationId: getObligation
+      summary: State, attempts, evidence and outcome
+      x-scope: read
+      responses: &obligationResponses {"200": {$ref: "#/components/responses/Obligation"}, default: *problem}
+  /v1/obligations/{obligation}/cancel:
+    parameters: *obligation
+    post: {operationId: cancelObligation, summary: Withdraw an obligation. 409 if that is too late, x-scope: admin, requestBody: &comment {$ref: "#/components/requestBodies/Comment"}, responses: *obligationResponses}
+  /v1/obligations/{obligation}/resubmit:
+    parameters: *obligation
+    post: {operationId: resubmitObligation, summary: Record a failed or expired obligation again, x-scope: admin, requestBody: *comment, responses: *obligationResponses}
+  /v1/obligations/{obligation}/resolve:
+    parameters: *obligation
+    post:
+      operationId: resolveDoubt
+      summary: Settle an obligation in doubt, or add a note to an unknown outcome
+      x-scope: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [outcome]
+              properties:
+                outcome: {enum: [fulfilled, expired, failed]}
+                result: {description: For fulfilled}
+                cause: {enum: [cancelled, deadline, superseded], default: cancelled, description: For expired}
+                reason: {enum: [declined, invalid, outcome_unknown], description: Required for failed}
+                comment: {type: string, maxLength: 4096}
+      responses: *obligationResponses
+  /v1/providers:
+    get:
+      operationId: listProviders
+      summary: Each provider's backlog, limits and scheduling state
+      x-scope: read
+      parameters: [{name: partial, in: query, description: Omit unavailable partitions instead of answering 503, schema: {type: boolean, default: false}}]
+      responses: &providersResponses {"200": {$ref: "#/components/responses/Providers"}, default: *problem}
+    put:
+      operationId: applyConfiguration
+      summary: Replace the providers with those of a configuration file
+      x-scope: admin
+      requestBody: {required: true, content: {application/yaml: {schema: {type: string}}}}
+      responses: *providersResponses
+  /v1/providers/{provider}/pause:
+    parameters: [&provider {$ref: "#/components/parameters/provider"}]
+    post:
+      operationId: pauseProvider
+      summary: Stop calling a provider
+      x-scope: admin
+      responses: &providerResponses {"200": {$ref: "#/components/responses/Provider"}, default: *problem}
+  /v1/providers/{provider}/resume:
+    parameters: [*provider]
+    post: {operationId: resumeProvider, summary: End a provider's pause, x-scope: admin, responses: *providerResponses}
+  /v1/providers/{provider}/accounts/{account}/pause:
+    parameters: &account [*provider, {$ref: "#/components/parameters/account"}]
+    post: {operationId: pauseAccount, summary: Stop the calls of one account, x-scope: admin, responses: *providerResponses}
+  /v1/providers/{provider}/accounts/{account}/resume:
+    parameters: *account
+    post: {operationId: resumeAccount, summary: End an account's pause, x-scope: admin, responses: *providerResponses}
+  /v1/providers/{provider}/limits:
+    parameters: [*provider]
+    post:
+      operationId: setLimits
+      summary: Change a provider's limits
+      x-scope: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                limit: {$ref: "#/components/schemas/LimitChange"}
+                account_limit: {$ref: "#/components/schemas/LimitChange"}
+                target_limit: {$ref: "#/components/schemas/LimitChange"}
+      responses: *providerResponses
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      summary: Nodes, partitions, workers and processors
+      x-scope: read
+      responses:
+        "200": {description: The cluster, content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}}
+        default: *problem
+  /v1/cluster/leaders:
+    get:
+      operationId: getLeaders
+      summary: Each partition's leader, as far as this node knows
+      x-scope: any
+      responses:
+        "200":
+          description: The leaders
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [urls, leaders]
+                properties:
+                  node_id: {type: string}
+                  urls: {type: object, additionalProperties: {type: [string, "null"]}}
+                  leaders: {type: array, items: {type: [string, "null"]}}
+        default: *problem
+  /v1/cluster/members/{member}:
+    parameters: &member [{$ref: "#/components/parameters/member"}]
+    delete:
+      operationId: removeMember
+      summary: Remove a member that holds no replica
+      x-scope: admin
+      responses: &memberResponses {"200": {$ref: "#/components/responses/Members"}, default: *problem}
+  /v1/cluster/members/{member}/drain:
+    parameters: *member
+    post: {operationId: drainMember, summary: Start to move a member's replicas away, x-scope: admin, responses: *memberResponses}
+  /v1/cluster/members/{member}/activate:
+    parameters: *member
+    post: {operationId: activateMember, summary: Let a member hold replicas again, x-scope: admin, responses: *memberResponses}
+  /v1/tokens:
+    get:
+      operationId: listTokens
+      summary: The scoped tokens
+      x-scope: admin
+      responses: &tokensResponses {"200": {$ref: "#/components/responses/Tokens"}, default: *problem}
+    post:
+      operationId: createToken
+      summary: Create a token
+      x-scope: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, scopes]
+              properties:
+                name: {type: string}
+                scopes: {$ref: "#/components/schemas/Scopes"}
+                stream_prefix: {type: string}
+                ttl_seconds: {type: integer, minimum: 1}
+      responses: &tokenResponses {"200": {$ref: "#/components/responses/Token"}, default: *problem}
+  /v1/tokens/{name}:
+    parameters: &name [{$ref: "#/components/parameters/name"}]
+    delete: {operationId: revokeToken, summary: Revoke a token and end its connections, x-scope: admin, responses: *tokensResponses}
+  /v1/tokens/{name}/rotate:
+    parameters: *name
+    post:
+      operationId: rotateToken
+      summary: Give a token a new secret
+      x-scope: admin
+      requestBody: {content: {application/json: {schema: {type: object, properties: {grace_seconds: {type: integer, minimum: 0, default: 3600}}}}}}
+      responses: *tokenResponses
+  /v1/worker:
+    get:
+      operationId: connectWorker
+      summary: Upgrade to the worker protocol of worker.proto
+      x-scope: worker
+      responses: {"101": {description: Upgraded to surety-worker}, default: *problem}
+  /health/live:
+    get:
+      operationId: checkLiveness
+      summary: The process answers
+      security: []
+      responses: &healthResponses {"200": {$ref: "#/components/responses/Health"}, default: *problem}
+  /health/ready:
+    get: {operationId: checkReadiness, summary: The node can serve every stream, security: [], responses: *healthResponses}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Prometheus metrics
+      x-scope: read
+      responses: {"200": {description: The text format, content: {text/plain: {schema: {type: string}}}}, default: *problem}
+  /openapi.json:
+    get:
+      operationId: getOpenApi
+      summary: This document
+      x-scope: any
+      responses: {"200": {description: OpenAPI 3.1, content: {application/json: {schema: {type: object}}}}, default: *problem}
