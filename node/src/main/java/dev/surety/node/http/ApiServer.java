@@ -50,6 +50,7 @@ public final class ApiServer implements AutoCloseable {
     routes.addAll(new ProviderRoutes(api).listRoutes());
     routes.addAll(new ClusterRoutes(api).listRoutes());
     routes.addAll(new TokenRoutes(api).listRoutes());
+    routes.addAll(new ConsoleRoutes().listRoutes());
     routes.add(new MetricsRoute(api, registry).createRoute());
     routes.add(OpenApiRoute.createRoute());
     router = new Router(api, routes, new RequestMetrics(registry));

@@ -58,6 +58,16 @@ class AuthorizationTest extends NodeTestBase {
   }
 
   @Test
+  void servesOnlyTheConsolesOwnFilesWithoutAToken() throws Exception {
+    try (Socket page = api.withToken("").openSocket("GET /console")) {
+      assertThat(ApiCaller.readUntil(page, "</html>")).contains("content-security-policy: default-src 'none'");
+    }
+    for (String name : List.of("missing.js", "..%2Flogback.xml", "%2E%2E")) {
+      api.withToken("").get("/console/" + name).problem(404);
+    }
+  }
+
+  @Test
   void refusesEveryRouteOutsideATokensScope() throws Exception {
     for (String scope : List.of("append", "read", "worker")) {
       ApiCaller limited = createToken("only-" + scope, "\"scopes\":[\"" + scope + "\"]");
@@ -172,7 +182,8 @@ class AuthorizationTest extends NodeTestBase {
   private List<Route> listRoutes() throws Exception {
     try (ApiServer server =
         node.startServer(ApiOptions.Capacity.DEFAULT, (request, real) -> real.get())) {
-      return server.listRoutes();
+      // The console's files are public, and are not part of the API.
+      return server.listRoutes().stream().filter(route -> !route.template().startsWith("/console")).toList();
     }
   }
 

@@ -1,0 +1,61 @@
+package dev.surety.node.http;
+
+import io.vertx.core.buffer.Buffer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the web console's files. They hold no data: the page asks for a token and calls the API. */
+final class ConsoleRoutes {
+  private static final Pattern FILE_NAME = Pattern.compile("[a-z-]{1,40}\\.(html|js|css|svg)");
+  private static final Map<String, String> MEDIA_TYPES =
+      Map.of("html", "text/html", "js", "text/javascript", "css", "text/css", "svg", "image/svg+xml");
+
+  /** Trusted Types make every DOM call that parses a string as HTML throw. */
+  private static final String SECURITY_POLICY =
+      "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
+          + " base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+          + " require-trusted-types-for 'script'; trusted-types 'none'";
+
+  private final Map<String, Buffer> files = new ConcurrentHashMap<>();
+
+  List<Route> listRoutes() {
+    return List.of(
+        Route.get("/console", Route.Access.PUBLIC, exchange -> sendFile(exchange, "index.html")),
+        Route.get("/console/", Route.Access.PUBLIC, exchange -> sendFile(exchange, "index.html")),
+        Route.get(
+            "/console/{file}",
+            Route.Access.PUBLIC,
+            exchange -> sendFile(exchange, exchange.getParameter("file"))));
+  }
+
+  private void sendFile(Exchange exchange, String name) {
+    Matcher matcher = FILE_NAME.matcher(name);
+    Buffer content = matcher.matches() ? files.computeIfAbsent(name, ConsoleRoutes::readFile) : null;
+    if (content == null) {
+      throw new ApiException(404, "file: the console has no such file");
+    }
+    exchange
+        .getRequest()
+        .response()
+        .putHeader("content-security-policy", SECURITY_POLICY)
+        .putHeader("x-content-type-options", "nosniff")
+        .putHeader("referrer-policy", "no-referrer")
+        .putHeader("cache-control", "no-cache");
+    exchange.sendBody(MEDIA_TYPES.get(matcher.group(1)) + "; charset=utf-8", content);
+  }
+
+  private static @Nullable Buffer readFile(String name) {
+    try (InputStream input = ConsoleRoutes.class.getResourceAsStream("/console/" + name)) {
+      return input == null ? null : Buffer.buffer(input.readAllBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,114 @@
+// Builds elements. Every string becomes a text node, and nothing is parsed as HTML.
+
+/** @typedef {Node | string | null} Child */
+/** @typedef {"good" | "warning" | "bad" | "muted"} Severity */
+
+const MAX_JSON_LENGTH = 20_000;
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {string} className
+ * @param {Child[]} children
+ */
+export function createElement(tag, className = "", ...children) {
+  const element = document.createElement(tag);
+  element.className = className;
+  element.append(...children.filter((child) => child !== null));
+  return element;
+}
+
+/**
+ * @param {string} view
+ * @param {Record<string, string>} parameters
+ */
+export function createHash(view, parameters = {}) {
+  return `#/${view}?${new URLSearchParams(parameters).toString()}`;
+}
+
+/**
+ * @param {Child} content
+ * @param {string} view
+ * @param {Record<string, string>} parameters
+ */
+export function createLink(content, view, parameters = {}) {
+  return Object.assign(createElement("a", "", content), { href: createHash(view, parameters) });
+}
+
+/**
+ * @param {string} label
+ * @param {() => void} onClick
+ */
+export function createButton(label, onClick) {
+  return Object.assign(createElement("button", "", label), { type: "button", onclick: onClick });
+}
+
+/**
+ * @param {string} text
+ * @param {Severity} severity
+ */
+export function createBadge(text, severity) {
+  return createElement("span", `badge ${severity}`, text);
+}
+
+/**
+ * @param {string} title
+ * @param {Child[]} children
+ */
+export function createPanel(title, ...children) {
+  return createElement("section", "panel", createElement("h2", "", title), ...children);
+}
+
+/**
+ * @param {string[]} headings
+ * @param {Child[][]} rows
+ * @param {string} emptyText
+ */
+export function createTable(headings, rows, emptyText) {
+  if (rows.length === 0) {
+    return createElement("p", "muted", emptyText);
+  }
+  const head = createElement("tr", "", ...headings.map((text) => createElement("th", "", text)));
+  const body = rows.map((cells) => createElement("tr", "", ...cells.map((cell) => createElement("td", "", cell))));
+  return createElement("table", "", createElement("thead", "", head), createElement("tbody", "", ...body));
+}
+
+/**
+ * Omits the entries whose value is null.
+ * @param {Record<string, Child>} fields
+ */
+export function createFields(fields) {
+  const entries = Object.entries(fields).filter(([, value]) => value !== null);
+  return createElement("dl", "", ...entries.flatMap(([name, value]) => [createElement("dt", "", name), createElement("dd", "", value)]));
+}
+
+/**
+ * @param {unknown} value
+ * @param {number} indent
+ */
+export function createJson(value, indent = 0) {
+  const text = value === undefined ? "" : JSON.stringify(value, null, indent);
+  const omittedLength = text.length - MAX_JSON_LENGTH;
+  const suffix = omittedLength > 0 ? `… and ${formatCount(omittedLength)} more characters` : "";
+  return createElement("pre", "", text.slice(0, MAX_JSON_LENGTH) + suffix);
+}
+
+/** @param {string} timestamp */
+export function createTime(timestamp) {
+  return createElement("time", "muted", new Date(timestamp).toISOString().replace("T", " "));
+}
+
+/** @param {number} count */
+export function formatCount(count) {
+  return count.toLocaleString("en-US", { maximumFractionDigits: count < 10 ? 1 : 0 });
+}
+
+/** @param {string} name such as outcome_unknown */
+export function formatName(name) {
+  return name.replaceAll("_", " ");
+}
+
+/** @param {unknown} error */
+export function formatError(error) {
+  return error instanceof Error ? error.message : String(error);
+}

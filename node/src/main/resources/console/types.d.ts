@@ -1,0 +1,125 @@
+// The parts of /openapi.json that the console reads.
+
+export interface Provider {
+  name: string;
+  connector: string;
+  paused: boolean;
+  removed: boolean;
+  paused_accounts: string[];
+  misconfigured_accounts: string[];
+  limit: { rate: string | null; per_second: number | null };
+  effective_limit_per_second: number | null;
+  breaker_state: "closed" | "open";
+  calls_per_second: number;
+  drain_seconds: number | null;
+  open_count: number;
+  in_doubt_count: number;
+  outcome_unknown_count: number;
+  fulfilled_count: number;
+  expired_count: number;
+  failed_count: number;
+}
+
+export interface Providers {
+  providers: Provider[];
+  complete: boolean;
+}
+
+export interface Cluster {
+  node_id: string;
+  nodes: {
+    id: string;
+    url: string | null;
+    zone: string | null;
+    state: string;
+    reachable: boolean;
+    ready: boolean;
+    not_ready_reason: string | null;
+    leader_count: number;
+    replica_count: number;
+    stored_bytes: number;
+  }[];
+  partitions: { available: boolean }[];
+  workers: { id: string }[];
+  processors: { id: string; version: number; worker_count: number }[];
+  behind_host_count: number;
+  parked_host_count: number;
+}
+
+export interface Outcome {
+  outcome: "fulfilled" | "expired" | "failed" | null;
+  result?: unknown;
+  late?: boolean;
+  cause?: string;
+  reason?: string;
+  message?: string;
+  operator?: string;
+}
+
+export interface Obligation extends Outcome {
+  obligation_id: string;
+  stream: string;
+  offset: number;
+  provider: string;
+  target: string;
+  account: string | null;
+  payload: unknown;
+  idempotency_key: string;
+  processor: string;
+  source_offset: number;
+  recorded_at: string;
+  expires_at: string | null;
+  settled_at: string | null;
+  resubmitted_from: string | null;
+  resubmitted_as: string | null;
+  in_doubt: boolean;
+  accepted: boolean;
+  withdrawn: string | null;
+  waiting_reason: string | null;
+  waiting_detail: string | null;
+  blocked_by: string | null;
+  attempt_count: number;
+  attempts: { number: number; node: string; started_at: string; open: boolean }[];
+  evidence: { time: string; call: string; kind: string; attempt: number | null; message: string | null }[];
+  notes: (Outcome & { time: string })[];
+}
+
+export interface ObligationPage {
+  obligations: Obligation[];
+  next_page_token: string | null;
+}
+
+export interface Failure {
+  event_offset: number;
+  parked: boolean;
+  error: string;
+}
+
+export interface FailurePage {
+  failures: (Failure & { stream: string; processor: string })[];
+  next_page_token: string | null;
+}
+
+export interface Stream {
+  next_offset: number;
+  open_obligation_count: number;
+  processors: { id: string; cursor: number; lag: number; failure: Failure | null }[];
+}
+
+export interface StreamRecord {
+  offset: number;
+  committed_at: string;
+  event: { id: string; type: string; data?: unknown; data_base64?: string };
+}
+
+export interface RecordPage {
+  records: StreamRecord[];
+  next_offset: number;
+  end_offset: number;
+}
+
+declare global {
+  interface JSON {
+    rawJSON?: (text: string) => unknown;
+  }
+}
