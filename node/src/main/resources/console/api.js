@@ -1,6 +1,6 @@
 // Calls the node's HTTP API with the tab's token.
 
-const TOKEN_KEY = "surety-token";
+const TOKEN_KEY = 'surety-token';
 const REQUEST_TIMEOUT_MS = 15_000;
 
 export class ApiError extends Error {
@@ -33,10 +33,10 @@ export function setToken(token) {
  */
 export function createPath(segments, query = {}) {
   // A browser resolves these segments even when they are encoded, and would request another stream.
-  if (segments.some((segment) => ["", ".", ".."].includes(segment))) {
+  if (segments.some((segment) => ['', '.', '..'].includes(segment))) {
     throw new Error('A browser cannot request the names "", "." and "..". Use the CLI.');
   }
-  return `/v1/${segments.map(encodeURIComponent).join("/")}?${new URLSearchParams(query).toString()}`;
+  return `/v1/${segments.map(encodeURIComponent).join('/')}?${new URLSearchParams(query).toString()}`;
 }
 
 /**
@@ -61,7 +61,7 @@ export async function getExactJson(path) {
  * @param {object} body
  */
 export async function postJson(path, body) {
-  await sendRequest(path, { method: "POST", body: JSON.stringify(body) });
+  await sendRequest(path, { method: 'POST', body: JSON.stringify(body) });
 }
 
 /**
@@ -71,7 +71,7 @@ export async function postJson(path, body) {
  */
 function keepNumberText(_key, value, context) {
   const source = context?.source;
-  const changed = typeof value === "number" && source !== undefined && String(value) !== source;
+  const changed = typeof value === 'number' && source !== undefined && String(value) !== source;
   return changed && JSON.rawJSON ? JSON.rawJSON(source) : value;
 }
 
@@ -82,11 +82,11 @@ function keepNumberText(_key, value, context) {
 async function sendRequest(path, options) {
   const response = await fetch(path, {
     ...options,
-    headers: { authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY) ?? ""}` },
-    cache: "no-store",
+    headers: { authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY) ?? ''}` },
+    cache: 'no-store',
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   }).catch(() => {
-    throw new ApiError(0, "This node does not answer. Every other node serves the console too.");
+    throw new ApiError(0, 'This node does not answer. Every other node serves the console too.');
   });
   if (response.ok) {
     return response.text();

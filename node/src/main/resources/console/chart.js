@@ -1,6 +1,6 @@
 // A small line chart of the last few minutes, with a zero baseline.
 
-import { createElement } from "./dom.js";
+import { createElement } from './dom.js';
 
 /** @typedef {{timeMs: number, value: number | null}} Point */
 
@@ -20,21 +20,24 @@ export function createChart({ title, current, points, limits = [], formatValue }
   const spanMs = Math.max(MIN_SPAN_MS, endMs - (points[0]?.timeMs ?? 0));
   const peak = Math.max(0, ...points.map((point) => point.value ?? 0));
   const top = Math.max(1, peak, ...limits.map((point) => point.value ?? 0));
-  const svg = createShape("svg", { viewBox: "0 0 100 100", preserveAspectRatio: "none", "aria-hidden": "true" });
+  const svg = createShape('svg', { viewBox: '0 0 100 100', preserveAspectRatio: 'none', 'aria-hidden': 'true' });
   /** @param {Point} point */
-  const toPosition = (point) => ({ x: 100 - (100 * (endMs - point.timeMs)) / spanMs, y: 100 - (95 * (point.value ?? 0)) / top });
+  const toPosition = (point) => ({
+    x: 100 - (100 * (endMs - point.timeMs)) / spanMs,
+    y: 100 - (95 * (point.value ?? 0)) / top,
+  });
   for (const segment of splitAtGaps(points)) {
     const line = segment.map(toPosition);
     const baseline = line.map(({ x }) => ({ x, y: 100 })).reverse();
-    svg.append(createPolyline("area", [...line, ...baseline]), createPolyline("line", line));
+    svg.append(createPolyline('area', [...line, ...baseline]), createPolyline('line', line));
   }
-  svg.append(...splitAtGaps(limits).map((segment) => createPolyline("limit", segment.map(toPosition))));
+  svg.append(...splitAtGaps(limits).map((segment) => createPolyline('limit', segment.map(toPosition))));
   return createElement(
-    "figure",
-    "",
-    createElement("figcaption", "muted small", title, createElement("div", "figure", current)),
+    'figure',
+    '',
+    createElement('figcaption', 'muted small', title, createElement('div', 'figure', current)),
     svg,
-    createElement("div", "muted small", `peak ${formatValue(peak)} in ${formatDuration(spanMs / 1000)}`),
+    createElement('div', 'muted small', `peak ${formatValue(peak)} in ${formatDuration(spanMs / 1000)}`),
   );
 }
 
@@ -65,8 +68,8 @@ function splitAtGaps(points) {
  * @param {{x: number, y: number}[]} positions
  */
 function createPolyline(className, positions) {
-  const points = positions.map(({ x, y }) => `${x.toFixed(2)},${y.toFixed(2)}`).join(" ");
-  return createShape("polyline", { class: className, points });
+  const points = positions.map(({ x, y }) => `${x.toFixed(2)},${y.toFixed(2)}`).join(' ');
+  return createShape('polyline', { class: className, points });
 }
 
 /**
@@ -74,7 +77,7 @@ function createPolyline(className, positions) {
  * @param {Record<string, string>} attributes
  */
 function createShape(tag, attributes) {
-  const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  const shape = document.createElementNS('http://www.w3.org/2000/svg', tag);
   for (const [name, value] of Object.entries(attributes)) {
     shape.setAttribute(name, value);
   }

@@ -11,7 +11,7 @@ const MAX_JSON_LENGTH = 20_000;
  * @param {string} className
  * @param {Child[]} children
  */
-export function createElement(tag, className = "", ...children) {
+export function createElement(tag, className = '', ...children) {
   const element = document.createElement(tag);
   element.className = className;
   element.append(...children.filter((child) => child !== null));
@@ -32,7 +32,7 @@ export function createHash(view, parameters = {}) {
  * @param {Record<string, string>} parameters
  */
 export function createLink(content, view, parameters = {}) {
-  return Object.assign(createElement("a", "", content), { href: createHash(view, parameters) });
+  return Object.assign(createElement('a', '', content), { href: createHash(view, parameters) });
 }
 
 /**
@@ -40,7 +40,7 @@ export function createLink(content, view, parameters = {}) {
  * @param {() => void} onClick
  */
 export function createButton(label, onClick) {
-  return Object.assign(createElement("button", "", label), { type: "button", onclick: onClick });
+  return Object.assign(createElement('button', '', label), { type: 'button', onclick: onClick });
 }
 
 /**
@@ -48,7 +48,7 @@ export function createButton(label, onClick) {
  * @param {Severity} severity
  */
 export function createBadge(text, severity) {
-  return createElement("span", `badge ${severity}`, text);
+  return createElement('span', `badge ${severity}`, text);
 }
 
 /**
@@ -56,7 +56,7 @@ export function createBadge(text, severity) {
  * @param {Child[]} children
  */
 export function createPanel(title, ...children) {
-  return createElement("section", "panel", createElement("h2", "", title), ...children);
+  return createElement('section', 'panel', createElement('h2', '', title), ...children);
 }
 
 /**
@@ -66,11 +66,11 @@ export function createPanel(title, ...children) {
  */
 export function createTable(headings, rows, emptyText) {
   if (rows.length === 0) {
-    return createElement("p", "muted", emptyText);
+    return createElement('p', 'muted', emptyText);
   }
-  const head = createElement("tr", "", ...headings.map((text) => createElement("th", "", text)));
-  const body = rows.map((cells) => createElement("tr", "", ...cells.map((cell) => createElement("td", "", cell))));
-  return createElement("table", "", createElement("thead", "", head), createElement("tbody", "", ...body));
+  const head = createElement('tr', '', ...headings.map((text) => createElement('th', '', text)));
+  const body = rows.map((cells) => createElement('tr', '', ...cells.map((cell) => createElement('td', '', cell))));
+  return createElement('table', '', createElement('thead', '', head), createElement('tbody', '', ...body));
 }
 
 /**
@@ -79,7 +79,11 @@ export function createTable(headings, rows, emptyText) {
  */
 export function createFields(fields) {
   const entries = Object.entries(fields).filter(([, value]) => value !== null);
-  return createElement("dl", "", ...entries.flatMap(([name, value]) => [createElement("dt", "", name), createElement("dd", "", value)]));
+  return createElement(
+    'dl',
+    '',
+    ...entries.flatMap(([name, value]) => [createElement('dt', '', name), createElement('dd', '', value)]),
+  );
 }
 
 /**
@@ -87,25 +91,25 @@ export function createFields(fields) {
  * @param {number} indent
  */
 export function createJson(value, indent = 0) {
-  const text = value === undefined ? "" : JSON.stringify(value, null, indent);
+  const text = value === undefined ? '' : JSON.stringify(value, null, indent);
   const omittedLength = text.length - MAX_JSON_LENGTH;
-  const suffix = omittedLength > 0 ? `… and ${formatCount(omittedLength)} more characters` : "";
-  return createElement("pre", "", text.slice(0, MAX_JSON_LENGTH) + suffix);
+  const suffix = omittedLength > 0 ? `… and ${formatCount(omittedLength)} more characters` : '';
+  return createElement('pre', '', text.slice(0, MAX_JSON_LENGTH) + suffix);
 }
 
 /** @param {string} timestamp */
 export function createTime(timestamp) {
-  return createElement("time", "muted", new Date(timestamp).toISOString().replace("T", " "));
+  return createElement('time', 'muted', new Date(timestamp).toISOString().replace('T', ' '));
 }
 
 /** @param {number} count */
 export function formatCount(count) {
-  return count.toLocaleString("en-US", { maximumFractionDigits: count < 10 ? 1 : 0 });
+  return count.toLocaleString('en-US', { maximumFractionDigits: count < 10 ? 1 : 0 });
 }
 
 /** @param {string} name such as outcome_unknown */
 export function formatName(name) {
-  return name.replaceAll("_", " ");
+  return name.replaceAll('_', ' ');
 }
 
 /** @param {unknown} error */

@@ -1,12 +1,12 @@
 // Signs in, selects the view by the URL's fragment, and refreshes it.
 
-import { CHANGE_EVENT } from "./actions.js";
-import { ApiError, hasToken, setToken } from "./api.js";
-import { createElement, createHash, formatError } from "./dom.js";
-import { renderAttention, renderObligations } from "./listings.js";
-import { renderObligation } from "./obligation.js";
-import { renderOverview } from "./overview.js";
-import { renderStream } from "./stream.js";
+import { CHANGE_EVENT } from './actions.js';
+import { ApiError, hasToken, setToken } from './api.js';
+import { createElement, createHash, formatError } from './dom.js';
+import { renderAttention, renderObligations } from './listings.js';
+import { renderObligation } from './obligation.js';
+import { renderOverview } from './overview.js';
+import { renderStream } from './stream.js';
 
 /** @import { Child } from "./dom.js" */
 
@@ -14,14 +14,14 @@ const REFRESH_INTERVAL_MS = 2000;
 
 /** @type {Map<string, (parameters: URLSearchParams) => Promise<Child[]>>} */
 const VIEWS = new Map([
-  ["#/obligations", renderObligations],
-  ["#/attention", renderAttention],
-  ["#/obligation", renderObligation],
-  ["#/stream", renderStream],
+  ['#/obligations', renderObligations],
+  ['#/attention', renderAttention],
+  ['#/obligation', renderObligation],
+  ['#/stream', renderStream],
 ]);
 
-const view = getElement("view");
-const errorBanner = getElement("error");
+const view = getElement('view');
+const errorBanner = getElement('error');
 
 /** Counts refreshes, so that a slow one cannot replace a later one. */
 let refreshCount = 0;
@@ -35,22 +35,22 @@ function getElement(id) {
 /** @param {string} message empty if there is no error */
 function showError(message) {
   errorBanner.textContent = message;
-  errorBanner.hidden = message === "";
-  view.classList.toggle("stale", message !== "");
+  errorBanner.hidden = message === '';
+  view.classList.toggle('stale', message !== '');
 }
 
 async function refreshView() {
   const refreshNumber = ++refreshCount;
   clearTimeout(timerId);
-  getElement("sign-in").hidden = hasToken();
-  getElement("navigation").hidden = !hasToken();
+  getElement('sign-in').hidden = hasToken();
+  getElement('navigation').hidden = !hasToken();
   if (!hasToken()) {
     view.replaceChildren();
     return;
   }
-  const [path = "", query] = location.hash.split("?");
-  for (const link of getElement("navigation").querySelectorAll("a")) {
-    link.ariaCurrent = link.hash === (path || "#/") ? "page" : null;
+  const [path = '', query] = location.hash.split('?');
+  for (const link of getElement('navigation').querySelectorAll('a')) {
+    link.ariaCurrent = link.hash === (path || '#/') ? 'page' : null;
   }
   const renderView = VIEWS.get(path) ?? renderOverview;
   const [result] = await Promise.allSettled([renderView(new URLSearchParams(query))]);
@@ -58,9 +58,9 @@ async function refreshView() {
     return;
   }
   let delayMs = REFRESH_INTERVAL_MS;
-  if (result.status === "fulfilled") {
-    showError("");
-    showContent(createElement("div", "", ...result.value));
+  if (result.status === 'fulfilled') {
+    showError('');
+    showContent(createElement('div', '', ...result.value));
   } else {
     showError(formatError(result.reason));
     if (result.reason instanceof ApiError && result.reason.status === 401) {
@@ -91,7 +91,7 @@ function handleSubmit(id, onValue) {
   const form = /** @type {HTMLFormElement} */ (getElement(id));
   form.onsubmit = (event) => {
     event.preventDefault();
-    onValue(form.querySelector("input")?.value ?? "");
+    onValue(form.querySelector('input')?.value ?? '');
     form.reset();
   };
 }
@@ -101,21 +101,21 @@ function reloadView() {
   void refreshView();
 }
 
-handleSubmit("sign-in", (token) => {
+handleSubmit('sign-in', (token) => {
   if (/^[!-~]+$/.test(token.trim())) {
     setToken(token.trim());
     reloadView();
   } else {
-    showError("token: expected printable ASCII without spaces");
+    showError('token: expected printable ASCII without spaces');
   }
 });
-handleSubmit("search", (name) => {
-  location.hash = createHash("stream", { name });
+handleSubmit('search', (name) => {
+  location.hash = createHash('stream', { name });
 });
-getElement("sign-out").onclick = () => {
+getElement('sign-out').onclick = () => {
   setToken(null);
   location.reload();
 };
-addEventListener("hashchange", reloadView);
+addEventListener('hashchange', reloadView);
 addEventListener(CHANGE_EVENT, reloadView);
 reloadView();

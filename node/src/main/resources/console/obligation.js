@@ -1,8 +1,17 @@
 // One obligation, from its source event through attempts and evidence to its outcome.
 
-import { createObligationActions } from "./actions.js";
-import { createPath, getExactJson } from "./api.js";
-import { createBadge, createElement, createFields, createJson, createLink, createPanel, createTime, formatName } from "./dom.js";
+import { createObligationActions } from './actions.js';
+import { createPath, getExactJson } from './api.js';
+import {
+  createBadge,
+  createElement,
+  createFields,
+  createJson,
+  createLink,
+  createPanel,
+  createTime,
+  formatName,
+} from './dom.js';
 
 /** @import { Child } from "./dom.js" */
 /** @import { Obligation, Outcome, RecordPage, StreamRecord } from "./types.js" */
@@ -10,57 +19,62 @@ import { createBadge, createElement, createFields, createJson, createLink, creat
 
 /** @param {URLSearchParams} parameters */
 export async function renderObligation(parameters) {
-  const path = createPath(["obligations", parameters.get("id") ?? ""]);
+  const path = createPath(['obligations', parameters.get('id') ?? '']);
   const obligation = /** @type {Obligation} */ (await getExactJson(path));
-  const query = { from: String(obligation.source_offset), limit: "1" };
-  const source = /** @type {RecordPage} */ (await getExactJson(createPath(["streams", obligation.stream, "events"], query)));
+  const query = { from: String(obligation.source_offset), limit: '1' };
+  const source = /** @type {RecordPage} */ (
+    await getExactJson(createPath(['streams', obligation.stream, 'events'], query))
+  );
   const steps = listSteps(obligation, source.records).map(({ time, title, detail }) =>
-    createElement("li", "", createElement("div", "row", createTime(time), createElement("strong", "", title)), detail),
+    createElement('li', '', createElement('div', 'row', createTime(time), createElement('strong', '', title)), detail),
   );
   return [
-    createElement("h1", "", `Obligation ${obligation.obligation_id}`),
+    createElement('h1', '', `Obligation ${obligation.obligation_id}`),
     createElement(
-      "section",
-      "panel",
+      'section',
+      'panel',
       createElement(
-        "div",
-        "row",
+        'div',
+        'row',
         createStateBadge(obligation),
         obligation.waiting_detail,
-        createElement("div", "row end", ...createObligationActions(obligation)),
+        createElement('div', 'row end', ...createObligationActions(obligation)),
       ),
       createSummary(obligation),
     ),
-    createPanel("History", createElement("ol", "story", ...steps)),
+    createPanel('History', createElement('ol', 'story', ...steps)),
   ];
 }
 
 /** @param {Outcome & {in_doubt?: boolean}} state */
 export function createStateBadge({ outcome, reason, cause, late, in_doubt }) {
   if (outcome === null) {
-    return in_doubt ? createBadge("in doubt", "warning") : createBadge("open", "muted");
+    return in_doubt ? createBadge('in doubt', 'warning') : createBadge('open', 'muted');
   }
-  const detail = reason ?? cause ?? (late ? "late" : null);
-  const severity = /** @type {const} */ ({ fulfilled: "good", expired: "warning", failed: "bad" })[outcome];
+  const detail = reason ?? cause ?? (late ? 'late' : null);
+  const severity = /** @type {const} */ ({ fulfilled: 'good', expired: 'warning', failed: 'bad' })[outcome];
   return createBadge(detail === null ? outcome : `${outcome}: ${formatName(detail)}`, severity);
 }
 
 /** @param {Obligation} obligation */
 function createSummary(obligation) {
   /** @param {string | null} id */
-  const linkObligation = (id) => (id === null ? null : createLink(id, "obligation", { id }));
+  const linkObligation = (id) => (id === null ? null : createLink(id, 'obligation', { id }));
   return createFields({
-    Stream: createLink(obligation.stream, "stream", { name: obligation.stream, from: String(obligation.source_offset) }),
+    Stream: createLink(obligation.stream, 'stream', {
+      name: obligation.stream,
+      from: String(obligation.source_offset),
+    }),
     Provider: obligation.provider,
     Account: obligation.account,
     Target: obligation.target,
-    "Idempotency key": obligation.idempotency_key,
+    'Idempotency key': obligation.idempotency_key,
     Attempts: String(obligation.attempt_count),
-    Expires: obligation.expires_at === null ? "never" : createTime(obligation.expires_at),
+    Expires: obligation.expires_at === null ? 'never' : createTime(obligation.expires_at),
     Withdrawn: obligation.withdrawn,
-    "Blocked by": linkObligation(obligation.blocked_by),
-    "Resubmitted from": linkObligation(obligation.resubmitted_from),
-    "Resubmitted as": linkObligation(obligation.resubmitted_as),
+    'Blocked by': linkObligation(obligation.blocked_by),
+    'Resubmitted from': linkObligation(obligation.resubmitted_from),
+    'Resubmitted as': linkObligation(obligation.resubmitted_as),
   });
 }
 
@@ -74,7 +88,7 @@ function listSteps(obligation, sourceRecords) {
     ...obligation.attempts.map((attempt) => ({
       time: attempt.started_at,
       title: `Attempt ${String(attempt.number)} from ${attempt.node}`,
-      detail: attempt.open && obligation.outcome === null ? "Its request may have taken effect." : null,
+      detail: attempt.open && obligation.outcome === null ? 'Its request may have taken effect.' : null,
     })),
     ...obligation.evidence.map((evidence) => ({
       time: evidence.time,
@@ -88,10 +102,14 @@ function listSteps(obligation, sourceRecords) {
       title: `Event ${event.type} at offset ${String(offset)}`,
       detail: createJson(event.data),
     })),
-    { time: obligation.recorded_at, title: `Recorded by ${obligation.processor}`, detail: createJson(obligation.payload, 2) },
+    {
+      time: obligation.recorded_at,
+      title: `Recorded by ${obligation.processor}`,
+      detail: createJson(obligation.payload, 2),
+    },
     ...calls,
-    ...(obligation.settled_at === null ? [] : [createOutcomeStep("Outcome", obligation.settled_at, obligation)]),
-    ...obligation.notes.map((note) => createOutcomeStep("Later finding", note.time, note)),
+    ...(obligation.settled_at === null ? [] : [createOutcomeStep('Outcome', obligation.settled_at, obligation)]),
+    ...obligation.notes.map((note) => createOutcomeStep('Later finding', note.time, note)),
   ];
 }
 
@@ -101,10 +119,10 @@ function listSteps(obligation, sourceRecords) {
  * @param {Outcome} outcome
  */
 function createOutcomeStep(label, time, outcome) {
-  const author = outcome.operator === undefined ? "" : `, decided by ${outcome.operator}`;
+  const author = outcome.operator === undefined ? '' : `, decided by ${outcome.operator}`;
   return {
     time,
-    title: createElement("span", "", `${label}${author} `, createStateBadge(outcome)),
-    detail: createElement("div", "", outcome.message ?? null, createJson(outcome.result ?? undefined, 2)),
+    title: createElement('span', '', `${label}${author} `, createStateBadge(outcome)),
+    detail: createElement('div', '', outcome.message ?? null, createJson(outcome.result ?? undefined, 2)),
   };
 }

@@ -1,9 +1,9 @@
 // Cluster health, and live charts of each provider.
 
-import { createPauseAction } from "./actions.js";
-import { createPath, getJson } from "./api.js";
-import { createChart, formatDuration, HISTORY_MS } from "./chart.js";
-import { createBadge, createElement, createLink, createPanel, createTable, formatCount } from "./dom.js";
+import { createPauseAction } from './actions.js';
+import { createPath, getJson } from './api.js';
+import { createChart, formatDuration, HISTORY_MS } from './chart.js';
+import { createBadge, createElement, createLink, createPanel, createTable, formatCount } from './dom.js';
 
 /** @import { Cluster, Provider, Providers } from "./types.js" */
 
@@ -12,16 +12,16 @@ let samples = [];
 
 export async function renderOverview() {
   const [cluster, latest] = /** @type {[Cluster, Providers]} */ (
-    await Promise.all([getJson(createPath(["cluster"])), getJson(createPath(["providers"], { partial: "true" }))])
+    await Promise.all([getJson(createPath(['cluster'])), getJson(createPath(['providers'], { partial: 'true' }))])
   );
   const timeMs = performance.now();
   samples = [...samples.filter((sample) => timeMs - sample.timeMs < HISTORY_MS), { ...latest, timeMs }];
-  const incomplete = "The counts are incomplete: a partition is unavailable, or is still reading its indexes.";
+  const incomplete = 'The counts are incomplete: a partition is unavailable, or is still reading its indexes.';
   return [
     createTiles(cluster, latest.providers),
-    latest.complete ? null : createElement("p", "panel warning", incomplete),
-    createElement("div", "providers", ...latest.providers.map(createProviderPanel)),
-    createElement("div", "providers", createNodePanel(cluster), createProcessorPanel(cluster)),
+    latest.complete ? null : createElement('p', 'panel warning', incomplete),
+    createElement('div', 'providers', ...latest.providers.map(createProviderPanel)),
+    createElement('div', 'providers', createNodePanel(cluster), createProcessorPanel(cluster)),
   ];
 }
 
@@ -32,27 +32,29 @@ export async function renderOverview() {
 function createTiles(cluster, providers) {
   /** @param {"open_count" | "outcome_unknown_count"} field */
   const sumField = (field) => providers.reduce((sum, provider) => sum + provider[field], 0);
-  const attentionCount = sumField("outcome_unknown_count") + cluster.parked_host_count;
-  const attention = createElement("span", attentionCount > 0 ? "bad" : "good", formatCount(attentionCount));
+  const attentionCount = sumField('outcome_unknown_count') + cluster.parked_host_count;
+  const attention = createElement('span', attentionCount > 0 ? 'bad' : 'good', formatCount(attentionCount));
   const tiles = {
-    "Nodes ready": createFraction(cluster.nodes.map((node) => node.ready)),
-    "Partitions available": createFraction(cluster.partitions.map((partition) => partition.available)),
-    Workers: createElement("span", cluster.workers.length > 0 ? "" : "bad", formatCount(cluster.workers.length)),
-    "Hosts behind": formatCount(cluster.behind_host_count),
-    "Open obligations": createLink(formatCount(sumField("open_count")), "obligations"),
-    "Needs attention": createLink(attention, "attention"),
+    'Nodes ready': createFraction(cluster.nodes.map((node) => node.ready)),
+    'Partitions available': createFraction(cluster.partitions.map((partition) => partition.available)),
+    Workers: createElement('span', cluster.workers.length > 0 ? '' : 'bad', formatCount(cluster.workers.length)),
+    'Hosts behind': formatCount(cluster.behind_host_count),
+    'Open obligations': createLink(formatCount(sumField('open_count')), 'obligations'),
+    'Needs attention': createLink(attention, 'attention'),
   };
   return createElement(
-    "div",
-    "tiles",
-    ...Object.entries(tiles).map(([title, value]) => createElement("div", "panel muted", title, createElement("div", "figure", value))),
+    'div',
+    'tiles',
+    ...Object.entries(tiles).map(([title, value]) =>
+      createElement('div', 'panel muted', title, createElement('div', 'figure', value)),
+    ),
   );
 }
 
 /** @param {boolean[]} flags */
 function createFraction(flags) {
   const count = flags.filter(Boolean).length;
-  return createElement("span", count === flags.length ? "good" : "bad", `${String(count)} of ${String(flags.length)}`);
+  return createElement('span', count === flags.length ? 'good' : 'bad', `${String(count)} of ${String(flags.length)}`);
 }
 
 /** @param {Provider} provider */
@@ -64,17 +66,17 @@ function createProviderPanel(provider) {
     `${formatCount(provider.outcome_unknown_count)} with an unknown outcome`,
   ];
   return createElement(
-    "section",
-    "panel",
+    'section',
+    'panel',
     createElement(
-      "div",
-      "row",
-      createElement("h2", "", provider.name),
+      'div',
+      'row',
+      createElement('h2', '', provider.name),
       ...createConditions(provider),
-      createElement("span", "end", createPauseAction(provider)),
+      createElement('span', 'end', createPauseAction(provider)),
     ),
-    createElement("div", "charts", ...createCharts(provider)),
-    createElement("div", "muted small", totals.join(" · ")),
+    createElement('div', 'charts', ...createCharts(provider)),
+    createElement('div', 'muted small', totals.join(' · ')),
   );
 }
 
@@ -90,30 +92,30 @@ function createCharts(provider) {
    * @param {number} count
    * @param {string} state
    */
-  const linkCount = (count, state) => createLink(formatCount(count), "obligations", { provider: provider.name, state });
+  const linkCount = (count, state) => createLink(formatCount(count), 'obligations', { provider: provider.name, state });
   return [
     createChart({
-      title: "Backlog",
-      current: linkCount(provider.open_count, "open"),
+      title: 'Backlog',
+      current: linkCount(provider.open_count, 'open'),
       points: listPoints((sample) => sample.open_count),
       formatValue: formatCount,
     }),
     createChart({
-      title: `Calls/s, limit ${provider.limit.rate ?? "none"}`,
+      title: `Calls/s, limit ${provider.limit.rate ?? 'none'}`,
       current: formatCount(provider.calls_per_second),
       points: listPoints((sample) => sample.calls_per_second),
       limits: listPoints((sample) => sample.effective_limit_per_second ?? sample.limit.per_second),
       formatValue: formatCount,
     }),
     createChart({
-      title: "In doubt",
-      current: linkCount(provider.in_doubt_count, "in_doubt"),
+      title: 'In doubt',
+      current: linkCount(provider.in_doubt_count, 'in_doubt'),
       points: listPoints((sample) => sample.in_doubt_count),
       formatValue: formatCount,
     }),
     createChart({
-      title: "Time to drain",
-      current: provider.drain_seconds === null ? "no calls" : formatDuration(provider.drain_seconds),
+      title: 'Time to drain',
+      current: provider.drain_seconds === null ? 'no calls' : formatDuration(provider.drain_seconds),
       points: listPoints((sample) => sample.drain_seconds),
       formatValue: formatDuration,
     }),
@@ -124,27 +126,28 @@ function createCharts(provider) {
 function createConditions(provider) {
   const limit = provider.effective_limit_per_second ?? Infinity;
   const badges = [
-    provider.removed && createBadge("removed", "muted"),
-    provider.paused && createBadge("paused", "warning"),
-    provider.breaker_state === "open" && createBadge("circuit open", "bad"),
-    limit < 0.99 * (provider.limit.per_second ?? Infinity) && createBadge(`throttled to ${formatCount(limit)}/s`, "warning"),
-    ...provider.paused_accounts.map((account) => createBadge(`${account} paused`, "warning")),
-    ...provider.misconfigured_accounts.map((account) => createBadge(`${account} misconfigured`, "bad")),
+    provider.removed && createBadge('removed', 'muted'),
+    provider.paused && createBadge('paused', 'warning'),
+    provider.breaker_state === 'open' && createBadge('circuit open', 'bad'),
+    limit < 0.99 * (provider.limit.per_second ?? Infinity) &&
+      createBadge(`throttled to ${formatCount(limit)}/s`, 'warning'),
+    ...provider.paused_accounts.map((account) => createBadge(`${account} paused`, 'warning')),
+    ...provider.misconfigured_accounts.map((account) => createBadge(`${account} misconfigured`, 'bad')),
   ].filter((badge) => badge !== false);
-  return badges.length > 0 ? badges : [createBadge("ok", "good")];
+  return badges.length > 0 ? badges : [createBadge('ok', 'good')];
 }
 
 /** @param {Cluster} cluster */
 function createNodePanel(cluster) {
   const rows = cluster.nodes.map((node) => [
     node.id,
-    node.ready ? createBadge("ready", "good") : createElement("span", "bad", node.not_ready_reason ?? "unreachable"),
+    node.ready ? createBadge('ready', 'good') : createElement('span', 'bad', node.not_ready_reason ?? 'unreachable'),
     node.state,
     node.url,
     `${String(node.leader_count)} of ${String(node.replica_count)}`,
     `${formatCount(node.stored_bytes / 2 ** 20)} MiB`,
   ]);
-  return createPanel("Nodes", createTable(["Node", "Health", "State", "URL", "Leads", "Stored"], rows, ""));
+  return createPanel('Nodes', createTable(['Node', 'Health', 'State', 'URL', 'Leads', 'Stored'], rows, ''));
 }
 
 /** @param {Cluster} cluster */
@@ -152,7 +155,10 @@ function createProcessorPanel(cluster) {
   const rows = cluster.processors.map((processor) => [
     processor.id,
     String(processor.version),
-    processor.worker_count > 0 ? String(processor.worker_count) : createBadge("no worker", "bad"),
+    processor.worker_count > 0 ? String(processor.worker_count) : createBadge('no worker', 'bad'),
   ]);
-  return createPanel("Processors", createTable(["Processor", "Version", "Workers"], rows, "No worker has registered a processor."));
+  return createPanel(
+    'Processors',
+    createTable(['Processor', 'Version', 'Workers'], rows, 'No worker has registered a processor.'),
+  );
 }

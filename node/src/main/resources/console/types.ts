@@ -9,7 +9,7 @@ export interface Provider {
   misconfigured_accounts: string[];
   limit: { rate: string | null; per_second: number | null };
   effective_limit_per_second: number | null;
-  breaker_state: "closed" | "open";
+  breaker_state: 'closed' | 'open';
   calls_per_second: number;
   drain_seconds: number | null;
   open_count: number;
@@ -47,7 +47,7 @@ export interface Cluster {
 }
 
 export interface Outcome {
-  outcome: "fulfilled" | "expired" | "failed" | null;
+  outcome: 'fulfilled' | 'expired' | 'failed' | null;
   result?: unknown;
   late?: boolean;
   cause?: string;

@@ -1,0 +1,191 @@
+package dev.surety.cli.operator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.net.httpserver.HttpServer;
+import dev.surety.harness.cluster.PortRange;
+import dev.surety.harness.cluster.ProcessSpec;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator sets up three nodes with TLS and a worker, and uses only the command line. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(300)
+class OperatorCommandsIT {
+  private record Result(int exitCode, String output, String errors) {}
+
+  private final PortRange ports = PortRange.findFreeRange();
+  private final List<Process> processes = new ArrayList<>();
+  private final List<String> urls = IntStream.range(0, 3).mapToObj(i -> "https://127.0.0.1:" + ports.getHttpPort(i)).toList();
+  private Path directory;
+  private HttpServer provider;
+
+  @BeforeAll
+  void startCluster(@TempDir Path temporaryDirectory) throws Exception {
+    directory = temporaryDirectory;
+    provider = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    provider.createContext("/", exchange -> {
+      exchange.getRequestBody().readAllBytes();
+      exchange.sendResponseHeaders(500, -1);
+      exchange.close();
+    });
+    provider.start();
+    writeFile(
+        "providers.yaml",
+        "providers: {payments: {connector: http, url: 'http://127.0.0.1:%d/', contract: {request_lifetime: 1h}}}"
+            .formatted(provider.getAddress().getPort()));
+    writeFile("token", runCommand("tokens generate"));
+    runCommand("certificates --output tls node-0=127.0.0.1 node-1=127.0.0.1,localhost");
+    runCommand("certificates --output tls node-2=127.0.0.1");
+    String peers =
+        IntStream.range(0, 3).mapToObj(i -> "node-" + i + "=127.0.0.1:" + ports.getPeerPort(i)).collect(Collectors.joining(","));
+    for (int index = 0; index < 3; index++) {
+      startProcess(
+          "node --id node-%d --data data-%d --listen 127.0.0.1:%d --peers %s --token-file token --config providers.yaml --partitions 3 --threads 2 --tls tls"
+              .formatted(index, index, ports.getHttpPort(index), peers));
+    }
+    waitForOutput("cluster status", "3 of 3 available");
+    writeFile("worker-token", runCommand("tokens create worker --scopes worker"));
+    Files.copy(ProcessSpec.getHome().resolve("examples/surety-examples.jar"), directory.resolve("examples.jar"));
+    startProcess("worker --token-file worker-token --ca-file tls/ca.pem --processors examples.jar --nodes " + String.join(",", urls));
+  }
+
+  @AfterAll
+  void stopCluster() throws InterruptedException {
+    for (Process process : processes) {
+      process.destroyForcibly().waitFor();
+    }
+    provider.stop(0);
+  }
+
+  @Test
+  void appendsAFileOnceAndPrintsItSafely() throws Exception {
+    writeFile("events.jsonl", "\uFEFF{\"id\":\"a\\u001b[2J\\n\",\"type\":\"t\",\"data\":\"é\u009b\"}\r\n\r\n{\"id\":\"b\",\"type\":\"t\",\"data\":1.10}\r\n");
+    assertThat(runCommand("append file events.jsonl")).isEqualTo("Stored 2 events at offsets 0 to 1\n");
+    assertThat(runCommand("append file --json", "events.jsonl").output).isEqualTo("{\"event_count\":2,\"first_offset\":0,\"last_offset\":1}\n");
+    assertThat(runCommand("read file")).hasLineCount(3).contains("a\\u001b[2J\\u000a", "\"é\\u009b\"").doesNotContain("\u001b", "\u009b");
+    assertThat(runCommand("tail file --from -1 --limit 1 --json")).hasLineCount(1).contains("\"data\":1.10}");
+  }
+
+  @Test
+  void storesNothingOfAFileWithABadLine() throws Exception {
+    String valid = IntStream.range(0, 5000).mapToObj(i -> "{\"id\":\"" + i + "\",\"type\":\"t\"}\n").collect(Collectors.joining());
+    writeFile("bad.jsonl", valid + "{\"id\":\"x\"}\n");
+    assertFailure("append bad bad.jsonl", "bad.jsonl, line 5001: type: is required");
+    assertThat(runCommand("read bad")).isEmpty();
+  }
+
+  @Test
+  void explainsAndResolvesADoubt() throws Exception {
+    writeFile("charge.json", "{\"id\":\"1\",\"type\":\"charge.requested\",\"data\":{\"target\":\"c\",\"amount_cents\":1,\"currency\":\"usd\"}}");
+    runCommand("append doubt charge.json");
+    String line = waitForOutput("obligations list --state in_doubt --json", "obligation_id");
+    String id = new ObjectMapper().readTree(line).get("obligation_id").asText();
+    assertThat(runCommand("obligations explain " + id)).contains("in_doubt", "may have taken effect");
+    assertFailure("obligations cancel " + id, "Too late to cancel");
+
+    writeFile("oncall-token", runCommand("tokens create oncall --scopes admin"));
+    assertThat(runCommand("obligations resolve " + id + " --fulfilled --comment checked --token-file oncall-token"))
+        .containsPattern("State: +fulfilled")
+        .containsPattern("Decided by: +oncall");
+    assertThat(runCommand("providers limit payments --rate 5/s")).contains("5/s");
+    assertThat(runCommand("providers list")).containsPattern("payments +0 +0 +0 +1 ");
+  }
+
+  @Test
+  void skipsAParkedEvent() throws Exception {
+    writeFile("broken.json", "{\"id\":\"1\",\"type\":\"charge.requested\",\"data\":{}}");
+    runCommand("append parked broken.json");
+    waitForOutput("processors failures --json", "\"parked\":true");
+    assertThat(runCommand("processors skip parked charge --offset 0")).containsPattern("charge +\\d+ +0 +- ");
+    assertThat(runCommand("processors failures")).isEmpty();
+  }
+
+  @Test
+  void refusesWhatIsNotSecure() throws Exception {
+    runCommand("certificates --output other node-0=127.0.0.1");
+    assertFailure("cluster status --timeout 0s --ca-file other/ca.pem", "TLS handshake failed");
+    assertFailure("cluster status --timeout 0s --nodes " + urls.getFirst().replace("127.0.0.1", "localhost"), "TLS handshake failed");
+    assertFailure("cluster status --token-file worker-token", "lacks the scope \"read\"");
+    assertFailure("certificates --output tls node-0=127.0.0.1", "--renew");
+    assertThat(Files.getPosixFilePermissions(directory.resolve("tls/ca-key.pem"))).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    String node = "node --id x --data unused --token-file token ";
+    assertFailure(node + "--listen 0.0.0.0:" + ports.getSparePort(0), "--listen: 0.0.0.0 is not a loopback address");
+    assertFailure(
+        node + "--listen 127.0.0.1:%d --peers x=0.0.0.0:%d".formatted(ports.getSparePort(0), ports.getSparePort(1)),
+        "--peer-listen: 0.0.0.0 is not a loopback address");
+  }
+
+  private void writeFile(String name, String content) throws IOException {
+    Files.writeString(directory.resolve(name), content);
+  }
+
+  private ProcessBuilder createBuilder(String arguments) {
+    List<String> command = new ArrayList<>(List.of(arguments.split(" ")));
+    command.addFirst(ProcessSpec.getHome().resolve("bin/surety").toString());
+    var builder = new ProcessBuilder(command).directory(directory.toFile());
+    builder.environment().keySet().removeIf(name -> name.startsWith("SURETY_"));
+    builder.environment().put("SURETY_NODES", String.join(",", urls));
+    builder.environment().put("SURETY_TOKEN_FILE", "token");
+    builder.environment().put("SURETY_CA_FILE", "tls/ca.pem");
+    return builder;
+  }
+
+  private void startProcess(String arguments) throws IOException {
+    Path log = directory.resolve("process-" + processes.size() + ".log");
+    processes.add(createBuilder(arguments).redirectErrorStream(true).redirectOutput(log.toFile()).start());
+  }
+
+  private Result runCommand(String arguments, String inputFile) throws Exception {
+    Path output = directory.resolve("output");
+    Path errors = directory.resolve("errors");
+    Process process =
+        createBuilder(arguments)
+            .redirectInput(directory.resolve(inputFile).toFile())
+            .redirectOutput(output.toFile())
+            .redirectError(errors.toFile())
+            .start();
+    processes.add(process);
+    assertThat(process.waitFor(120, TimeUnit.SECONDS)).as(arguments).isTrue();
+    return new Result(process.exitValue(), Files.readString(output, UTF_8), Files.readString(errors, UTF_8));
+  }
+
+  private String runCommand(String arguments) throws Exception {
+    Result result = runCommand(arguments, "/dev/null");
+    assertThat(result.exitCode).as("%s: %s", arguments, result.errors).isZero();
+    return result.output;
+  }
+
+  private void assertFailure(String arguments, String expectedError) throws Exception {
+    Result result = runCommand(arguments, "/dev/null");
+    assertThat(result.errors).contains(expectedError).hasLineCount(1);
+    assertThat(result.exitCode).isEqualTo(1);
+  }
+
+  private String waitForOutput(String arguments, String expectedText) throws Exception {
+    long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(180);
+    Result result;
+    do {
+      result = runCommand(arguments, "/dev/null");
+    } while (!result.output.contains(expectedText) && System.nanoTime() - deadlineNs < 0);
+    assertThat(result.output).as("%s: %s", arguments, result.errors).contains(expectedText);
+    return result.output;
+  }
+}
