@@ -24,14 +24,25 @@ class EventFileTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"@\n@\n", "@\n@", "\uFEFF@\r\n@\r\n", "@\r@\r", "\n\n@\n \t\n@\n\n", "[@,@]", "\uFEFF[\r\n  @,\r\n  @\r\n]\r\n"})
+  @ValueSource(
+      strings = {
+        "@\n@\n",
+        "@\n@",
+        "\uFEFF@\r\n@\r\n",
+        "@\r@\r",
+        "\n\n@\n \t\n@\n\n",
+        "[@,@]",
+        "\uFEFF[\r\n  @,\r\n  @\r\n]\r\n"
+      })
   void readsEachLayoutAlike(String layout) throws IOException {
-    assertThat(readEvents(layout.replace("@", EVENT).getBytes(UTF_8))).containsExactly(EVENT, EVENT);
+    assertThat(readEvents(layout.replace("@", EVENT).getBytes(UTF_8)))
+        .containsExactly(EVENT, EVENT);
   }
 
   @Test
   void copiesEventsAcrossTheParsersBuffers() throws IOException {
-    assertThat(readEvents(("\uFEFF" + (EVENT + "\r\n").repeat(5000)).getBytes(UTF_8))).isEqualTo(Collections.nCopies(5000, EVENT));
+    assertThat(readEvents(("\uFEFF" + (EVENT + "\r\n").repeat(5000)).getBytes(UTF_8)))
+        .isEqualTo(Collections.nCopies(5000, EVENT));
   }
 
   @ParameterizedTest
@@ -53,13 +64,16 @@ class EventFileTest {
 
   @Test
   void refusesOtherEncodings() {
-    assertThatThrownBy(() -> readEvents(EVENT.getBytes(UTF_16))).hasMessageContaining("Save it as UTF-8");
-    assertThatThrownBy(() -> readEvents(EVENT.getBytes(ISO_8859_1))).hasMessageContainingAll("line 1", "UTF-8");
+    assertThatThrownBy(() -> readEvents(EVENT.getBytes(UTF_16)))
+        .hasMessageContaining("Save it as UTF-8");
+    assertThatThrownBy(() -> readEvents(EVENT.getBytes(ISO_8859_1)))
+        .hasMessageContainingAll("line 1", "UTF-8");
   }
 
   private List<String> readEvents(byte[] content) throws IOException {
     List<String> events = new ArrayList<>();
-    try (var file = new EventFile(Files.write(directory.resolve("input"), content), "events.json")) {
+    try (var file =
+        new EventFile(Files.write(directory.resolve("input"), content), "events.json")) {
       for (var entry = file.readEntry(); entry != null; entry = file.readEntry()) {
         file.validateEntry("stream", entry);
         events.add(entry.toEvent().toString());

@@ -33,7 +33,8 @@ class OperatorCommandsIT {
 
   private final PortRange ports = PortRange.findFreeRange();
   private final List<Process> processes = new ArrayList<>();
-  private final List<String> urls = IntStream.range(0, 3).mapToObj(i -> "https://127.0.0.1:" + ports.getHttpPort(i)).toList();
+  private final List<String> urls =
+      IntStream.range(0, 3).mapToObj(i -> "https://127.0.0.1:" + ports.getHttpPort(i)).toList();
   private Path directory;
   private HttpServer provider;
 
@@ -41,11 +42,13 @@ class OperatorCommandsIT {
   void startCluster(@TempDir Path temporaryDirectory) throws Exception {
     directory = temporaryDirectory;
     provider = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    provider.createContext("/", exchange -> {
-      exchange.getRequestBody().readAllBytes();
-      exchange.sendResponseHeaders(500, -1);
-      exchange.close();
-    });
+    provider.createContext(
+        "/",
+        exchange -> {
+          exchange.getRequestBody().readAllBytes();
+          exchange.sendResponseHeaders(500, -1);
+          exchange.close();
+        });
     provider.start();
     writeFile(
         "providers.yaml",
@@ -55,7 +58,9 @@ class OperatorCommandsIT {
     runCommand("certificates --output tls node-0=127.0.0.1 node-1=127.0.0.1,localhost");
     runCommand("certificates --output tls node-2=127.0.0.1");
     String peers =
-        IntStream.range(0, 3).mapToObj(i -> "node-" + i + "=127.0.0.1:" + ports.getPeerPort(i)).collect(Collectors.joining(","));
+        IntStream.range(0, 3)
+            .mapToObj(i -> "node-" + i + "=127.0.0.1:" + ports.getPeerPort(i))
+            .collect(Collectors.joining(","));
     for (int index = 0; index < 3; index++) {
       startProcess(
           "node --id node-%d --data data-%d --listen 127.0.0.1:%d --peers %s --token-file token --config providers.yaml --partitions 3 --threads 2 --tls tls"
@@ -63,8 +68,12 @@ class OperatorCommandsIT {
     }
     waitForOutput("cluster status", "3 of 3 available");
     writeFile("worker-token", runCommand("tokens create worker --scopes worker"));
-    Files.copy(ProcessSpec.getHome().resolve("examples/surety-examples.jar"), directory.resolve("examples.jar"));
-    startProcess("worker --token-file worker-token --ca-file tls/ca.pem --processors examples.jar --nodes " + String.join(",", urls));
+    Files.copy(
+        ProcessSpec.getHome().resolve("examples/surety-examples.jar"),
+        directory.resolve("examples.jar"));
+    startProcess(
+        "worker --token-file worker-token --ca-file tls/ca.pem --processors examples.jar --nodes "
+            + String.join(",", urls));
   }
 
   @AfterAll
@@ -77,16 +86,28 @@ class OperatorCommandsIT {
 
   @Test
   void appendsAFileOnceAndPrintsItSafely() throws Exception {
-    writeFile("events.jsonl", "\uFEFF{\"id\":\"a\\u001b[2J\\n\",\"type\":\"t\",\"data\":\"é\u009b\"}\r\n\r\n{\"id\":\"b\",\"type\":\"t\",\"data\":1.10}\r\n");
-    assertThat(runCommand("append file events.jsonl")).isEqualTo("Stored 2 events at offsets 0 to 1\n");
-    assertThat(runCommand("append file --json", "events.jsonl").output).isEqualTo("{\"event_count\":2,\"first_offset\":0,\"last_offset\":1}\n");
-    assertThat(runCommand("read file")).hasLineCount(3).contains("a\\u001b[2J\\u000a", "\"é\\u009b\"").doesNotContain("\u001b", "\u009b");
-    assertThat(runCommand("tail file --from -1 --limit 1 --json")).hasLineCount(1).contains("\"data\":1.10}");
+    writeFile(
+        "events.jsonl",
+        "\uFEFF{\"id\":\"a\\u001b[2J\\n\",\"type\":\"t\",\"data\":\"é\u009b\"}\r\n\r\n{\"id\":\"b\",\"type\":\"t\",\"data\":1.10}\r\n");
+    assertThat(runCommand("append file events.jsonl"))
+        .isEqualTo("Stored 2 events at offsets 0 to 1\n");
+    assertThat(runCommand("append file --json", "events.jsonl").output)
+        .isEqualTo("{\"event_count\":2,\"first_offset\":0,\"last_offset\":1}\n");
+    assertThat(runCommand("read file"))
+        .hasLineCount(3)
+        .contains("a\\u001b[2J\\u000a", "\"é\\u009b\"")
+        .doesNotContain("\u001b", "\u009b");
+    assertThat(runCommand("tail file --from -1 --limit 1 --json"))
+        .hasLineCount(1)
+        .contains("\"data\":1.10}");
   }
 
   @Test
   void storesNothingOfAFileWithABadLine() throws Exception {
-    String valid = IntStream.range(0, 5000).mapToObj(i -> "{\"id\":\"" + i + "\",\"type\":\"t\"}\n").collect(Collectors.joining());
+    String valid =
+        IntStream.range(0, 5000)
+            .mapToObj(i -> "{\"id\":\"" + i + "\",\"type\":\"t\"}\n")
+            .collect(Collectors.joining());
     writeFile("bad.jsonl", valid + "{\"id\":\"x\"}\n");
     assertFailure("append bad bad.jsonl", "bad.jsonl, line 5001: type: is required");
     assertThat(runCommand("read bad")).isEmpty();
@@ -94,15 +115,22 @@ class OperatorCommandsIT {
 
   @Test
   void explainsAndResolvesADoubt() throws Exception {
-    writeFile("charge.json", "{\"id\":\"1\",\"type\":\"charge.requested\",\"data\":{\"target\":\"c\",\"amount_cents\":1,\"currency\":\"usd\"}}");
+    writeFile(
+        "charge.json",
+        "{\"id\":\"1\",\"type\":\"charge.requested\",\"data\":{\"target\":\"c\",\"amount_cents\":1,\"currency\":\"usd\"}}");
     runCommand("append doubt charge.json");
     String line = waitForOutput("obligations list --state in_doubt --json", "obligation_id");
     String id = new ObjectMapper().readTree(line).get("obligation_id").asText();
-    assertThat(runCommand("obligations explain " + id)).contains("in_doubt", "may have taken effect");
+    assertThat(runCommand("obligations explain " + id))
+        .contains("in_doubt", "may have taken effect");
     assertFailure("obligations cancel " + id, "Too late to cancel");
 
     writeFile("oncall-token", runCommand("tokens create oncall --scopes admin"));
-    assertThat(runCommand("obligations resolve " + id + " --fulfilled --comment checked --token-file oncall-token"))
+    assertThat(
+            runCommand(
+                "obligations resolve "
+                    + id
+                    + " --fulfilled --comment checked --token-file oncall-token"))
         .containsPattern("State: +fulfilled")
         .containsPattern("Decided by: +oncall");
     assertThat(runCommand("providers limit payments --rate 5/s")).contains("5/s");
@@ -114,7 +142,8 @@ class OperatorCommandsIT {
     writeFile("broken.json", "{\"id\":\"1\",\"type\":\"charge.requested\",\"data\":{}}");
     runCommand("append parked broken.json");
     waitForOutput("processors failures --json", "\"parked\":true");
-    assertThat(runCommand("processors skip parked charge --offset 0")).containsPattern("charge +\\d+ +0 +- ");
+    assertThat(runCommand("processors skip parked charge --offset 0"))
+        .containsPattern("charge +\\d+ +0 +- ");
     assertThat(runCommand("processors failures")).isEmpty();
   }
 
@@ -122,14 +151,21 @@ class OperatorCommandsIT {
   void refusesWhatIsNotSecure() throws Exception {
     runCommand("certificates --output other node-0=127.0.0.1");
     assertFailure("cluster status --timeout 0s --ca-file other/ca.pem", "TLS handshake failed");
-    assertFailure("cluster status --timeout 0s --nodes " + urls.getFirst().replace("127.0.0.1", "localhost"), "TLS handshake failed");
+    assertFailure(
+        "cluster status --timeout 0s --nodes " + urls.getFirst().replace("127.0.0.1", "localhost"),
+        "TLS handshake failed");
     assertFailure("cluster status --token-file worker-token", "lacks the scope \"read\"");
     assertFailure("certificates --output tls node-0=127.0.0.1", "--renew");
-    assertThat(Files.getPosixFilePermissions(directory.resolve("tls/ca-key.pem"))).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    assertThat(Files.getPosixFilePermissions(directory.resolve("tls/ca-key.pem")))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     String node = "node --id x --data unused --token-file token ";
-    assertFailure(node + "--listen 0.0.0.0:" + ports.getSparePort(0), "--listen: 0.0.0.0 is not a loopback address");
     assertFailure(
-        node + "--listen 127.0.0.1:%d --peers x=0.0.0.0:%d".formatted(ports.getSparePort(0), ports.getSparePort(1)),
+        node + "--listen 0.0.0.0:" + ports.getSparePort(0),
+        "--listen: 0.0.0.0 is not a loopback address");
+    assertFailure(
+        node
+            + "--listen 127.0.0.1:%d --peers x=0.0.0.0:%d"
+                .formatted(ports.getSparePort(0), ports.getSparePort(1)),
         "--peer-listen: 0.0.0.0 is not a loopback address");
   }
 
@@ -150,7 +186,8 @@ class OperatorCommandsIT {
 
   private void startProcess(String arguments) throws IOException {
     Path log = directory.resolve("process-" + processes.size() + ".log");
-    processes.add(createBuilder(arguments).redirectErrorStream(true).redirectOutput(log.toFile()).start());
+    processes.add(
+        createBuilder(arguments).redirectErrorStream(true).redirectOutput(log.toFile()).start());
   }
 
   private Result runCommand(String arguments, String inputFile) throws Exception {
@@ -164,7 +201,8 @@ class OperatorCommandsIT {
             .start();
     processes.add(process);
     assertThat(process.waitFor(120, TimeUnit.SECONDS)).as(arguments).isTrue();
-    return new Result(process.exitValue(), Files.readString(output, UTF_8), Files.readString(errors, UTF_8));
+    return new Result(
+        process.exitValue(), Files.readString(output, UTF_8), Files.readString(errors, UTF_8));
   }
 
   private String runCommand(String arguments) throws Exception {

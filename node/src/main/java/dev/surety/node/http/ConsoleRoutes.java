@@ -11,11 +11,14 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the web console's files. They hold no data: the page asks for a token and calls the API. */
+/**
+ * Serves the web console's files. They hold no data: the page asks for a token and calls the API.
+ */
 final class ConsoleRoutes {
   private static final Pattern FILE_NAME = Pattern.compile("[a-z-]{1,40}\\.(html|js|css|svg)");
   private static final Map<String, String> MEDIA_TYPES =
-      Map.of("html", "text/html", "js", "text/javascript", "css", "text/css", "svg", "image/svg+xml");
+      Map.of(
+          "html", "text/html", "js", "text/javascript", "css", "text/css", "svg", "image/svg+xml");
 
   /** Trusted Types make every DOM call that parses a string as HTML throw. */
   private static final String SECURITY_POLICY =
@@ -37,7 +40,8 @@ final class ConsoleRoutes {
 
   private void sendFile(Exchange exchange, String name) {
     Matcher matcher = FILE_NAME.matcher(name);
-    Buffer content = matcher.matches() ? files.computeIfAbsent(name, ConsoleRoutes::readFile) : null;
+    Buffer content =
+        matcher.matches() ? files.computeIfAbsent(name, ConsoleRoutes::readFile) : null;
     if (content == null) {
       throw new ApiException(404, "file: the console has no such file");
     }

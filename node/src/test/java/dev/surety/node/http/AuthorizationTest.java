@@ -60,7 +60,8 @@ class AuthorizationTest extends NodeTestBase {
   @Test
   void servesOnlyTheConsolesOwnFilesWithoutAToken() throws Exception {
     try (Socket page = api.withToken("").openSocket("GET /console")) {
-      assertThat(ApiCaller.readUntil(page, "</html>")).contains("content-security-policy: default-src 'none'");
+      assertThat(ApiCaller.readUntil(page, "</html>"))
+          .contains("content-security-policy: default-src 'none'");
     }
     for (String name : List.of("missing.js", "..%2Flogback.xml", "%2E%2E")) {
       api.withToken("").get("/console/" + name).problem(404);
@@ -183,7 +184,9 @@ class AuthorizationTest extends NodeTestBase {
     try (ApiServer server =
         node.startServer(ApiOptions.Capacity.DEFAULT, (request, real) -> real.get())) {
       // The console's files are public, and are not part of the API.
-      return server.listRoutes().stream().filter(route -> !route.template().startsWith("/console")).toList();
+      return server.listRoutes().stream()
+          .filter(route -> !route.template().startsWith("/console"))
+          .toList();
     }
   }
 

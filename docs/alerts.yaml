@@ -1,0 +1,52 @@
+# Example Prometheus rules. monitoring.md describes the metrics, and cli.md the commands.
+groups:
+  - name: surety
+    rules:
+      - alert: SuretyOutcomeUnknown
+        expr: max by (provider) (surety_provider_outcome_unknown) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.provider }} has unknown outcomes. Run: surety obligations list --state outcome_unknown"
+      - alert: SuretyProcessorParked
+        expr: max(surety_parked_hosts) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A processor is parked at an event. Run: surety processors failures"
+      - alert: SuretyPartitionUnavailable
+        expr: min(surety_unavailable_partitions) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Some streams refuse appends. Run: surety cluster status"
+      - alert: SuretyNoWorker
+        expr: max(surety_node_workers) == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: No worker is connected, so no event is processed.
+      - alert: SuretyProviderFailing
+        expr: max by (provider) (surety_provider_breaker_open + surety_provider_misconfigured_accounts) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.provider }} is down or rejects its credentials. Run: surety providers list"
+      - alert: SuretyNodeDown
+        expr: up{job="surety"} == 0 or surety_node_ready == 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down or not ready."
+      - alert: SuretyBacklogSlow
+        expr: |
+          max by (provider) (min_over_time(surety_provider_open[10m]))
+            > 600 * max by (provider) (
+              rate(surety_provider_fulfilled_total[10m]) + rate(surety_provider_failed_total[10m]))
+        labels: {severity: warning}
+        annotations:
+          summary: "The backlog of {{ $labels.provider }} needs more than 10 minutes at the current rate."
+      - alert: SuretyRequestsRefused
+        expr: sum(rate(surety_http_requests_seconds_count{route=~"/v1/.*", status=~"429|5.."}[5m])) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Nodes refuse more than one request a second.
