@@ -124,7 +124,6 @@ public final class Node implements AutoCloseable {
     return Vertx.vertx(
         new VertxOptions()
             .setEventLoopPoolSize(eventLoopCount)
-            .setPreferNativeTransport(true)
             .setMaxEventLoopExecuteTime(TimeUnit.SECONDS.toNanos(5))
             .setFileSystemOptions(
                 new FileSystemOptions()
