@@ -59,6 +59,7 @@ public final class RocksResources implements AutoCloseable {
             .setStatsDumpPeriodSec(0)
             .setStatsPersistPeriodSec(0);
     // Records are written once, all over the key space: tiered compaction rewrites them least.
+    // LZ4 saves as much CPU in writing as it costs. See journal/storage.md.
     recordOptions =
         createFamilyOptions()
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
@@ -66,7 +67,7 @@ public final class RocksResources implements AutoCloseable {
             .setLevel0SlowdownWritesTrigger(32)
             .setLevel0StopWritesTrigger(48)
             .setTargetFileSizeBase(128L << 20)
-            .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION);
+            .setCompressionType(CompressionType.LZ4_COMPRESSION);
     // Indexes are small queues: leveled compaction drops their tombstones soon.
     indexOptions =
         createFamilyOptions()
