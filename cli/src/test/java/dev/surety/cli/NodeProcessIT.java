@@ -93,7 +93,8 @@ class NodeProcessIT {
   }
 
   private static long countFulfilled(LocalCluster cluster) {
-    List<JsonNode> counts = cluster.getClient().getJson("/v1/providers").findValues("fulfilled_count");
+    List<JsonNode> counts =
+        cluster.getClient().getJson("/v1/providers").findValues("fulfilled_count");
     return counts.stream().mapToLong(JsonNode::asLong).sum();
   }
 }

@@ -3,7 +3,7 @@ package dev.surety.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.surety.node.storage.DurableFiles;
+import dev.surety.node.storage.StorageFiles;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.ReplicaStatus;
@@ -70,7 +70,7 @@ class NodeRestartTest {
       cluster.appendEvents(id, 40);
       cluster.stopNode(id);
       cluster.appendEvents(id.equals("a") ? "b" : "a", 12);
-      DurableFiles.deleteDirectory(cluster.getDataDirectory(id));
+      StorageFiles.deleteDirectory(cluster.getDataDirectory(id));
       cluster.startNode(id);
       cluster.waitUntilReady();
     }
@@ -112,7 +112,7 @@ class NodeRestartTest {
     Path foreign = Files.move(cluster.getDataDirectory("c"), directory.resolve("foreign"));
     cluster.startCluster("a", "b", "c");
     cluster.stopNode("c");
-    DurableFiles.deleteDirectory(cluster.getDataDirectory("c"));
+    StorageFiles.deleteDirectory(cluster.getDataDirectory("c"));
     Files.move(foreign, cluster.getDataDirectory("c"));
 
     cluster.startNode("c");
@@ -132,7 +132,7 @@ class NodeRestartTest {
     cluster.stopNode("b");
     cluster.appendEvents("a", 12);
     cluster.stopAll();
-    DurableFiles.deleteDirectory(cluster.getDataDirectory("c"));
+    StorageFiles.deleteDirectory(cluster.getDataDirectory("c"));
 
     cluster.startNode("a", configOption, "--force-recovery=a");
     cluster.waitUntilReady();
@@ -149,7 +149,7 @@ class NodeRestartTest {
     cluster.stopNode("a");
     assertThatThrownBy(() -> cluster.startNode("a", "--force-recovery=a"))
         .hasMessageContaining("start without --force-recovery");
-    DurableFiles.deleteDirectory(cluster.getDataDirectory("b"));
+    StorageFiles.deleteDirectory(cluster.getDataDirectory("b"));
     for (String id : List.of("a", "b", "c")) {
       cluster.startNode(id, configOption);
     }

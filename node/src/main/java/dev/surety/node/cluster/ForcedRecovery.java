@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.metadata.MetadataRules;
-import dev.surety.node.storage.DurableFiles;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.NodeStatus;
 import dev.surety.protocol.RecordRecovery;
+import dev.surety.raft.wal.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,7 +77,7 @@ record ForcedRecovery(
     }
     MetadataCommand command = createCommand(current, recoveryCount);
     if (!Files.exists(markerFile)) {
-      DurableFiles.replaceFile(markerFile, STARTED.getBytes(UTF_8));
+      DurableFiles.writeFile(markerFile, STARTED.getBytes(UTF_8));
     }
     ClusterMetadata planned = MetadataRules.applyCommand(current, command).getMetadata();
     replicas.forceReplicas(planned, List.of(Groups.METADATA));
@@ -86,7 +86,7 @@ record ForcedRecovery(
       return "The forced recovery waits for the metadata group";
     }
     replicas.forceReplicas(current, Groups.listGroups(current));
-    DurableFiles.replaceFile(markerFile, FINISHED.getBytes(UTF_8));
+    DurableFiles.writeFile(markerFile, FINISHED.getBytes(UTF_8));
     LOG.atWarn()
         .addKeyValue("recovery_count", recoveryCount)
         .log("Forced recovery finished; every provider is paused until an operator resumes it");

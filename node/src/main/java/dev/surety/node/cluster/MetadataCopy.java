@@ -2,7 +2,7 @@ package dev.surety.node.cluster;
 
 import dev.surety.node.FailureHandler;
 import dev.surety.node.storage.CorruptStateException;
-import dev.surety.node.storage.DurableFiles;
+import dev.surety.node.storage.StorageFiles;
 import dev.surety.protocol.ClusterMetadata;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -85,7 +85,7 @@ final class MetadataCopy implements AutoCloseable {
     }
     try {
       checkRecoveryCount(next);
-      DurableFiles.writeMessage(file, next);
+      StorageFiles.writeMessage(file, next);
       published = next;
       listeners.forEach(listener -> listener.accept(next));
     } catch (IOException | RuntimeException e) {
@@ -108,7 +108,7 @@ final class MetadataCopy implements AutoCloseable {
   private static ClusterMetadata readFile(Path file) throws IOException {
     try {
       if (Files.exists(file)) {
-        return DurableFiles.readMessage(file, ClusterMetadata.parser());
+        return StorageFiles.readMessage(file, ClusterMetadata.parser());
       }
     } catch (CorruptStateException e) {
       LOG.atWarn().addKeyValue("cause", e.getMessage()).log("Fetching the metadata again");

@@ -3,7 +3,7 @@ package dev.surety.node.cluster;
 import dev.surety.core.metadata.MetadataRules;
 import dev.surety.node.Messages;
 import dev.surety.node.Replica;
-import dev.surety.node.storage.DurableFiles;
+import dev.surety.node.storage.StorageFiles;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.MetadataCommand;
@@ -134,7 +134,7 @@ final class MetadataReplica implements Replica {
     }
     try {
       Files.createDirectories(directory);
-      DurableFiles.writeMessage(directory.resolve(SNAPSHOT_FILE), snapshot);
+      StorageFiles.writeMessage(directory.resolve(SNAPSHOT_FILE), snapshot);
       return CompletableFuture.completedFuture(null);
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
@@ -145,7 +145,7 @@ final class MetadataReplica implements Replica {
   public void loadSnapshot(Path directory, long index) throws IOException {
     try {
       Path file = directory.resolve(SNAPSHOT_FILE);
-      setState(DurableFiles.readMessage(file, MetadataResponse.parser()).getMetadata(), index);
+      setState(StorageFiles.readMessage(file, MetadataResponse.parser()).getMetadata(), index);
     } catch (IOException | RuntimeException e) {
       onFailure(e);
       throw e;

@@ -7,6 +7,7 @@ import dev.surety.node.storage.CorruptStateException;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.Placement;
 import dev.surety.protocol.ReplicaStatus;
+import dev.surety.raft.CorruptLogException;
 import dev.surety.raft.RaftNode;
 import dev.surety.raft.ReplicatedLog;
 import java.io.IOException;
@@ -111,6 +112,10 @@ final class ReplicaSet implements AutoCloseable {
     }
     var entry = new Entry(group);
     try {
+      if (forced) {
+        // A state that is ahead of the recovered log would skip new entries. The log rebuilds it.
+        entry.replica.removeState(/* corrupt= */ !isStored(group));
+      }
       if (entry.replica.openState() && !isStored(group)) {
         throw new CorruptStateException("The state of " + entry.name + " has no Raft log", null);
       }
@@ -193,7 +198,7 @@ final class ReplicaSet implements AutoCloseable {
     @Override
     public void onReplicaFailure(Throwable cause) {
       for (Throwable each = cause; each != null; each = each.getCause()) {
-        if (each instanceof CorruptStateException) {
+        if (each instanceof CorruptStateException || each instanceof CorruptLogException) {
           corruption = each;
         }
       }

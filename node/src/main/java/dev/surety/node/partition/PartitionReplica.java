@@ -4,10 +4,10 @@ import dev.surety.core.Partition;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.node.Messages;
 import dev.surety.node.Replica;
-import dev.surety.node.storage.DurableFiles;
 import dev.surety.node.storage.RocksResources;
 import dev.surety.node.storage.RocksStore;
 import dev.surety.node.storage.SnapshotFiles;
+import dev.surety.node.storage.StorageFiles;
 import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.ReplicaStatus;
 import dev.surety.raft.ReplicatedLog;
@@ -103,7 +103,7 @@ final class PartitionReplica implements Replica {
     if (corrupt) {
       RocksStore.setAside(directory);
     } else {
-      DurableFiles.deleteDirectory(directory);
+      StorageFiles.deleteDirectory(directory);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.surety.node.storage;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.surety.raft.wal.DurableFiles;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.channels.FileChannel;
@@ -21,7 +22,7 @@ public final class DataDirectory implements AutoCloseable {
 
   /** What a new directory may have: a mount point's entry, and leftovers of a first start. */
   private static final Set<String> IGNORED_NAMES =
-      Set.of("lost+found", LOCK_FILE, IDENTITY_FILE + ".new");
+      Set.of("lost+found", LOCK_FILE, IDENTITY_FILE + ".tmp");
 
   private final Path root;
   private final FileChannel lockChannel;
@@ -35,7 +36,7 @@ public final class DataDirectory implements AutoCloseable {
   public static DataDirectory open(Path path, String nodeId) throws IOException {
     Path root = path.toAbsolutePath();
     try {
-      Files.createDirectories(root);
+      DurableFiles.createDirectories(root);
       checkContents(root);
       FileChannel channel =
           FileChannel.open(
@@ -85,7 +86,7 @@ public final class DataDirectory implements AutoCloseable {
     if (Files.exists(root.resolve(IDENTITY_FILE))) {
       return;
     }
-    for (Path file : DurableFiles.listFiles(root)) {
+    for (Path file : DurableFiles.listDirectory(root)) {
       if (!IGNORED_NAMES.contains(file.getFileName().toString())) {
         throw new IOException(
             "The data directory %s contains %s but no %s, so it is not a node's; use an empty one"
@@ -109,8 +110,7 @@ public final class DataDirectory implements AutoCloseable {
     Path file = root.resolve(IDENTITY_FILE);
     if (!Files.exists(file)) {
       String content = "format_version=" + FORMAT_VERSION + "\nnode_id=" + nodeId + "\n";
-      DurableFiles.replaceFile(file, content.getBytes(ISO_8859_1));
-      DurableFiles.syncPath(root.resolveSibling("."));
+      DurableFiles.writeFile(file, content.getBytes(ISO_8859_1));
       return;
     }
     var identity = new Properties();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.surety.core.store.BaseStore;
 import dev.surety.core.store.ChangeSet;
+import dev.surety.raft.wal.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -122,8 +123,8 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   public CompletableFuture<Void> saveSnapshot(Path snapshotDirectory, long appliedIndex) {
     return enqueueTask(
         () -> {
-          Path checkpointDirectory = DurableFiles.addSuffix(directory, ".checkpoint");
-          DurableFiles.deleteDirectory(checkpointDirectory);
+          Path checkpointDirectory = StorageFiles.addSuffix(directory, ".checkpoint");
+          StorageFiles.deleteDirectory(checkpointDirectory);
           try (Checkpoint checkpoint = Checkpoint.create(database)) {
             checkpoint.createCheckpoint(checkpointDirectory.toString());
           }
@@ -158,10 +159,10 @@ public final class RocksStore implements BaseStore, AutoCloseable {
    * Renames the closed database in {@code directory}, in place of any that was set aside before.
    */
   public static void setAside(Path directory) throws IOException {
-    Path target = DurableFiles.addSuffix(directory, ".corrupt");
+    Path target = StorageFiles.addSuffix(directory, ".corrupt");
     if (Files.exists(directory)) {
-      DurableFiles.deleteDirectory(target);
-      DurableFiles.renamePath(directory, target);
+      StorageFiles.deleteDirectory(target);
+      DurableFiles.movePath(directory, target);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.surety.node.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.surety.raft.wal.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +15,7 @@ public final class SnapshotFiles {
 
   /** Returns the index of the last command batch that the snapshot includes. */
   public static long readAppliedIndex(Path snapshotDirectory) throws IOException {
-    for (Path file : DurableFiles.listFiles(snapshotDirectory)) {
+    for (Path file : DurableFiles.listDirectory(snapshotDirectory)) {
       String name = file.getFileName().toString();
       if (name.startsWith(APPLIED_INDEX_PREFIX)) {
         return Long.parseLong(name.substring(APPLIED_INDEX_PREFIX.length()));
@@ -26,10 +27,10 @@ public final class SnapshotFiles {
   /** Replaces the closed database in {@code storeDirectory}. A crash leaves the old one or none. */
   public static void installSnapshot(Path snapshotDirectory, Path storeDirectory)
       throws IOException {
-    Path staging = DurableFiles.addSuffix(storeDirectory, ".new");
-    DurableFiles.deleteDirectory(staging);
+    Path staging = StorageFiles.addSuffix(storeDirectory, ".new");
+    StorageFiles.deleteDirectory(staging);
     Files.createDirectories(staging);
-    for (Path file : DurableFiles.listFiles(snapshotDirectory)) {
+    for (Path file : DurableFiles.listDirectory(snapshotDirectory)) {
       String name = file.getFileName().toString();
       if (name.endsWith(".sst")) {
         Files.createLink(staging.resolve(name), file);
@@ -41,15 +42,15 @@ public final class SnapshotFiles {
       throw new CorruptStateException(snapshotDirectory + " has no CURRENT file", null);
     }
     DurableFiles.syncPath(staging);
-    DurableFiles.deleteDirectory(storeDirectory);
-    DurableFiles.renamePath(staging, storeDirectory);
+    StorageFiles.deleteDirectory(storeDirectory);
+    DurableFiles.movePath(staging, storeDirectory);
   }
 
   /** Moves a checkpoint's files, which RocksDB has synced, into {@code snapshotDirectory}. */
   static void publishCheckpoint(Path checkpointDirectory, Path snapshotDirectory, long appliedIndex)
       throws IOException {
     Files.createDirectories(snapshotDirectory);
-    for (Path file : DurableFiles.listFiles(checkpointDirectory)) {
+    for (Path file : DurableFiles.listDirectory(checkpointDirectory)) {
       if (file.toString().endsWith(".log")) {
         Files.delete(file); // RocksDB's write-ahead log is empty.
       } else {
@@ -57,7 +58,7 @@ public final class SnapshotFiles {
       }
     }
     Files.delete(checkpointDirectory);
-    DurableFiles.replaceFile(
+    DurableFiles.writeFile(
         snapshotDirectory.resolve(APPLIED_INDEX_PREFIX + appliedIndex),
         (appliedIndex + "\n").getBytes(UTF_8));
   }

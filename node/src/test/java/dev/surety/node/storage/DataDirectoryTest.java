@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.surety.protocol.OffsetValue;
+import dev.surety.raft.wal.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,20 +41,20 @@ class DataDirectoryTest {
   void leavesADirectoryWithOtherFilesUntouched() throws IOException {
     Path file = Files.writeString(root.resolve("notes.txt"), "text");
     assertThatThrownBy(() -> DataDirectory.open(root, "a")).hasMessageContaining("notes.txt");
-    assertThat(DurableFiles.listFiles(root)).containsExactly(file);
+    assertThat(DurableFiles.listDirectory(root)).containsExactly(file);
   }
 
   @Test
   void detectsACorruptMessageFile() throws IOException {
     Path file = root.resolve("message");
     OffsetValue message = OffsetValue.newBuilder().setOffset(7).build();
-    DurableFiles.writeMessage(file, message);
-    assertThat(DurableFiles.readMessage(file, OffsetValue.parser())).isEqualTo(message);
+    StorageFiles.writeMessage(file, message);
+    assertThat(StorageFiles.readMessage(file, OffsetValue.parser())).isEqualTo(message);
 
     byte[] content = Files.readAllBytes(file);
     content[content.length - 1] ^= 1;
     Files.write(file, content);
-    assertThatThrownBy(() -> DurableFiles.readMessage(file, OffsetValue.parser()))
+    assertThatThrownBy(() -> StorageFiles.readMessage(file, OffsetValue.parser()))
         .isInstanceOf(CorruptStateException.class);
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.surety.core.store.BufferedStore;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.OffsetValue;
+import dev.surety.raft.wal.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,7 +72,7 @@ class RocksStoreTest {
       writeKeys(store, "R1");
     }
     Path file =
-        DurableFiles.listFiles(directory.resolve("live")).stream()
+        DurableFiles.listDirectory(directory.resolve("live")).stream()
             .filter(each -> each.toString().endsWith(".sst"))
             .findAny()
             .orElseThrow();

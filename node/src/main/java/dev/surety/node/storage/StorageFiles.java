@@ -1,0 +1,53 @@
+package dev.surety.node.storage;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import dev.surety.raft.wal.DurableFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+
+/** Files with a checksum, and directories that are deleted atomically. */
+public final class StorageFiles {
+  private StorageFiles() {}
+
+  /** Writes {@code message} behind its CRC-32C. */
+  public static void writeMessage(Path file, MessageLite message) throws IOException {
+    byte[] bytes = message.toByteArray();
+    ByteBuffer content = ByteBuffer.allocate(Integer.BYTES + bytes.length);
+    DurableFiles.writeFile(
+        file, content.putInt(computeChecksum(ByteBuffer.wrap(bytes))).put(bytes).array());
+  }
+
+  /** Throws {@link CorruptStateException} if the checksum does not match. */
+  public static <T> T readMessage(Path file, Parser<T> parser) throws IOException {
+    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
+    if (content.remaining() <= Integer.BYTES
+        || content.getInt() != computeChecksum(content.duplicate())) {
+      throw new CorruptStateException("The checksum of " + file + " does not match", null);
+    }
+    return parser.parseFrom(content);
+  }
+
+  /** Renames {@code directory} first, so that a crash leaves all of it or none. */
+  public static void deleteDirectory(Path directory) throws IOException {
+    Path deleted = addSuffix(directory, ".deleted");
+    DurableFiles.deleteRecursively(deleted);
+    if (Files.exists(directory)) {
+      DurableFiles.movePath(directory, deleted);
+      DurableFiles.deleteRecursively(deleted);
+    }
+  }
+
+  static Path addSuffix(Path path, String suffix) {
+    return path.resolveSibling(path.getFileName() + suffix);
+  }
+
+  private static int computeChecksum(ByteBuffer bytes) {
+    var checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
+  }
+}
