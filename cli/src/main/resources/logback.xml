@@ -7,7 +7,7 @@
     </encoder>
   </appender>
   <logger name="dev.surety" level="${SURETY_LOG_LEVEL:-INFO}"/>
-  <logger name="com.alipay" level="${SURETY_RAFT_LOG_LEVEL:-OFF}"/>
+  <logger name="com.alipay" level="${SURETY_RAFT_LOG_LEVEL:-ERROR}"/>
   <root level="WARN">
     <appender-ref ref="text"/>
   </root>

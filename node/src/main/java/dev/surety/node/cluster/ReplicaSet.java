@@ -12,6 +12,7 @@ import dev.surety.raft.RaftNode;
 import dev.surety.raft.ReplicatedLog;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +39,9 @@ final class ReplicaSet implements AutoCloseable {
   private final Runnable onStatusChange;
   private final FailureHandler failures;
   private final Map<Integer, Entry> entries = new ConcurrentSkipListMap<>();
+
+  /** The groups whose state was rebuilt from the log that they have now. */
+  private final Set<Integer> rebuiltGroups = new HashSet<>();
 
   ReplicaSet(
       String nodeId,
@@ -117,7 +121,7 @@ final class ReplicaSet implements AutoCloseable {
         entry.replica.removeState(/* corrupt= */ !isStored(group));
       }
       if (entry.replica.openState() && !isStored(group)) {
-        throw new CorruptStateException("The state of " + entry.name + " has no Raft log", null);
+        throw new CorruptLogException("The state of " + entry.name + " has no Raft log");
       }
       ReplicatedLog log =
           forced
@@ -153,10 +157,15 @@ final class ReplicaSet implements AutoCloseable {
     LOG.atInfo().addKeyValue("group", entry.name).log("Deleted a replica that moved away");
   }
 
-  /** The next reconciliation opens it again, empty, and it catches up before it votes. */
+  /**
+   * The next reconciliation opens the replica again with an empty state. The first time, its own
+   * snapshot and log rebuild that. If they fail too, it catches up from the others before it votes.
+   */
   private void discardReplica(Entry entry, Throwable corruption, Placement placement)
       throws IOException {
-    if (placement.getReplicaIdsList().equals(List.of(nodeId))) {
+    boolean keepsLog =
+        corruption instanceof CorruptStateException && rebuiltGroups.add(entry.group);
+    if (!keepsLog && placement.getReplicaIdsList().equals(List.of(nodeId))) {
       throw new IOException(
           "The only replica of %s is corrupt; restore the data directory from a backup: %s"
               .formatted(entry.name, corruption.getMessage()),
@@ -165,10 +174,13 @@ final class ReplicaSet implements AutoCloseable {
     LOG.atError()
         .addKeyValue("group", entry.name)
         .addKeyValue("cause", corruption.getMessage())
-        .log("Rebuilding a corrupt replica from the other nodes");
+        .log("Rebuilding a corrupt replica from {}", keepsLog ? "its log" : "the other nodes");
     entry.closeReplica();
-    raft.discardLog(entry.name);
     entry.replica.removeState(/* corrupt= */ true);
+    if (!keepsLog) {
+      rebuiltGroups.remove(entry.group);
+      raft.discardLog(entry.name);
+    }
   }
 
   private static void runInParallel(List<Runnable> tasks) {

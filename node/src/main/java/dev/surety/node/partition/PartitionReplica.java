@@ -110,6 +110,12 @@ final class PartitionReplica implements Replica {
   @Override
   public void onCommitted(long index, ByteBuffer data, @Nullable Object attachment) {
     if (index <= appliedIndex) {
+      if (attachment != null) {
+        onFailure(
+            new IllegalStateException(
+                "A new entry has index %d, but %s has applied %d"
+                    .formatted(index, directory, appliedIndex)));
+      }
       return;
     }
     int size = Math.min(data.remaining() + ENTRY_OVERHEAD_BYTES, MAX_QUEUED_BYTES);
