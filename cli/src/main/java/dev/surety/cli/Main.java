@@ -9,7 +9,9 @@ import dev.surety.cli.operator.ProvidersCommand;
 import dev.surety.cli.operator.ReadCommand;
 import dev.surety.cli.operator.TailCommand;
 import dev.surety.cli.operator.TokensCommand;
+import dev.surety.harness.bench.BenchCommand;
 import dev.surety.harness.chaos.ChaosCommand;
+import dev.surety.harness.demo.DemoCommand;
 import dev.surety.harness.provider.MockProvidersCommand;
 import dev.surety.node.NodeCommand;
 import java.io.FileDescriptor;
@@ -50,6 +52,8 @@ public final class Main {
     commands.put("providers", ProvidersCommand::new);
     commands.put("processors", ProcessorsCommand::new);
     commands.put("cluster", ClusterCommand::new);
+    commands.put("demo", DemoCommand::new);
+    commands.put("bench", BenchCommand::new);
     commands.put("tokens", TokensCommand::new);
     commands.put("certificates", CertificatesCommand::new);
     commands.put("node", NodeCommand::new);

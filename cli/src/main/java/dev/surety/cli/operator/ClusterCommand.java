@@ -5,6 +5,7 @@ import static dev.surety.cli.operator.Output.createColumn;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.cli.operator.Output.Column;
 import dev.surety.client.AdminClient;
+import dev.surety.harness.cluster.UpCommand;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
@@ -15,6 +16,7 @@ import picocli.CommandLine.Parameters;
 /** Shows a cluster's status, and changes its membership. */
 @Command(
     name = "cluster",
+    subcommands = UpCommand.class,
     description = "Start a local cluster, show its status, or change members.")
 public final class ClusterCommand {
   private static final List<Column<JsonNode>> MEMBER_COLUMNS =

@@ -81,7 +81,7 @@ public final class Checker {
             new StreamCheck.Context(api, sentEvents, effects, findings, options, deadlineNanos);
         if (checkStreams(context, streams)) {
           sentEvents.reportLostEvents();
-          checkProviderLog(providers, effects, findings);
+          checkProviderLog(providers, options.streamPrefix(), effects, findings);
           checkExpiredShare(options, findings);
         }
       }
@@ -118,7 +118,8 @@ public final class Checker {
     return true;
   }
 
-  private static void checkProviderLog(Providers providers, EffectCheck effects, Findings findings)
+  private static void checkProviderLog(
+      Providers providers, String streamPrefix, EffectCheck effects, Findings findings)
       throws IOException {
     Map<String, RateCheck> rates = new HashMap<>();
     providers
@@ -126,7 +127,10 @@ public final class Checker {
         .forEach((name, limit) -> rates.put(name, new RateCheck(name, limit, findings)));
     providers.readLog(
         entry -> {
-          effects.checkEntry(entry);
+          String stream = entry.effect().stream();
+          if (stream.isEmpty() || stream.startsWith(streamPrefix)) {
+            effects.checkEntry(entry);
+          }
           if (entry.isRequest()) {
             findings.addCount("request_count", 1);
             findings.addCount("throttled_count", entry.result() == Result.THROTTLED ? 1 : 0);

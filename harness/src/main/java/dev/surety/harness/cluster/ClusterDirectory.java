@@ -35,6 +35,14 @@ final class ClusterDirectory implements AutoCloseable {
     return root.resolve("cluster.json");
   }
 
+  Path getMockConfigFile() {
+    return root.resolve("providers.yaml");
+  }
+
+  Path getMockRequestLogFile() {
+    return root.resolve("provider-requests.bin");
+  }
+
   Path getLogFile(String processName) {
     return root.resolve("logs").resolve(processName + ".log");
   }

@@ -33,6 +33,7 @@ public final class LocalCluster implements AutoCloseable {
   private final List<ManagedProcess> nodes = new CopyOnWriteArrayList<>();
   private final List<ManagedProcess> workers = new CopyOnWriteArrayList<>();
   private final List<ManagedProcess> auxiliaries = new CopyOnWriteArrayList<>();
+  private final @Nullable MockProcess mocks;
   private boolean closed;
 
   /** Prepares the directory and the commands. Starts nothing. */
@@ -49,6 +50,10 @@ public final class LocalCluster implements AutoCloseable {
     } catch (IOException e) {
       throw new ClusterException("Cannot use the directory " + options.directory() + ": " + e, e);
     }
+    mocks = options.configFile() == null ? new MockProcess(directory, options.ports()) : null;
+    if (mocks != null) {
+      auxiliaries.add(mocks.getProcess());
+    }
     IntStream.range(0, options.nodeCount()).forEach(index -> nodes.add(createNode(index)));
     IntStream.range(0, options.workerCount()).forEach(_ -> addWorker());
   }
@@ -62,6 +67,9 @@ public final class LocalCluster implements AutoCloseable {
         options.ports().requireFree(options.ports().getPeerPort(index));
       }
       Files.deleteIfExists(directory.getManifestFile());
+      if (mocks != null) {
+        mocks.start();
+      }
       getProcesses().stream().filter(it -> !it.isAlive()).forEach(ManagedProcess::start);
       waitUntilReady();
       directory.writePrivateFile(directory.getManifestFile(), buildManifest().toPrettyString());
@@ -88,6 +96,18 @@ public final class LocalCluster implements AutoCloseable {
 
   public ClusterOptions getOptions() {
     return options;
+  }
+
+  /** Returns the mock providers. The options must have no configuration file. */
+  public MockProcess getMocks() {
+    if (mocks == null) {
+      throw new IllegalStateException("A cluster with a configuration file has no mock providers");
+    }
+    return mocks;
+  }
+
+  public Path getTokenFile() {
+    return directory.getTokenFile();
   }
 
   public ClusterClient getClient() {
@@ -210,9 +230,9 @@ public final class LocalCluster implements AutoCloseable {
             .setOption("--peers", formatPeers(options.ports()::getPeerPort))
             .setOption("--token-file", directory.getTokenFile());
     Path configFile = options.configFile();
-    if (configFile != null) {
-      spec.setOption("--config", configFile.toAbsolutePath());
-    }
+    spec.setOption(
+        "--config",
+        configFile == null ? directory.getMockConfigFile() : configFile.toAbsolutePath());
     return createProcess(getNodeId(index), spec);
   }
 
@@ -234,6 +254,9 @@ public final class LocalCluster implements AutoCloseable {
         .putArray("workers")
         .addAll(workers.stream().map(LocalCluster::describeProcess).toList());
     auxiliaries.forEach(process -> manifest.set(process.getName(), describeProcess(process)));
+    if (mocks != null) {
+      manifest.withObject(MockProcess.NAME).put("url", mocks.getUrl().toString());
+    }
     manifest.put("token", client.getToken());
     return manifest.put("token_file", directory.getTokenFile().toString());
   }

@@ -6,7 +6,7 @@ import java.util.random.RandomGenerator;
  * The traffic of a workspace automation platform; docs/performance.md gives its distributions.
  *
  * <p>An event without an effect goes to the relay processor. A relay event that is large enough
- * also replaces its host's 1 KB of state.
+ * also replaces its host's state.
  */
 public record BalsaWorkload(long seed, StreamSet streams, Route route) implements Workload {
   public static final int STREAM_COUNT = 60_000;
@@ -20,7 +20,10 @@ public record BalsaWorkload(long seed, StreamSet streams, Route route) implement
   public enum Route {
     /** The relay alone, so that each stream has one host. */
     RELAY,
-    /** The chat, charge, review and sandbox processors. */
+    /**
+     * The chat, charge, review and sandbox processors. The relay's state is then 1 to 4 KB, because
+     * workers keep, and so evict, only the larger states.
+     */
     TYPED_PROCESSORS
   }
 
@@ -50,7 +53,7 @@ public record BalsaWorkload(long seed, StreamSet streams, Route route) implement
     String stream = streams.sampleName(random);
     int sizeBytes = random.nextInt(MIN_EVENT_BYTES, MAX_EVENT_BYTES + 1);
     if (random.nextBoolean()) {
-      return createRelayEvent(stream, "\"effects\":[]", sizeBytes, random);
+      return createRelayEvent(stream, EventData.NO_EFFECTS, sizeBytes, random);
     }
     Effect effect = sampleEffect(random);
     String target = "target-" + random.nextInt(TARGET_COUNT);
@@ -64,10 +67,12 @@ public record BalsaWorkload(long seed, StreamSet streams, Route route) implement
         stream, effect.eventType, EventData.formatObject(fields, sizeBytes, random));
   }
 
-  private static LoadEvent createRelayEvent(
+  private LoadEvent createRelayEvent(
       String stream, String fields, int sizeBytes, RandomGenerator random) {
     boolean setsState = sizeBytes >= MIN_EVENT_BYTES + EventData.STATE_BYTES;
-    String allFields = setsState ? fields + "," + EventData.formatState(random) : fields;
+    int stateBytes = route == Route.RELAY ? EventData.STATE_BYTES : sizeBytes - MIN_EVENT_BYTES;
+    String allFields =
+        setsState ? fields + "," + EventData.formatState(random, stateBytes) : fields;
     return new LoadEvent(
         stream, EventData.RELAY_TYPE, EventData.formatObject(allFields, sizeBytes, random));
   }

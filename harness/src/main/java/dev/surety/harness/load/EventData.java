@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.util.Base64;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Builds the JSON data of generated events. Every name passed in must need no JSON escaping. */
 public final class EventData {
@@ -13,6 +15,9 @@ public final class EventData {
 
   /** The size of a host's state in the Balsa workload. */
   public static final int STATE_BYTES = 1024;
+
+  /** The field of a relay event that records no obligation. */
+  public static final String NO_EFFECTS = "\"effects\":[]";
 
   private static final String PADDING_FIELD = ",\"padding\":\"";
 
@@ -32,16 +37,19 @@ public final class EventData {
 
   /** Returns the field that makes the relay record one obligation. A ttlMs of 0 is no TTL. */
   public static String formatEffect(String provider, String target, long ttlMs) {
-    return "\"effects\":[{\"provider\":\""
-        + provider
-        + "\","
-        + formatTarget(target, ttlMs)
-        + ",\"payload\":{}}]";
+    return "\"effects\":[" + formatEffectEntry(provider, target, ttlMs) + "]";
   }
 
-  /** Returns the field that makes the relay replace its 1 KB of state. */
-  public static String formatState(RandomGenerator random) {
-    return "\"state\":\"" + createText(random, STATE_BYTES) + "\"";
+  /** Returns the field that makes the relay record obligations, in turn on each of the targets. */
+  public static String formatEffects(String provider, int effectCount, int targetCount) {
+    return IntStream.range(0, effectCount)
+        .mapToObj(index -> formatEffectEntry(provider, "target-" + index % targetCount, 0))
+        .collect(Collectors.joining(",", "\"effects\":[", "]"));
+  }
+
+  /** Returns the field that makes the relay replace its state. */
+  public static String formatState(RandomGenerator random, int sizeBytes) {
+    return "\"state\":\"" + createText(random, sizeBytes) + "\"";
   }
 
   /** Returns a JSON object with the fields, padded with random text to {@code sizeBytes}. */
@@ -52,5 +60,9 @@ public final class EventData {
 
   static String formatTarget(String target, long ttlMs) {
     return "\"target\":\"" + target + (ttlMs == 0 ? "\"" : "\",\"ttl_ms\":" + ttlMs);
+  }
+
+  private static String formatEffectEntry(String provider, String target, long ttlMs) {
+    return "{\"provider\":\"" + provider + "\"," + formatTarget(target, ttlMs) + ",\"payload\":{}}";
   }
 }

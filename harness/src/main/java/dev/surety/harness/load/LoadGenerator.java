@@ -1,6 +1,7 @@
 package dev.surety.harness.load;
 
 import dev.surety.harness.cluster.ClusterClient;
+import dev.surety.harness.provider.WallClock;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -90,7 +91,7 @@ public final class LoadGenerator implements AutoCloseable {
         senders.get(senderIndex).sendEvents(run, firstIndex, count);
       }
       if (count < MAX_HANDOFF_COUNT) {
-        long waitMicros = run.getScheduledMicros(firstIndex + count) - WallClock.getMicros();
+        long waitMicros = run.getScheduledMicros(firstIndex + count) - WallClock.getEpochMicros();
         LockSupport.parkNanos(1000 * Math.max(waitMicros, MIN_PARK_MICROS));
       }
     }

@@ -1,6 +1,8 @@
 package dev.surety.harness.load;
 
+import dev.surety.harness.check.SendLog;
 import dev.surety.harness.cluster.Waits;
+import dev.surety.harness.provider.WallClock;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
@@ -38,7 +40,7 @@ public final class LoadRun {
     intervalMicros = 1e6 / eventsPerSecond;
     acknowledgedMicros = new AtomicLongArray(eventCount);
     offsets = new AtomicLongArray(eventCount);
-    startMicros = WallClock.getMicros();
+    startMicros = WallClock.getEpochMicros();
   }
 
   public String getName() {
@@ -68,6 +70,11 @@ public final class LoadRun {
   /** Returns the number of events that were handed to the senders: indexes 0 to this, exclusive. */
   public int getSentCount() {
     return sentCount;
+  }
+
+  /** Returns the length of the schedule, which only {@link #stop} changes. */
+  public int getEventCount() {
+    return eventCount;
   }
 
   public int getAcknowledgedCount() {
@@ -105,6 +112,17 @@ public final class LoadRun {
     return Map.copyOf(rejections);
   }
 
+  /** Gives the checker every event that was sent. Call it once, after the run has ended. */
+  public void writeTo(SendLog sendLog) {
+    for (int index = 0; index < sentCount; index++) {
+      LoadEvent event = getEvent(index);
+      long offset = getOffset(index);
+      sendLog.record(
+          event.toSentEvent(
+              getEventId(index), getScheduledMicros(index), getAcknowledgedMicros(index), offset));
+    }
+  }
+
   /** Ends the schedule. Events that were already sent are still repeated until acknowledged. */
   public synchronized void stop() {
     eventCount = sentCount;
@@ -126,14 +144,14 @@ public final class LoadRun {
 
   /** Marks at most {@code maxCount} due events as sent, and returns how many. */
   synchronized int takeDueEvents(int maxCount) {
-    int count = Math.clamp(countDue(WallClock.getMicros()) - sentCount, 0, maxCount);
+    int count = Math.clamp(countDue(WallClock.getEpochMicros()) - sentCount, 0, maxCount);
     sentCount += count;
     return count;
   }
 
   void recordAcknowledgement(int index, long offset) {
     offsets.setRelease(index, offset);
-    acknowledgedMicros.setRelease(index, WallClock.getMicros());
+    acknowledgedMicros.setRelease(index, WallClock.getEpochMicros());
     acknowledgedCount.increment();
   }
 

@@ -2,13 +2,15 @@ package dev.surety.harness.load;
 
 import java.util.random.RandomGenerator;
 
-/** Events of 256 bytes, for each of which the relay processor records one obligation. */
+/** Events for the relay processor, padded to 256 bytes. */
 public final class RelayWorkload {
   private static final int EVENT_BYTES = 256;
 
   private RelayWorkload() {}
 
-  /** Each event goes to a stream drawn from {@code streams}, and to one of its targets. */
+  /**
+   * Each event goes to a stream drawn from {@code streams}, with one effect on one of its targets.
+   */
   public static Workload createSampled(
       long seed, StreamSet streams, String provider, int targetCount) {
     return index -> {
@@ -18,14 +20,18 @@ public final class RelayWorkload {
     };
   }
 
-  /** Event i goes to stream i modulo the stream count. It can also set the host's 1 KB of state. */
+  /**
+   * Event i goes to stream i modulo the stream count.
+   *
+   * @param effects the field that lists each event's effects, from {@link EventData}
+   * @param setsState whether each event also replaces its host's 1 KB of state
+   */
   public static Workload createSequential(
-      long seed, StreamSet streams, String provider, boolean setsState) {
-    String effect = EventData.formatEffect(provider, "target-0", 0);
+      long seed, StreamSet streams, String effects, boolean setsState) {
     return index -> {
       RandomGenerator random = EventData.createRandom(seed, index);
-      String fields = setsState ? effect + "," + EventData.formatState(random) : effect;
-      return createEvent(streams.getName(index % streams.getCount()), fields, random);
+      String state = setsState ? "," + EventData.formatState(random, EventData.STATE_BYTES) : "";
+      return createEvent(streams.getName(index % streams.getCount()), effects + state, random);
     };
   }
 

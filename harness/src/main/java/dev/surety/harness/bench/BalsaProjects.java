@@ -1,0 +1,79 @@
+package dev.surety.harness.bench;
+
+import dev.surety.harness.bench.EffectTracker.TrackedRun;
+import dev.surety.harness.load.BalsaWorkload;
+import dev.surety.harness.load.EventData;
+import dev.surety.harness.load.RelayWorkload;
+import dev.surety.harness.load.StreamSet;
+import dev.surety.harness.load.Workload;
+import dev.surety.harness.provider.StandardMocks;
+import java.time.Duration;
+
+/** The streams of the Balsa workload, and the steps that put them into a scenario's start state. */
+final class BalsaProjects {
+  /** Has Balsa's limit and faults, and none of the Balsa workload's own traffic. */
+  static final String BACKLOG_PROVIDER = StandardMocks.CHAT_NO_DEADLINE;
+
+  static final String PROBE_EFFECT = EventData.formatEffect(StandardMocks.INSTANT, "target-0", 0);
+
+  private static final int RESIDENT_HOST_COUNT = 50_000;
+
+  /** Covers what the provider drains between the filling of a backlog and the kill. */
+  private static final int BACKLOG_MARGIN = 4000;
+
+  private static final int BACKLOG_TARGET_COUNT = 8;
+  private static final Duration MAX_WORKLOAD_DURATION = Duration.ofHours(1);
+
+  private final Testbed testbed;
+  private final StreamSet allStreams;
+  private final StreamSet residentStreams;
+
+  BalsaProjects(Testbed testbed, BenchOptions options) {
+    this.testbed = testbed;
+    String prefix = testbed.getStreamPrefix("project");
+    int residentCount = options.getStreamCount(RESIDENT_HOST_COUNT);
+    residentStreams = StreamSet.createUniform(prefix, residentCount);
+    allStreams = StreamSet.createZipf(prefix, Math.max(residentCount, BalsaWorkload.STREAM_COUNT));
+  }
+
+  /** Returns the busiest 50,000 streams, from the busiest down. */
+  StreamSet getResidentStreams() {
+    return residentStreams;
+  }
+
+  /** Returns one event for each resident stream, whose effect goes to the instant provider. */
+  Workload createProbes() {
+    return RelayWorkload.createSequential(
+        testbed.createSeed(), residentStreams, PROBE_EFFECT, false);
+  }
+
+  /** Gives each resident stream a host with 1 KB of state. */
+  void activateHosts() {
+    testbed.getProgress().printLine("Activating %,d hosts", residentStreams.getCount());
+    testbed.runBurst(
+        RelayWorkload.createSequential(testbed.createSeed(), residentStreams, PROBE_EFFECT, true),
+        residentStreams.getCount());
+  }
+
+  /** Adds obligations, evenly over the resident streams, until {@code openCount} are waiting. */
+  void fillBacklog(int openCount) {
+    int effectsPerEvent = Math.ceilDiv(openCount, residentStreams.getCount());
+    String effects =
+        EventData.formatEffects(BACKLOG_PROVIDER, effectsPerEvent, BACKLOG_TARGET_COUNT);
+    long missingCount = openCount + BACKLOG_MARGIN - testbed.getOpenCount(BACKLOG_PROVIDER);
+    while (missingCount > BACKLOG_MARGIN / 2) {
+      testbed.getProgress().printLine("Adding %,d obligations at a limited provider", missingCount);
+      testbed.loadEvents(
+          RelayWorkload.createSequential(testbed.createSeed(), residentStreams, effects, false),
+          Math.toIntExact(Math.ceilDiv(missingCount, effectsPerEvent)));
+      missingCount = openCount + BACKLOG_MARGIN - testbed.getOpenCount(BACKLOG_PROVIDER);
+    }
+  }
+
+  /** Starts the Balsa workload, which runs until the check. */
+  TrackedRun startWorkload() {
+    testbed.getProgress().printLine("Starting the Balsa workload");
+    var workload = new BalsaWorkload(testbed.createSeed(), allStreams, BalsaWorkload.Route.RELAY);
+    return testbed.startRun(workload, BalsaWorkload.EVENTS_PER_SECOND, MAX_WORKLOAD_DURATION);
+  }
+}

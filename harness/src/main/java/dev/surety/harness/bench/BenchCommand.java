@@ -1,0 +1,136 @@
+package dev.surety.harness.bench;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.surety.harness.bench.Scenario.Control;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.text.NumberFormat;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code surety bench}. */
+@Command(
+    name = "bench",
+    showDefaultValues = true,
+    sortOptions = false,
+    description = {
+      "Run a benchmark on real processes, then check every promise.",
+      "The last line of the output is the report. The exit status is 1 after a violation."
+    })
+public final class BenchCommand implements Callable<Integer> {
+  @Spec CommandSpec command;
+
+  @Parameters(
+      paramLabel = "SCENARIO",
+      completionCandidates = ScenarioNames.class,
+      description = "One of ${COMPLETION-CANDIDATES}.")
+  String scenarioName;
+
+  @Option(names = "--report", paramLabel = "FILE", description = "Write the report to this file.")
+  @Nullable Path reportFile;
+
+  @Option(
+      names = "--runs",
+      paramLabel = "COUNT",
+      description = "Report the median and the worst of this many.")
+  int runCount = 1;
+
+  @Mixin BenchOptions options;
+
+  static final class ScenarioNames implements Iterable<String> {
+    @Override
+    public Iterator<String> iterator() {
+      return Scenario.listAll().stream().map(Scenario::name).iterator();
+    }
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    Scenario scenario = findScenario();
+    validateOptions(scenario);
+    CoreLayout cores = chooseCores();
+    cores.pinThisProcess();
+    PrintWriter out = command.commandLine().getOut();
+    var progress = new Progress(out);
+    List<ObjectNode> runs = new ArrayList<>();
+    for (int index = 0; index < runCount; index++) {
+      var runner = new BenchRunner(options, cores, progress);
+      ObjectNode figures = Reports.createObject();
+      scenario.body().run(runner, figures);
+      runs.add(Reports.createRunReport(figures, runner.getVerdicts()));
+    }
+    ObjectNode report = Reports.createObject().put("scenario", scenario.name());
+    report.setAll(Reports.combineRuns(scenario.figures(), runs));
+    report.put("cluster_cores", cores.clusterCores());
+    report.set(
+        "arguments", Reports.toJson(command.root().commandLine().getParseResult().originalArgs()));
+    Reports.writeReport(reportFile, report);
+    printFigures(out, scenario, report);
+    out.println(report);
+    return report.path("violations").asLong() == 0 ? 0 : 1;
+  }
+
+  private Scenario findScenario() {
+    return Scenario.listAll().stream()
+        .filter(scenario -> scenario.name().equals(scenarioName))
+        .findAny()
+        .orElseThrow(
+            () ->
+                new ParameterException(
+                    command.commandLine(),
+                    "SCENARIO: expected one of %s, actual %s"
+                        .formatted(String.join(", ", new ScenarioNames()), scenarioName)));
+  }
+
+  private void validateOptions(Scenario scenario) {
+    options.validate();
+    BenchOptions.requirePositive("--runs", runCount);
+    Reports.requireWritable(reportFile);
+    if (options.usesExistingCluster() && scenario.control() == Control.FULL) {
+      throw new IllegalArgumentException(
+          scenario.name()
+              + " controls the cluster's processes, so it cannot use an existing cluster");
+    }
+    if (options.usesExistingCluster()
+        && scenario.control() == Control.DEPLOY
+        && options.deployCommand == null) {
+      throw new IllegalArgumentException(
+          scenario.name() + " on an existing cluster needs --deploy-command");
+    }
+  }
+
+  private CoreLayout chooseCores() throws IOException {
+    return options.clusterCores != null || options.usesExistingCluster()
+        ? new CoreLayout(options.clusterCores, options.loadCores)
+        : CoreLayout.detectLayout();
+  }
+
+  private static void printFigures(PrintWriter out, Scenario scenario, ObjectNode report) {
+    NumberFormat numbers = NumberFormat.getInstance(Locale.ROOT);
+    for (Figure figure : scenario.figures()) {
+      JsonNode value = report.path(figure.field());
+      if (!value.isMissingNode()) {
+        out.printf(
+            "%-24s %10s  %s (floor %s, goal %s)%n",
+            figure.field(),
+            value.isNumber() ? numbers.format(value.asDouble()) : "-",
+            figure.rateValue(value),
+            numbers.format(figure.floor()),
+            numbers.format(figure.goal()));
+      }
+    }
+  }
+}

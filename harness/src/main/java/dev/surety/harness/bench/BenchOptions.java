@@ -1,0 +1,165 @@
+package dev.surety.harness.bench;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that shape a benchmark run. Without any, a scenario runs as it is defined. */
+final class BenchOptions {
+  /** The rows of the throughput scenario. */
+  enum Keys {
+    UNIFORM,
+    ZIPF,
+    BOTH
+  }
+
+  @Option(
+      names = "--data",
+      paramLabel = "DIR",
+      description = "Where to create the run's directory. It should be on a real disk.")
+  Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Option(names = "--keep", description = "Keep the run's data and logs.")
+  boolean keepData;
+
+  @Option(names = "--port", description = "The first of 100 ports. Default: a free range.")
+  @Nullable Integer port;
+
+  @Option(names = "--nodes", paramLabel = "COUNT", description = "Node count.")
+  int nodeCount = 3;
+
+  @Option(names = "--workers", paramLabel = "COUNT", description = "Worker count.")
+  int workerCount = 2;
+
+  @Option(
+      names = "--cluster-cores",
+      paramLabel = "LIST",
+      description =
+          "Cores of the nodes and workers. Default: the first 12, if there are 14 or more.")
+  @Nullable String clusterCores;
+
+  @Option(
+      names = "--load-cores",
+      paramLabel = "LIST",
+      description = "Cores of the load generator and the mock providers. Default: the others.")
+  @Nullable String loadCores;
+
+  @Option(names = "--node-option", paramLabel = "ARG", description = "An argument for each node.")
+  @Nullable List<String> nodeArguments;
+
+  @Option(
+      names = "--worker-option",
+      paramLabel = "ARG",
+      description = "An argument for each worker.")
+  @Nullable List<String> workerArguments;
+
+  @Option(
+      names = "--node-java-options",
+      paramLabel = "TEXT",
+      description = "JVM options of each node. {name} stands for the process's name.")
+  @Nullable String nodeJavaOptions;
+
+  @Option(
+      names = "--worker-java-options",
+      paramLabel = "TEXT",
+      description = "The same for workers.")
+  @Nullable String workerJavaOptions;
+
+  @Option(
+      names = "--connections",
+      paramLabel = "COUNT",
+      description = "Limit on connections to a node.")
+  int connectionsPerNode = 1024;
+
+  @Option(names = "--seconds", description = "Length of the measurement, where a scenario has one.")
+  @Nullable Integer seconds;
+
+  @Option(
+      names = "--rate",
+      description = "Events per second for latency, or for throughput without a search.")
+  @Nullable Double eventsPerSecond;
+
+  @Option(names = "--keys", description = "The rows of throughput: uniform, zipf or both.")
+  Keys keys = Keys.BOTH;
+
+  @Option(
+      names = "--streams",
+      paramLabel = "COUNT",
+      description = "Replaces the scenario's stream count.")
+  @Nullable Integer streamCount;
+
+  @Option(
+      names = "--history-events",
+      paramLabel = "COUNT",
+      description = "Replaces the length of the long stream in long-history and hot-stream.")
+  @Nullable Long historyEventCount;
+
+  @Option(
+      names = "--url",
+      split = ",",
+      paramLabel = "URL",
+      description = "Use the existing cluster with these nodes. Needs --token-file and --mocks.")
+  @Nullable List<URI> nodeUrls;
+
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      description = "The existing cluster's token.")
+  @Nullable Path tokenFile;
+
+  @Option(
+      names = "--mocks",
+      paramLabel = "URL",
+      description = "The `surety mock-providers` that the existing cluster calls, on this machine.")
+  @Nullable URI mockUrl;
+
+  @Option(
+      names = "--cluster",
+      paramLabel = "DIR",
+      description = "Use the existing cluster of `surety cluster up --data DIR`.")
+  @Nullable Path clusterDirectory;
+
+  @Option(
+      names = "--deploy-command",
+      paramLabel = "COMMAND",
+      description =
+          "For an existing cluster: a shell command that kills every worker and starts new ones.")
+  @Nullable String deployCommand;
+
+  boolean usesExistingCluster() {
+    return nodeUrls != null || clusterDirectory != null;
+  }
+
+  Duration getDuration(Duration definedDuration) {
+    return seconds == null ? definedDuration : Duration.ofSeconds(seconds);
+  }
+
+  int getStreamCount(int definedCount) {
+    return streamCount == null ? definedCount : streamCount;
+  }
+
+  long getHistoryEventCount(long definedCount) {
+    return historyEventCount == null ? definedCount : historyEventCount;
+  }
+
+  void validate() {
+    requirePositive("--workers", workerCount);
+    requirePositive("--connections", connectionsPerNode);
+    requirePositive("--seconds", seconds);
+    requirePositive("--rate", eventsPerSecond);
+    requirePositive("--streams", streamCount);
+    requirePositive("--history-events", historyEventCount);
+    if ((clusterCores == null) != (loadCores == null)) {
+      throw new IllegalArgumentException("--cluster-cores and --load-cores go together");
+    }
+  }
+
+  static void requirePositive(String option, @Nullable Number value) {
+    if (value != null && !(value.doubleValue() > 0 && Double.isFinite(value.doubleValue()))) {
+      throw new IllegalArgumentException(option + ": expected a positive number, actual " + value);
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package dev.surety.harness.bench;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.surety.harness.check.CheckOptions;
+import dev.surety.harness.check.Verdict;
+import dev.surety.harness.cluster.ClusterClient;
+import dev.surety.harness.cluster.ClusterOptions;
+import dev.surety.harness.cluster.Commands;
+import dev.surety.harness.cluster.LocalCluster;
+import dev.surety.harness.cluster.ManagedProcess;
+import dev.surety.harness.cluster.MockProcess;
+import dev.surety.harness.cluster.PortRange;
+import dev.surety.harness.cluster.ProcessSpec;
+import dev.surety.harness.load.LoadGenerator;
+import dev.surety.harness.provider.MockProviders;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs measurements, each on a fresh or the existing cluster, and the checker after each. */
+final class BenchRunner {
+  private final BenchOptions options;
+  private final CoreLayout cores;
+  private final Progress progress;
+  private final List<Verdict> verdicts = new ArrayList<>();
+
+  /** The part of a scenario that uses one cluster. */
+  interface Measurement {
+    /** Returns what the checker has to allow for. */
+    CheckOptions measure(Testbed testbed) throws IOException;
+  }
+
+  private record Endpoints(ClusterClient client, MockProviders providers) {}
+
+  BenchRunner(BenchOptions options, CoreLayout cores, Progress progress) {
+    this.options = options;
+    this.cores = cores;
+    this.progress = progress;
+  }
+
+  BenchOptions getOptions() {
+    return options;
+  }
+
+  List<Verdict> getVerdicts() {
+    return verdicts;
+  }
+
+  void runMeasurement(Measurement measurement) throws IOException {
+    runMeasurement(_ -> {}, measurement);
+  }
+
+  /** {@code configureCluster} sees a fresh cluster before it starts. */
+  void runMeasurement(Consumer<LocalCluster> configureCluster, Measurement measurement)
+      throws IOException {
+    try (var directory = new RunDirectory(options.parentDirectory, options.keepData, progress)) {
+      LocalCluster cluster =
+          options.usesExistingCluster() ? null : startCluster(directory, configureCluster);
+      Endpoints endpoints =
+          cluster == null
+              ? findExistingCluster()
+              : new Endpoints(cluster.getClient(), cluster.getMocks().getProviders());
+      var generator =
+          new LoadGenerator(
+              endpoints.client(), cores.getLoadThreadCount(), options.connectionsPerNode);
+      try (var testbed =
+          new Testbed(
+              endpoints.client(),
+              endpoints.providers(),
+              cluster,
+              generator,
+              directory.getPath(),
+              progress)) {
+        Verdict verdict = testbed.checkPromises(measurement.measure(testbed));
+        verdicts.add(verdict);
+        progress.printLine("%s", verdict.describe());
+        if (verdict.getViolationCount() == 0) {
+          directory.discardLogs();
+        }
+      }
+    }
+  }
+
+  private LocalCluster startCluster(
+      RunDirectory directory, Consumer<LocalCluster> configureCluster) {
+    PortRange ports =
+        options.port == null ? PortRange.findFreeRange() : new PortRange(options.port);
+    var cluster =
+        new LocalCluster(
+            new ClusterOptions(
+                directory.getPath(), ports, options.nodeCount, options.workerCount, null, null));
+    directory.setCluster(cluster);
+    configureCluster.accept(cluster);
+    cores.pinCluster(cluster);
+    cluster
+        .getNodes()
+        .forEach(node -> configureProcess(node, options.nodeArguments, options.nodeJavaOptions));
+    cluster.getWorkers().forEach(this::configureWorker);
+    progress.printLine(
+        "Starting %d nodes and %d workers at %s in %s",
+        options.nodeCount, options.workerCount, cluster.getNodeUrl(0), directory.getPath());
+    // Builds the workers' AOT cache, as the build of an image would.
+    Commands.run(ProcessSpec.getHome().resolve("bin/surety").toString(), "worker", "--prepare");
+    cluster.start();
+    return cluster;
+  }
+
+  /** Gives a worker the cores and the options of this run. */
+  void configureWorker(ManagedProcess worker) {
+    worker.getSpec().setCores(cores.clusterCores());
+    configureProcess(worker, options.workerArguments, options.workerJavaOptions);
+  }
+
+  private static void configureProcess(
+      ManagedProcess process, @Nullable List<String> arguments, @Nullable String javaOptions) {
+    if (arguments != null) {
+      process.getSpec().addArguments(arguments);
+    }
+    if (javaOptions != null) {
+      process
+          .getSpec()
+          .setEnvironment("SURETY_JAVA_OPTS", javaOptions.replace("{name}", process.getName()));
+    }
+  }
+
+  private Endpoints findExistingCluster() throws IOException {
+    if (options.clusterDirectory != null) {
+      Path manifestFile = options.clusterDirectory.resolve("cluster.json");
+      JsonNode manifest = new ObjectMapper().readTree(manifestFile.toFile());
+      URI mockUrl = options.mockUrl;
+      if (mockUrl == null && manifest.has(MockProcess.NAME)) {
+        mockUrl = URI.create(manifest.path(MockProcess.NAME).path("url").asText());
+      }
+      List<URI> nodeUrls =
+          manifest.path("nodes").findValuesAsText("url").stream().map(URI::create).toList();
+      return createEndpoints(nodeUrls, manifest.path("token").asText(), mockUrl);
+    }
+    if (options.nodeUrls == null
+        || options.tokenFile == null
+        || !Files.isRegularFile(options.tokenFile)) {
+      throw new IllegalArgumentException("--url needs a --token-file that exists");
+    }
+    String token = Files.readString(options.tokenFile).strip().lines().findFirst().orElse("");
+    return createEndpoints(options.nodeUrls, token, options.mockUrl);
+  }
+
+  private static Endpoints createEndpoints(
+      List<URI> nodeUrls, String token, @Nullable URI mockUrl) {
+    if (mockUrl == null) {
+      throw new IllegalArgumentException(
+          "--mocks is required: the URL of the `surety mock-providers` that the cluster calls");
+    }
+    for (URI nodeUrl : nodeUrls) {
+      if (!"http".equals(nodeUrl.getScheme()) || nodeUrl.getPort() < 0) {
+        throw new IllegalArgumentException("--url: expected http://HOST:PORT, actual " + nodeUrl);
+      }
+    }
+    return new Endpoints(new ClusterClient(nodeUrls, token), new MockProviders(mockUrl));
+  }
+}

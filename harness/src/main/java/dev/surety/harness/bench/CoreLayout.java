@@ -1,0 +1,83 @@
+package dev.surety.harness.bench;
+
+import dev.surety.harness.cluster.Commands;
+import dev.surety.harness.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Core lists in the syntax of taskset. Null is no pinning.
+ *
+ * @param clusterCores shared by the nodes and the workers
+ * @param loadCores shared by this process and the mock providers
+ */
+record CoreLayout(@Nullable String clusterCores, @Nullable String loadCores) {
+  private static final int CLUSTER_CORE_COUNT = 12;
+  private static final int MIN_LOAD_CORE_COUNT = 2;
+  private static final String ALLOWED_FIELD = "Cpus_allowed_list:";
+
+  /** Gives the cluster 12 of the cores that this process may use, if that leaves some for load. */
+  static CoreLayout detectLayout() throws IOException {
+    Path statusFile = Path.of("/proc/self/status");
+    List<String> lines = Files.exists(statusFile) ? Files.readAllLines(statusFile) : List.of();
+    return lines.stream()
+        .filter(line -> line.startsWith(ALLOWED_FIELD))
+        .map(line -> splitCores(line.substring(ALLOWED_FIELD.length()).strip()))
+        .findAny()
+        .orElse(new CoreLayout(null, null));
+  }
+
+  static CoreLayout splitCores(String allowedCores) {
+    List<Integer> cores = parseCores(allowedCores);
+    if (cores.size() < CLUSTER_CORE_COUNT + MIN_LOAD_CORE_COUNT) {
+      return new CoreLayout(null, null);
+    }
+    return new CoreLayout(
+        formatCores(cores.subList(0, CLUSTER_CORE_COUNT)),
+        formatCores(cores.subList(CLUSTER_CORE_COUNT, cores.size())));
+  }
+
+  /** Returns about half of the load cores; the mock providers need the rest. */
+  int getLoadThreadCount() {
+    int coreCount =
+        loadCores == null
+            ? Runtime.getRuntime().availableProcessors()
+            : parseCores(loadCores).size();
+    return Math.clamp(coreCount / 2, 1, 4);
+  }
+
+  void pinThisProcess() {
+    if (loadCores != null) {
+      Commands.run("taskset", "-a", "-p", "-c", loadCores, "" + ProcessHandle.current().pid());
+    }
+  }
+
+  void pinCluster(LocalCluster cluster) {
+    cluster.getProcesses().forEach(process -> process.getSpec().setCores(clusterCores));
+    cluster.getMocks().getProcess().getSpec().setCores(loadCores);
+  }
+
+  private static List<Integer> parseCores(String coreList) {
+    if (!coreList.matches("\\d{1,4}(-\\d{1,4})?(,\\d{1,4}(-\\d{1,4})?)*")) {
+      throw new IllegalArgumentException("Expected a core list such as 0-3,8, actual " + coreList);
+    }
+    return Arrays.stream(coreList.split(",", -1))
+        .map(range -> range.split("-", -1))
+        .flatMapToInt(
+            bounds ->
+                IntStream.rangeClosed(
+                    Integer.parseInt(bounds[0]), Integer.parseInt(bounds[bounds.length - 1])))
+        .boxed()
+        .toList();
+  }
+
+  private static String formatCores(List<Integer> cores) {
+    return cores.stream().map(String::valueOf).collect(Collectors.joining(","));
+  }
+}

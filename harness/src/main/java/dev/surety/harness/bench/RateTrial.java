@@ -1,0 +1,109 @@
+package dev.surety.harness.bench;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.surety.harness.bench.EffectTracker.TrackedRun;
+import dev.surety.harness.cluster.Waits;
+import dev.surety.harness.load.LoadRun;
+import dev.surety.harness.load.StreamSet;
+import dev.surety.harness.provider.StandardMocks;
+import dev.surety.harness.provider.WallClock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One constant rate, and whether the cluster carried it to recorded outcomes.
+ *
+ * @param completedPerSecond the events that reached an outcome while the load was on
+ * @param clusterCpuSeconds the CPU time of nodes and workers until the last outcome
+ */
+record RateTrial(
+    double rate,
+    boolean sustained,
+    double completedPerSecond,
+    int eventCount,
+    double clusterCpuSeconds,
+    ObjectNode report) {
+
+  /** The backlog is measured in seconds of load. One this large ends a trial early. */
+  private static final double ABORT_BACKLOG_SECONDS = 5;
+
+  private static final double MAX_FINAL_BACKLOG_SECONDS = 0.5;
+
+  /** Keeps a short trial from hiding a deficit in the allowance above. */
+  private static final double MAX_FINAL_BACKLOG_SHARE = 0.04;
+
+  static RateTrial runTrial(Testbed testbed, StreamSet streams, double rate, Duration duration) {
+    var cpu = new CpuMeter(testbed);
+    TrackedRun tracked =
+        testbed.startRun(LatencyScenario.createWorkload(testbed, streams), rate, duration);
+    LoadRun run = tracked.getRun();
+    List<Double> backlogSeconds = new ArrayList<>();
+    while (backlogSeconds.size() < duration.toSeconds()
+        && (backlogSeconds.isEmpty() || backlogSeconds.getLast() < ABORT_BACKLOG_SECONDS)) {
+      // Just before each full second, so that the last sample is still under load.
+      long dueMicros =
+          run.getScheduledMicros(0) + (backlogSeconds.size() + 1) * 1_000_000L - 50_000;
+      Waits.sleep(Duration.ofNanos(1000 * (dueMicros - WallClock.getEpochMicros())));
+      backlogSeconds.add(Math.round(100 * measureBacklog(testbed, tracked) / rate) / 100.0);
+      if (backlogSeconds.size() % 30 == 0) {
+        testbed
+            .getProgress()
+            .printLine("  the backlog is %.2f s of load", backlogSeconds.getLast());
+      }
+    }
+    boolean sustained = isSustained(backlogSeconds, duration.toSeconds());
+    double completedPerSecond =
+        rate * Math.max(0, 1 - backlogSeconds.getLast() / backlogSeconds.size());
+    if (!sustained) {
+      run.stop();
+    }
+    testbed.waitForSetup(
+        "the backlog to drain", () -> run.isComplete() && measureBacklog(testbed, tracked) == 0);
+
+    ObjectNode report =
+        Reports.createObject().put("rate", Math.round(rate)).put("sustained", sustained);
+    report.put("seconds", backlogSeconds.size()).put("refused_append_count", run.getRefusedCount());
+    double clusterCpuSeconds = cpu.writeTo(report);
+    Latencies effects = Latencies.measureFromSend(run, tracked::getEffectMicros);
+    effects.writeTo(report, "effect");
+    Latencies.measureFromSend(run, run::getAcknowledgedMicros).writeTo(report, "append");
+    report.put("max_backlog_seconds", backlogSeconds.stream().reduce(0.0, Math::max));
+    testbed
+        .getProgress()
+        .printLine(
+            "%,.0f events/s for %d s: %s; completed %,.0f/s, effect p99 %s ms, %.1f cores",
+            rate,
+            backlogSeconds.size(),
+            sustained ? "sustained" : "not sustained",
+            completedPerSecond,
+            effects.getPercentileMs(99),
+            clusterCpuSeconds / backlogSeconds.size());
+    return new RateTrial(
+        rate, sustained, completedPerSecond, run.getSentCount(), clusterCpuSeconds, report);
+  }
+
+  /** The trial ran to its end, and the median backlog of its last tenth is small. */
+  static boolean isSustained(List<Double> backlogSeconds, long expectedSampleCount) {
+    int sampleCount = backlogSeconds.size();
+    int windowSize = Math.min(sampleCount, Math.max(3, sampleCount / 10));
+    List<Double> window =
+        backlogSeconds.subList(sampleCount - windowSize, sampleCount).stream().sorted().toList();
+    double limitSeconds =
+        Math.min(MAX_FINAL_BACKLOG_SECONDS, MAX_FINAL_BACKLOG_SHARE * sampleCount);
+    return sampleCount == expectedSampleCount
+        && backlogSeconds.getLast() < ABORT_BACKLOG_SECONDS
+        && window.get(windowSize / 2) <= limitSeconds;
+  }
+
+  /** Counts the due events without an effect, or the open obligations if those are more. */
+  private static long measureBacklog(Testbed testbed, TrackedRun tracked) {
+    testbed.requireHealthy();
+    LoadRun run = tracked.getRun();
+    int dueCount = run.countDue(WallClock.getEpochMicros()) - run.getRejections().size();
+    int unacknowledgedCount = Math.max(0, dueCount - run.getAcknowledgedCount());
+    testbed.getTracker().readLog();
+    long withoutOutcomeCount = unacknowledgedCount + testbed.getOpenCount(StandardMocks.INSTANT);
+    return Math.max(dueCount - tracked.getEffectCount(), withoutOutcomeCount);
+  }
+}

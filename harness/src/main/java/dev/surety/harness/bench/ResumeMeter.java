@@ -1,0 +1,185 @@
+package dev.surety.harness.bench;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.surety.harness.bench.EffectTracker.TrackedRun;
+import dev.surety.harness.cluster.ClusterException;
+import dev.surety.harness.cluster.LocalCluster;
+import dev.surety.harness.cluster.ManagedProcess;
+import dev.surety.harness.cluster.Waits;
+import dev.surety.harness.load.LoadRun;
+import dev.surety.harness.load.StreamSet;
+import dev.surety.harness.load.Workload;
+import dev.surety.harness.provider.WallClock;
+import dev.surety.protocol.StreamHash;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Puts a cluster under the Balsa workload, and measures how its streams resume after kills. */
+final class ResumeMeter {
+  static final Duration STEADY_STATE_DELAY = Duration.ofSeconds(10);
+  static final Duration RESUME_TIMEOUT = Duration.ofSeconds(90);
+
+  private static final int NODE_KILL_PROBE_COUNT = 1000;
+  private static final int TIMELINE_POINT_COUNT = 12;
+
+  private final Testbed testbed;
+  private final BenchOptions options;
+  private final BalsaProjects projects;
+  private final int backlogCount;
+  private final TrackedRun background;
+
+  /** Activates the hosts, leaves {@code backlogCount} obligations open, and starts the workload. */
+  ResumeMeter(Testbed testbed, BenchOptions options, BalsaProjects projects, int backlogCount) {
+    this.testbed = testbed;
+    this.options = options;
+    this.projects = projects;
+    this.backlogCount = backlogCount;
+    projects.activateHosts();
+    if (backlogCount > 0) {
+      projects.fillBacklog(backlogCount);
+    }
+    background = projects.startWorkload();
+    Waits.sleep(STEADY_STATE_DELAY);
+  }
+
+  TrackedRun getBackground() {
+    return background;
+  }
+
+  /** Kills every worker, and sends one event to each resident stream at that instant. */
+  void measureStorm(boolean includesNodes, ObjectNode report) {
+    int streamCount = projects.getResidentStreams().getCount();
+    testbed.getProgress().printLine("Sending the same burst without a kill, for comparison");
+    TrackedRun control = testbed.runBurst(projects.createProbes(), streamCount);
+    projects.fillBacklog(backlogCount);
+    Waits.sleep(STEADY_STATE_DELAY.dividedBy(2));
+    long openCount = testbed.getOpenCount(BalsaProjects.BACKLOG_PROVIDER);
+    if (openCount < backlogCount) {
+      throw new ClusterException(
+          "Waiting obligations before the kill: expected %d, actual %d"
+              .formatted(backlogCount, openCount));
+    }
+    testbed
+        .getProgress()
+        .printLine("Killing every %s", includesNodes ? "worker and node" : "worker");
+    var deploy = new Deploy(testbed, options, includesNodes);
+    Workload probes = projects.createProbes();
+    long earlierRefusedCount = background.getRun().getRefusedCount();
+    ObjectNode timeline = Reports.createObject();
+    var cpu = new CpuMeter(testbed);
+
+    long killMicros = deploy.sendKill();
+    TrackedRun storm = testbed.startBurst(probes, streamCount);
+    deploy.startProcesses(timeline);
+    testbed.waitForEffects(storm, RESUME_TIMEOUT);
+
+    cpu.writeTo(timeline);
+    writeResumeTimes(report, timeline, killMicros, storm);
+    report.put(
+        "refused_append_count",
+        storm.getRun().getRefusedCount()
+            + background.getRun().getRefusedCount()
+            - earlierRefusedCount);
+    report.put("stream_count", streamCount).put("waiting_obligation_count", openCount);
+    Latencies.measureFromSend(control.getRun(), control::getEffectMicros)
+        .writeTo(report, "burst_without_kill");
+  }
+
+  /** Kills the leader of the busiest stream, sends events to its streams, and restarts it. */
+  void measureNodeKill(ObjectNode report) {
+    LocalCluster cluster = testbed.getCluster();
+    StreamSet streams = projects.getResidentStreams();
+    List<String> leaderIds =
+        testbed
+            .getClient()
+            .getJson("/v1/cluster/leaders")
+            .path("leaders")
+            .valueStream()
+            .map(JsonNode::asText)
+            .toList();
+    String nodeId = getLeaderId(leaderIds, streams.getName(0));
+    ManagedProcess node =
+        cluster.getNodes().stream()
+            .filter(it -> it.getName().equals(nodeId))
+            .findAny()
+            .orElseThrow();
+    int[] streamIndexes =
+        IntStream.range(0, streams.getCount())
+            .filter(index -> getLeaderId(leaderIds, streams.getName(index)).equals(nodeId))
+            .limit(NODE_KILL_PROBE_COUNT)
+            .toArray();
+    Workload probes = projects.createProbes();
+    testbed.getProgress().printLine("Killing %s", nodeId);
+
+    long killMicros = WallClock.getEpochMicros();
+    node.sendKill();
+    TrackedRun run =
+        testbed.startBurst(index -> probes.createEvent(streamIndexes[index]), streamIndexes.length);
+    testbed.waitForEffects(run, RESUME_TIMEOUT);
+
+    writeResumeTimes(report, Reports.createObject(), killMicros, run);
+    report.put("stream_count", streamIndexes.length);
+    writeRecoveryReads(
+        report,
+        IntStream.range(0, leaderIds.size())
+            .filter(it -> leaderIds.get(it).equals(nodeId))
+            .toArray());
+    node.restart();
+    cluster.waitUntilReady();
+  }
+
+  private void writeRecoveryReads(ObjectNode report, int[] movedPartitions) {
+    testbed.waitForSetup(
+        "the new leaders to read their indexes",
+        () -> testbed.getClient().getJson("/v1/cluster").path("complete").asBoolean());
+    JsonNode partitions = testbed.getClient().getJson("/v1/cluster").path("partitions");
+    report.put("moved_partition_count", movedPartitions.length);
+    report.put(
+        "recovery_read_count",
+        IntStream.of(movedPartitions)
+            .mapToLong(it -> partitions.path(it).path("recovery_read_count").asLong())
+            .sum());
+  }
+
+  private void writeResumeTimes(
+      ObjectNode report, ObjectNode timeline, long killMicros, TrackedRun tracked) {
+    LoadRun run = tracked.getRun();
+    Latencies effects = Latencies.measureFrom(killMicros, run, tracked::getEffectMicros);
+    Latencies appends = Latencies.measureFrom(killMicros, run, run::getAcknowledgedMicros);
+    effects.writeTo(report, "resume");
+    long busiestMicros = tracked.getEffectMicros(0);
+    report.put(
+        "busiest_stream_resume_ms",
+        busiestMicros == LoadRun.NEVER
+            ? null
+            : Double.valueOf(Latencies.toMillis(busiestMicros - killMicros)));
+    timeline.put("first_append_ms", appends.getPercentileMs(0));
+    appends.writeTo(timeline, "append");
+    timeline.put("first_effect_ms", effects.getPercentileMs(0));
+    timeline.set("refusals", Reports.toJson(run.getRefusalCounts()));
+    Double lastMs = effects.getPercentileMs(100);
+    double endMs = lastMs == null ? RESUME_TIMEOUT.toMillis() : lastMs;
+    long stepMs = 50 * (long) Math.ceil(endMs / TIMELINE_POINT_COUNT / 50);
+    ArrayNode points = timeline.putArray("ms_appended_resumed");
+    for (long timeMs = stepMs; timeMs < endMs + stepMs; timeMs += stepMs) {
+      points
+          .addArray()
+          .add(timeMs)
+          .add(appends.countWithin(1000 * timeMs))
+          .add(effects.countWithin(1000 * timeMs));
+    }
+    report.set("timeline", timeline);
+    testbed
+        .getProgress()
+        .printLine(
+            "Resumed: p50 %s ms, p99 %s ms",
+            effects.getPercentileMs(50), effects.getPercentileMs(99));
+  }
+
+  private static String getLeaderId(List<String> leaderIds, String stream) {
+    return leaderIds.get(StreamHash.getPartition(stream, leaderIds.size()));
+  }
+}

@@ -1,0 +1,94 @@
+package dev.surety.harness.bench;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.List;
+
+/** A benchmark. docs/performance.md defines each one. */
+record Scenario(String name, Control control, Body body, List<Figure> figures) {
+  /** What a scenario does to the cluster's processes. */
+  enum Control {
+    NONE,
+    /** It replaces every worker, which a command can do for an existing cluster. */
+    DEPLOY,
+    /** It needs a cluster that this program started. */
+    FULL
+  }
+
+  /** Runs the scenario and adds its figures to the report. */
+  interface Body {
+    void run(BenchRunner runner, ObjectNode report) throws IOException;
+  }
+
+  static List<Scenario> listAll() {
+    return List.of(
+        create(
+            "deploy-storm",
+            Control.DEPLOY,
+            ResumeScenarios::runDeployStorm,
+            new Figure("resume_p99_ms", 4000, 1500),
+            new Figure("resume_max_ms", 5000, 2000),
+            new Figure("refused_append_count", 0, 0)),
+        create(
+            "deploy-quiet",
+            Control.DEPLOY,
+            ResumeScenarios::runDeployQuiet,
+            new Figure("resume_p99_ms", 1500, 300)),
+        create(
+            "rolling-deploy",
+            Control.FULL,
+            ResumeScenarios::runRollingDeploy,
+            new Figure("longest_pause_ms", 100, 100)),
+        create(
+            "node-kill",
+            Control.FULL,
+            ResumeScenarios::runNodeKill,
+            new Figure("resume_p99_ms", 3000, 1000)),
+        create(
+            "full-restart",
+            Control.FULL,
+            ResumeScenarios::runFullRestart,
+            new Figure("resume_p99_ms", 10_000, 5000)),
+        create(
+            "long-history",
+            Control.FULL,
+            LongHistoryScenario::run,
+            new Figure("resume_ratio", 1.5, 1.1)),
+        create(
+            "backlog",
+            Control.FULL,
+            BacklogScenario::run,
+            new Figure("quota_utilization", 0.90, 0.98),
+            new Figure("first_request_ms", 10_000, 4000),
+            new Figure("throttled_share", 0.02, 0.002),
+            new Figure("quiet_stream_p99_ms", 5000, 1000)),
+        create(
+            "hot-stream",
+            Control.FULL,
+            HotStreamScenario::run,
+            new Figure("effect_p99_ms", 1000, 100)),
+        create(
+            "latency",
+            Control.NONE,
+            LatencyScenario::run,
+            new Figure("effect_p50_ms", 6, 3),
+            new Figure("effect_p99_ms", 12, 6)),
+        create(
+            "throughput",
+            Control.NONE,
+            ThroughputScenario::run,
+            new Figure("events_per_second", 16_000, 40_000),
+            new Figure("events_per_cpu_second", 1300, 3300),
+            new Figure("zipf_events_per_second", 2400, 6000)),
+        create(
+            "footprint",
+            Control.FULL,
+            FootprintScenario::run,
+            new Figure("node_rss_mib", 2048, 768),
+            new Figure("host_bytes", 2048, 512)));
+  }
+
+  private static Scenario create(String name, Control control, Body body, Figure... figures) {
+    return new Scenario(name, control, body, List.of(figures));
+  }
+}

@@ -1,0 +1,73 @@
+package dev.surety.harness.cluster;
+
+import dev.surety.harness.provider.MockProviders;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.UnaryOperator;
+
+/** The mock providers of a local cluster, and the configuration file that points to them. */
+public final class MockProcess {
+  /** The name of the process, and its field in cluster.json. */
+  public static final String NAME = "providers";
+
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(1);
+
+  private final ClusterDirectory directory;
+  private final PortRange ports;
+  private final ManagedProcess process;
+  private final MockProviders providers;
+  private UnaryOperator<String> configurationEditor = UnaryOperator.identity();
+
+  MockProcess(ClusterDirectory directory, PortRange ports) {
+    this.directory = directory;
+    this.ports = ports;
+    var spec =
+        new ProcessSpec("mock-providers")
+            .setOption("--port", ports.getProviderPort())
+            .setOption("--log-file", directory.getMockRequestLogFile())
+            .setOption("--seed", ThreadLocalRandom.current().nextLong(Long.MAX_VALUE));
+    process = new ManagedProcess(NAME, spec, directory.getLogFile(NAME));
+    providers = new MockProviders(getUrl());
+  }
+
+  public URI getUrl() {
+    return URI.create("http://" + PortRange.HOST + ":" + ports.getProviderPort());
+  }
+
+  public ManagedProcess getProcess() {
+    return process;
+  }
+
+  public MockProviders getProviders() {
+    return providers;
+  }
+
+  /** Sets a change to the YAML that the nodes get. Call it before the cluster starts. */
+  public void setConfigurationEditor(UnaryOperator<String> editor) {
+    configurationEditor = editor;
+  }
+
+  /** Starts the process, waits until it answers, and writes the nodes' configuration file. */
+  void start() throws IOException {
+    ports.requireFree(ports.getProviderPort());
+    process.start();
+    if (!Waits.waitUntil(START_TIMEOUT, this::isReady)) {
+      throw new ClusterException("The mock providers do not answer. See " + process.getLogFile());
+    }
+    String yaml = configurationEditor.apply(providers.getConfigurationYaml());
+    directory.writePrivateFile(directory.getMockConfigFile(), yaml);
+  }
+
+  private boolean isReady() {
+    if (!process.isAlive()) {
+      throw new ClusterException(process.describeExit());
+    }
+    try {
+      return !providers.getStatuses().isEmpty();
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}

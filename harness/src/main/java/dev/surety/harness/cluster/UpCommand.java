@@ -1,0 +1,84 @@
+package dev.surety.harness.cluster;
+
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code surety cluster up}. */
+@Command(
+    name = "up",
+    showDefaultValues = true,
+    description = "Run every process of a local cluster until SIGINT or SIGTERM.")
+public final class UpCommand implements Runnable {
+  @Spec CommandSpec command;
+
+  @Option(
+      names = "--data",
+      required = true,
+      paramLabel = "DIR",
+      description = "Holds the data, the logs, the token and cluster.json. It can be reused.")
+  Path directory;
+
+  @Option(names = "--nodes", paramLabel = "COUNT", description = "Node count.")
+  int nodeCount = 3;
+
+  @Option(names = "--workers", paramLabel = "COUNT", description = "Worker count.")
+  int workerCount = 2;
+
+  @Option(names = "--port", description = "The first of the cluster's 100 ports.")
+  int port = 7400;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "Provider configuration. Without it, the mock providers are started.")
+  @Nullable Path configFile;
+
+  @Option(
+      names = "--processors",
+      paramLabel = "JAR",
+      description = "The workers' processors. Without it, the examples.")
+  @Nullable Path processorsJar;
+
+  @Override
+  public void run() {
+    PrintWriter out = command.commandLine().getOut();
+    var options =
+        new ClusterOptions(
+            directory, new PortRange(port), nodeCount, workerCount, configFile, processorsJar);
+    try (var cluster = new LocalCluster(options)) {
+      out.printf(
+          "Starting %d nodes and %d workers in %s%n", nodeCount, workerCount, options.directory());
+      cluster.start();
+      for (URI nodeUrl : cluster.getClient().getNodeUrls()) {
+        out.println("  Node:       " + nodeUrl);
+      }
+      out.println("  Console:    " + cluster.getNodeUrl(0) + "/console");
+      out.println("  Token file: " + cluster.getTokenFile());
+      out.println("  Processes:  " + cluster.getManifestFile());
+      out.println("The cluster is ready. Ctrl-C stops it.");
+      reportExits(cluster, out);
+    }
+  }
+
+  /** Never returns: a signal ends the JVM, whose shutdown hook stops the cluster. */
+  private static void reportExits(LocalCluster cluster, PrintWriter out) {
+    var reportedNames = new HashSet<String>();
+    while (true) {
+      Waits.sleep(Duration.ofMillis(500));
+      for (ManagedProcess process : cluster.getProcesses()) {
+        if (process.hasCrashed() && reportedNames.add(process.getName())) {
+          out.println(
+              process.describeExit() + "It is not restarted; cluster.json has its command.");
+        }
+      }
+    }
+  }
+}
