@@ -34,5 +34,10 @@
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.surety</groupId>
+      <artifactId>surety-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -42,8 +42,9 @@ final class YamlMapping {
       root = new Yaml(options).compose(reader);
     } catch (MarkedYAMLException e) {
       // The exception's own message quotes the line, which could hold a pasted secret.
+      String problem = e.getProblem().replaceFirst("(?<=undefined alias).*", "");
       throw new ConfigurationException(
-          "line %d: invalid YAML: %s".formatted(e.getProblemMark().getLine() + 1, e.getProblem()));
+          "line %d: invalid YAML: %s".formatted(e.getProblemMark().getLine() + 1, problem));
     } catch (YAMLException e) {
       throw new ConfigurationException("cannot read the text as UTF-8 YAML: " + e.getMessage());
     }

@@ -1,0 +1,129 @@
+package dev.surety.connectors;
+
+import com.google.protobuf.ByteString;
+import dev.surety.core.port.Clock;
+import dev.surety.core.port.ProviderCall;
+import dev.surety.protocol.CallKind;
+import dev.surety.protocol.Evidence;
+import dev.surety.protocol.ObligationId;
+import dev.surety.protocol.ObligationRecorded;
+import dev.surety.protocol.ObligationRequest;
+import dev.surety.protocol.ProviderDefinition;
+import io.vertx.core.Context;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import java.io.IOException;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A gateway on its own event loop, and a scripted provider. The fields describe the next call. */
+final class GatewayFixture implements Clock, AutoCloseable {
+  static final String KEY = "0123456789abcdef0123456789abcdef";
+
+  final ScriptedServer server = new ScriptedServer();
+  final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(2));
+  final ObligationRequest.Builder request =
+      ObligationRequest.newBuilder()
+          .setTarget("t")
+          .setPayloadJson(ByteString.copyFromUtf8("{\"a\":1}"));
+  final ObligationRecorded.Builder obligation =
+      ObligationRecorded.newBuilder().setIdempotencyKey(KEY);
+  String stream = "s";
+  String handle = "";
+  String pageCursor = "";
+  OptionalLong notAfterMs = OptionalLong.empty();
+  long leaseNs = TimeUnit.MINUTES.toNanos(1);
+  Runnable afterStart = () -> {};
+  ProviderDefinition provider;
+  volatile long clockOffsetNs;
+
+  private final ConnectorRegistry registry;
+  private final Context context = vertx.getOrCreateContext();
+  private final HttpProviderGateway gateway;
+  private final AtomicInteger callbackErrorCount = new AtomicInteger();
+
+  GatewayFixture(ConnectorRegistry registry) throws IOException {
+    this.registry = registry;
+    gateway = new HttpProviderGateway(context, registry, this);
+  }
+
+  /** Configures the provider from the entries of a YAML flow mapping. $URL is the server's. */
+  void configure(String entries) {
+    String yaml = "providers: {p: {" + entries.replace("$URL", server.getUrl()) + "}}";
+    provider = ProviderConfiguration.parse(yaml, registry).getFirst();
+  }
+
+  void setPayload(String json) {
+    request.setPayloadJson(ByteString.copyFromUtf8(json));
+  }
+
+  CompletableFuture<Evidence> startCall(CallKind kind) {
+    var call =
+        new ProviderCall(
+            kind,
+            provider,
+            new ObligationId(stream, 0),
+            obligation.setRequest(request).build(),
+            getWallMs(),
+            handle,
+            pageCursor,
+            notAfterMs,
+            getMonotonicNs() + leaseNs);
+    var result = new CompletableFuture<Evidence>();
+    context.runOnContext(
+        ignored -> {
+          Thread thread = Thread.currentThread();
+          boolean[] returned = {false};
+          gateway.startCall(
+              call,
+              evidence -> {
+                boolean asPromised = returned[0] && thread.equals(Thread.currentThread());
+                if (!result.complete(evidence) || !asPromised) {
+                  callbackErrorCount.incrementAndGet();
+                }
+              });
+          returned[0] = true;
+          afterStart.run();
+        });
+    return result.orTimeout(60, TimeUnit.SECONDS);
+  }
+
+  Evidence runCall(CallKind kind) {
+    return startCall(kind).join();
+  }
+
+  Evidence runCall(CallKind kind, int status, String body, String... headerLines) {
+    server.addResponse(status, body, headerLines);
+    return runCall(kind);
+  }
+
+  ScriptedServer.Request getLastRequest() {
+    return server.requests.getLast();
+  }
+
+  static String getKindName(Evidence evidence) {
+    return evidence.getKind().name().replace("EVIDENCE_KIND_", "");
+  }
+
+  @Override
+  public long getWallMs() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public long getMonotonicNs() {
+    return System.nanoTime() + clockOffsetNs;
+  }
+
+  @Override
+  public void close() throws IOException {
+    gateway.close().await();
+    vertx.close().await();
+    server.close();
+    if (callbackErrorCount.get() > 0) {
+      throw new AssertionError("a callback ran twice, within startCall, or on another thread");
+    }
+  }
+}

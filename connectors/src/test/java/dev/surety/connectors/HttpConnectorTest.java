@@ -1,0 +1,157 @@
+package dev.surety.connectors;
+
+import static dev.surety.connectors.GatewayFixture.KEY;
+import static dev.surety.connectors.GatewayFixture.getKindName;
+import static dev.surety.protocol.CallKind.CALL_KIND_ABORT;
+import static dev.surety.protocol.CallKind.CALL_KIND_LOOKUP;
+import static dev.surety.protocol.CallKind.CALL_KIND_SEND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.standardwebhooks.Webhook;
+import com.standardwebhooks.exceptions.WebhookVerificationException;
+import dev.surety.protocol.CallKind;
+import dev.surety.protocol.Evidence;
+import java.io.IOException;
+import java.net.http.HttpHeaders;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HttpConnectorTest {
+  private static final String PROVIDER =
+      "connector: http, url: '$URL/effects', contract: {key_retention: 1h, not_applied_statuses: [503]}";
+
+  @TempDir Path directory;
+  private GatewayFixture fixture;
+
+  @AfterEach
+  void closeFixture() throws IOException {
+    fixture.close();
+  }
+
+  @BeforeEach
+  void createFixture() throws IOException {
+    fixture = new GatewayFixture(ConnectorRegistry.load(List.of()));
+    fixture.configure(PROVIDER);
+  }
+
+  @Test
+  void writesTheDocumentedRequests() {
+    fixture.stream = "pro\"ject/é\n";
+    fixture.notAfterMs = OptionalLong.of(1234);
+    fixture.setPayload("{\"n\": 1.10}");
+    fixture.runCall(CALL_KIND_SEND, 200, "");
+    assertThat(fixture.getLastRequest().body())
+        .isEqualTo("{\"stream\":\"pro\\\"ject/é\\n\",\"target\":\"t\",\"payload\":{\"n\": 1.10}}");
+    assertThat(fixture.getLastRequest().headers())
+        .containsEntry("Idempotency-Key", '"' + KEY + '"')
+        .containsEntry("Surety-Not-After", "1234")
+        .doesNotContainKeys("webhook-signature", "authorization");
+
+    fixture.runCall(CALL_KIND_LOOKUP, 200, "");
+    fixture.runCall(CALL_KIND_ABORT, 200, "");
+    assertThat(fixture.server.requests)
+        .extracting(ScriptedServer.Request::line)
+        .containsExactly(
+            "POST /effects HTTP/1.1",
+            "GET /effects/" + KEY + " HTTP/1.1",
+            "POST /effects/" + KEY + "/abort HTTP/1.1");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+      SEND, 200, , APPLIED
+      SEND, 201, , APPLIED
+      SEND, 204, , APPLIED
+      SEND, 202, , PENDING
+      SEND, 206, , UNKNOWN
+      SEND, 301, , MISCONFIGURED
+      SEND, 400, , INVALID
+      SEND, 401, , MISCONFIGURED
+      SEND, 402, , DECLINED
+      SEND, 403, , MISCONFIGURED
+      SEND, 403, declined, DECLINED
+      SEND, 404, , MISCONFIGURED
+      SEND, 405, , MISCONFIGURED
+      SEND, 408, , NOT_APPLIED
+      SEND, 409, , UNKNOWN
+      SEND, 409, aborted, ABORTED
+      SEND, 422, , INVALID
+      SEND, 429, , THROTTLED
+      SEND, 500, declined, UNKNOWN
+      SEND, 503, , NOT_APPLIED
+      LOOKUP, 200, applied, APPLIED
+      LOOKUP, 200, pending, PENDING
+      LOOKUP, 200, declined, DECLINED
+      LOOKUP, 200, aborted, ABORTED
+      LOOKUP, 200, absent, ABSENT
+      LOOKUP, 200, , UNKNOWN
+      LOOKUP, 402, , UNKNOWN
+      LOOKUP, 404, absent, MISCONFIGURED
+      LOOKUP, 429, , THROTTLED
+      ABORT, 200, aborted, ABORTED
+      ABORT, 200, applied, APPLIED
+      ABORT, 200, declined, DECLINED
+      ABORT, 200, absent, UNKNOWN
+      ABORT, 204, , UNKNOWN
+      """)
+  void readsTheDocumentedResponses(String call, int status, String state, String expectedKind) {
+    String body = state == null ? "" : "{\"state\":\"" + state + "\"}";
+
+    assertThat(getKindName(fixture.runCall(CallKind.valueOf("CALL_KIND_" + call), status, body)))
+        .isEqualTo(expectedKind);
+  }
+
+  @Test
+  void readsTheSameResultFromASendAndALookup() {
+    String body = "{\"state\":\"applied\",\"now_ms\":42,\"result\":{\"id\":7}}";
+
+    Evidence lookup = fixture.runCall(CALL_KIND_LOOKUP, 200, body);
+
+    assertThat(lookup.getProviderTimeMs()).isEqualTo(42);
+    assertThat(lookup.getResultJson().toStringUtf8()).isEqualTo("{\"id\":7}");
+    assertThat(fixture.runCall(CALL_KIND_SEND, 201, body).getResultJson())
+        .isEqualTo(lookup.getResultJson());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CALL_KIND_SEND", "CALL_KIND_LOOKUP", "CALL_KIND_ABORT"})
+  void signsForTheOfficialVerifier(CallKind kind) throws Exception {
+    String secret =
+        "whsec_"
+            + Base64.getEncoder()
+                .encodeToString("a 32-byte secret for this test!!".getBytes(UTF_8));
+    fixture.configure(
+        PROVIDER
+            + ", secret: 'file:"
+            + Files.writeString(directory.resolve("secret"), secret)
+            + "'");
+    fixture.setPayload("\"żółć 🙂\"");
+    fixture.runCall(kind, 200, "");
+    String body = fixture.getLastRequest().body();
+    Map<String, List<String>> values = new HashMap<>();
+    fixture.getLastRequest().headers().forEach((name, value) -> values.put(name, List.of(value)));
+    HttpHeaders headers = HttpHeaders.of(values, (name, value) -> true);
+
+    new Webhook(secret).verify(body, headers);
+
+    assertThat(headers.firstValue("webhook-id")).contains(KEY);
+    assertThatThrownBy(() -> new Webhook(secret).verify(body + ' ', headers))
+        .isInstanceOf(WebhookVerificationException.class);
+  }
+}

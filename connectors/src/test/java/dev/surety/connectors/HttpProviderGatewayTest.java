@@ -1,0 +1,315 @@
+package dev.surety.connectors;
+
+import static dev.surety.connectors.GatewayFixture.getKindName;
+import static dev.surety.protocol.CallKind.CALL_KIND_LOOKUP;
+import static dev.surety.protocol.CallKind.CALL_KIND_SEND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.surety.protocol.CallKind;
+import dev.surety.protocol.Evidence;
+import dev.surety.protocol.Limits;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.JksOptions;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HttpProviderGatewayTest {
+  private static final String HTTP = "connector: http, contract: {key_retention: 1h}, ";
+  private static final String PROVIDER = HTTP + "url: '$URL/effects', ";
+
+  @TempDir Path directory;
+  private GatewayFixture fixture;
+
+  @AfterEach
+  void closeFixture() throws IOException {
+    fixture.close();
+  }
+
+  @BeforeEach
+  void createFixture() throws IOException {
+    fixture = new GatewayFixture(ConnectorRegistry.load(List.of()));
+    fixture.configure(PROVIDER + "connection_idle_timeout: 1m, call_timeout: 30s");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CALL_KIND_SEND", "CALL_KIND_LOOKUP"})
+  void doesNotReplayWhenAReusedConnectionCloses(CallKind kind) {
+    fixture.runCall(CALL_KIND_SEND, 200, "{}");
+    fixture.server.addAction(Socket::close);
+    fixture.server.addResponse(200, "\"third\"");
+
+    assertThat(getKindName(fixture.runCall(kind))).isEqualTo("UNKNOWN");
+    assertThat(fixture.runCall(CALL_KIND_SEND).getResultJson().toStringUtf8())
+        .isEqualTo("\"third\"");
+    assertThat(fixture.server.requests)
+        .extracting(ScriptedServer.Request::connectionIndex)
+        .containsExactly(0, 0, 1);
+  }
+
+  @Test
+  void doesNotFollowARedirect() {
+    Evidence evidence =
+        fixture.runCall(CALL_KIND_SEND, 307, "", "Location: " + fixture.server.getUrl() + "/other");
+
+    assertThat(getKindName(evidence)).isEqualTo("MISCONFIGURED");
+    assertThat(fixture.server.requests).hasSize(1);
+  }
+
+  @Test
+  void doesNotReuseAConnectionThatTheProviderWillClose() {
+    fixture.runCall(CALL_KIND_SEND, 200, "{}", "Connection: close");
+    fixture.runCall(CALL_KIND_SEND, 200, "{}");
+
+    assertThat(fixture.getLastRequest().connectionIndex()).isEqualTo(1);
+  }
+
+  @Test
+  void doesNotTakeAnInterimResponseForTheNextCalls() {
+    fixture.server.addRawResponse("HTTP/1.1 102 Processing\r\n\r\n");
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("UNKNOWN");
+    fixture.runCall(CALL_KIND_SEND, 200, "{}");
+
+    assertThat(fixture.getLastRequest().connectionIndex()).isEqualTo(1);
+  }
+
+  @Test
+  void closesAnIdleConnection() throws InterruptedException {
+    fixture.runCall(CALL_KIND_SEND, 200, "{}");
+    fixture.runCall(CALL_KIND_SEND, 200, "{}");
+    fixture.runCall(CALL_KIND_SEND, 200, "{}");
+    fixture.configure(PROVIDER + "connection_idle_timeout: 10ms");
+    fixture.runCall(CALL_KIND_SEND, 200, "{}");
+
+    assertThat(fixture.server.endedConnections.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
+    assertThat(fixture.server.requests)
+        .extracting(ScriptedServer.Request::connectionIndex)
+        .containsExactly(0, 0, 0, 1);
+  }
+
+  @Test
+  void writesNothingAfterTheLeaseOnAnOpenConnection() {
+    fixture.runCall(CALL_KIND_SEND, 200, "{}");
+    fixture.leaseNs = 0;
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("NOT_SENT");
+    assertThat(fixture.server.requests).hasSize(1);
+  }
+
+  @Test
+  void writesNothingIfTheLeaseEndsWhileConnecting() throws InterruptedException {
+    fixture.leaseNs = TimeUnit.SECONDS.toNanos(5);
+    fixture.afterStart = () -> fixture.clockOffsetNs = fixture.leaseNs;
+
+    Evidence evidence = fixture.runCall(CALL_KIND_SEND);
+
+    assertThat(getKindName(evidence)).isEqualTo("NOT_SENT");
+    assertThat(evidence.getMessage()).contains("lease");
+    assertThat(fixture.server.endedConnections.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
+    assertThat(fixture.server.requests).isEmpty();
+  }
+
+  @Test
+  void reportsARefusedConnectionAsNotSent() throws IOException {
+    try (var boundSocket = new Socket()) {
+      boundSocket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      fixture.configure(HTTP + "url: 'http://127.0.0.1:" + boundSocket.getLocalPort() + "'");
+
+      assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("NOT_SENT");
+    }
+  }
+
+  @Test
+  void cutsOffABodyThatTricklesForever() throws InterruptedException {
+    fixture.runCall(CALL_KIND_SEND, 200, "{}");
+    fixture.configure(PROVIDER + "connection_idle_timeout: 1m, call_timeout: 1s");
+    fixture.server.addAction(
+        socket -> {
+          socket
+              .getOutputStream()
+              .write("HTTP/1.1 200 OK\r\nContent-Length: 99999\r\n\r\n".getBytes(UTF_8));
+          while (true) {
+            socket.getOutputStream().write(' ');
+            Thread.sleep(20);
+          }
+        });
+
+    Evidence evidence = fixture.runCall(CALL_KIND_SEND);
+
+    assertThat(getKindName(evidence)).isEqualTo("UNKNOWN");
+    assertThat(evidence.getMessage()).contains("call_timeout");
+    assertThat(fixture.server.endedConnections.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100_000, 16_000_000})
+  void deliversNoMoreOfARequestAfterItsTimeout(int payloadLength) throws IOException {
+    fixture.runCall(CALL_KIND_SEND, 200, "{}");
+    try (var listener = new ServerSocket()) {
+      listener.setReceiveBufferSize(4096);
+      listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      fixture.configure(
+          HTTP + "call_timeout: 2s, url: 'http://127.0.0.1:" + listener.getLocalPort() + "'");
+      // The smaller payload waits in the kernel's send buffer, and the larger also in Netty's.
+      fixture.setPayload('"' + "x".repeat(payloadLength) + '"');
+
+      assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("UNKNOWN");
+
+      try (Socket socket = listener.accept()) {
+        InputStream input = socket.getInputStream();
+        assertThatThrownBy(() -> input.readNBytes(payloadLength))
+            .isInstanceOf(SocketException.class);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "garbage\r\n\r\n",
+        "HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n{}",
+        "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"
+      })
+  void reportsABrokenResponseAsUnknown(String response) {
+    fixture.server.addAction(
+        socket -> {
+          socket.getOutputStream().write(response.getBytes(UTF_8));
+          socket.close();
+        });
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("UNKNOWN");
+  }
+
+  @Test
+  void dropsAnOversizedBodyButKeepsItsStatus() {
+    String body = "{\"state\":\"absent\"}" + " ".repeat(ActiveCall.MAX_RESPONSE_BYTES);
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_LOOKUP, 200, body))).isEqualTo("UNKNOWN");
+    Evidence evidence = fixture.runCall(CALL_KIND_SEND, 200, body);
+    assertThat(getKindName(evidence)).isEqualTo("APPLIED");
+    assertThat(evidence.getResultJson()).isEmpty();
+  }
+
+  @Test
+  void keepsOnlyValidBoundedResultsInCompactForm() {
+    assertThat(sendForResult("{ \"a\" :\n [1.10, 12345678901234567890, \"é\"] }"))
+        .isEqualTo("{\"a\":[1.10,12345678901234567890,\"é\"]}");
+    assertThat(sendForResult("OK")).isEmpty();
+    assertThat(sendForResult("{} {}")).isEmpty();
+    assertThat(sendForResult("[".repeat(300) + "]".repeat(300))).isEmpty();
+    assertThat(sendForResult('"' + "x".repeat(Limits.MAX_RESULT_BYTES) + '"')).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      7                              | 7000
+      Sun, 06 Nov 1994 08:50:07 GMT  | 30000
+      Sunday, 06-Nov-94 08:50:07 GMT | 30000
+      Sun, 06 Nov 1994 08:00:00 GMT  | 0
+      999999999                      | 86400000
+      soon                           |
+      """)
+  void readsRetryAfter(String header, Long expectedMs) {
+    Evidence evidence =
+        fixture.runCall(
+            CALL_KIND_SEND,
+            429,
+            "",
+            "Date: Sun, 06 Nov 1994 08:49:37 GMT",
+            "Retry-After: " + header);
+
+    assertThat(getKindName(evidence)).isEqualTo("THROTTLED");
+    assertThat(evidence.hasRetryAfterMs() ? evidence.getRetryAfterMs() : null)
+        .isEqualTo(expectedMs);
+  }
+
+  @Test
+  void passesOnAValidTraceContextOnly() {
+    String traceparent = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01";
+    fixture.obligation.setTraceparent(traceparent).setTracestate("a=b");
+    fixture.runCall(CALL_KIND_SEND, 200, "");
+    assertThat(fixture.getLastRequest().headers())
+        .containsEntry("traceparent", traceparent)
+        .containsEntry("tracestate", "a=b");
+
+    fixture.obligation.setTraceparent("x\r\nInjected: 1");
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 200, ""))).isEqualTo("APPLIED");
+    assertThat(fixture.getLastRequest().headers()).doesNotContainKeys("traceparent", "Injected");
+  }
+
+  @Test
+  void answersEveryCallOfABurstWithOneRequestEach() {
+    List<CompletableFuture<Evidence>> results = new ArrayList<>();
+    for (int index = 0; index < 1_000; index++) {
+      fixture.server.addResponse(200, "{}");
+      results.add(fixture.startCall(CALL_KIND_SEND));
+    }
+
+    assertThat(results).allMatch(result -> getKindName(result.join()).equals("APPLIED"));
+    assertThat(fixture.server.requests).hasSize(1_000);
+  }
+
+  @Test
+  void verifiesTheProvidersCertificateAndName() throws Exception {
+    Path store = directory.resolve("server.jks");
+    Path certificate = directory.resolve("server.pem");
+    runKeytool(
+        store, "-genkeypair", "-keyalg", "EC", "-dname", "CN=test", "-ext", "san=ip:127.0.0.1");
+    runKeytool(store, "-exportcert", "-rfc", "-file", certificate.toString());
+    var options =
+        new HttpServerOptions()
+            .setSsl(true)
+            .setKeyCertOptions(new JksOptions().setPath(store.toString()).setPassword("password"));
+    int port =
+        fixture
+            .vertx
+            .createHttpServer(options)
+            .exceptionHandler(error -> {})
+            .requestHandler(request -> request.response().end())
+            .listen(0, "127.0.0.1")
+            .await()
+            .actualPort();
+
+    fixture.configure(HTTP + "url: 'https://127.0.0.1:" + port + "', ca_file: " + certificate);
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("APPLIED");
+    fixture.configure(HTTP + "url: 'https://127.0.0.1:" + port + "'");
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("NOT_SENT");
+    fixture.configure(HTTP + "url: 'https://localhost:" + port + "', ca_file: " + certificate);
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("NOT_SENT");
+  }
+
+  private String sendForResult(String body) {
+    Evidence evidence = fixture.runCall(CALL_KIND_SEND, 200, body);
+    assertThat(getKindName(evidence)).isEqualTo("APPLIED");
+    return evidence.getResultJson().toStringUtf8();
+  }
+
+  private static void runKeytool(Path store, String... arguments) throws Exception {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+    command.addAll(List.of(arguments));
+    command.addAll(List.of("-keystore", store.toString(), "-storepass", "password"));
+    assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+  }
+}

@@ -1,0 +1,241 @@
+package dev.surety.connectors;
+
+import static dev.surety.connectors.GatewayFixture.KEY;
+import static dev.surety.connectors.GatewayFixture.getKindName;
+import static dev.surety.protocol.CallKind.CALL_KIND_LOOKUP;
+import static dev.surety.protocol.CallKind.CALL_KIND_PREPARE;
+import static dev.surety.protocol.CallKind.CALL_KIND_SEND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.surety.protocol.CallKind;
+import dev.surety.protocol.Evidence;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Requests and responses that the vendor mocks do not cover. JSON here uses single quotes. */
+class VendorConnectorsTest {
+  private static final String PAYLOAD =
+      "{'event_id':'e','event_count':1,'amount_cents':500,'currency':'USD','payment_intent':'pi_1',"
+          + "'text':'<!channel> a & b','title':'T','branch':'a&b','image':'i','command':['echo','$(HOME)']}";
+
+  @TempDir Path directory;
+  private GatewayFixture fixture;
+
+  @AfterEach
+  void closeFixture() throws IOException {
+    fixture.close();
+  }
+
+  @BeforeEach
+  void createFixture() throws IOException {
+    fixture = new GatewayFixture(ConnectorRegistry.load(List.of()));
+    fixture.setPayload(quote(PAYLOAD));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      stripe | PREPARE | 400 | {'error':{'type':'invalid_request_error','code':'amount_too_small'}} | INVALID
+      stripe | PREPARE | 500 | {'error':{'type':'api_error'}} | UNKNOWN
+      stripe | SEND | 402 | {'error':{'type':'card_error'}} | DECLINED_PENDING_ABORT
+      stripe | SEND | 400 | {'error':{'type':'invalid_request_error','code':'rate_limit'}} | THROTTLED
+      stripe | SEND | 400 | {'error':{'type':'idempotency_error'}} | UNKNOWN
+      stripe | SEND | 409 | {'error':{'type':'invalid_request_error','code':'idempotency_key_in_use'}} | UNKNOWN
+      stripe | SEND | 400 | {'error':{'type':'invalid_request_error','code':'payment_intent_unexpected_state'}} | UNKNOWN
+      stripe | SEND | 400 | {'error':{'type':'invalid_request_error','code':'payment_intent_unexpected_state','payment_intent':{'id':'pi_1','status':'succeeded'}}} | APPLIED
+      stripe | SEND | 200 | {'id':'pi_1','object':'payment_intent','status':'processing'} | PENDING
+      stripe | SEND | 200 | {'id':'pi_1','object':'payment_intent','status':'requires_action'} | DECLINED_PENDING_ABORT
+      stripe | SEND | 200 | {'id':'pi_1','object':'payment_intent','status':'requires_capture'} | UNKNOWN
+      stripe | ABORT | 400 | {'error':{'payment_intent':{'id':'pi_1','status':'processing'}}} | PENDING
+      stripe | LOOKUP | 404 | {'error':{'code':'resource_missing'}} | MISCONFIGURED
+      stripe_refund | SEND | 200 | {'id':'re_1','object':'refund','status':'requires_action'} | PENDING
+      stripe_refund | SEND | 200 | {'id':'re_1','object':'refund','status':'failed'} | DECLINED
+      slack | SEND | 200 | {'ok':false,'error':'internal_error'} | UNKNOWN
+      slack | SEND | 200 | {'ok':false,'error':'some_new_error'} | UNKNOWN
+      slack | SEND | 200 | {'ok':false,'error':'rate_limited'} | THROTTLED
+      slack | SEND | 200 | {'ok':false,'error':'token_revoked'} | MISCONFIGURED
+      slack | SEND | 200 | {'ok':false,'error':'is_archived'} | INVALID
+      slack | LOOKUP | 200 | {'ok':false,'error':'missing_scope'} | MISCONFIGURED
+      slack | LOOKUP | 200 | {'ok':true,'messages':[],'response_metadata':{'next_cursor':'c'}} | MORE_PAGES
+      slack | LOOKUP | 200 | {'ok':true,'messages':[],'has_more':true} | UNKNOWN
+      github | SEND | 403 | {'message':'You have exceeded a secondary rate limit'} | THROTTLED
+      github | SEND | 422 | {'message':'Validation Failed','errors':[{'message':'was submitted too quickly'}]} | THROTTLED
+      github | SEND | 422 | {'message':'Validation Failed','errors':[{'message':'A pull request already exists'}]} | INVALID
+      github | SEND | 403 | {'message':'Resource not accessible by integration'} | MISCONFIGURED
+      github | LOOKUP | 404 | {'message':'Not Found'} | MISCONFIGURED
+      github | LOOKUP | 200 | [{'number':1,'body':null}] | ABSENT
+      kubernetes | SEND | 409 | {'kind':'Status','reason':'AlreadyExists'} | PENDING
+      kubernetes | SEND | 409 | {'kind':'Status','reason':'Conflict'} | UNKNOWN
+      kubernetes | SEND | 403 | {'kind':'Status','reason':'Forbidden','message':'exceeded quota: pods'} | THROTTLED
+      kubernetes | LOOKUP | 404 | {'kind':'Status','reason':'NotFound','details':{'name':'n','kind':'namespaces'}} | MISCONFIGURED
+      """)
+  void readsResponse(String connector, String call, int status, String body, String expectedKind)
+      throws IOException {
+    configure(connector);
+
+    assertThat(
+            getKindName(
+                fixture.runCall(CallKind.valueOf("CALL_KIND_" + call), status, quote(body))))
+        .isEqualTo(expectedKind);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      Pending   | {'waiting':{'reason':'ImagePullBackOff'}}          | PENDING
+      Pending   | {'waiting':{'reason':'InvalidImageName'}}          | DECLINED
+      Running   | {'running':{}}                                     | PENDING
+      Succeeded | {'terminated':{'reason':'Completed'}}              | APPLIED
+      Failed    | {'terminated':{'reason':'Error'}}                  | APPLIED
+      Failed    | {'terminated':{'reason':'StartError'}}             | DECLINED
+      Failed    | {'terminated':{'reason':'ContainerStatusUnknown'}} | UNKNOWN
+      Failed    | {'running':{}}                                     | UNKNOWN
+      """)
+  void declinesAPodOnlyIfItsContainerNeverRan(String phase, String state, String expectedKind)
+      throws IOException {
+    configure("kubernetes");
+    String name =
+        fixture
+            .runCall(CALL_KIND_SEND, 409, quote("{'kind':'Status','reason':'AlreadyExists'}"))
+            .getHandle();
+    String pod =
+        "{'metadata':{'name':'%s'},'status':{'phase':'%s','containerStatuses':[{'name':'sandbox','state':%s}]}}"
+            .formatted(name, phase, state);
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_LOOKUP, 200, quote(pod))))
+        .isEqualTo(expectedKind);
+  }
+
+  @Test
+  void stripeStepsPastACreateKeyThatReplaysA500() throws IOException {
+    configure("stripe");
+    Evidence evidence = fixture.runCall(CALL_KIND_PREPARE, 500, "{}", "Idempotent-Replayed: true");
+    assertThat(getKindName(evidence)).isEqualTo("MORE_PAGES");
+    fixture.pageCursor = evidence.getHandle();
+    fixture.runCall(CALL_KIND_PREPARE, 500, "{}");
+
+    assertThat(fixture.server.requests)
+        .extracting(request -> request.headers().get("Idempotency-Key"))
+        .containsExactly(KEY + ":create:0", KEY + ":create:1");
+    assertThat(fixture.getLastRequest().body())
+        .startsWith("amount=500&currency=usd&customer=cus_1&")
+        .doesNotContain("confirm");
+  }
+
+  @Test
+  void stripeListsWhenItHasNoIntentIdAndKeepsTheClientSecretOutOfTheResult() throws IOException {
+    configure("stripe");
+    fixture.handle = "";
+    String metadata = "'metadata':{'surety_key':'" + KEY + "'}";
+    String page =
+        "{'has_more':false,'data':[{'id':'pi_2','status':'canceled',%s},{'id':'pi_1','status':'succeeded','client_secret':'s',%s}]}"
+            .formatted(metadata, metadata);
+
+    Evidence evidence = fixture.runCall(CALL_KIND_LOOKUP, 200, quote(page));
+
+    assertThat(fixture.getLastRequest().line())
+        .startsWith("GET /v1/payment_intents?customer=cus_1&limit=100 ");
+    assertThat(evidence.getResultJson().toStringUtf8()).isEqualTo("{\"id\":\"pi_1\"}");
+  }
+
+  @Test
+  void gitHubWaitsForTheResetOfThePrimaryLimit() throws IOException {
+    configure("github");
+    long resetSeconds = fixture.getWallMs() / 1000 + 3_000;
+
+    Evidence evidence =
+        fixture.runCall(
+            CALL_KIND_SEND,
+            403,
+            "{}",
+            "x-ratelimit-remaining: 0",
+            "x-ratelimit-reset: " + resetSeconds);
+
+    assertThat(getKindName(evidence)).isEqualTo("THROTTLED");
+    assertThat(evidence.getRetryAfterMs()).isBetween(2_900_000L, 3_000_000L);
+  }
+
+  @Test
+  void keepsUsersTextAsText() throws IOException {
+    JsonNode message = sendForBody("slack");
+    assertThat(message.path("text").asText()).isEqualTo("&lt;!channel&gt; a &amp; b");
+    assertThat(message.path("mrkdwn").asBoolean(true)).isFalse();
+    assertThat(sendForBody("kubernetes").at("/spec/containers/0/command/1").asText())
+        .isEqualTo("$$(HOME)");
+    configure("github");
+    fixture.runCall(CALL_KIND_LOOKUP, 200, "[]");
+    assertThat(fixture.getLastRequest().line()).contains("?state=all&head=balsa%3Aa%26b&");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      github        | balsa/..     | {'title':'T','branch':'b'}                | target: expected OWNER/REPOSITORY
+      github        | a/b/issues?x | {'title':'T','branch':'b'}                | target: expected OWNER/REPOSITORY
+      slack         | general      | {'text':'a'}                              | target: expected a Slack channel id
+      slack         | C0001        | {'text':1}                                | payload.text: expected a string
+      stripe_refund | cus_1        | {'payment_intent':'p','amount_cents':1.5} | payload.amount_cents: expected a positive integer
+      kubernetes    | t            | []                                        | payload: expected a JSON object
+      """)
+  void refusesABadObligationWithoutARequest(
+      String connector, String target, String payload, String message) throws IOException {
+    configure(connector);
+    fixture.request.setTarget(target);
+    fixture.setPayload(quote(payload));
+
+    Evidence evidence = fixture.runCall(CALL_KIND_SEND);
+
+    assertThat(getKindName(evidence)).isEqualTo("INVALID");
+    assertThat(evidence.getMessage()).startsWith(message);
+    assertThat(fixture.server.requests).isEmpty();
+  }
+
+  private JsonNode sendForBody(String connector) throws IOException {
+    configure(connector);
+    fixture.runCall(CALL_KIND_SEND, 500, "");
+    return new ObjectMapper().readTree(fixture.getLastRequest().body());
+  }
+
+  private void configure(String connector) throws IOException {
+    String timing = ", contract: {request_lifetime: 1m, lookup_lag: 1s}";
+    Map<String, String> extras =
+        Map.of(
+            "slack",
+            timing,
+            "github",
+            timing,
+            "kubernetes",
+            ", namespace: n, contract: {key_retention: 1h}");
+    Path token = Files.writeString(directory.resolve("token"), "vendor-token");
+    fixture.configure(
+        "connector: %s, url: '$URL', token: 'file:%s'%s"
+            .formatted(connector, token, extras.getOrDefault(connector, "")));
+    fixture.request.setTarget(
+        Map.of("slack", "C0001", "github", "balsa/app").getOrDefault(connector, "cus_1"));
+    fixture.handle = connector.equals("stripe") ? "pi_1" : "";
+  }
+
+  private static String quote(String json) {
+    return json.replace('\'', '"');
+  }
+}

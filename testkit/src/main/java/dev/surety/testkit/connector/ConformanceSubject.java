@@ -1,0 +1,50 @@
+package dev.surety.testkit.connector;
+
+import dev.surety.sdk.connector.Connector;
+import dev.surety.sdk.connector.Contract;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+
+/** A connector, and a test instance of its provider. The suite causes real effects there. */
+public interface ConformanceSubject {
+  /** The target and payload of an obligation. */
+  record Sample(String target, String payloadJson) {}
+
+  Connector getConnector();
+
+  /** Returns the url of a mock or test instance that injects no faults and does not throttle. */
+  URI getUrl();
+
+  /** Returns an obligation that the provider applies. Use one target, so that lookups page. */
+  Sample createSample(String idempotencyKey);
+
+  /** Returns how often the key took effect, from the provider's own records. */
+  int countEffects(String idempotencyKey);
+
+  /** Returns an obligation that the provider refuses, if there is one. */
+  default Optional<Sample> createRefusedSample(String idempotencyKey) {
+    return Optional.empty();
+  }
+
+  /** Returns the connector's settings, with the values of secrets in place of references. */
+  default Map<String, String> getSettings() {
+    return Map.of();
+  }
+
+  /** Returns the {@code contract} section of the configuration. */
+  default Contract getConfiguredContract() {
+    return Contract.NONE;
+  }
+
+  /** Returns a number of obligations that fills more than one page of a lookup. */
+  default int getPageOverflowCount() {
+    return 110;
+  }
+
+  /** Returns how long the provider can take to finish a request that it has accepted. */
+  default Duration getSettlementTime() {
+    return Duration.ofSeconds(1);
+  }
+}
