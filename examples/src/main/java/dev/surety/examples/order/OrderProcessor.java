@@ -22,7 +22,7 @@ import java.util.Map;
     eventTypes = {"order.placed", Outcome.EVENT_TYPE})
 public final class OrderProcessor implements Processor {
   static final String ID = "order";
-  static final String OPERATIONS_CHANNEL = "billing-operations";
+  static final String OPERATIONS_CHANNEL = "C0BILLING";
   static final StateKey<Progress> PROGRESS = StateKey.of("order", Progress.class);
 
   private static final Duration CHARGE_TTL = Duration.ofHours(1);

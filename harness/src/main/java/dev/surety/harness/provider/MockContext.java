@@ -175,7 +175,7 @@ public final class MockContext {
     }
   }
 
-  long getPendingCommitCount() {
+  public long getPendingCommitCount() {
     return pendingCommitCount.get();
   }
 
