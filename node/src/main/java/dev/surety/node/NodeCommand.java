@@ -172,7 +172,7 @@ public final class NodeCommand implements Callable<Integer> {
     return new NodeOptions(
         dataDirectory,
         cluster,
-        createRaftOptions(peerAddresses, tokens.getTokens().getFirst()),
+        createRaftOptions(peerAddresses, tokens),
         ApiOptions.of(address.getHostString(), address.getPort(), tokens, transport.findApiTls(id)),
         connectors,
         eventLoopCount,
@@ -180,14 +180,17 @@ public final class NodeCommand implements Callable<Integer> {
   }
 
   private Function<Path, RaftNodeOptions> createRaftOptions(
-      Map<String, String> peerAddresses, String secret) throws IOException {
+      Map<String, String> peerAddresses, TokenFile tokens) throws IOException {
     String listenText = peerListen != null ? peerListen : peerAddresses.get(id);
     InetSocketAddress address =
         listenText == null ? null : resolveListenAddress("--peer-listen", listenText);
     Map<String, InetSocketAddress> addresses = new HashMap<>();
     peerAddresses.forEach((peerId, text) -> addresses.put(peerId, HostPorts.parseAddress(text)));
     PeerTls tls = address == null ? null : transport.findPeerTls(id);
-    return directory -> RaftNodeOptions.of(id, directory, address, addresses, secret).withTls(tls);
+    return directory ->
+        RaftNodeOptions.of(id, directory, address, addresses, tokens.getTokens().getFirst())
+            .withSecrets(tokens::getTokens)
+            .withTls(tls);
   }
 
   private SortedMap<String, String> parsePeers() {

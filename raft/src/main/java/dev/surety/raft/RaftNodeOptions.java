@@ -3,7 +3,9 @@ package dev.surety.raft;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param dataDirectory holds the write-ahead log and the snapshots, and nothing else
  * @param listenAddress where peers connect, or null for a node that stays alone
  * @param peerAddresses the initially known nodes by id; may include this node
- * @param secret shared by all nodes of the cluster; never sent
+ * @param secrets shared by all nodes and never sent; a handshake proves the first and accepts any
  * @param tls mutual TLS between nodes, or null for plain TCP
  * @param electionTimeout how long a silent, still connected leader keeps its followers
  * @param snapshots when snapshots are taken, and how much log is kept behind them
@@ -23,7 +25,7 @@ public record RaftNodeOptions(
     Path dataDirectory,
     @Nullable InetSocketAddress listenAddress,
     Map<String, InetSocketAddress> peerAddresses,
-    String secret,
+    Supplier<List<String>> secrets,
     @Nullable PeerTls tls,
     Duration electionTimeout,
     SnapshotPolicy snapshots) {
@@ -41,10 +43,22 @@ public record RaftNodeOptions(
         dataDirectory,
         listenAddress,
         peerAddresses,
-        secret,
+        () -> List.of(secret),
         null,
         DEFAULT_ELECTION_TIMEOUT,
         SnapshotPolicy.DEFAULT);
+  }
+
+  public RaftNodeOptions withSecrets(Supplier<List<String>> newSecrets) {
+    return new RaftNodeOptions(
+        nodeId,
+        dataDirectory,
+        listenAddress,
+        peerAddresses,
+        newSecrets,
+        tls,
+        electionTimeout,
+        snapshots);
   }
 
   public RaftNodeOptions withTls(@Nullable PeerTls newTls) {
@@ -53,7 +67,7 @@ public record RaftNodeOptions(
         dataDirectory,
         listenAddress,
         peerAddresses,
-        secret,
+        secrets,
         newTls,
         electionTimeout,
         snapshots);
@@ -61,12 +75,12 @@ public record RaftNodeOptions(
 
   public RaftNodeOptions withElectionTimeout(Duration timeout) {
     return new RaftNodeOptions(
-        nodeId, dataDirectory, listenAddress, peerAddresses, secret, tls, timeout, snapshots);
+        nodeId, dataDirectory, listenAddress, peerAddresses, secrets, tls, timeout, snapshots);
   }
 
   public RaftNodeOptions withSnapshots(SnapshotPolicy policy) {
     return new RaftNodeOptions(
-        nodeId, dataDirectory, listenAddress, peerAddresses, secret, tls, electionTimeout, policy);
+        nodeId, dataDirectory, listenAddress, peerAddresses, secrets, tls, electionTimeout, policy);
   }
 
   /** Omits the secret. */

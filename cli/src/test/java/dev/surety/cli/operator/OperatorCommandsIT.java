@@ -35,6 +35,7 @@ class OperatorCommandsIT {
   private final List<Process> processes = new ArrayList<>();
   private final List<String> urls =
       IntStream.range(0, 3).mapToObj(i -> "https://127.0.0.1:" + ports.getHttpPort(i)).toList();
+  private final List<String> nodeCommands = new ArrayList<>();
   private Path directory;
   private HttpServer provider;
 
@@ -62,9 +63,12 @@ class OperatorCommandsIT {
             .mapToObj(i -> "node-" + i + "=127.0.0.1:" + ports.getPeerPort(i))
             .collect(Collectors.joining(","));
     for (int index = 0; index < 3; index++) {
-      startProcess(
+      nodeCommands.add(
           "node --id node-%d --data data-%d --listen 127.0.0.1:%d --peers %s --token-file token --config providers.yaml --partitions 3 --threads 2 --tls tls"
               .formatted(index, index, ports.getHttpPort(index), peers));
+    }
+    for (String command : nodeCommands) {
+      startProcess(command);
     }
     waitForOutput("cluster status", "3 of 3 available");
     writeFile("worker-token", runCommand("tokens create worker --scopes worker"));
@@ -145,6 +149,25 @@ class OperatorCommandsIT {
     assertThat(runCommand("processors skip parked charge --offset 0"))
         .containsPattern("charge +\\d+ +0 +- ");
     assertThat(runCommand("processors failures")).isEmpty();
+  }
+
+  @Test
+  void restartsANodeAfterTheRootTokenIsRotated() throws Exception {
+    String oldToken = Files.readString(directory.resolve("token"));
+    String newToken = runCommand("tokens generate");
+    writeFile("old-token", oldToken);
+    writeFile("token", newToken + oldToken);
+    for (String url : urls) {
+      waitForOutput("tokens list --nodes " + url, "worker");
+    }
+    writeFile("token", newToken);
+
+    // Only peers that have read the new token can let this node catch up.
+    processes.getFirst().destroyForcibly().waitFor();
+    startProcess(nodeCommands.getFirst());
+    waitForOutput("cluster status --nodes " + urls.getFirst(), "3 of 3 available");
+    assertFailure(
+        "tokens list --token-file old-token --nodes " + urls.getLast(), "the token is unknown");
   }
 
   @Test

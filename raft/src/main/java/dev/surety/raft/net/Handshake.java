@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.crypto.Mac;
@@ -34,15 +35,15 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int TIMEOUT_SECONDS = 10;
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  private final String secret;
+  private final List<String> secrets;
   private final @Nullable String dialedId;
   private final HandshakeMessage greeting;
   private final CompletableFuture<String> peerId = new CompletableFuture<>();
   private @Nullable HandshakeMessage peerGreeting;
 
   /** {@code dialedId} is the node that this side dialed, or null on the accepting side. */
-  Handshake(String nodeId, String secret, @Nullable String dialedId) {
-    this.secret = secret;
+  Handshake(String nodeId, List<String> secrets, @Nullable String dialedId) {
+    this.secrets = secrets;
     this.dialedId = dialedId;
     byte[] nonce = new byte[NONCE_BYTES];
     RANDOM.nextBytes(nonce);
@@ -132,8 +133,13 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void acceptProof(ChannelHandlerContext context, HandshakeMessage peer, ByteString proof)
       throws GeneralSecurityException {
-    if (!MessageDigest.isEqual(
-        computeProof(dialedId == null, peer, greeting), proof.toByteArray())) {
+    boolean isProven = false;
+    for (String secret : secrets) {
+      isProven |=
+          MessageDigest.isEqual(
+              computeProof(secret, dialedId == null, peer, greeting), proof.toByteArray());
+    }
+    if (!isProven) {
       refuseConnection(context, "the nodes have different cluster secrets");
       return;
     }
@@ -146,12 +152,13 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void sendProof(ChannelHandlerContext context, HandshakeMessage peer)
       throws GeneralSecurityException {
-    byte[] proof = computeProof(dialedId != null, greeting, peer);
+    byte[] proof = computeProof(secrets.getFirst(), dialedId != null, greeting, peer);
     sendMessage(
         context, HandshakeMessage.newBuilder().setProof(ByteString.copyFrom(proof)).build());
   }
 
-  private byte[] computeProof(boolean isDialer, HandshakeMessage prover, HandshakeMessage verifier)
+  private static byte[] computeProof(
+      String secret, boolean isDialer, HandshakeMessage prover, HandshakeMessage verifier)
       throws GeneralSecurityException {
     Mac mac = Mac.getInstance("HmacSHA256");
     mac.init(new SecretKeySpec(secret.getBytes(UTF_8), mac.getAlgorithm()));

@@ -190,7 +190,7 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
         if (tls != null) {
           channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
-        var handshake = new Handshake(options.nodeId(), options.secret(), dialedId);
+        var handshake = new Handshake(options.nodeId(), options.secrets().get(), dialedId);
         channel
             .pipeline()
             .addLast(
