@@ -1,0 +1,136 @@
+package dev.surety.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.surety.harness.cluster.ClusterClient;
+import dev.surety.harness.cluster.Directories;
+import dev.surety.harness.cluster.ManagedProcess;
+import dev.surety.harness.cluster.PortRange;
+import dev.surety.harness.cluster.ProcessSpec;
+import dev.surety.harness.cluster.Readiness;
+import dev.surety.harness.cluster.Waits;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Uses {@code surety cluster up} and its cluster.json as a script would. */
+class ClusterUpIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
+  private static final String EVENTS_PATH = "/v1/streams/orders/events";
+
+  @TempDir Path directory;
+  private final PortRange ports = PortRange.findFreeRange();
+  private final List<ManagedProcess> launchers = new ArrayList<>();
+
+  @AfterEach
+  void stopLaunchers() {
+    launchers.forEach(launcher -> launcher.terminate(TIMEOUT));
+  }
+
+  @Test
+  void keepsEventsThroughAnEmptiedNodeAndARestart() throws IOException {
+    ManagedProcess launcher = startLauncher();
+    JsonNode manifest = waitForManifest(launcher);
+    List<URI> nodeUrls =
+        manifest.path("nodes").findValuesAsText("url").stream().map(URI::create).toList();
+    var client = new ClusterClient(nodeUrls, manifest.path("token").asText());
+    assertThat(appendEvent(client, "first")).isZero();
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(getManifestFile())))
+        .isEqualTo("rw-------");
+    assertThat(waitForFailure(startLauncher())).contains("Another cluster is running");
+
+    JsonNode node = manifest.at("/nodes/0");
+    ProcessHandle oldProcess = ProcessHandle.of(node.path("pid").asLong()).orElseThrow();
+    oldProcess.destroyForcibly();
+    oldProcess.onExit().join();
+    Directories.deleteRecursively(Path.of(node.path("data_directory").asText()));
+    Process newProcess =
+        new ProcessBuilder(node.path("command").valueStream().map(JsonNode::asText).toList())
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("new-node.log").toFile())
+            .start();
+    try {
+      assertThat(
+              Waits.waitUntil(TIMEOUT, () -> Readiness.findProblem(client, nodeUrls, 2).isEmpty()))
+          .isTrue();
+      assertThat(appendEvent(client, "second")).isEqualTo(1);
+    } finally {
+      newProcess.destroyForcibly().onExit().join();
+    }
+
+    assertThat(launcher.terminate(TIMEOUT)).isTrue();
+    assertThat(manifest.findValues("pid"))
+        .hasSize(6)
+        .allMatch(pid -> ProcessHandle.of(pid.asLong()).isEmpty());
+    assertThat(getManifestFile()).doesNotExist();
+    waitForManifest(startLauncher());
+    assertThat(client.getJson(EVENTS_PATH).findValuesAsText("id"))
+        .containsExactly("first", "second");
+  }
+
+  @Test
+  void namesAPortThatIsInUse() throws IOException {
+    try (var socket =
+        new ServerSocket(ports.getPeerPort(1), 1, InetAddress.getByName(PortRange.HOST))) {
+      assertThat(waitForFailure(startLauncher()))
+          .contains("Port " + socket.getLocalPort() + " is in use");
+    }
+  }
+
+  @Test
+  void showsWhyANodeFailedToStart() throws IOException {
+    Path configFile = Files.writeString(directory.resolve("providers.yaml"), "provdiers: {}\n");
+
+    assertThat(waitForFailure(startLauncher("--config", configFile.toString())))
+        .contains("node-", "provdiers");
+    assertThat(getManifestFile()).doesNotExist();
+  }
+
+  private ManagedProcess startLauncher(String... arguments) {
+    var spec =
+        new ProcessSpec("cluster").addArguments(List.of("up")).addArguments(List.of(arguments));
+    spec.setOption("--data", getManifestFile().getParent()).setOption("--port", ports.basePort());
+    var launcher =
+        new ManagedProcess("launcher", spec, directory.resolve(launchers.size() + ".log"));
+    launchers.add(launcher);
+    launcher.start();
+    return launcher;
+  }
+
+  private Path getManifestFile() {
+    return directory.resolve("my cluster/cluster.json");
+  }
+
+  private JsonNode waitForManifest(ManagedProcess launcher) throws IOException {
+    Waits.waitUntil(TIMEOUT, () -> Files.exists(getManifestFile()) || !launcher.isAlive());
+    assertThat(getManifestFile()).as(Files.readString(launcher.getLogFile())).exists();
+    return new ObjectMapper().readTree(getManifestFile().toFile());
+  }
+
+  private static String waitForFailure(ManagedProcess launcher) {
+    assertThat(launcher.waitForExit(TIMEOUT)).isTrue();
+    assertThat(launcher.describeExit()).startsWith("launcher exited with status 1.");
+    return launcher.describeExit();
+  }
+
+  private static long appendEvent(ClusterClient client, String id) {
+    String event = "{\"id\":\"" + id + "\",\"type\":\"order.placed\",\"data\":{}}";
+    return client
+        .sendJson("POST", EVENTS_PATH, event.getBytes(UTF_8))
+        .requiredAt("/offsets/0")
+        .asLong();
+  }
+}

@@ -1,0 +1,53 @@
+package dev.surety.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.surety.harness.cluster.ManagedProcess;
+import dev.surety.harness.cluster.ProcessSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Short runs of the demo and of a benchmark, on real processes. */
+class HarnessIT {
+  @TempDir Path directory;
+
+  @Test
+  void demoFindsNoViolation() throws IOException {
+    JsonNode report = runCommand("demo", "--seconds=30");
+
+    assertThat(report.required("violations").asLong()).isZero();
+    assertThat(report.at("/checked/acknowledged_event_count").asLong()).isEqualTo(30 * 417);
+    assertThat(report.at("/checked/fulfilled_count").asLong()).isGreaterThan(5000);
+    assertThat(report.at("/checked/open_count").asLong()).isZero();
+  }
+
+  @Test
+  void deployStormResumesEveryStream() throws IOException {
+    JsonNode report = runCommand("bench", "deploy-storm", "--streams=1000");
+
+    assertThat(report.required("violations").asLong()).isZero();
+    assertThat(report.required("resume_max_ms").asDouble()).isPositive();
+    assertThat(report.required("waiting_obligation_count").asLong()).isGreaterThanOrEqualTo(1000);
+  }
+
+  private JsonNode runCommand(String subcommand, String... arguments) throws IOException {
+    Path reportFile = directory.resolve("report.json");
+    var spec = new ProcessSpec(subcommand).addArguments(List.of(arguments));
+    spec.setOption("--data", directory).setOption("--report", reportFile);
+    var process = new ManagedProcess(subcommand, spec, directory.resolve("output.log"));
+    process.start();
+    process.waitForExit(Duration.ofMinutes(10));
+    process.terminate(Duration.ofSeconds(30));
+    assertThat(process.describeExit())
+        .as(Files.readString(process.getLogFile()))
+        .contains("exited with status 0.");
+    return new ObjectMapper().readTree(reportFile.toFile());
+  }
+}
