@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param dataDirectory holds the write-ahead log and the snapshots, and nothing else
  * @param listenAddress where peers connect, or null for a node that stays alone
  * @param peerAddresses the initially known nodes by id; may include this node
- * @param secrets shared by all nodes and never sent; a handshake proves the first and accepts any
+ * @param secrets shared by all nodes of the cluster, and never sent. Read at each handshake: this
+ *     node proves the first and accepts any, so a secret can be rotated. Must not block
  * @param tls mutual TLS between nodes, or null for plain TCP
  * @param electionTimeout how long a silent, still connected leader keeps its followers
  * @param snapshots when snapshots are taken, and how much log is kept behind them
@@ -30,6 +32,22 @@ public record RaftNodeOptions(
     Duration electionTimeout,
     SnapshotPolicy snapshots) {
   public static final Duration DEFAULT_ELECTION_TIMEOUT = Duration.ofSeconds(1);
+  private static final Pattern NODE_ID = Pattern.compile("[A-Za-z0-9._-]{1,64}");
+  private static final Duration MIN_ELECTION_TIMEOUT = Duration.ofMillis(100);
+
+  public RaftNodeOptions {
+    if (!NODE_ID.matcher(nodeId).matches()) {
+      throw new IllegalArgumentException(
+          "nodeId must match " + NODE_ID + ", but is '" + nodeId + "'");
+    }
+    if (secrets.get().isEmpty() || secrets.get().contains("")) {
+      throw new IllegalArgumentException("secrets must have at least one secret, and no empty one");
+    }
+    if (electionTimeout.compareTo(MIN_ELECTION_TIMEOUT) < 0) {
+      throw new IllegalArgumentException(
+          "electionTimeout must be at least 100 ms, but is " + electionTimeout.toMillis() + " ms");
+    }
+  }
 
   /** Returns options with plain TCP and the default timeout and snapshot policy. */
   public static RaftNodeOptions of(

@@ -8,14 +8,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** A state machine whose state is the list of its entries. */
 final class RecordingListener implements LogListener {
   private final List<String> entries = new ArrayList<>();
-  private final Set<Object> proposals = ConcurrentHashMap.newKeySet();
+  private final Map<String, CompletableFuture<Void>> proposals = new ConcurrentHashMap<>();
   volatile ReplicatedLog log;
   volatile long leaderTerm;
   volatile int loadCount;
@@ -25,13 +25,13 @@ final class RecordingListener implements LogListener {
   /** Completes when the entry is delivered here, and fails if leadership ends first. */
   CompletableFuture<Void> proposeEntry(String entry) {
     var result = new CompletableFuture<Void>();
-    proposals.add(result);
+    proposals.put(entry, result);
     long term = leaderTerm;
     if (term == 0) {
       result.completeExceptionally(new IOException("not the leader"));
     }
     log.propose(term, entry.getBytes(UTF_8), result);
-    return result.whenComplete((_, _) -> proposals.remove(result));
+    return result.whenComplete((_, _) -> proposals.remove(entry));
   }
 
   synchronized List<String> getEntries() {
@@ -54,10 +54,9 @@ final class RecordingListener implements LogListener {
   @Override
   public void onLeaderStop() {
     leaderTerm = 0;
-    proposals.forEach(
-        result ->
-            ((CompletableFuture<?>) result)
-                .completeExceptionally(new IOException("leadership ended")));
+    proposals
+        .values()
+        .forEach(result -> result.completeExceptionally(new IOException("leadership ended")));
   }
 
   @Override

@@ -16,7 +16,12 @@ public final class JRaftOptions extends NodeOptions {
   /** Sizes each of JRaft's four queues per group. Must exceed the proposals in flight. */
   public static final int QUEUE_SIZE = 1024;
 
-  private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 5;
+  private static final int MIN_HEARTBEATS_PER_TIMEOUT = 5;
+
+  /**
+   * Also how long an idle follower takes to learn of a commit, and a failed send is retried after.
+   */
+  private static final int MAX_HEARTBEAT_MILLIS = 200;
 
   private final PeerRpcFactory.Sender sender;
 
@@ -35,7 +40,8 @@ public final class JRaftOptions extends NodeOptions {
     RaftOptions raft = getRaftOptions();
     raft.setDisruptorBufferSize(QUEUE_SIZE);
     raft.setMaxElectionDelayMs(getElectionTimeoutMs());
-    raft.setElectionHeartbeatFactor(HEARTBEATS_PER_ELECTION_TIMEOUT);
+    raft.setElectionHeartbeatFactor(
+        Math.max(MIN_HEARTBEATS_PER_TIMEOUT, getElectionTimeoutMs() / MAX_HEARTBEAT_MILLIS));
     raft.setMaxReplicatorInflightMsgs(32);
     raft.setMaxBodySize(256 << 10);
     raft.setMaxAppendBufferSize(1 << 20);

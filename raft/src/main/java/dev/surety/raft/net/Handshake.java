@@ -133,13 +133,13 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void acceptProof(ChannelHandlerContext context, HandshakeMessage peer, ByteString proof)
       throws GeneralSecurityException {
-    boolean isProven = false;
+    boolean isValid = false;
     for (String secret : secrets) {
-      isProven |=
+      isValid |=
           MessageDigest.isEqual(
               computeProof(secret, dialedId == null, peer, greeting), proof.toByteArray());
     }
-    if (!isProven) {
+    if (!isValid) {
       refuseConnection(context, "the nodes have different cluster secrets");
       return;
     }
