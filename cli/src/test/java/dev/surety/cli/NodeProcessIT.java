@@ -48,17 +48,18 @@ class NodeProcessIT {
 
   @Test
   void fulfilsEveryEventThroughARollingRestart() {
-    try (LocalCluster cluster = createCluster();
-        var generator = new LoadGenerator(cluster.getClient(), 1, 16)) {
+    try (LocalCluster cluster = createCluster()) {
       cluster.start();
-      LoadRun run = startLoad(generator);
-      for (ManagedProcess node : cluster.getNodes()) {
-        assertThat(node.terminate(TIMEOUT)).isTrue();
-        assertThat(node.describeExit()).contains("status 0", "Stopped").doesNotContain("ERROR");
-        node.start();
-        cluster.waitUntilReady();
+      try (var generator = new LoadGenerator(cluster.getClient(), 1, 16)) {
+        LoadRun run = startLoad(generator);
+        for (ManagedProcess node : cluster.getNodes()) {
+          assertThat(node.terminate(TIMEOUT)).isTrue();
+          assertThat(node.describeExit()).contains("status 0", "Stopped").doesNotContain("ERROR");
+          node.start();
+          cluster.waitUntilReady();
+        }
+        checkAllFulfilled(cluster, run);
       }
-      checkAllFulfilled(cluster, run);
     }
   }
 
