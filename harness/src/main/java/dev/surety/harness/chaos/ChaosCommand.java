@@ -38,6 +38,7 @@ import picocli.CommandLine.TypeConversionException;
         "Injects random faults into real processes under load, then checks every promise.")
 public final class ChaosCommand implements Callable<Integer> {
   private static final double MAX_EVENTS_PER_SECOND = 10_000;
+  private static final long MAX_EVENT_COUNT = 50_000_000;
   private static final Duration MAX_DURATION = Duration.ofHours(24);
 
   /** The options that select a running cluster. */
@@ -121,7 +122,7 @@ public final class ChaosCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "FAULT",
       description = "Default: all of ${COMPLETION-CANDIDATES}.")
-  @Nullable List<Fault> faults;
+  List<Fault> faults = List.of(Fault.values());
 
   @Option(
       names = "--data",
@@ -176,6 +177,11 @@ public final class ChaosCommand implements Callable<Integer> {
       throw new ParameterException(
           spec.commandLine(), "--rate: expected 1 to 10000, actual " + eventsPerSecond);
     }
+    if (eventsPerSecond * duration.toSeconds() > MAX_EVENT_COUNT) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--rate times --duration: expected at most " + MAX_EVENT_COUNT + " events");
+    }
     if (reportFile != null && !Files.isDirectory(reportFile.toAbsolutePath().resolveSibling("."))) {
       throw new ParameterException(
           spec.commandLine(), "--report: the directory of " + reportFile + " does not exist");
@@ -184,7 +190,6 @@ public final class ChaosCommand implements Callable<Integer> {
         seed,
         duration,
         eventsPerSecond,
-        faults == null ? List.of(Fault.values()) : faults,
         providerSet,
         CheckOptions.DEFAULT
             .withOutage()
@@ -200,7 +205,7 @@ public final class ChaosCommand implements Callable<Integer> {
       Map<Fault, String> unavailable = target.getUnavailableFaults();
       var schedule =
           new FaultSchedule(
-              seed, options.faults().stream().filter(it -> !unavailable.containsKey(it)).toList());
+              seed, faults.stream().filter(it -> !unavailable.containsKey(it)).toList());
       timeline.record("the load starts; unavailable faults: " + unavailable.keySet());
       Verdict verdict =
           new ChaosRun(options, timeline, findings).execute(target, schedule, directory);

@@ -1,25 +1,19 @@
 package dev.surety.harness.chaos;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.surety.harness.check.CheckOptions;
 import dev.surety.harness.check.Checker;
 import dev.surety.harness.check.Findings;
 import dev.surety.harness.check.SendLog;
-import dev.surety.harness.check.SentEvent;
 import dev.surety.harness.check.Verdict;
 import dev.surety.harness.check.Violation.Kind;
 import dev.surety.harness.cluster.ClusterException;
 import dev.surety.harness.cluster.Waits;
-import dev.surety.harness.digest.Digests;
-import dev.surety.harness.load.LoadEvent;
 import dev.surety.harness.load.LoadGenerator;
 import dev.surety.harness.load.LoadRun;
 import dev.surety.harness.provider.Behavior.Ending;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 
 /** One run: load and probes while the faults last, then recovery, then the checker. */
 final class ChaosRun {
@@ -36,7 +30,6 @@ final class ChaosRun {
       long seed,
       Duration duration,
       double eventsPerSecond,
-      List<Fault> faults,
       ProviderSet providers,
       CheckOptions checkOptions) {}
 
@@ -83,8 +76,8 @@ final class ChaosRun {
         return findings.toVerdict();
       }
       timeline.record("checking, once each stream has settled");
-      Checker.check(
-          target.getClient(), sendLog, target.getMocks(), options.checkOptions(), findings);
+      CheckOptions checkOptions = options.checkOptions().withStreamPrefix(streamPrefix);
+      Checker.check(target.getClient(), sendLog, target.getMocks(), checkOptions, findings);
       target.reportCrashes();
       timeline.record("checked");
       return findings.toVerdict();
@@ -100,17 +93,6 @@ final class ChaosRun {
     }
     load.getRejections().values().forEach(reply -> findings.report(Kind.UNEXPECTED_REPLY, reply));
     findings.addCount("repeated_append_count", load.getRefusedCount());
-    for (int index = 0; index < load.getSentCount(); index++) {
-      LoadEvent event = load.getEvent(index);
-      sendLog.record(
-          new SentEvent(
-              event.stream(),
-              load.getEventId(index),
-              event.type(),
-              Digests.hashJson(event.data().getBytes(UTF_8)),
-              load.getScheduledMicros(index),
-              load.getAcknowledgedMicros(index),
-              load.getOffset(index)));
-    }
+    load.writeTo(sendLog);
   }
 }

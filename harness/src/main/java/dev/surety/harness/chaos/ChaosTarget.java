@@ -9,7 +9,7 @@ import java.util.Map;
 /** The cluster and the mock providers that a run tests. */
 interface ChaosTarget extends AutoCloseable {
   /** Returns once the cluster and the mocks answer. */
-  void start() throws IOException, InterruptedException;
+  void start() throws IOException;
 
   ClusterClient getClient();
 

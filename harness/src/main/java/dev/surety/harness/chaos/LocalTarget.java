@@ -8,11 +8,8 @@ import dev.surety.harness.cluster.ClusterOptions;
 import dev.surety.harness.cluster.LocalCluster;
 import dev.surety.harness.cluster.ManagedProcess;
 import dev.surety.harness.cluster.PortRange;
-import dev.surety.harness.cluster.ProcessSpec;
 import dev.surety.harness.provider.MockProviders;
 import java.io.IOException;
-import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -25,7 +22,6 @@ final class LocalTarget implements ChaosTarget {
   private final ChaosRun.Options options;
   private final Timeline timeline;
   private final Findings findings;
-  private final Path configFile;
   private final LocalCluster cluster;
   private final MockProviders mocks;
   private final PeerLinks links;
@@ -44,27 +40,21 @@ final class LocalTarget implements ChaosTarget {
     this.options = options;
     this.timeline = timeline;
     this.findings = findings;
-    configFile = Files.createFile(directory.resolve("providers.yaml"));
-    cluster = new LocalCluster(ClusterOptions.of(directory, ports, configFile));
-    mocks =
-        new MockProviders(URI.create("http://" + PortRange.HOST + ":" + ports.getProviderPort()));
+    cluster = new LocalCluster(ClusterOptions.of(directory, ports, null));
+    mocks = cluster.getMocks().getProviders();
+    cluster
+        .getMocks()
+        .getProcess()
+        .getSpec()
+        .setOption("--seed", options.seed())
+        .addArguments(options.providers() == ProviderSet.VENDOR ? List.of("--vendor") : List.of());
     links = new PeerLinks(cluster);
     nodeFaults = new NodeFaults(cluster, links, installDiskShim(), timeline, findings);
     workerFaults = new WorkerFaults(cluster.getWorkers(), timeline, findings);
   }
 
   @Override
-  public void start() throws IOException, InterruptedException {
-    var spec =
-        new ProcessSpec("mock-providers")
-            .setOption("--port", cluster.getOptions().ports().getProviderPort())
-            .setOption("--seed", options.seed())
-            .setOption("--log-file", configFile.resolveSibling("providers.log"))
-            .addArguments(
-                options.providers() == ProviderSet.VENDOR ? List.of("--vendor") : List.of());
-    cluster.addAuxiliary("mock-providers", spec).start();
-    mocks.waitUntilReady(Duration.ofMinutes(1));
-    Files.writeString(configFile, mocks.getConfigurationYaml());
+  public void start() {
     cluster.start();
   }
 
