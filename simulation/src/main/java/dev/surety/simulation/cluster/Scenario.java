@@ -25,7 +25,7 @@ record Scenario(
     long faultDurationMs,
     long maxClockOffsetMs,
     List<ProviderDefinition> providers) {
-  static final int NODE_COUNT = 3;
+  static final int REPLICA_COUNT = 3;
   static final int PARTITION_COUNT = 2;
   static final long MAX_PAUSE_MS = 6_000;
   static final long REQUEST_LIFETIME_MS = 2_000;

@@ -90,7 +90,7 @@ public final class SimulatedCluster {
   }
 
   private Result run() {
-    for (int index = 0; index < Scenario.NODE_COUNT; index++) {
+    for (int index = 0; index < Scenario.REPLICA_COUNT; index++) {
       nodes.add(new SimulatedNode(this, "node-" + index));
     }
     for (int index = 0; index < Scenario.PARTITION_COUNT; index++) {
