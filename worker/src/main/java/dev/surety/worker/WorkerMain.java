@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
 
 /** The {@code surety worker} command. */
 public final class WorkerMain {
@@ -35,7 +36,7 @@ public final class WorkerMain {
       Worker worker =
           startWorker(
               options, ProcessorFinder.findProcessors(options.processorPaths(), loader), warmUp);
-      Runtime.getRuntime().addShutdownHook(new Thread(worker::close, "surety-drain"));
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> drainOnSignal(worker), "surety-drain"));
     } catch (IllegalArgumentException | IOException e) {
       haltProcess(String.valueOf(e.getMessage()));
     }
@@ -52,6 +53,20 @@ public final class WorkerMain {
             + " with the processors "
             + processors.stream().map(loaded -> loaded.definition().getId()).toList());
     return worker;
+  }
+
+  /** An event that has called System.exit never ends, so a drain would wait for it in vain. */
+  private static void drainOnSignal(Worker worker) {
+    boolean exitCalled =
+        Thread.getAllStackTraces().values().stream()
+            .flatMap(Stream::of)
+            .filter(frame -> frame.getClassName().equals(Runtime.class.getName()))
+            .anyMatch(frame -> frame.getMethodName().equals("exit"));
+    if (exitCalled) {
+      Log.logWarning("Exiting without a drain, because a processor called System.exit");
+    } else {
+      worker.close();
+    }
   }
 
   /** A worker has no durable state, so it needs no clean-up. */

@@ -1,0 +1,88 @@
+package dev.surety.cli.processors;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.surety.harness.cluster.ManagedProcess;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Deploys and restarts on three nodes, checked against the provider's own log. */
+class ProcessorDeployIT {
+  @TempDir Path directory;
+  private ProcessorCluster cluster;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = new ProcessorCluster(directory, 3, ScriptedProcessor.Fixed.class);
+    cluster.processes.start();
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void timerWakesSilentStreamAfterEveryProcessWasKilled() {
+    cluster.append("s", "e", List.of("set-timer"), "");
+    cluster.awaitEffects("s", List.of("e0"));
+
+    ManagedProcess.killAll(cluster.processes.getProcesses());
+    cluster.processes.getProcesses().forEach(ManagedProcess::start);
+
+    cluster.waitUntil("the timer", () -> cluster.getEffectEventIds("s").size() > 1);
+    cluster.awaitEffects("s", List.of("e0", "timer-of-e0"));
+    assertThat(cluster.getCount("s")).isEqualTo(2);
+  }
+
+  @Test
+  void stateRebuildRecordsNoObligation() throws IOException {
+    List<String> eventIds =
+        new ArrayList<>(IntStream.range(0, 1000).mapToObj(i -> "e" + i).toList());
+    cluster.append("s", "e", Collections.nCopies(1000, "ok"), "");
+    cluster.awaitEffects("s", eventIds);
+    long recordCount = cluster.getJson("s", "").path("next_offset").asLong();
+
+    cluster.deploy(ScriptedProcessor.Rebuilt.class);
+    cluster.waitUntil("the rebuild", () -> cluster.getCount("s") == 10_000);
+
+    assertThat(cluster.getJson("s", "").path("next_offset").asLong()).isEqualTo(recordCount);
+    cluster.append("s", "new", List.of("ok"), "");
+    eventIds.add("new0");
+    cluster.awaitEffects("s", eventIds);
+    assertThat(cluster.getCount("s")).isEqualTo(10_010);
+  }
+
+  @Test
+  void rollingRestartUnderTrafficLosesAndRepeatsNothing() {
+    CompletableFuture<Void> restarts =
+        CompletableFuture.runAsync(
+            () -> {
+              for (ManagedProcess worker : cluster.processes.getWorkers()) {
+                assertThat(worker.terminate(Duration.ofMinutes(1))).isTrue();
+                worker.start();
+                cluster.processes.waitUntilReady();
+              }
+            });
+    List<String> eventIds = new ArrayList<>();
+    while (!restarts.isDone()) {
+      String idPrefix = "batch-" + eventIds.size() + "-";
+      IntStream.range(0, 8).forEach(i -> cluster.append("s" + i, idPrefix, List.of("ok"), ""));
+      eventIds.add(idPrefix + 0);
+    }
+    restarts.join();
+
+    assertThat(eventIds).isNotEmpty();
+    IntStream.range(0, 8).forEach(i -> cluster.awaitEffects("s" + i, eventIds));
+  }
+}
