@@ -1,5 +1,5 @@
 # Sourced by the launcher. Sets class_path, main_class and options for a worker, and maintains its
-# AOT cache. The cache holds the runtime's classes and none of the user's, so it outlives a deploy.
+# AOT cache. The JVM checks each cached user class against the jar, so the cache outlives a deploy.
 # SURETY_CACHE_DIR is its directory; an empty value turns it off. See journal/worker-startup.md.
 worker_jars=()
 class_path=
@@ -17,7 +17,7 @@ options+=(
 cache_directory=${SURETY_CACHE_DIR-${XDG_CACHE_HOME:-${HOME:+$HOME/.cache}}}
 [[ -n ${SURETY_CACHE_DIR+set} || -z $cache_directory ]] || cache_directory+=/surety
 
-# Prints a name that changes with the JDK, the options, and the path or content of any jar.
+# Prints a name that changes with the JDK, the options, and the path or content of a runtime jar.
 get_cache_name() {
   local checksum
   checksum=$({
@@ -37,19 +37,19 @@ is_cache_current() {
   return 0
 }
 
-# Runs the arguments, which start a JVM, in training mode. Publishes only a complete cache.
+# Takes a niceness and a worker's arguments. Publishes only a complete cache.
 build_cache() {
   local directory status=0
   directory=$(mktemp -d "$cache_directory/training.XXXXXX") || return 1
   # SURETY_JAVA_OPTS is left out, because it may name agents, ports and log files.
-  "$@" "${options[@]}" "-XX:AOTCacheOutput=$directory/cache" -cp "$class_path" \
-    dev.surety.worker.TrainingRun >"$directory/log" 2>&1 &&
+  nice -n "$1" "$java_home/bin/java" "${options[@]}" "-XX:AOTCacheOutput=$directory/cache" \
+    -cp "$class_path" dev.surety.worker.TrainingRun "${@:2}" >"$directory/log" 2>&1 &&
     [[ $cache_file == "$cache_directory/$(get_cache_name)" ]] &&
     chmod 644 "$directory/cache" && mv -f "$directory/cache" "$cache_file" || status=1
   ((status == 0)) || mv -f "$directory/log" "$cache_file.log"
   rm -rf "$directory"
-  # Keeps the 8 newest caches.
-  (cd "$cache_directory" && ls -t worker-*.aot | tail -n +9 | xargs rm -f) 2>/dev/null || true
+  # Keeps the 16 newest caches.
+  (cd "$cache_directory" && ls -t worker-*.aot | tail -n +17 | xargs rm -f) 2>/dev/null || true
   return "$status"
 }
 
@@ -57,18 +57,22 @@ build_cache() {
 build_cache_in_background() {
   find "$cache_directory" -maxdepth 1 \( -name 'training.*' -o -name 'worker-*.lock' \) -mmin +10 \
     -exec rm -rf {} + || true
-  mkdir "$cache_file.lock" && build_cache nice "$java_home/bin/java" && rmdir "$cache_file.lock"
+  mkdir "$cache_file.lock" || return 0
+  # The second run is for a start whose arguments were wrong.
+  { build_cache 10 "$@" || build_cache 10; } && rmdir "$cache_file.lock"
 }
 
 if [[ ${1:-} == --prepare ]]; then
-  if (($# > 1)) || [[ -z $cache_directory ]]; then
-    echo "surety worker: --prepare takes no other option, and needs SURETY_CACHE_DIR or HOME" >&2
+  shift
+  if [[ -z $cache_directory ]]; then
+    echo "surety worker: --prepare needs SURETY_CACHE_DIR or HOME" >&2
     exit 2
   fi
   (umask 022 && mkdir -p "$cache_directory")
   cache_file=$cache_directory/$(get_cache_name)
-  if ! is_cache_current && ! build_cache "$java_home/bin/java"; then
+  if { (($# > 0)) || ! is_cache_current; } && ! build_cache 0 "$@"; then
     echo "surety worker: cannot build the start-up cache. See $cache_file.log" >&2
+    grep -m 1 '^Exception' "$cache_file.log" >&2
     exit 1
   fi
   echo "$cache_file"
@@ -84,6 +88,6 @@ if [[ -n $cache_directory && $* == *--nodes* ]]; then
       options+=("-XX:AOTCache=$cache_file")
     fi
   elif [[ -O $cache_directory && -w $cache_directory ]]; then
-    (build_cache_in_background </dev/null >/dev/null 2>&1 &)
+    (build_cache_in_background "$@" </dev/null >/dev/null 2>&1 &)
   fi
 fi

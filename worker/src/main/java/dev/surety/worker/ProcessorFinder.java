@@ -1,40 +1,33 @@
 package dev.surety.worker;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.surety.sdk.Processor;
 import dev.surety.sdk.ProcessorSpec;
 import dev.surety.worker.host.LoadedProcessor;
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Modifier;
 import java.net.URL;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipFile;
 
 /**
- * Finds the processors in a user's jars. It scans class files instead of reading a list of names,
- * from which a processor could be missing unnoticed, and loads only those that mention the SDK.
+ * Finds the processors in a user's jars. By default it scans class files, because a processor could
+ * be missing unnoticed from a list of names.
  */
 final class ProcessorFinder {
-  /** The start of the constant pool entries for Processor, ProcessorSpec and ProcessorContext. */
-  private static final String MARKER = "dev/surety/sdk/Processor";
+  /** Optional. Saves the scan, which takes about 20 ms for each 1,000 classes. */
+  private static final String INDEX_FILE = "META-INF/services/" + Processor.class.getName();
 
-  /** A jar that bundles the test kit has the worker's classes, and so its training processor. */
-  private static final String WORKER_DIRECTORY = "dev/surety/worker/";
-
-  private static final String CLASS_SUFFIX = ".class";
-  private static final int MIN_PARALLEL_CLASS_COUNT = 200;
+  private static final Duration INDEX_CHECK_DELAY = Duration.ofSeconds(10);
 
   private ProcessorFinder() {}
 
@@ -47,8 +40,16 @@ final class ProcessorFinder {
   }
 
   /** Throws IllegalArgumentException unless there is a processor and all of them are valid. */
-  static List<LoadedProcessor> findProcessors(List<Path> paths, ClassLoader loader) {
-    List<LoadedProcessor> processors = loadProcessors(findCandidates(paths), loader);
+  static List<LoadedProcessor> findProcessors(List<Path> paths, ClassLoader loader)
+      throws IOException {
+    List<String> indexedNames = readIndex(loader);
+    List<LoadedProcessor> processors =
+        loadProcessors(
+            indexedNames.isEmpty() ? ClassScanner.findCandidates(paths) : indexedNames, loader);
+    if (!indexedNames.isEmpty()) {
+      CompletableFuture.delayedExecutor(INDEX_CHECK_DELAY.toSeconds(), TimeUnit.SECONDS)
+          .execute(() -> findIndexOmissions(paths, loader).forEach(Log::logWarning));
+    }
     if (processors.isEmpty()) {
       throw new IllegalArgumentException(
           "--processors: "
@@ -56,20 +57,6 @@ final class ProcessorFinder {
               + " has no class that implements dev.surety.sdk.Processor and has @ProcessorSpec");
     }
     return processors;
-  }
-
-  /** Returns the sorted names of the classes that mention the SDK's processor types. */
-  static List<String> findCandidates(List<Path> paths) {
-    SortedSet<String> classFiles = new TreeSet<>();
-    for (Path path : paths) {
-      try {
-        classFiles.addAll(Files.isDirectory(path) ? scanDirectory(path) : scanJar(path));
-      } catch (IOException | UncheckedIOException e) {
-        throw new IllegalArgumentException(
-            "--processors: cannot read " + path + " as a jar or class directory: " + e, e);
-      }
-    }
-    return classFiles.stream().map(ProcessorFinder::toClassName).toList();
   }
 
   static List<LoadedProcessor> loadProcessors(List<String> classNames, ClassLoader loader) {
@@ -87,6 +74,37 @@ final class ProcessorFinder {
       }
     }
     return processors;
+  }
+
+  /** Returns a message for each processor that the index file omits. */
+  static List<String> findIndexOmissions(List<Path> paths, ClassLoader loader) {
+    try {
+      List<String> classNames = new ArrayList<>(ClassScanner.findCandidates(paths));
+      classNames.removeAll(readIndex(loader));
+      List<String> messages = new ArrayList<>();
+      for (String className : classNames) {
+        if (isProcessor(Class.forName(className, false, loader))) {
+          messages.add(className + " does not run, because " + INDEX_FILE + " omits it");
+        }
+      }
+      return messages;
+    } catch (IOException | ClassNotFoundException | LinkageError | IllegalArgumentException e) {
+      return List.of("Cannot check " + INDEX_FILE + ": " + e);
+    }
+  }
+
+  private static List<String> readIndex(ClassLoader loader) throws IOException {
+    List<String> classNames = new ArrayList<>();
+    for (URL url : Collections.list(loader.getResources(INDEX_FILE))) {
+      try (InputStream input = url.openStream()) {
+        new String(input.readAllBytes(), UTF_8)
+            .lines()
+            .map(line -> line.replace("\uFEFF", "").split("#", -1)[0].strip())
+            .filter(name -> !name.isEmpty() && !classNames.contains(name))
+            .forEach(classNames::add);
+      }
+    }
+    return classNames;
   }
 
   /** A public implementation that a worker could create counts even without its annotation. */
@@ -116,52 +134,7 @@ final class ProcessorFinder {
     }
   }
 
-  private static List<String> scanJar(Path path) throws IOException {
-    try (var jar = new ZipFile(path.toFile())) {
-      Stream<? extends ZipEntry> entries =
-          jar.size() < MIN_PARALLEL_CLASS_COUNT ? jar.stream() : jar.stream().parallel();
-      return entries
-          .filter(entry -> isCandidate(entry.getName()))
-          .filter(entry -> mentionsSdk(() -> jar.getInputStream(entry)))
-          .map(ZipEntry::getName)
-          .toList();
-    }
-  }
-
-  private static List<String> scanDirectory(Path directory) throws IOException {
-    try (Stream<Path> files = Files.walk(directory)) {
-      return files
-          .map(file -> directory.relativize(file).toString().replace(File.separatorChar, '/'))
-          .filter(ProcessorFinder::isCandidate)
-          .filter(name -> mentionsSdk(() -> Files.newInputStream(directory.resolve(name))))
-          .toList();
-    }
-  }
-
-  private static boolean isCandidate(String fileName) {
-    return fileName.endsWith(CLASS_SUFFIX)
-        && !fileName.startsWith("META-INF/")
-        && !fileName.startsWith(WORKER_DIRECTORY)
-        && !ProcessorClassLoader.isShared(toClassName(fileName));
-  }
-
-  private static boolean mentionsSdk(ClassFile classFile) {
-    try (InputStream input = classFile.openStream()) {
-      return new String(input.readAllBytes(), ISO_8859_1).contains(MARKER);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private static String toClassName(String fileName) {
-    return fileName.substring(0, fileName.length() - CLASS_SUFFIX.length()).replace('/', '.');
-  }
-
   private static String describeError(Throwable error) {
     return error.getCause() == null ? error.toString() : error + ", caused by " + error.getCause();
-  }
-
-  private interface ClassFile {
-    InputStream openStream() throws IOException;
   }
 }

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The run from which the JVM builds a worker's AOT cache: a real worker with {@link
@@ -29,6 +30,9 @@ public final class TrainingRun {
   private static final int BATCH_COUNT = 600;
   private static final int BATCH_SIZE = 100;
   private static final int SOCKET_TIMEOUT_MS = 60_000;
+
+  /** Keeps the user's classes loaded until the JVM writes the cache. */
+  private static @Nullable ClassLoader userLoader;
 
   private final DataInputStream input;
   private final DataOutputStream output;
@@ -40,7 +44,9 @@ public final class TrainingRun {
     output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
   }
 
+  /** Takes a worker's arguments, of which it uses only --processors. */
   public static void main(String[] arguments) throws IOException {
+    List<Path> userPaths = WorkerOptions.parseProcessorPaths(List.of(arguments));
     Path tokenFile = Files.writeString(Files.createTempFile("surety-training", ".token"), "none");
     try (var server = new ServerSocket(0, 1, InetAddress.getByAddress(new byte[] {127, 0, 0, 1}))) {
       server.setSoTimeout(SOCKET_TIMEOUT_MS);
@@ -53,6 +59,25 @@ public final class TrainingRun {
     } finally {
       Files.delete(tokenFile);
     }
+    loadUserClasses(userPaths);
+  }
+
+  /**
+   * Loads classes without initializing them. The JVM later uses a cached class only for a class
+   * file with the same name, size and checksum, so the unchanged classes of a changed jar still
+   * profit.
+   */
+  private static void loadUserClasses(List<Path> paths) throws IOException {
+    userLoader = ProcessorFinder.createClassLoader(paths);
+    int failureCount = 0;
+    for (String className : ClassScanner.listClasses(paths)) {
+      try {
+        Class.forName(className, false, userLoader);
+      } catch (ClassNotFoundException | LinkageError e) {
+        failureCount++; // Libraries have classes for optional dependencies.
+      }
+    }
+    Log.logInfo(failureCount + " classes cannot be loaded and are not cached");
   }
 
   private static Worker startWorker(String url, Path tokenFile) throws IOException {
@@ -64,7 +89,7 @@ public final class TrainingRun {
             .map(Path::of)
             .toList();
     CompletableFuture<Void> warmUp = WarmUp.start();
-    ProcessorFinder.findCandidates(jars);
+    ClassScanner.findCandidates(jars);
     return WorkerMain.startWorker(
         options,
         ProcessorFinder.loadProcessors(

@@ -23,7 +23,7 @@ public record WorkerOptions(
   static final String USAGE =
       """
       Usage: surety worker --nodes URL,... --token-file FILE --processors JAR [OPTIONS]
-             surety worker --prepare
+             surety worker --prepare [--processors JAR]
       Runs processors. SIGTERM drains the worker. SIGKILL is safe too.
 
         --nodes URL,...        Nodes to connect to. The worker discovers the others.
@@ -58,13 +58,7 @@ public record WorkerOptions(
     for (String text : getRequired(values, "--nodes").split(",", -1)) {
       nodeUrls.add(parseNodeUrl(text.strip()));
     }
-    List<Path> processorPaths = new ArrayList<>();
-    for (String text : getRequired(values, "--processors").split(",", -1)) {
-      if (text.isEmpty()) {
-        throw new IllegalArgumentException("--processors: contains an empty path");
-      }
-      processorPaths.add(Path.of(text));
-    }
+    List<Path> processorPaths = parsePaths(getRequired(values, "--processors"));
     String caFile = values.get("--ca-file");
     if (caFile != null && !nodeUrls.stream().allMatch(Credentials::usesTls)) {
       throw new IllegalArgumentException("--nodes: expected only https URLs with --ca-file");
@@ -77,6 +71,23 @@ public record WorkerOptions(
         Duration.ofMillis(parseQuantity(values, "--event-timeout", "30s", TIME_UNITS)),
         Duration.ofMillis(parseQuantity(values, "--idle-timeout", "5m", TIME_UNITS)),
         parseQuantity(values, "--memory-budget", "256MiB", SIZE_UNITS));
+  }
+
+  /** Returns the value of --processors, or an empty list. */
+  static List<Path> parseProcessorPaths(List<String> arguments) {
+    String value = parseValues(arguments).get("--processors");
+    return value == null ? List.of() : parsePaths(value);
+  }
+
+  private static List<Path> parsePaths(String value) {
+    List<Path> processorPaths = new ArrayList<>();
+    for (String text : value.split(",", -1)) {
+      if (text.isEmpty()) {
+        throw new IllegalArgumentException("--processors: contains an empty path");
+      }
+      processorPaths.add(Path.of(text));
+    }
+    return processorPaths;
   }
 
   static URI parseNodeUrl(String text) {

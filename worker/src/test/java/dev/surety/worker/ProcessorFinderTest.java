@@ -38,6 +38,22 @@ class ProcessorFinderTest {
   }
 
   @Test
+  void indexFileReplacesTheScanAndItsOmissionsAreReported() throws IOException {
+    addClass("user", "A", SPEC + " public class A implements Processor {" + METHOD + "}");
+    addClass("user", "B", SPEC + " public class B implements Processor {" + METHOD + "}");
+    Path services = Files.createDirectories(directory.resolve("classes/META-INF/services"));
+    Files.writeString(
+        services.resolve("dev.surety.sdk.Processor"), "\uFEFF# Ours\r\n\r\nuser.A \r\n");
+    List<Path> jars = List.of(buildJar());
+
+    assertThat(loadHello(jars.getFirst()).getProcessorsCount()).isEqualTo(1);
+    assertThat(ProcessorFinder.findIndexOmissions(jars, ProcessorFinder.createClassLoader(jars)))
+        .singleElement()
+        .asString()
+        .startsWith("user.B does not run");
+  }
+
+  @Test
   void bundledLibraryWinsOverTheWorkersOwn() throws IOException {
     addClass("com.google.protobuf", "Any", "public class Any { public static void userOnly() {} }");
     addClass(
