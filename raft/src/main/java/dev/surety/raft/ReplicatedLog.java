@@ -31,7 +31,10 @@ public interface ReplicatedLog extends AutoCloseable {
   /** Returns why this replica may not vote yet, in words for an operator, or null if it may. */
   @Nullable String getQuarantineReason();
 
-  /** Asks the voter {@code nodeId} to take over leadership. Does nothing on a follower. */
+  /**
+   * Asks the voter {@code nodeId} to take over leadership. Does nothing on a follower, or if that
+   * voter is silent or far behind.
+   */
   void transferLeadership(String nodeId);
 
   /** On the leader: catches new voters up, then commits {@code nodeIds} as the group's voters. */

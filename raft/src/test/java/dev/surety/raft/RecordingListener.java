@@ -21,6 +21,7 @@ final class RecordingListener implements LogListener {
   volatile int loadCount;
   volatile long savedEntryCount;
   volatile Throwable failure;
+  volatile IOException loadError;
 
   /** Completes when the entry is delivered here, and fails if leadership ends first. */
   CompletableFuture<Void> proposeEntry(String entry) {
@@ -73,6 +74,9 @@ final class RecordingListener implements LogListener {
   @Override
   @SuppressWarnings("NonAtomicVolatileUpdate") // Synchronized.
   public synchronized void loadSnapshot(Path directory, long index) throws IOException {
+    if (loadError != null) {
+      throw loadError;
+    }
     entries.clear();
     entries.addAll(Files.readAllLines(directory.resolve("entries")));
     loadCount++;

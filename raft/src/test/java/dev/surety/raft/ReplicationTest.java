@@ -54,7 +54,7 @@ class ReplicationTest {
     cluster.policy = SMALL_LOG;
     cluster.startNode("a", List.of("a"), StartMode.CHECKED);
     cluster.commitEntries(100, 1000);
-    waitUntil("a snapshot exists", () -> countFiles("a", "snapshots/group") > 0);
+    waitUntil("a snapshot exists", () -> cluster.hasSnapshot("a"));
     cluster.commitEntries(3, 0);
     cluster.getListener("a").log.awaitReadBarrier().join();
     cluster.stopNodes("a");
@@ -189,15 +189,34 @@ class ReplicationTest {
 
   @Test
   void failedTransferEndsTheTerm() throws Exception {
+    // Long enough that c still counts as current when the transfer starts.
+    cluster.electionTimeout = Duration.ofSeconds(4);
     cluster.startNodes("a", "b", "c");
     cluster.verifyReplicas("a", "b", "c");
     cluster.moveLeadership("a");
+    cluster.verifyReplicas("a", "b", "c");
     long term = cluster.getListener("a").leaderTerm;
     cluster.getListener("c").log.close();
     cluster.getListener("a").log.transferLeadership("c");
     waitUntil("a's term ends", () -> cluster.getListener("a").leaderTerm != term);
     cluster.verifyReplicas("a", "b");
     assertThat(cluster.getListener(cluster.waitForLeader()).leaderTerm).isGreaterThan(term);
+  }
+
+  @Test
+  void listenerThatCannotLoadItsSnapshotFailsTheOpenOnly() throws Exception {
+    cluster.policy = new SnapshotPolicy(1, Duration.ofHours(1), 1 << 20, 100 << 20);
+    cluster.startNode("a", List.of("a"), StartMode.CHECKED);
+    cluster.commitEntries(3, 0);
+    waitUntil("a snapshot exists", () -> cluster.hasSnapshot("a"));
+    cluster.getListener("a").log.close();
+    var listener = new RecordingListener();
+    listener.loadError = new IOException("the state is unreadable");
+    assertThatThrownBy(
+            () -> cluster.getNode("a").openLog(TestCluster.GROUP_ID, List.of("a"), listener))
+        .isSameAs(listener.loadError);
+    cluster.openLog("a", List.of("a"), StartMode.CHECKED);
+    cluster.verifyReplicas("a");
   }
 
   private void changeVoters(String... nodeIds) {

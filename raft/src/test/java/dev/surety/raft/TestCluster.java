@@ -3,8 +3,10 @@ package dev.surety.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.raft.replica.Replica.StartMode;
+import dev.surety.raft.snapshot.SnapshotStore;
 import dev.surety.raft.wal.DurableFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -129,6 +132,16 @@ final class TestCluster implements AutoCloseable {
     return directory.resolve(nodeId);
   }
 
+  boolean hasSnapshot(String nodeId) {
+    try {
+      return SnapshotStore.findNewestIndex(
+              getDirectory(nodeId).resolve("snapshots").resolve(GROUP_ID))
+          > 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   void wipeDisk(String nodeId) throws IOException {
     DurableFiles.deleteRecursively(getDirectory(nodeId));
   }
@@ -178,6 +191,9 @@ final class TestCluster implements AutoCloseable {
         "the entries are committed",
         () -> {
           RecordingListener leader = listeners.get(waitForLeader());
+          if (leader == null) {
+            return false;
+          }
           List<String> entries =
               Stream.generate(() -> UUID.randomUUID() + "x".repeat(entryBytes))
                   .limit(targetCount - acknowledged.size())
@@ -204,9 +220,11 @@ final class TestCluster implements AutoCloseable {
       waitUntil(
           nodeId + " has the last entry",
           () -> getListener(nodeId).getEntries().contains(acknowledged.getLast()));
-      assertThat(getListener(nodeId).getEntries())
-          .containsSubsequence(acknowledged)
-          .isEqualTo(getListener(nodeIds[0]).getEntries());
+      List<String> entries = getListener(nodeId).getEntries();
+      assertThat(entries.stream().filter(Set.copyOf(acknowledged)::contains).toList())
+          .isEqualTo(acknowledged);
+      assertThat(entries).isEqualTo(getListener(nodeIds[0]).getEntries());
+      assertThat(getListener(nodeId).failure).isNull();
       assertThat(getQuarantineReason(nodeId)).isEmpty();
     }
   }

@@ -3,15 +3,18 @@ package dev.surety.raft.jraft;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.FSMCaller;
 import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.Replicator;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.NodeId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.util.ThreadId;
 import com.alipay.sofa.jraft.util.Utils;
 import dev.surety.raft.proto.LogPosition;
 import dev.surety.raft.proto.Voters;
@@ -37,6 +40,7 @@ public final class JRaftNode extends NodeImpl {
   private static final Field CONFIGURATION;
   private static final Field LOG_MANAGER;
   private static final Field STATE_MACHINE_CALLER;
+  private static final Field REPLICATORS;
   private static final Method INCREASE_TERM;
   private static final Method HANDLE_ELECTION_TIMEOUT;
   private static final Method HANDLE_VOTE_TIMEOUT;
@@ -56,6 +60,7 @@ public final class JRaftNode extends NodeImpl {
       CONFIGURATION = makeAccessible(node.getDeclaredField("conf"));
       LOG_MANAGER = makeAccessible(node.getDeclaredField("logManager"));
       STATE_MACHINE_CALLER = makeAccessible(node.getDeclaredField("fsmCaller"));
+      REPLICATORS = makeAccessible(node.getDeclaredField("replicatorGroup"));
       INCREASE_TERM =
           makeAccessible(node.getDeclaredMethod("increaseTermTo", long.class, Status.class));
       HANDLE_ELECTION_TIMEOUT = makeAccessible(node.getDeclaredMethod("handleElectionTimeout"));
@@ -167,6 +172,19 @@ public final class JRaftNode extends NodeImpl {
       getLogManager().setSnapshot(JRaftTypes.toSnapshotMeta(position, getVotersAt(index)));
     }
     getLogManager().clearBufferedLogs();
+  }
+
+  /**
+   * On the leader: returns whether {@code nodeId} answers and lacks at most {@code maxLag} entries.
+   */
+  public boolean isFollowerCurrent(String nodeId, long maxLag) {
+    var replicators = (ReplicatorGroup) callReflectively(() -> REPLICATORS.get(this));
+    ThreadId replicator = replicators.getReplicator(JRaftTypes.toPeerId(nodeId));
+    long nextIndex = replicator == null ? 0 : Replicator.getNextIndex(replicator);
+    return nextIndex > 0
+        && getLogManager().getLastLogIndex() - nextIndex < maxLag
+        && Utils.monotonicMs() - Replicator.getLastRpcSendTimestamp(replicator)
+            < getOptions().getElectionTimeoutMs() / 2;
   }
 
   /** Becomes a follower in {@code term}, unless this node's term is higher. */

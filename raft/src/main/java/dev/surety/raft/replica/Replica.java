@@ -37,6 +37,7 @@ public final class Replica implements ReplicatedLog, FailureHandler {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+  private static final int MAX_TRANSFER_LAG_ENTRY_COUNT = 256;
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration SNAPSHOT_CHUNK_TIMEOUT = Duration.ofSeconds(60);
 
@@ -289,7 +290,14 @@ public final class Replica implements ReplicatedLog, FailureHandler {
     if (node.isLeader(false) && context.network().isReachable(nodeId)) {
       context
           .blockingExecutor()
-          .execute(() -> node.transferLeadershipTo(JRaftTypes.toPeerId(nodeId)));
+          .execute(
+              () -> {
+                // Proposals stop until the target has caught up, so a target that lags is not
+                // tried.
+                if (node.isFollowerCurrent(nodeId, MAX_TRANSFER_LAG_ENTRY_COUNT)) {
+                  node.transferLeadershipTo(JRaftTypes.toPeerId(nodeId));
+                }
+              });
     }
   }
 

@@ -1,0 +1,211 @@
+package dev.surety.raft.wal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LogStoreTest {
+  private static final int SEGMENT_BYTES = 512;
+
+  @TempDir Path directory;
+
+  private static LogRecord createEntry(String groupId, long index, long term) {
+    byte[] payload = new byte[(int) (index * 7 + term) % 40];
+    new Random(index * 31 + term).nextBytes(payload);
+    return new LogRecord(LogRecord.Type.DATA, groupId, index, term, ByteBuffer.wrap(payload));
+  }
+
+  /** Returns the files of a closed log of {@code entryCount} entries, each in its own batch. */
+  private Map<Path, byte[]> writeLog(int entryCount) throws IOException {
+    try (var store = new LogStore(directory, SEGMENT_BYTES)) {
+      for (int index = 1; index <= entryCount; index++) {
+        store.getGroup("g").appendEntries(List.of(createEntry("g", index, 1)));
+      }
+    }
+    var files = new TreeMap<Path, byte[]>();
+    for (Path file : DurableFiles.listDirectory(directory.resolve("wal"))) {
+      if (file.toString().endsWith(".wal")) {
+        files.put(file, Files.readAllBytes(file));
+      }
+    }
+    return files;
+  }
+
+  private void restoreFiles(Map<Path, byte[]> files) throws IOException {
+    DurableFiles.deleteRecursively(directory);
+    Files.createDirectories(directory.resolve("wal"));
+    for (var file : files.entrySet()) {
+      Files.write(file.getKey(), file.getValue());
+    }
+  }
+
+  private static void assertPrefixIsCorrect(GroupLog log) throws IOException {
+    for (long index = 1; index <= log.getLastIndex(); index++) {
+      assertThat(log.readEntry(index)).isEqualTo(createEntry(log.getGroupId(), index, 1));
+    }
+  }
+
+  @Test
+  void flippedBitIsNeverServedAndIsDamageUnlessInTheLastBatch() throws IOException {
+    Map<Path, byte[]> files = writeLog(12);
+    int damageCount = 0;
+    for (var file : files.entrySet()) {
+      for (int offset = 0; offset < file.getValue().length; offset += 5) {
+        restoreFiles(files);
+        byte[] bytes = file.getValue().clone();
+        bytes[offset] ^= (byte) (1 << offset % 8);
+        Files.write(file.getKey(), bytes);
+        try (var store = new LogStore(directory, SEGMENT_BYTES)) {
+          assertPrefixIsCorrect(store.getGroup("g"));
+          if (store.getGroup("g").getLastIndex() < 11) {
+            damageCount++;
+            assertThat(store.hasEverBeenDamaged())
+                .as("offset %d of %s", offset, file.getKey())
+                .isTrue();
+          }
+        }
+      }
+    }
+    assertThat(damageCount).isGreaterThan(100);
+  }
+
+  @Test
+  void tornBatchIsDroppedWholeAndIsNotDamage() throws IOException {
+    try (var store = new LogStore(directory, 1 << 20)) {
+      store.getGroup("g").appendEntries(List.of(createEntry("g", 1, 1)));
+      store.getGroup("g").appendEntries(List.of(createEntry("g", 2, 1), createEntry("g", 3, 1)));
+    }
+    Path file =
+        DurableFiles.listDirectory(directory.resolve("wal")).stream()
+            .filter(path -> path.toString().endsWith(".wal"))
+            .toList()
+            .getLast();
+    byte[] bytes = Files.readAllBytes(file);
+    int end = bytes.length;
+    while (bytes[end - 1] == 0) {
+      end--;
+    }
+    Files.write(file, Arrays.copyOf(bytes, end - 3));
+    for (long lastIndex = 1; lastIndex <= 2; lastIndex++) {
+      try (var store = new LogStore(directory, 1 << 20)) {
+        assertThat(store.hasEverBeenDamaged()).isFalse();
+        assertThat(store.getGroup("g").getLastIndex()).isEqualTo(lastIndex);
+        store.getGroup("g").appendEntries(List.of(createEntry("g", lastIndex + 1, 1)));
+        assertPrefixIsCorrect(store.getGroup("g"));
+      }
+    }
+  }
+
+  @Test
+  void missingSegmentIsDamage() throws IOException {
+    Files.delete(List.copyOf(writeLog(40).keySet()).get(2));
+    try (var store = new LogStore(directory, SEGMENT_BYTES)) {
+      assertThat(store.hasEverBeenDamaged()).isTrue();
+      assertThat(store.getGroup("g").getLastIndex()).isLessThan(40);
+      assertPrefixIsCorrect(store.getGroup("g"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void randomOperationsMatchModelAcrossRestarts(long seed) throws IOException {
+    var random = new Random(seed);
+    var model = new TreeMap<Long, LogRecord>();
+    long nextIndex = 1;
+    long term = 1;
+    for (int restartCount = 0; restartCount < 20; restartCount++) {
+      try (var store = new LogStore(directory, SEGMENT_BYTES)) {
+        GroupLog log = store.getGroup("g");
+        assertThat(store.hasEverBeenDamaged()).isFalse();
+        assertThat(log.getState() == null ? 1 : log.getState().getTerm()).isEqualTo(term);
+        for (int step = 0; step < 30; step++) {
+          for (LogRecord expected : model.values()) {
+            assertThat(log.readEntry(expected.index())).isEqualTo(expected);
+          }
+          assertThat(log.getLastIndex()).isEqualTo(nextIndex - 1);
+          long index =
+              random.nextLong(model.isEmpty() ? nextIndex : model.firstKey(), nextIndex + 1);
+          switch (random.nextInt(12)) {
+            case 0 -> {
+              long newTerm = ++term;
+              log.updateState(state -> state.setTerm(newTerm));
+              log.truncateSuffix(index - 1);
+              model.tailMap(index, true).clear();
+              nextIndex = index;
+            }
+            case 1 -> {
+              log.truncatePrefix(index);
+              model.headMap(index).clear();
+            }
+            case 2 -> log.relocateEntries();
+            case 3 -> {
+              nextIndex = index + random.nextInt(3);
+              log.resetLog(nextIndex);
+              model.clear();
+            }
+            default -> {}
+          }
+          model.put(nextIndex, createEntry("g", nextIndex, term));
+          log.appendEntries(List.of(model.get(nextIndex++)));
+          store.tryDeleteFirstSegment();
+        }
+        assertThat(store.getLastSequence() - store.getFirstSequence()).isLessThan(30);
+      }
+    }
+  }
+
+  @Test
+  void concurrentGroupsReadBackTheirOwnEntries() throws Exception {
+    try (var store = new LogStore(directory, 8 << 10);
+        var executor = Executors.newCachedThreadPool()) {
+      List<Callable<Void>> writers = new ArrayList<>();
+      IntStream.range(0, 8)
+          .mapToObj(number -> store.getGroup("g" + number))
+          .forEach(
+              log ->
+                  writers.add(
+                      () -> {
+                        for (int index = 1; index <= 200; index++) {
+                          log.appendEntries(List.of(createEntry(log.getGroupId(), index, 1)));
+                        }
+                        assertPrefixIsCorrect(log);
+                        return null;
+                      }));
+      for (Future<Void> result : executor.invokeAll(writers)) {
+        result.get();
+      }
+    }
+    try (var store = new LogStore(directory, 8 << 10)) {
+      assertThat(store.listGroups()).hasSize(8).allMatch(log -> log.getLastIndex() == 200);
+    }
+  }
+
+  @Test
+  void refusesLockedDirectoryAndUnknownFormat() throws IOException {
+    try (var _ = new LogStore(directory, SEGMENT_BYTES)) {
+      assertThatThrownBy(() -> new LogStore(directory, SEGMENT_BYTES))
+          .hasMessageContaining("in use by another node");
+    }
+    Files.move(directory.resolve("format-1"), directory.resolve("format-2"));
+    assertThatThrownBy(() -> new LogStore(directory, SEGMENT_BYTES))
+        .hasMessageContaining("unknown format version 2");
+  }
+}
