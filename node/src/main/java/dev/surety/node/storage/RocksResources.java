@@ -71,7 +71,7 @@ public final class RocksResources implements AutoCloseable {
     // Indexes are small queues: leveled compaction drops their tombstones soon.
     indexOptions =
         createFamilyOptions()
-            .setLevel0FileNumCompactionTrigger(2)
+            .setLevel0FileNumCompactionTrigger(4)
             .setMaxBytesForLevelBase(64L << 20);
   }
 

@@ -13,13 +13,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -35,16 +38,23 @@ import org.rocksdb.WriteBatch;
 public final class RocksStore implements BaseStore, AutoCloseable {
   private static final int MAX_QUEUED_WRITE_COUNT = 3;
 
+  /** What is not flushed is replayed from the log after a crash, by a JVM that is still cold. */
+  private static final long MAX_UNFLUSHED_SECONDS = 5;
+
   private final Path directory;
   private final RocksResources resources;
   private final Consumer<Throwable> onWriteFailure;
   private final RocksDB database;
   private final ColumnFamilyHandle records;
   private final ColumnFamilyHandle indexes;
-  private final ExecutorService writer;
+  private final ScheduledThreadPoolExecutor writer;
   private int queuedWriteCount;
   private volatile @Nullable Throwable writeFailure;
   private volatile long storedBytes;
+
+  // These two belong to the writer thread.
+  private @Nullable Future<?> flushTimer;
+  private long writeBufferBytes;
 
   /**
    * Opens the database in {@code directory}, or creates an empty one.
@@ -68,8 +78,10 @@ public final class RocksStore implements BaseStore, AutoCloseable {
     records = handles.get(0);
     indexes = handles.get(1);
     writer =
-        Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("store-" + directory.getFileName()).daemon().factory());
+        new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("store-" + directory.getFileName()).daemon().factory());
+    writer.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    writer.setRemoveOnCancelPolicy(true);
     enqueueTask(() -> {});
   }
 
@@ -205,6 +217,31 @@ public final class RocksStore implements BaseStore, AutoCloseable {
       database.write(resources.writeOptions, batch);
     }
     changes.markWritten();
+    scheduleFlush();
+  }
+
+  /** A write buffer that has shrunk was flushed for its size, so its age starts again. */
+  private void scheduleFlush() throws RocksDBException {
+    long previousBytes = writeBufferBytes;
+    writeBufferBytes = database.getLongProperty(records, "rocksdb.cur-size-active-mem-table");
+    if (flushTimer != null && writeBufferBytes < previousBytes) {
+      flushTimer.cancel(false);
+    }
+    if (flushTimer == null || flushTimer.isDone()) {
+      try {
+        flushTimer =
+            writer.schedule(
+                () -> runTask(this::startFlush), MAX_UNFLUSHED_SECONDS, TimeUnit.SECONDS);
+      } catch (RejectedExecutionException e) {
+        flushTimer = null; // The store is closing, which flushes too.
+      }
+    }
+  }
+
+  private void startFlush() throws RocksDBException {
+    try (FlushOptions options = new FlushOptions().setWaitForFlush(false)) {
+      database.flush(options, List.of(records, indexes));
+    }
   }
 
   private synchronized void addQueuedWrites(int count) {
