@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
@@ -70,6 +71,10 @@ public final class Main {
     }
     var commandLine = new CommandLine(new Main());
     commands.forEach((name, factory) -> commandLine.addSubcommand(name, factory.get()));
+    // The launcher starts a worker by its own main class, so this entry only serves the help.
+    CommandSpec worker = CommandSpec.create();
+    worker.usageMessage().description("Run processors from a jar. See `surety worker --help`.");
+    commandLine.addSubcommand("worker", worker);
     return commandLine
         // Events are UTF-8 in any locale, and System.out would hide a closed pipe.
         .setOut(

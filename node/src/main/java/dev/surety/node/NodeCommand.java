@@ -37,6 +37,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "node",
     sortOptions = false,
+    footer =
+        "%n`surety node --prepare` builds a cache, once for each installation, that halves the start-up time.",
     description =
         "Run one node. The same command restarts it, also with an emptied data directory.")
 public final class NodeCommand implements Callable<Integer> {

@@ -18,6 +18,7 @@ import dev.surety.node.storage.RocksResources;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.ReplicaStatus;
 import dev.surety.protocol.WorkerStatus;
 import dev.surety.raft.RaftNode;
 import dev.surety.raft.ReplicatedLog;
@@ -149,9 +150,10 @@ public final class ClusterAgent implements AutoCloseable {
     supervisorThread.close();
     sendGossip();
     boolean handedOver =
-        waitUntil(() -> !balancer.handOverAll(), SUPERVISE_INTERVAL.multipliedBy(2))
-            && replicas.listStatuses().stream().noneMatch(replica -> replica.getLeading());
-    if (handedOver && waitUntil(() -> partitions.getOpenCallCount() == 0, RETRY_INTERVAL)) {
+        balancer.handOverAll()
+            && waitUntil(() -> !balancer.handOverAll() && !balancer.isElectionPending())
+            && replicas.listStatuses().stream().noneMatch(ReplicaStatus::getLeading);
+    if (handedOver && waitUntil(() -> partitions.getOpenCallCount() == 0)) {
       // The last evidence, and the requests that this node forwards, are still on their way.
       LockSupport.parkNanos(GOSSIP_INTERVAL.toNanos());
     }
@@ -273,15 +275,15 @@ public final class ClusterAgent implements AutoCloseable {
         TimeUnit.NANOSECONDS);
   }
 
-  private boolean waitUntil(BooleanSupplier condition, Duration interval) {
+  private boolean waitUntil(BooleanSupplier condition) {
     long deadlineNs = clock.getMonotonicNs() + HAND_OVER_TIMEOUT.toNanos();
-    while (!condition.getAsBoolean()) {
-      if (clock.getMonotonicNs() >= deadlineNs) {
-        return false;
+    do {
+      LockSupport.parkNanos(SUPERVISE_INTERVAL.toNanos());
+      if (condition.getAsBoolean()) {
+        return true;
       }
-      LockSupport.parkNanos(interval.toNanos());
-    }
-    return true;
+    } while (clock.getMonotonicNs() < deadlineNs);
+    return false;
   }
 
   private static ScheduledExecutorService createThread(String name) {

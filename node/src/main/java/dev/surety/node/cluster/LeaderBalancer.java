@@ -79,6 +79,16 @@ final class LeaderBalancer {
     return !givenCounts.isEmpty();
   }
 
+  /** Whether a group has no leader yet, so that a successor may still need this node's vote. */
+  boolean isElectionPending() {
+    return replicas.listStatuses().stream()
+        .filter(replica -> view.getLeader(replica.getPartition()) == null)
+        .anyMatch(
+            replica ->
+                replica.getVoterIdsList().stream()
+                    .anyMatch(id -> canLead(id, replica.getPartition())));
+  }
+
   private void transferLeadership(int group, String successorId) {
     ReplicatedLog log = replicas.getLog(group);
     if (log != null) {
