@@ -245,8 +245,19 @@ final class NodeFaults implements FaultInjector {
     forgetful.start();
     timeline.record(
         forgetful.getName() + " starts; only " + witness.getName() + " has every write");
-    sleepBetween(8_000, 10_000, random);
+    // The two get time to elect a leader, however long the process takes to start.
+    Waits.waitUntil(RECOVERY_TIMEOUT, () -> !forgetful.isAlive() || isLive(order.get(0)));
+    sleepBetween(6_000, 9_000, random);
     witness.start();
+  }
+
+  private boolean isLive(int index) {
+    try {
+      cluster.getClient().getJson(cluster.getNodeUrl(index), "/health/live", Duration.ofSeconds(5));
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   private ManagedProcess getNode(int index) {
