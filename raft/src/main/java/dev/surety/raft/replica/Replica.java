@@ -198,7 +198,8 @@ public final class Replica implements ReplicatedLog, FailureHandler {
         .blockingExecutor()
         .execute(
             () -> {
-              if (node.isLeader(false) && node.peekTerm() == term) {
+              // Under the lock: JRaft reports a timed-out transfer before it restores its role.
+              if (node.isLeader(true) && node.peekTerm() == term) {
                 // The higher term also makes the followers drop this leader, so the pre-vote can
                 // succeed.
                 node.stepDownTo(term + 1, "a proposal was refused or a transfer timed out");
