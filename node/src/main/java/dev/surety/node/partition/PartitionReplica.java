@@ -4,6 +4,7 @@ import dev.surety.core.Partition;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.node.Messages;
 import dev.surety.node.Replica;
+import dev.surety.node.storage.CorruptStateException;
 import dev.surety.node.storage.RocksResources;
 import dev.surety.node.storage.RocksStore;
 import dev.surety.node.storage.SnapshotFiles;
@@ -12,6 +13,7 @@ import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.ReplicaStatus;
 import dev.surety.raft.ReplicatedLog;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -21,9 +23,13 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Connects a partition to its replicated log and its database. */
 final class PartitionReplica implements Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(PartitionReplica.class);
+
   /** The log's thread blocks while this much waits to be applied. */
   private static final int MAX_QUEUED_BYTES = 4 << 20;
 
@@ -244,6 +250,7 @@ final class PartitionReplica implements Replica {
   private final class TermLog implements LeaderLog {
     private final ReplicatedLog replicatedLog;
     private final long term;
+    private String lastReadFailure = "";
 
     TermLog(ReplicatedLog replicatedLog, long term) {
       this.replicatedLog = replicatedLog;
@@ -265,8 +272,27 @@ final class PartitionReplica implements Replica {
                   runtime.postTask(
                       partition -> {
                         boolean sameTerm = partition.isLeader() && leadingTerm == term;
-                        (error == null && sameTerm ? onConfirmed : onFailed).run();
+                        runRead(error == null && sameTerm ? onConfirmed : onFailed, onFailed);
                       }));
+    }
+
+    /**
+     * A read changes nothing, so a bug in one must not stop the node: its retries would stop each
+     * new leader in turn.
+     */
+    private void runRead(Runnable read, Runnable onFailed) {
+      try {
+        read.run();
+      } catch (CorruptStateException | UncheckedIOException e) {
+        onFailed.run();
+        throw e;
+      } catch (RuntimeException e) {
+        onFailed.run();
+        if (!e.toString().equals(lastReadFailure)) {
+          lastReadFailure = e.toString();
+          LOG.atError().addKeyValue("directory", directory).setCause(e).log("A read failed");
+        }
+      }
     }
   }
 }
