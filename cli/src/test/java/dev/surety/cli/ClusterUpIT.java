@@ -84,7 +84,7 @@ class ClusterUpIT {
   @Test
   void namesAPortThatIsInUse() throws IOException {
     try (var socket =
-        new ServerSocket(ports.getPeerPort(1), 1, InetAddress.getByName(PortRange.HOST))) {
+        new ServerSocket(ports.getPeerPort(1), 1, InetAddress.ofLiteral(PortRange.HOST))) {
       assertThat(waitForFailure(startLauncher()))
           .contains("Port " + socket.getLocalPort() + " is in use");
     }

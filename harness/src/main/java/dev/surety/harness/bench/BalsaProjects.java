@@ -61,7 +61,7 @@ final class BalsaProjects {
     String effects =
         EventData.formatEffects(BACKLOG_PROVIDER, effectsPerEvent, BACKLOG_TARGET_COUNT);
     long missingCount = openCount + BACKLOG_MARGIN - testbed.getOpenCount(BACKLOG_PROVIDER);
-    while (missingCount > BACKLOG_MARGIN / 2) {
+    while (missingCount > BACKLOG_MARGIN / 4) {
       testbed.getProgress().printLine("Adding %,d obligations at a limited provider", missingCount);
       testbed.loadEvents(
           RelayWorkload.createSequential(testbed.createSeed(), residentStreams, effects, false),

@@ -127,7 +127,7 @@ final class LongHistoryScenario {
     int backlogCount = openCountPerStream * projects.getResidentStreams().getCount();
     var meter = new ResumeMeter(testbed, options, projects, backlogCount);
     meter.measureStorm(false, report.putObject("deploy_storm"));
-    Waits.sleep(ResumeMeter.STEADY_STATE_DELAY);
+
     projects.fillBacklog(backlogCount);
     meter.measureNodeKill(report.putObject("node_kill"));
     report.put("node_rss_mib", FootprintScenario.getMaxRssMib(testbed.getCluster().getNodes()));

@@ -22,6 +22,7 @@ final class ResumeMeter {
   static final Duration STEADY_STATE_DELAY = Duration.ofSeconds(10);
   static final Duration RESUME_TIMEOUT = Duration.ofSeconds(90);
 
+  private static final Duration DELAY_BEFORE_STORM = Duration.ofSeconds(3);
   private static final int NODE_KILL_PROBE_COUNT = 1000;
   private static final int TIMELINE_POINT_COUNT = 12;
 
@@ -42,7 +43,6 @@ final class ResumeMeter {
       projects.fillBacklog(backlogCount);
     }
     background = projects.startWorkload();
-    Waits.sleep(STEADY_STATE_DELAY);
   }
 
   TrackedRun getBackground() {
@@ -55,7 +55,7 @@ final class ResumeMeter {
     testbed.getProgress().printLine("Sending the same burst without a kill, for comparison");
     TrackedRun control = testbed.runBurst(projects.createProbes(), streamCount);
     projects.fillBacklog(backlogCount);
-    Waits.sleep(STEADY_STATE_DELAY.dividedBy(2));
+    Waits.sleep(DELAY_BEFORE_STORM);
     long openCount = testbed.getOpenCount(BalsaProjects.BACKLOG_PROVIDER);
     if (openCount < backlogCount) {
       throw new ClusterException(
@@ -90,6 +90,7 @@ final class ResumeMeter {
 
   /** Kills the leader of the busiest stream, sends events to its streams, and restarts it. */
   void measureNodeKill(ObjectNode report) {
+    Waits.sleep(STEADY_STATE_DELAY);
     LocalCluster cluster = testbed.getCluster();
     StreamSet streams = projects.getResidentStreams();
     List<String> leaderIds =

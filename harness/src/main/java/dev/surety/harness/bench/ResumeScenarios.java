@@ -71,6 +71,7 @@ final class ResumeScenarios {
       Testbed testbed, BenchOptions options, ObjectNode report) {
     TrackedRun tracked = startMeter(testbed, options).getBackground();
     LoadRun run = tracked.getRun();
+    Waits.sleep(ResumeMeter.STEADY_STATE_DELAY);
     testbed.getProgress().printLine("Killing every worker");
     var deploy = new Deploy(testbed, options, false);
     ObjectNode timeline = Reports.createObject();

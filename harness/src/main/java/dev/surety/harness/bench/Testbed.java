@@ -201,8 +201,15 @@ public final class Testbed implements AutoCloseable {
     }
     // The mock providers of an existing cluster may have served other runs.
     CheckOptions scopedOptions = cluster == null ? options.withStreamPrefix(streamPrefix) : options;
-    Verdict verdict =
-        Checker.check(client.getNodeUrls(), client.getToken(), sendLog, providers, scopedOptions);
+    // The checker waits for a provider to be idle, which one with a backlog is only when paused.
+    options.backlogProviders().forEach(provider -> setPaused(provider, true));
+    Verdict verdict;
+    try {
+      verdict =
+          Checker.check(client.getNodeUrls(), client.getToken(), sendLog, providers, scopedOptions);
+    } finally {
+      options.backlogProviders().forEach(provider -> setPaused(provider, false));
+    }
     requireHealthy();
     var counts = new TreeMap<>(verdict.violationCounts());
     violations.forEach(violation -> counts.merge(violation.kind(), 1L, Long::sum));

@@ -15,6 +15,7 @@ final class ThroughputScenario {
   private static final Duration HOLD = Duration.ofMinutes(3);
   private static final Duration PROBE = Duration.ofSeconds(6);
   private static final int WARM_UP_EVENT_COUNT = 60_000;
+  private static final int MAX_WARM_UP_COUNT = 8;
   private static final int MAX_PROBE_COUNT = 10;
   private static final int MAX_HOLD_COUNT = 8;
   private static final double SEARCH_STEP = 1.4;
@@ -44,8 +45,7 @@ final class ThroughputScenario {
     int warmUpCount = Math.min(streamCount, WARM_UP_EVENT_COUNT);
     StreamSet uniformStreams = StreamSet.createUniform(prefix, streamCount);
     testbed.getProgress().printLine("Warming up");
-    measureBurstRate(uniformStreams, warmUpCount);
-    measureBurstRate(uniformStreams, warmUpCount);
+    warmUp(uniformStreams, warmUpCount);
     if (options.keys != Keys.ZIPF) {
       testbed.getProgress().printLine("Uniform keys");
       RateTrial hold = findSustainedRate(uniformStreams, warmUpCount, report.putObject("uniform"));
@@ -88,6 +88,18 @@ final class ThroughputScenario {
     }
   }
 
+  /** Sends bursts until the JIT compilers have stopped making them faster. */
+  private void warmUp(StreamSet streams, int burstEventCount) {
+    double previousRate = 0;
+    for (int count = 0; count < MAX_WARM_UP_COUNT; count++) {
+      double rate = measureBurstRate(streams, burstEventCount);
+      if (rate < previousRate * SEARCH_RESOLUTION) {
+        return;
+      }
+      previousRate = rate;
+    }
+  }
+
   /** Brackets the highest rate that passes a short probe, then bisects. */
   private double searchRate(StreamSet streams, double firstRate) {
     double passedRate = 0;
@@ -96,7 +108,7 @@ final class ThroughputScenario {
     for (int count = 0;
         count < MAX_PROBE_COUNT && failedRate > passedRate * SEARCH_RESOLUTION;
         count++) {
-      if (RateTrial.runTrial(testbed, streams, Math.ceil(rate), PROBE).sustained()) {
+      if (passesProbe(streams, rate)) {
         passedRate = rate;
       } else {
         failedRate = rate;
@@ -108,6 +120,14 @@ final class ThroughputScenario {
       }
     }
     return passedRate > 0 ? passedRate : rate;
+  }
+
+  /** Repeats a probe that failed narrowly, so that one stall does not cap the search. */
+  private boolean passesProbe(StreamSet streams, double rate) {
+    RateTrial probe = RateTrial.runTrial(testbed, streams, Math.ceil(rate), PROBE);
+    return probe.sustained()
+        || (probe.completedPerSecond() > rate / SEARCH_RESOLUTION
+            && RateTrial.runTrial(testbed, streams, Math.ceil(rate), PROBE).sustained());
   }
 
   private double measureBurstRate(StreamSet streams, int eventCount) {

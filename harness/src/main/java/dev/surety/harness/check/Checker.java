@@ -32,7 +32,7 @@ import java.util.stream.Stream;
  * files.
  */
 public final class Checker {
-  private static final int READER_COUNT = 32;
+  private static final int READER_COUNT = 96;
 
   /** The providers' side of a run. */
   interface Providers {

@@ -5,13 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
 import java.net.URI;
 import java.net.URLEncoder;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -21,11 +19,11 @@ public final class ClusterClient {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(90);
-  private static final HttpClient HTTP =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .proxy(HttpClient.Builder.NO_PROXY)
-          .build();
+
+  static {
+    // The default of 5 idle connections a node is too few for the checker's readers.
+    System.setProperty("http.maxConnections", "128");
+  }
 
   private final List<URI> nodeUrls;
   private final String token;
@@ -51,7 +49,7 @@ public final class ClusterClient {
 
   /** Sends one GET request to one node, without a retry. */
   public JsonNode getJson(URI nodeUrl, String path, Duration timeout) throws IOException {
-    return parseReply(exchange(nodeUrl, "GET", path, new byte[0], timeout));
+    return exchange(nodeUrl, "GET", path, new byte[0], timeout).parseJson();
   }
 
   public JsonNode getJson(String path) {
@@ -65,9 +63,9 @@ public final class ClusterClient {
       URI nodeUrl = nodeUrls.get(Math.floorMod(nextNodeIndex.getAndIncrement(), nodeUrls.size()));
       boolean retryable = true;
       try {
-        HttpResponse<byte[]> response = exchange(nodeUrl, method, path, body, REQUEST_TIMEOUT);
-        retryable = response.statusCode() == 429 || response.statusCode() >= 500;
-        return parseReply(response);
+        Reply reply = exchange(nodeUrl, method, path, body, REQUEST_TIMEOUT);
+        retryable = reply.status == 429 || reply.status >= 500;
+        return reply.parseJson();
       } catch (IOException e) {
         if (!retryable || System.nanoTime() - deadlineNanos > 0) {
           throw new ClusterException(method + " " + nodeUrl + path + " failed: " + e, e);
@@ -77,27 +75,41 @@ public final class ClusterClient {
     }
   }
 
-  private HttpResponse<byte[]> exchange(
-      URI nodeUrl, String method, String path, byte[] body, Duration timeout) throws IOException {
-    var request =
-        HttpRequest.newBuilder(nodeUrl.resolve(path))
-            .timeout(timeout)
-            .header("Authorization", "Bearer " + token)
-            .header("Content-Type", "application/json")
-            .method(method, BodyPublishers.ofByteArray(body));
-    try {
-      return HTTP.send(request.build(), BodyHandlers.ofByteArray());
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new ClusterException("Interrupted during " + method + " " + path, e);
+  private Reply exchange(URI nodeUrl, String method, String path, byte[] body, Duration timeout)
+      throws IOException {
+    var connection =
+        (HttpURLConnection) nodeUrl.resolve(path).toURL().openConnection(Proxy.NO_PROXY);
+    connection.setConnectTimeout((int) timeout.toMillis());
+    connection.setReadTimeout((int) timeout.toMillis());
+    connection.setRequestMethod(method);
+    connection.setRequestProperty("Authorization", "Bearer " + token);
+    connection.setRequestProperty("Accept", "application/json");
+    if (!method.equals("GET")) {
+      connection.setRequestProperty("Content-Type", "application/json");
+      connection.setDoOutput(true);
+      connection.getOutputStream().write(body);
+    }
+    int status = connection.getResponseCode();
+    try (InputStream input =
+        status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
+      return new Reply(status, input == null ? new byte[0] : input.readAllBytes());
     }
   }
 
-  private static JsonNode parseReply(HttpResponse<byte[]> response) throws IOException {
-    if (response.statusCode() / 100 != 2) {
-      throw new IOException(
-          "status " + response.statusCode() + ": " + new String(response.body(), UTF_8));
+  private static final class Reply {
+    private final int status;
+    private final byte[] body;
+
+    Reply(int status, byte[] body) {
+      this.status = status;
+      this.body = body;
     }
-    return JSON.readTree(response.body());
+
+    JsonNode parseJson() throws IOException {
+      if (status / 100 != 2) {
+        throw new IOException("status " + status + ": " + new String(body, UTF_8));
+      }
+      return JSON.readTree(body);
+    }
   }
 }

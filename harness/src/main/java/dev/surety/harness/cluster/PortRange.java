@@ -3,6 +3,8 @@ package dev.surety.harness.cluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -11,6 +13,7 @@ public record PortRange(int basePort) {
   public static final String HOST = "127.0.0.1";
   public static final int MAX_NODE_COUNT = 20;
   private static final int PORT_COUNT = 100;
+  private static final int MIN_FREE_PORT = 7500;
 
   public PortRange {
     if (basePort < 1 || basePort > 65_536 - PORT_COUNT) {
@@ -18,15 +21,23 @@ public record PortRange(int basePort) {
     }
   }
 
-  /** Returns a range that is free now and lies below the kernel's ephemeral ports. */
+  /**
+   * Returns a range that is free now. It lies below the kernel's ephemeral ports if there is room,
+   * because any outgoing connection could take one of those before its process listens.
+   */
   public static PortRange findFreeRange() {
+    int endPort = Math.max(readFirstEphemeralPort(), MIN_FREE_PORT + 20 * PORT_COUNT);
     for (int attempt = 0; attempt < 200; attempt++) {
-      int basePort = PORT_COUNT * ThreadLocalRandom.current().nextInt(200, 327);
+      int basePort =
+          PORT_COUNT
+              * ThreadLocalRandom.current()
+                  .nextInt(MIN_FREE_PORT / PORT_COUNT, endPort / PORT_COUNT);
       if (IntStream.range(basePort, basePort + PORT_COUNT).allMatch(PortRange::isFree)) {
         return new PortRange(basePort);
       }
     }
-    throw new ClusterException("Found no 100 consecutive free ports between 20000 and 32700");
+    throw new ClusterException(
+        "Found no 100 consecutive free ports between %d and %d".formatted(MIN_FREE_PORT, endPort));
   }
 
   public int getHttpPort(int nodeIndex) {
@@ -51,6 +62,16 @@ public record PortRange(int basePort) {
       throw new ClusterException(
           "Port %d is in use. The cluster uses ports %d to %d: choose others with --port."
               .formatted(port, basePort, basePort + PORT_COUNT - 1));
+    }
+  }
+
+  private static int readFirstEphemeralPort() {
+    try {
+      String range =
+          Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range")).getFirst();
+      return Integer.parseInt(range.strip().split("\\s+", -1)[0]);
+    } catch (IOException e) {
+      return 32_768; // Not Linux. Other systems start at 49152.
     }
   }
 

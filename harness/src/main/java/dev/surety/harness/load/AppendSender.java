@@ -42,12 +42,14 @@ final class AppendSender {
   /** Starts at the partition's leader, and moves one node further with each failure. */
   private void submitAppend(Append append) {
     int firstIndex = router.getNodeIndex(append.event.stream()) + append.failureCount;
-    int skipCount = 0;
-    while (skipCount < pools.size()
-        && !pools.get((firstIndex + skipCount) % pools.size()).isUsable()) {
-      skipCount++;
+    for (int skipCount = 0; skipCount < pools.size(); skipCount++) {
+      ConnectionPool pool = pools.get((firstIndex + skipCount) % pools.size());
+      if (pool.isUsable()) {
+        pool.submit(append);
+        return;
+      }
     }
-    pools.get((firstIndex + skipCount) % pools.size()).submit(append);
+    retryAppend(append, "no connection");
   }
 
   private void retryAppend(Append append, String cause) {

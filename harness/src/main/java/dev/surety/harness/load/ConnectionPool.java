@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class ConnectionPool {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final long REQUEST_TIMEOUT_NANOS = 10_000_000_000L;
-  private static final long AVOID_NANOS = 250_000_000L;
+  private static final long AVOID_NANOS = 100_000_000L;
   private static final int CONNECT_TIMEOUT_MS = 3000;
 
   /** Keeps a burst from overflowing the node's accept queue, which would cost a 1 s retransmit. */

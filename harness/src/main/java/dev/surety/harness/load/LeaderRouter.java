@@ -57,10 +57,6 @@ final class LeaderRouter implements AutoCloseable {
       }
     } catch (InterruptedException e) {
       // close() ends this thread.
-    } catch (RuntimeException e) {
-      if (!thread.isInterrupted()) {
-        throw e;
-      }
     }
   }
 
