@@ -12,6 +12,7 @@ import dev.surety.protocol.Evidence;
 import dev.surety.protocol.Limits;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.JksOptions;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -175,8 +176,9 @@ class HttpProviderGatewayTest {
 
       try (Socket socket = listener.accept()) {
         InputStream input = socket.getInputStream();
-        assertThatThrownBy(() -> input.readNBytes(payloadLength))
-            .isInstanceOf(SocketException.class);
+        var received = new ByteArrayOutputStream();
+        assertThatThrownBy(() -> input.transferTo(received)).isInstanceOf(SocketException.class);
+        assertThat(received.size()).as("bytes beyond the receive buffer").isLessThan(32_768);
       }
     }
   }

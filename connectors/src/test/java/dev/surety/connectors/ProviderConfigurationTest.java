@@ -82,6 +82,17 @@ class ProviderConfigurationTest {
   }
 
   @Test
+  void acceptsTheDocumentedExample() throws IOException {
+    String page = Files.readString(Path.of("../docs/configuration.md"));
+    int startIndex = page.indexOf("providers:");
+    String yaml = page.substring(startIndex, page.indexOf("```", startIndex));
+
+    assertThat(ProviderConfiguration.parse(yaml, REGISTRY))
+        .extracting(ProviderDefinition::getConnector)
+        .containsExactly("http", "slack");
+  }
+
+  @Test
   void readsFilesAsEditorsSaveThem() throws IOException {
     String windows = "\uFEFF# é\r\n\r\n" + MINIMAL.replace("\n", "\r\n");
     Path file = directory.resolve("providers.yaml");
