@@ -91,3 +91,8 @@ if [[ -n $cache_directory && $* == *--nodes* ]]; then
     (build_cache_in_background "$@" </dev/null >/dev/null 2>&1 &)
   fi
 fi
+
+# The optimizing compiler costs about 2 s of CPU while every stream waits for a new worker, and later
+# saves 7 us for each event. It stays on for TLS, which is 30 times slower without it. For processors
+# that compute a lot, SURETY_JAVA_OPTS=-XX:TieredStopAtLevel=4 turns it on.
+[[ $* == *https://* ]] || options+=(-XX:TieredStopAtLevel=1)
