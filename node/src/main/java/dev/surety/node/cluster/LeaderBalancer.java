@@ -53,7 +53,8 @@ final class LeaderBalancer {
             nodeId,
             metadata.getPartitionsList(),
             leaderIds,
-            (id, partition) -> isSteady(id, nowNs) && canLead(id, partition))
+            (id, partition) ->
+                isSteady(id, nowNs) && canLead(id, partition) && !isCatchingUp(metadata, partition))
         .ifPresent(
             transfer -> {
               lastTransferNs = nowNs;
@@ -119,6 +120,13 @@ final class LeaderBalancer {
     return node.getJoined()
         && !node.getStopping()
         && node.getReplicasList().stream().allMatch(each -> each.getQuarantineReason().isEmpty());
+  }
+
+  /** A change of leader would cancel the replica's download of a snapshot. */
+  private boolean isCatchingUp(ClusterMetadata metadata, int partition) {
+    return metadata.getPartitions(partition).getReplicaIdsList().stream()
+        .map(id -> view.findReplica(id, partition))
+        .anyMatch(replica -> replica != null && !replica.getQuarantineReason().isEmpty());
   }
 
   private boolean isSteady(String id, long nowNs) {

@@ -92,12 +92,26 @@ final class ReplicaMover {
     if (log == null || !newVotersOpen || (reached && !Groups.isMoving(placement))) {
       return IDLE;
     }
+    if (!reached) {
+      return log.changeVoters(voterIds);
+    }
+    // The old replica is kept, and the next move waits, until the new one can stand in for it.
+    if (!voterIds.stream()
+        .allMatch(id -> placement.getReplicaIdsList().contains(id) || canVote(id, group))) {
+      return IDLE;
+    }
     MetadataCommand finish =
         MetadataCommand.newBuilder()
             .setFinishMove(
                 FinishMove.newBuilder().setGroup(group).setMoveCount(placement.getMoveCount()))
             .build();
+    // The status may show voters that are not committed yet, which this call refuses or confirms.
     return log.changeVoters(voterIds).thenCompose(_ -> metadata.submitCommand(finish));
+  }
+
+  private boolean canVote(String id, int group) {
+    ReplicaStatus replica = view.findReplica(id, group);
+    return replica != null && replica.getQuarantineReason().isEmpty();
   }
 
   private @Nullable MetadataCommand planStateChange(ClusterMetadata current, long nowNs) {

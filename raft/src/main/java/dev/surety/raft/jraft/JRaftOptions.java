@@ -28,6 +28,8 @@ public final class JRaftOptions extends NodeOptions {
   public JRaftOptions(Duration electionTimeout, PeerRpcFactory.Sender sender) {
     this.sender = sender;
     setElectionTimeoutMs(Math.toIntExact(electionTimeout.toMillis()));
+    // Entries are large batches, so within the default of 1,000 a new voter may have nothing.
+    setCatchupMargin(8);
     setSnapshotIntervalSecs(0);
     setSnapshotUri("unused");
     // A closed connection ends the request; a slow transfer must not.
