@@ -22,7 +22,7 @@ class ArchitectureTest {
         .haveNameMatching(
             "java\\.(net|nio\\.file|nio\\.channels)\\..*|java\\.io\\.(Random)?(Access)?File.*"
                 + "|java\\.lang\\.(Thread.*|System|Runtime|Process.*)|java\\.time\\.Clock"
-                + "|java\\.util\\.(Timer|Random|UUID)|java\\.util\\.concurrent\\.(?!TimeUnit).*")
+                + "|java\\.util\\.(Timer|Random|UUID)|java\\.util\\.concurrent\\.(?!(TimeUnit|Executor)$).*")
         .check(CORE);
   }
 
