@@ -25,11 +25,13 @@ final class BalsaProjects {
   private static final Duration MAX_WORKLOAD_DURATION = Duration.ofHours(1);
 
   private final Testbed testbed;
+  private final double eventsPerSecond;
   private final StreamSet allStreams;
   private final StreamSet residentStreams;
 
   BalsaProjects(Testbed testbed, BenchOptions options) {
     this.testbed = testbed;
+    eventsPerSecond = options.getBalsaRate();
     String prefix = testbed.getStreamPrefix("project");
     int residentCount = options.getStreamCount(RESIDENT_HOST_COUNT);
     residentStreams = StreamSet.createUniform(prefix, residentCount);
@@ -74,6 +76,6 @@ final class BalsaProjects {
   TrackedRun startWorkload() {
     testbed.getProgress().printLine("Starting the Balsa workload");
     var workload = new BalsaWorkload(testbed.createSeed(), allStreams, BalsaWorkload.Route.RELAY);
-    return testbed.startRun(workload, BalsaWorkload.EVENTS_PER_SECOND, MAX_WORKLOAD_DURATION);
+    return testbed.startRun(workload, eventsPerSecond, MAX_WORKLOAD_DURATION);
   }
 }

@@ -3,6 +3,8 @@ package dev.surety.harness.bench;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.surety.harness.bench.Scenario.Control;
+import dev.surety.harness.cluster.Commands;
+import dev.surety.harness.cluster.ProcessSpec;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -62,9 +64,11 @@ public final class BenchCommand implements Callable<Integer> {
     Scenario scenario = findScenario();
     validateOptions(scenario);
     CoreLayout cores = chooseCores();
-    cores.pinThisProcess();
+
     PrintWriter out = command.commandLine().getOut();
     var progress = new Progress(out);
+    prepareCaches(scenario, progress);
+    cores.pinThisProcess();
     List<ObjectNode> runs = new ArrayList<>();
     for (int index = 0; index < runCount; index++) {
       var runner = new BenchRunner(options, cores, progress);
@@ -109,6 +113,18 @@ public final class BenchCommand implements Callable<Integer> {
         && options.deployCommand == null) {
       throw new IllegalArgumentException(
           scenario.name() + " on an existing cluster needs --deploy-command");
+    }
+  }
+
+  /** Builds the AOT caches that shorten a JVM's start, as the build of an image would. */
+  private void prepareCaches(Scenario scenario, Progress progress) {
+    if (!options.usesExistingCluster()) {
+      progress.printLine("Preparing the AOT caches, which takes up to a minute after a build");
+      String launcher = ProcessSpec.getHome().resolve("bin/surety").toString();
+      List<String> subcommands =
+          scenario.control() == Control.FULL ? List.of("worker", "node") : List.of("worker");
+      subcommands.parallelStream()
+          .forEach(subcommand -> Commands.run(launcher, subcommand, "--prepare"));
     }
   }
 

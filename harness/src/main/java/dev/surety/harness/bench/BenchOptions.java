@@ -1,5 +1,6 @@
 package dev.surety.harness.bench;
 
+import dev.surety.harness.load.BalsaWorkload;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -79,7 +80,7 @@ final class BenchOptions {
 
   @Option(
       names = "--rate",
-      description = "Events per second for latency, or for throughput without a search.")
+      description = "Replaces the 417 events/s of a scenario. For throughput, skips the search.")
   @Nullable Double eventsPerSecond;
 
   @Option(names = "--keys", description = "The rows of throughput: uniform, zipf or both.")
@@ -135,6 +136,10 @@ final class BenchOptions {
 
   Duration getDuration(Duration definedDuration) {
     return seconds == null ? definedDuration : Duration.ofSeconds(seconds);
+  }
+
+  double getBalsaRate() {
+    return eventsPerSecond == null ? BalsaWorkload.EVENTS_PER_SECOND : eventsPerSecond;
   }
 
   int getStreamCount(int definedCount) {

@@ -6,12 +6,10 @@ import dev.surety.harness.check.CheckOptions;
 import dev.surety.harness.check.Verdict;
 import dev.surety.harness.cluster.ClusterClient;
 import dev.surety.harness.cluster.ClusterOptions;
-import dev.surety.harness.cluster.Commands;
 import dev.surety.harness.cluster.LocalCluster;
 import dev.surety.harness.cluster.ManagedProcess;
 import dev.surety.harness.cluster.MockProcess;
 import dev.surety.harness.cluster.PortRange;
-import dev.surety.harness.cluster.ProcessSpec;
 import dev.surety.harness.load.LoadGenerator;
 import dev.surety.harness.provider.MockProviders;
 import java.io.IOException;
@@ -105,8 +103,7 @@ final class BenchRunner {
     progress.printLine(
         "Starting %d nodes and %d workers at %s in %s",
         options.nodeCount, options.workerCount, cluster.getNodeUrl(0), directory.getPath());
-    // Builds the workers' AOT cache, as the build of an image would.
-    Commands.run(ProcessSpec.getHome().resolve("bin/surety").toString(), "worker", "--prepare");
+
     cluster.start();
     return cluster;
   }

@@ -12,7 +12,6 @@ import dev.surety.harness.load.Workload;
 import dev.surety.harness.provider.StandardMocks;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Objects;
 
 /** The time from an event's scheduled send to its effect, at Balsa's peak rate. */
 final class LatencyScenario {
@@ -31,8 +30,7 @@ final class LatencyScenario {
     int streamCount = options.getStreamCount(BalsaWorkload.STREAM_COUNT);
     String prefix = testbed.getStreamPrefix("project");
     StreamSet streams = StreamSet.createZipf(prefix, streamCount);
-    double rate =
-        Objects.requireNonNullElse(options.eventsPerSecond, BalsaWorkload.EVENTS_PER_SECOND);
+    double rate = options.getBalsaRate();
     Duration duration = options.getDuration(MEASUREMENT);
 
     testbed.getProgress().printLine("Warming up");

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalCluster implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+  private static final int MIN_CORE_COUNT_FOR_C2 = 6;
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(4);
 
   private final ClusterOptions options;
@@ -56,6 +57,18 @@ public final class LocalCluster implements AutoCloseable {
     }
     IntStream.range(0, options.nodeCount()).forEach(index -> nodes.add(createNode(index)));
     IntStream.range(0, options.workerCount()).forEach(_ -> addWorker());
+  }
+
+  /**
+   * On a small machine, limits every JVM to the C1 compiler. C2 in six JVMs at once would take most
+   * of two cores for the first minute; see journal/benchmark-method.md.
+   */
+  public void limitCompilersOnFewCores() {
+    if (Runtime.getRuntime().availableProcessors() < MIN_CORE_COUNT_FOR_C2) {
+      String userOptions = System.getenv().getOrDefault("SURETY_JAVA_OPTS", "");
+      String javaOptions = ("-XX:TieredStopAtLevel=1 " + userOptions).strip();
+      getProcesses().forEach(it -> it.getSpec().setEnvironment("SURETY_JAVA_OPTS", javaOptions));
+    }
   }
 
   /** Starts every process that is not running, waits until ready, and writes cluster.json. */

@@ -56,6 +56,7 @@ public final class UpCommand implements Runnable {
     try (var cluster = new LocalCluster(options)) {
       out.printf(
           "Starting %d nodes and %d workers in %s%n", nodeCount, workerCount, options.directory());
+      cluster.limitCompilersOnFewCores();
       cluster.start();
       for (URI nodeUrl : cluster.getClient().getNodeUrls()) {
         out.println("  Node:       " + nodeUrl);

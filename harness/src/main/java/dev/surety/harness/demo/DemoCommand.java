@@ -10,6 +10,7 @@ import dev.surety.harness.cluster.ClusterOptions;
 import dev.surety.harness.cluster.LocalCluster;
 import dev.surety.harness.cluster.ManagedProcess;
 import dev.surety.harness.cluster.PortRange;
+import dev.surety.harness.load.BalsaWorkload;
 import dev.surety.harness.load.LoadGenerator;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -30,13 +31,18 @@ import picocli.CommandLine.Spec;
       "The exit status is 0 only if there is no violation."
     })
 public final class DemoCommand implements Callable<Integer> {
+  private static final int CONNECTIONS_PER_NODE = 256;
   private static final int MIN_SECONDS = 10;
+  private static final int MAX_EVENTS_PER_SECOND = 600;
   private static final int MAX_SECONDS = 86_400;
 
   @Spec CommandSpec command;
 
   @Option(names = "--seconds", description = "How long the workload runs.")
   int seconds = 40;
+
+  @Option(names = "--rate", description = "Events per second.")
+  int eventsPerSecond = (int) BalsaWorkload.EVENTS_PER_SECOND;
 
   @Option(names = "--port", description = "The first of 100 ports. Default: a free range.")
   @Nullable Integer port;
@@ -58,6 +64,11 @@ public final class DemoCommand implements Callable<Integer> {
     if (seconds < MIN_SECONDS || seconds > MAX_SECONDS) {
       throw new IllegalArgumentException(
           "--seconds: expected %d to %d, actual %d".formatted(MIN_SECONDS, MAX_SECONDS, seconds));
+    }
+    if (eventsPerSecond < 1 || eventsPerSecond > MAX_EVENTS_PER_SECOND) {
+      throw new IllegalArgumentException(
+          "--rate: expected 1 to %d, which the providers' limits allow, actual %d"
+              .formatted(MAX_EVENTS_PER_SECOND, eventsPerSecond));
     }
     Reports.requireWritable(reportFile);
     PrintWriter out = command.commandLine().getOut();
@@ -88,6 +99,7 @@ public final class DemoCommand implements Callable<Integer> {
       worker.getSpec().setOption("--idle-timeout", "2s").setOption("--memory-budget", "256KiB");
     }
     progress.printLine("Starting 3 nodes, 2 workers and the mock providers");
+    cluster.limitCompilersOnFewCores();
     cluster.start();
     progress.printLine(
         "Console: %s/console (token in %s)", cluster.getNodeUrl(0), cluster.getTokenFile());
@@ -96,10 +108,10 @@ public final class DemoCommand implements Callable<Integer> {
             cluster.getClient(),
             cluster.getMocks().getProviders(),
             cluster,
-            new LoadGenerator(cluster.getClient()),
+            new LoadGenerator(cluster.getClient(), 1, CONNECTIONS_PER_NODE),
             directory.getPath(),
             progress)) {
-      new DemoScript(testbed).run(seconds);
+      new DemoScript(testbed).run(eventsPerSecond, seconds);
       return testbed.checkPromises(CheckOptions.DEFAULT);
     }
   }

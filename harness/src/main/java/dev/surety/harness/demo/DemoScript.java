@@ -34,7 +34,7 @@ final class DemoScript {
     killedNode = chooseProcess(cluster.getNodes().subList(1, cluster.getNodes().size()));
   }
 
-  void run(int seconds) {
+  void run(double eventsPerSecond, int seconds) {
     testbed.getTracker().addListener(this::countEntry);
     var workload =
         BalsaWorkload.create(
@@ -43,12 +43,9 @@ final class DemoScript {
             BalsaWorkload.Route.TYPED_PROCESSORS);
     progress.printLine(
         "Sending %.0f events/s to %,d streams for %d s. Providers allow 200 requests/s, and 1%% of calls end ambiguously",
-        BalsaWorkload.EVENTS_PER_SECOND, BalsaWorkload.STREAM_COUNT, seconds);
+        eventsPerSecond, BalsaWorkload.STREAM_COUNT, seconds);
     progress.printLine("Workers evict hosts after 2 s of idleness, and above 256 KiB of state");
-    LoadRun run =
-        testbed
-            .startRun(workload, BalsaWorkload.EVENTS_PER_SECOND, Duration.ofSeconds(seconds))
-            .getRun();
+    LoadRun run = testbed.startRun(workload, eventsPerSecond, Duration.ofSeconds(seconds)).getRun();
     for (int step = 1; step <= STEP_COUNT; step++) {
       long endMicros = run.getScheduledMicros(0) + step * 1_000_000L * seconds / STEP_COUNT;
       Waits.sleep(Duration.ofNanos(1000 * (endMicros - WallClock.getEpochMicros())));
