@@ -101,3 +101,30 @@ timeout would be, and brought it to **66**.
 `cost/ServiceCost.java`, on 3 cores of a shared machine: acquire, start and complete take 0.5 us together on one thread and 1.0 us on three, so one lock
 is enough for 40,000 a second (4% of its time). A ticket takes 188 bytes with its request, or 342 if it is its stream's only one. A cancel takes
 0.9 us among a million.
+
+## On real processes
+
+`surety bench backlog`, twice. Three nodes, two workers, the mocks and the load all shared **3 cores** of a machine with a load average of 70 to 100,
+where the benchmark specifies 12 cores for the cluster alone. So the times say little, and nothing was tuned on them. The naive recovery
+(`naive-recovery.patch`: no budget, no breaker, no `Retry-After`, a resend after every unknown result) ran once, between the two.
+
+| Figure | Run 1 | Run 2 | Naive | Floor |
+|---|---|---|---|---|
+| Violations | 0 | 0 | 1,180,388 `RATE_LIMIT`; exit status 1 | 0 |
+| `throttled_share` | 0 | 0 | 0.965 | 0.02 |
+| Most requests in a second at the provider, while watching | 207 | 211 | 10,333 | |
+| Requests during the 30 s outage | 119 | 105 | 193,047 | |
+| `quota_utilization` | 0.936 | **0.887** | 0.876 | 0.90 |
+| Requests per second in the last 30 s | 199 | 199 | about 7,400 | |
+| `quiet_stream_p99_ms` (p50) | 4,138 (81) | **6,021** (92) | never, for 37 of 600 (1,687) | 5,000 |
+| `first_request_ms` | **15,955** | 9,757 | 14,939 | 10,000 |
+
+Nearly all of the lost quota is in the first 8 s, while five JVMs start and the partitions recover. The likely cause, not measured, is slow commits: a node
+may hold only a sixth of a window in unstarted permits, so it cannot use its share once a commit takes half a second. The goal of 0.98 leaves almost no
+room for that, because 1% ambiguous and 0.5% declined calls put the ceiling at 0.985 x 0.997 = 0.982.
+
+The provider saw more than 200 in a second (247 and 275 at most, over the whole runs), though never enough to empty its bucket. The window bounds the
+times at which calls start; connecting and waiting for a core add jitter after that.
+
+The naive recovery duplicates nothing in `backlog`, because that provider deduplicates keys. In `deploy-quiet --streams 2000`, which also uses a provider
+without keys, the checker reported 12 `DUPLICATE_EFFECT` violations among 5,936 obligations.
