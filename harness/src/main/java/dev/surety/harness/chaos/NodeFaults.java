@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class NodeFaults implements FaultInjector {
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(15);
 
   private final LocalCluster cluster;
   private final PeerLinks links;
@@ -81,9 +82,13 @@ final class NodeFaults implements FaultInjector {
   /** Throws ClusterException unless every node becomes ready. */
   void waitForRecovery() {
     long startNanos = System.nanoTime();
-    if (!Waits.waitUntil(RECOVERY_TIMEOUT, () -> findProblem().isEmpty())) {
-      throw new ClusterException(
-          "not ready after " + RECOVERY_TIMEOUT.toSeconds() + " s: " + findProblem().orElse(""));
+    while (!Waits.waitUntil(PROGRESS_INTERVAL, () -> findProblem().isEmpty())) {
+      Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+      String message = "not ready after " + elapsed.toSeconds() + " s: " + findProblem().orElse("");
+      if (elapsed.compareTo(RECOVERY_TIMEOUT) >= 0) {
+        throw new ClusterException(message);
+      }
+      timeline.record(message);
     }
     long elapsedMs = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
     if (elapsedMs >= 1_000) {
