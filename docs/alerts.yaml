@@ -30,6 +30,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.provider }} is down or rejects its credentials. Run: surety providers list"
+      - alert: SuretyTargetsFailing
+        expr: max by (provider) (surety_provider_failing_targets) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some targets of {{ $labels.provider }} keep failing. Run: surety obligations list"
       - alert: SuretyNodeDown
         expr: up{job="surety"} == 0 or surety_node_ready == 0
         for: 3m

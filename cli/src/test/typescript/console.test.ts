@@ -75,7 +75,7 @@ test('a paused provider is diagnosed from the overview, and resumed', async () =
     await page.getByRole('link', { name: 'Overview' }).click();
     await confirmAction(page, 'Resume');
     await panel.getByText('1 fulfilled').waitFor();
-    assert.match((await panel.locator('polyline.line').first().getAttribute('points')) ?? '', /,5\.00 .*,100\.00$/);
+    assert.match((await panel.locator('polyline.line').first().getAttribute('points')) ?? '', /,90\.50 .*,100\.00$/);
   });
 });
 

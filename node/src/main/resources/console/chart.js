@@ -5,6 +5,7 @@ import { createElement } from './dom.js';
 /** @typedef {{timeMs: number, value: number | null}} Point */
 
 export const HISTORY_MS = 5 * 60_000;
+const MIN_SCALE = 10;
 const MIN_SPAN_MS = 20_000;
 
 /**
@@ -19,7 +20,7 @@ export function createChart({ title, current, points, limits = [], formatValue }
   const endMs = points.at(-1)?.timeMs ?? 0;
   const spanMs = Math.max(MIN_SPAN_MS, endMs - (points[0]?.timeMs ?? 0));
   const peak = Math.max(0, ...points.map((point) => point.value ?? 0));
-  const top = Math.max(1, peak, ...limits.map((point) => point.value ?? 0));
+  const top = Math.max(MIN_SCALE, peak, ...limits.map((point) => point.value ?? 0));
   const svg = createShape('svg', { viewBox: '0 0 100 100', preserveAspectRatio: 'none', 'aria-hidden': 'true' });
   /** @param {Point} point */
   const toPosition = (point) => ({
@@ -37,7 +38,7 @@ export function createChart({ title, current, points, limits = [], formatValue }
     '',
     createElement('figcaption', 'muted small', title, createElement('div', 'figure', current)),
     svg,
-    createElement('div', 'muted small', `peak ${formatValue(peak)} in ${formatDuration(spanMs / 1000)}`),
+    createElement('div', 'muted small', `peak ${formatValue(peak)}`),
   );
 }
 

@@ -63,7 +63,8 @@ function createProviderPanel(provider) {
     `${formatCount(provider.fulfilled_count)} fulfilled`,
     `${formatCount(provider.expired_count)} expired`,
     `${formatCount(provider.failed_count)} failed`,
-    `${formatCount(provider.outcome_unknown_count)} with an unknown outcome`,
+    `${formatCount(provider.outcome_unknown_count)} unknown`,
+    `charts: last ${formatDuration(((samples.at(-1)?.timeMs ?? 0) - (samples[0]?.timeMs ?? 0)) / 1000)}`,
   ];
   return createElement(
     'section',
@@ -129,6 +130,8 @@ function createConditions(provider) {
     provider.removed && createBadge('removed', 'muted'),
     provider.paused && createBadge('paused', 'warning'),
     provider.breaker_state === 'open' && createBadge('circuit open', 'bad'),
+    provider.failing_target_count > 0 &&
+      createBadge(`failing targets: ${formatCount(provider.failing_target_count)}`, 'bad'),
     limit < 0.99 * (provider.limit.per_second ?? Infinity) &&
       createBadge(`throttled to ${formatCount(limit)}/s`, 'warning'),
     ...provider.paused_accounts.map((account) => createBadge(`${account} paused`, 'warning')),

@@ -28,7 +28,7 @@ export async function renderStream(parameters) {
       getExactJson(createPath(['streams', name, 'events'], query)),
     ])
   );
-  const counts = `${formatCount(stream.next_offset)} records, ${formatCount(stream.open_obligation_count)} open obligations`;
+  const counts = `Records: ${formatCount(stream.next_offset)} · open obligations: ${formatCount(stream.open_obligation_count)}`;
   return [
     createElement('h1', '', `Stream ${name}`),
     createPanel(

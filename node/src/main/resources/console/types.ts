@@ -10,6 +10,7 @@ export interface Provider {
   limit: { rate: string | null; per_second: number | null };
   effective_limit_per_second: number | null;
   breaker_state: 'closed' | 'open';
+  failing_target_count: number;
   calls_per_second: number;
   drain_seconds: number | null;
   open_count: number;

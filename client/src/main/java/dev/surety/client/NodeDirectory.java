@@ -30,12 +30,9 @@ final class NodeDirectory {
   /** Returns the leader, else a node without a recent failure, else the one that failed first. */
   String selectNode(@Nullable String stream) {
     long nowNs = System.nanoTime();
-    List<String> leaders = leaderUrls;
-    if (stream != null && !leaders.isEmpty()) {
-      String leader = leaders.get(StreamHash.getPartition(stream, leaders.size()));
-      if (!leader.isEmpty() && getFailureAgeNs(leader, nowNs) == FAILURE_MEMORY_NS) {
-        return leader;
-      }
+    String leader = findLeader(stream);
+    if (!leader.isEmpty() && getFailureAgeNs(leader, nowNs) == FAILURE_MEMORY_NS) {
+      return leader;
     }
     String best = seedUrls.getFirst();
     for (String url : urls) {
@@ -44,6 +41,14 @@ final class NodeDirectory {
       }
     }
     return best;
+  }
+
+  /** Returns the URL of the stream's leader, or "" if it is unknown. */
+  String findLeader(@Nullable String stream) {
+    List<String> leaders = leaderUrls;
+    return stream == null || leaders.isEmpty()
+        ? ""
+        : leaders.get(StreamHash.getPartition(stream, leaders.size()));
   }
 
   void markFailed(String url) {

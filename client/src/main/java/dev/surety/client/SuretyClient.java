@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * and an event that is refused fails only its own call.
  */
 public final class SuretyClient implements AutoCloseable {
-  private static final Duration LEADER_REFRESH_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration LEADER_REFRESH_INTERVAL = Duration.ofMillis(500);
+  private static final Duration LEADER_REFRESH_TIMEOUT = Duration.ofSeconds(2);
 
   private final Transport transport;
   private final AppendBatcher batcher;
@@ -28,7 +29,10 @@ public final class SuretyClient implements AutoCloseable {
     this.transport = transport;
     batcher = new AppendBatcher(transport, Thread::startVirtualThread, maxBufferedBytes);
     leaderRefresher =
-        discoverLeaders ? Thread.startVirtualThread(() -> refreshLeaders(transport, nodes)) : null;
+        discoverLeaders
+            ? Thread.startVirtualThread(
+                () -> refreshLeaders(transport.withSingleAttempt(LEADER_REFRESH_TIMEOUT), nodes))
+            : null;
   }
 
   /** Starts with the base URLs of some or all nodes, such as {@code http://127.0.0.1:7400}. */

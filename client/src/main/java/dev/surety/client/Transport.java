@@ -63,6 +63,8 @@ final class Transport implements AutoCloseable {
   private static final int MAX_CONCURRENT_REQUESTS = 256;
   private static final long MAX_BACKOFF_MS = 1000;
 
+  private static final long LEADER_CHECK_MS = 500;
+
   private final HttpClient http;
   private final NodeDirectory nodes;
   private final Supplier<String> token;
@@ -82,6 +84,11 @@ final class Transport implements AutoCloseable {
     this.token = token;
     this.requestTimeout = requestTimeout;
     this.retryTimeout = retryTimeout;
+  }
+
+  /** Returns a transport on the same connections that makes one attempt for each request. */
+  Transport withSingleAttempt(Duration timeout) {
+    return new Transport(http, nodes, token, timeout, Duration.ZERO);
   }
 
   JsonNode fetchJson(Request request) {
@@ -186,12 +193,29 @@ final class Transport implements AutoCloseable {
                         BodySubscribers.ofString(UTF_8), text -> new Reply<T>(null, text)));
     try {
       // HttpRequest's own timeout would not cover a stalled body.
-      return response.get(requestTimeout.toMillis(), TimeUnit.MILLISECONDS);
+      return waitForResponse(response, url, request.stream());
     } catch (ExecutionException | TimeoutException e) {
       nodes.markFailed(url);
       throw new AttemptException(url, e.getCause() == null ? e : e.getCause());
     } finally {
       response.cancel(true);
+    }
+  }
+
+  /** Gives up early on a node that was the stream's leader and no longer is: it may be paused. */
+  private <T> T waitForResponse(CompletableFuture<T> response, String url, @Nullable String stream)
+      throws ExecutionException, InterruptedException, TimeoutException {
+    boolean sentToLeader = url.equals(nodes.findLeader(stream));
+    long remainingMs = requestTimeout.toMillis();
+    while (true) {
+      try {
+        return response.get(Math.min(remainingMs, LEADER_CHECK_MS), TimeUnit.MILLISECONDS);
+      } catch (TimeoutException e) {
+        remainingMs -= LEADER_CHECK_MS;
+        if (remainingMs <= 0 || (sentToLeader && !url.equals(nodes.findLeader(stream)))) {
+          throw e;
+        }
+      }
     }
   }
 
@@ -212,7 +236,7 @@ final class Transport implements AutoCloseable {
   private static String describeFailure(Throwable failure) {
     return switch (failure) {
       case ConnectException ignored -> "cannot connect";
-      case TimeoutException ignored -> "no response within the request timeout";
+      case TimeoutException ignored -> "no response in time";
       case SSLHandshakeException e ->
           "TLS handshake failed; check the certificate authority and the host name: "
               + e.getMessage();

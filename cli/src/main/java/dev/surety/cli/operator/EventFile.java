@@ -9,13 +9,17 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonEOFException;
 import dev.surety.client.NewEvent;
 import dev.surety.node.http.event.AppendParser;
+import dev.surety.node.http.event.JsonInput;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.Limits;
 import io.vertx.core.MultiMap;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the events of a file: one JSON object, an array of them, or JSON Lines. */
@@ -36,6 +40,9 @@ final class EventFile implements AutoCloseable {
   }
 
   private static final MultiMap NO_HEADERS = MultiMap.caseInsensitiveMultiMap();
+
+  private static final Pattern ZONED_TIME =
+      Pattern.compile("(\"\\d{4}-\\d\\d-\\d\\d)[ T]([\\d:.]+) ?(?:Z|UTC|([+-]\\d\\d):?(\\d\\d))\"");
 
   private final String name;
   private final RandomAccessFile file;
@@ -66,7 +73,7 @@ final class EventFile implements AutoCloseable {
       int line = (e.getLocation() == null ? parser.currentLocation() : e.getLocation()).getLineNr();
       String start =
           eventLine == 0 || eventLine == line ? "" : " in the event of line " + eventLine;
-      throw createError(line, "malformed JSON" + start + ": " + e.getOriginalMessage());
+      throw createError(line, "malformed JSON" + start + ": " + JsonInput.describeError(e));
     }
   }
 
@@ -98,7 +105,17 @@ final class EventFile implements AutoCloseable {
     if (!parser.isExpectedStartObjectToken()) {
       throw createError(eventLine, "expected a JSON object with id, type and data");
     }
-    long byteCount = parser.skipChildren().currentLocation().getByteOffset() - start;
+    long timeStart = 0;
+    long timeEnd = 0;
+    while (parser.nextFieldName() != null) {
+      if (parser.nextToken() == JsonToken.VALUE_STRING && parser.currentName().equals("time")) {
+        parser.finishToken();
+        timeStart = parser.currentTokenLocation().getByteOffset() - start;
+        timeEnd = parser.currentLocation().getByteOffset() - start;
+      }
+      parser.skipChildren();
+    }
+    long byteCount = parser.currentLocation().getByteOffset() - start;
     if (byteCount > Limits.MAX_BATCH_BYTES / 2) {
       throw createError(
           eventLine, "event: the limit of its data is " + Limits.MAX_DATA_BYTES + " bytes");
@@ -106,7 +123,22 @@ final class EventFile implements AutoCloseable {
     byte[] json = new byte[(int) byteCount];
     file.seek(start);
     file.readFully(json);
-    return new Entry(eventLine, json);
+    return new Entry(eventLine, normalizeTime(json, (int) timeStart, (int) timeEnd));
+  }
+
+  /** Respells a time with a zone as RFC 3339. Any other is ambiguous, and is refused later. */
+  private static byte[] normalizeTime(byte[] json, int start, int end) {
+    Matcher time = ZONED_TIME.matcher(new String(json, start, end - start, UTF_8));
+    if (!time.matches()) {
+      return json;
+    }
+    String zone = time.group(3) == null ? "Z" : time.group(3) + ":" + time.group(4);
+    byte[] text = (time.group(1) + "T" + time.group(2) + zone + '"').getBytes(UTF_8);
+    return ByteBuffer.allocate(start + text.length + json.length - end)
+        .put(json, 0, start)
+        .put(text)
+        .put(json, end, json.length - end)
+        .array();
   }
 
   private IOException createError(int line, String cause) {

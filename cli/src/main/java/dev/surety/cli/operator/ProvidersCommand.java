@@ -169,6 +169,9 @@ public final class ProvidersCommand {
     if (provider.path("breaker_state").asText().equals("open")) {
       conditions.add("circuit open");
     }
+    if (provider.path("failing_target_count").asLong() > 0) {
+      conditions.add("failing targets: " + provider.get("failing_target_count"));
+    }
     JsonNode effectiveLimit = provider.path("effective_limit_per_second");
     double configuredLimit = provider.at("/limit/per_second").asDouble(Double.POSITIVE_INFINITY);
     if (effectiveLimit.isNumber() && effectiveLimit.asDouble() < 0.99 * configuredLimit) {

@@ -62,6 +62,19 @@ class EventFileTest {
         .hasMessageStartingWith("events.json, line 3: " + cause);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "2027-01-31 09:30:00Z, 2027-01-31T09:30:00Z",
+    "2027-01-31 09:30:00.5 UTC, 2027-01-31T09:30:00.5Z",
+    "2027-01-31T09:30:00-0530, 2027-01-31T09:30:00-05:30"
+  })
+  void respellsOnlyTheTimeAttribute(String time, String expected) throws IOException {
+    String event =
+        "{\"id\":\"é\",\"time\":\"@\",\"type\":\"t\",\"data\":{\"time\":\"" + time + "\"}}";
+    assertThat(readEvents(event.replace("@", time).getBytes(UTF_8)))
+        .containsExactly(event.replace("@", expected));
+  }
+
   @Test
   void refusesOtherEncodings() {
     assertThatThrownBy(() -> readEvents(EVENT.getBytes(UTF_16)))

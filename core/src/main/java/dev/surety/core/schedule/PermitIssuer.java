@@ -26,6 +26,7 @@ final class PermitIssuer {
   private final Map<String, IssuerSession> sessions = new LinkedHashMap<>();
   private final Map<PermitScope, Budget> budgets = new LinkedHashMap<>();
   private final Set<Budget> misconfiguredBudgets = new LinkedHashSet<>();
+  private final Map<String, Set<Budget>> failingTargets = new LinkedHashMap<>();
   private final TimerQueue<Budget> timers = new TimerQueue<>();
 
   /**
@@ -91,7 +92,18 @@ final class PermitIssuer {
     } else {
       misconfiguredBudgets.remove(budget);
     }
+    if (budget.id.hasTarget()
+        && (budget.getFault() == ScopeFault.SCOPE_FAULT_CIRCUIT_OPEN
+            || budget.getFault() == ScopeFault.SCOPE_FAULT_MISCONFIGURED)) {
+      getFailingTargets(budget).add(budget);
+    } else {
+      getFailingTargets(budget).remove(budget);
+    }
     timers.setWakeNs(budget, nowNs);
+  }
+
+  private Set<Budget> getFailingTargets(Budget budget) {
+    return failingTargets.computeIfAbsent(budget.id.getProvider(), name -> new LinkedHashSet<>());
   }
 
   private void issueDueTokens(long nowNs) {
@@ -100,6 +112,7 @@ final class PermitIssuer {
       if (budget.isRemovable(nowNs)) {
         budgets.remove(budget.id);
         misconfiguredBudgets.remove(budget);
+        getFailingTargets(budget).remove(budget);
       } else {
         timers.setWakeNs(budget, wakeNs);
       }
@@ -117,7 +130,7 @@ final class PermitIssuer {
         .filter(other -> other.id.getProvider().equals(budget.id.getProvider()))
         .limit(MAX_LISTED_ACCOUNT_COUNT)
         .forEach(other -> totals.addMisconfiguredAccounts(other.id.getAccount()));
-    return grant.setTotals(totals);
+    return grant.setTotals(totals.setFailingTargetCount(getFailingTargets(budget).size()));
   }
 
   private void endSession(IssuerSession session, long nowNs) {

@@ -110,7 +110,8 @@ public final class PermitNode {
         provider.health.getFault() == ScopeFault.SCOPE_FAULT_CIRCUIT_OPEN
             ? BreakerState.OPEN
             : BreakerState.CLOSED,
-        List.copyOf(totals.getMisconfiguredAccountsList()));
+        List.copyOf(totals.getMisconfiguredAccountsList()),
+        totals.getFailingTargetCount());
   }
 
   private ProviderTotals createLocalTotals(Scope provider) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param queueLength lanes that wait for a permit
  * @param inFlightCount permits that were granted and have not ended
  * @param misconfiguredAccounts accounts that get probes only; "" is the default account
+ * @param failingTargetCount targets that get probes only, while the breaker may be closed
  */
 public record ProviderStatus(
     String provider,
@@ -20,7 +21,8 @@ public record ProviderStatus(
     long queueLength,
     long inFlightCount,
     BreakerState breakerState,
-    List<String> misconfiguredAccounts) {
+    List<String> misconfiguredAccounts,
+    long failingTargetCount) {
   /** The state of the provider's circuit breaker. */
   public enum BreakerState {
     CLOSED,

@@ -151,6 +151,11 @@ final class MetricsRoute {
         tags,
         () -> scheduling.get().misconfiguredAccounts().size());
     addGauge(
+        "provider.failing.targets",
+        "Targets that get only probes",
+        tags,
+        () -> scheduling.get().failingTargetCount());
+    addGauge(
         "provider.calls.per.second",
         "Calls started in the last second",
         tags,

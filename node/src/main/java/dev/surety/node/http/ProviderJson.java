@@ -44,6 +44,7 @@ final class ProviderJson {
     json.writeObjectField("effective_limit_per_second", status.effectiveLimitPerSecond());
     json.writeStringField("breaker_state", status.breakerState().name().toLowerCase(Locale.ROOT));
     Json.writeStrings(json, "misconfigured_accounts", status.misconfiguredAccounts());
+    json.writeNumberField("failing_target_count", status.failingTargetCount());
     long openCount = ProviderFigure.OPEN.sumFigure(statistics, name);
     Json.writeNumber(
         json,
@@ -60,7 +61,7 @@ final class ProviderJson {
         .orElseGet(
             () ->
                 new ProviderStatus(
-                    name, 0, null, 0, 0, ProviderStatus.BreakerState.CLOSED, List.of()));
+                    name, 0, null, 0, 0, ProviderStatus.BreakerState.CLOSED, List.of(), 0));
   }
 
   private static void writeLimit(JsonGenerator json, CallLimit limit) throws IOException {

@@ -262,6 +262,7 @@ components:
         effective_limit_per_second: {type: [number, "null"], description: Below the limit after throttled calls}
         breaker_state: {enum: [closed, open]}
         misconfigured_accounts: {$ref: "#/components/schemas/Strings"}
+        failing_target_count: {type: integer, description: Targets that get only probes}
         drain_seconds: {type: [integer, "null"], description: open_count divided by calls_per_second}
     Node:
       type: object

@@ -13,6 +13,7 @@ import dev.surety.protocol.Limits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.regex.Pattern;
 
 /** One JSON document in UTF-8, from which values are copied as text and never decoded. */
 public final class JsonInput {
@@ -22,6 +23,10 @@ public final class JsonInput {
   }
 
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+
+  private static final Pattern SETTINGS_ADVICE =
+      Pattern.compile(
+          ": enable `.*| \\((not recognized as one|for \\w+ starting at|consider enabling).*|, from `[^`]*`");
 
   // Clients choose the keys, so they are not interned, and colliding hashes are no error.
   private static final JsonFactory FACTORY =
@@ -61,12 +66,17 @@ public final class JsonInput {
       throw createMalformed(field, e.getLocation(), "unexpected end of input");
     } catch (JsonProcessingException e) {
       if (e.getLocation() == null) {
-        throw Refusals.createInvalid(field, e.getOriginalMessage());
+        throw Refusals.createInvalid(field, describeError(e));
       }
-      throw createMalformed(field, e.getLocation(), e.getOriginalMessage());
+      throw createMalformed(field, e.getLocation(), describeError(e));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Returns the parser's message without its advice on Jackson's settings. */
+  public static String describeError(JsonProcessingException error) {
+    return SETTINGS_ADVICE.matcher(error.getOriginalMessage()).replaceAll("");
   }
 
   public JsonParser getParser() {
