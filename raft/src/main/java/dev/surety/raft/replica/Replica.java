@@ -162,7 +162,8 @@ public final class Replica implements ReplicatedLog, FailureHandler {
 
   /** Releases the entries up to {@code index}, which the newest snapshot must cover. */
   void releaseEntries(long index) {
-    node.releaseEntries(index, listener.getLoadedIndex());
+    // A downloaded snapshot is the newest one before the listener has loaded it.
+    node.releaseEntries(Math.min(index, listener.getDeliveredIndex()), listener.getLoadedIndex());
   }
 
   /** Called by the node's timer several times a second. */
