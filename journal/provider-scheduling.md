@@ -119,7 +119,8 @@ where the benchmark specifies 12 cores for the cluster alone. So the times say l
 | `quiet_stream_p99_ms` (p50) | 4,138 (81) | **6,021** (92) | never, for 37 of 600 (1,687) | 5,000 |
 | `first_request_ms` | **15,955** | 9,757 | 14,939 | 10,000 |
 
-Nearly all of the lost quota is in the first 8 s, while five JVMs start and the partitions recover. The likely cause, not measured, is slow commits: a node
+Nearly all of the lost quota is in the first 8 s, while five JVMs start and the partitions recover. In run 2, node-1 was still winning elections 7 s after its first, and
+then transferred four leaderships for balance, each of which drops that partition's queue and scans it again elsewhere. Another likely cause, not measured, is slow commits: a node
 may hold only a sixth of a window in unstarted permits, so it cannot use its share once a commit takes half a second. The goal of 0.98 leaves almost no
 room for that, because 1% ambiguous and 0.5% declined calls put the ceiling at 0.985 x 0.997 = 0.982.
 
