@@ -70,8 +70,13 @@ final class DeliveryExecutor {
   }
 
   synchronized void submitDeliveries(List<Delivery> deliveries, ResultSink sink) {
-    for (Delivery delivery : deliveries) {
-      queue.addTask(new Task(delivery, sink, nowMs));
+    try {
+      for (Delivery delivery : deliveries) {
+        queue.addTask(new Task(delivery, sink, nowMs));
+      }
+    } catch (OutOfMemoryError e) {
+      // A task that is added in part would block its host for good.
+      onFatalError.accept("Out of memory while queueing a delivery");
     }
     activateThreads(1);
   }
@@ -130,8 +135,13 @@ final class DeliveryExecutor {
     }
     DeliveryRun run = thread.run;
     long eventMs = nowMs - thread.eventStartMs;
-    if (run != null && eventMs > eventTimeout.toMillis() && abandonThread(thread, task, run)) {
-      return;
+    try {
+      if (run != null && eventMs > eventTimeout.toMillis() && abandonThread(thread, task, run)) {
+        return;
+      }
+    } catch (OutOfMemoryError e) {
+      // The result may be taken but not queued, and the node would wait for it for good.
+      onFatalError.accept("Out of memory while reporting a timeout");
     }
     Thread.State state = thread.getState();
     thread.stalled =
