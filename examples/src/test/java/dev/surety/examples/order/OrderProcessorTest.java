@@ -100,7 +100,7 @@ class OrderProcessorTest {
     assertThat(getMessages())
         .singleElement()
         .asString()
-        .startsWith("billing-operations: Order o1 needs a decision")
+        .startsWith(OrderProcessor.OPERATIONS_CHANNEL + ": Order o1 needs a decision")
         .endsWith("at sandboxes is unknown");
   }
 
