@@ -98,7 +98,7 @@ the state machine threads. The next step would be one asynchronous log writer in
 |---|---|---|
 | SIGKILL until its 4 groups have leaders that have committed | 1.9-2.7 s | 0.05, 0.06, 0.06 s |
 | SIGSTOP, the same | | 0.97 s |
-| Process start to all leaders, empty | 2.8-4.5 s | 1.5-2.2 s (7 runs; no AOT cache) |
+| Process start to all leaders, empty | 2.8-4.5 s | 1.6-2.2 s (6 runs; no AOT cache) |
 | Full restart after 8 s of 100 MB/s | | 2.2 s |
 | Elections during those 8 s, with the 4 cores saturated and p99 at 600 ms | | 0 |
 | Idle node: threads, RSS | 238, 726 MB | 119, 132 MB |

@@ -2,7 +2,7 @@
 
 ## The problem
 Raft assumes that a disk never forgets. In the spike (`consensus-library.md`), with the leader down and the third replica lagging,
-JRaft lost 209 of 612 acknowledged writes when a member returned with an empty disk, and 191 of 629 with an old copy. Ratis lost as many.
+JRaft lost 209 of 612 acknowledged writes when a member returned with an empty disk, and 191 of 629 with an old copy. Ratis lost 239 of 677 with an old copy.
 
 ## Options
 | Option | Empty disk | Old copy | Copy from the last run | Why not |

@@ -53,6 +53,7 @@ public final class Replica implements ReplicatedLog, FailureHandler {
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private volatile boolean isStarted;
+  private volatile long abandonedTerm;
   private long expiredTerm;
 
   public Replica(
@@ -173,6 +174,11 @@ public final class Replica implements ReplicatedLog, FailureHandler {
     }
     diskCheck.requestReports();
     snapshotTaker.takeSnapshotIfDue();
+    // A leader that takes no proposals blocks its group, so a missed step-down is repeated.
+    long term = abandonedTerm;
+    if (node.isLeader(false) && node.peekTerm() == term) {
+      abandonTerm(term);
+    }
     // JRaft's own timer notices a silent leader up to two timeouts later than this.
     String leaderId = node.peekLeaderId();
     if (leaderId != null && node.isLeaderExpired()) {
@@ -195,6 +201,7 @@ public final class Replica implements ReplicatedLog, FailureHandler {
 
   /** Steps down if this replica still leads in {@code term}, and campaigns again. */
   private void abandonTerm(long term) {
+    abandonedTerm = term;
     context
         .blockingExecutor()
         .execute(
