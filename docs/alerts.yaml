@@ -47,6 +47,7 @@ groups:
           max by (provider) (min_over_time(surety_provider_open[10m]))
             > 600 * max by (provider) (
               rate(surety_provider_fulfilled_total[10m]) + rate(surety_provider_failed_total[10m]))
+        for: 10m
         labels: {severity: warning}
         annotations:
           summary: "The backlog of {{ $labels.provider }} needs more than 10 minutes at the current rate."

@@ -1,6 +1,7 @@
 package dev.surety.node.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.protocol.ObligationId;
@@ -41,6 +42,17 @@ class AuthorizationTest extends NodeTestBase {
       served.put(route.method() + " " + route.template(), getScope(route) + route.queryNames());
     }
     assertThat(documented).isEqualTo(served);
+  }
+
+  @Test
+  void detectsAResponseThatDiffersFromTheDocument() throws Exception {
+    ApiCaller.Reply reply = api.get("/v1/cluster");
+    for (String field : List.of("\"reachable\"", "\"active\"")) {
+      var changed =
+          new ApiCaller.Reply(200, reply.headers(), reply.body().replace(field, "\"other\""));
+      assertThatThrownBy(() -> OpenApiDocument.checkReply("GET", "/v1/cluster", changed))
+          .isInstanceOf(AssertionError.class);
+    }
   }
 
   @Test

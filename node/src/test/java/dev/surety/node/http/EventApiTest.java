@@ -313,7 +313,8 @@ class EventApiTest extends NodeTestBase {
             "application/json")
         .problem(413);
     // The scrape's own request is the only one that still holds any budget.
-    assertThat(api.getMetric("surety_http_request_bytes")).isEqualTo(2048);
+    TestNode.waitUntil(
+        "the rest is released", () -> api.getMetric("surety_http_request_bytes") == 2048);
   }
 
   @Test

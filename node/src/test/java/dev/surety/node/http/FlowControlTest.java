@@ -132,7 +132,9 @@ class FlowControlTest extends NodeTestBase {
       }
       TestNode.waitUntil(
           "the append is accepted", () -> limited.append("budget", event).status() == 200);
-      assertThat(limited.getMetric("surety_http_request_bytes")).isEqualTo(2048);
+      TestNode.waitUntil(
+          "only the scrape holds budget",
+          () -> limited.getMetric("surety_http_request_bytes") == 2048);
     }
   }
 
