@@ -68,6 +68,11 @@ and then commits the end of the move, guarded by the move's number. Nobody holds
 time: that bounds the load, and makes the greedy policy easy to reason about. It is also the limit: a dead node of a
 large cluster is rebuilt at one transfer's speed.
 
+On real processes, on an overloaded machine and under load, draining one of four nodes moved its nine partitions (80 to 100 MB
+each) and the metadata group in 34 s. A replica of 10 GB was not tried. The first such run found that moves ended too
+early (`bugs/node.md`). Adding the new replica as a fourth voter first would also have fixed that, but while it catches
+up, a group whose third voter is dead would have no quorum.
+
 ## Forced recovery
 
 The survivors first agree on the newest copy of the metadata, force the metadata group, and commit one command that

@@ -16,9 +16,6 @@
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <outputFileNameMapping>${artifact.artifactId}${dashClassifier?}.jar</outputFileNameMapping>
-      <excludes>
-        <exclude>dev.surety:surety-examples</exclude>
-      </excludes>
     </dependencySet>
     <dependencySet>
       <outputDirectory>examples</outputDirectory>
