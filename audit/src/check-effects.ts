@@ -1,0 +1,103 @@
+/** The processor's commits, and promises 2 to 4. */
+import { isDeepStrictEqual } from 'node:util';
+import type { Report } from './check-streams.ts';
+import {
+  type ClientEvent,
+  type FinalStream,
+  groupBy,
+  type Obligation,
+  type ProviderDecision,
+  RECORDED_TYPE,
+  REQUESTED_TYPE,
+  SETTLED_TYPE,
+  type Settlement,
+  type StreamRecord,
+} from './history.ts';
+
+/** `decisions` are the providers' decisions about requests that named this stream. */
+export function checkEffects(final: FinalStream, decisions: ProviderDecision[], report: Report): void {
+  const recordsByType = groupBy(final.records, (record) => record.event.type);
+  for (const type of recordsByType.keys()) {
+    if (![REQUESTED_TYPE, RECORDED_TYPE, SETTLED_TYPE].includes(type)) report('unexpected_record', type);
+  }
+  const obligations = (recordsByType.get(RECORDED_TYPE) ?? []).map((record) => record.event.data as Obligation);
+  checkProcessor(final, recordsByType.get(REQUESTED_TYPE) ?? [], obligations, report);
+
+  const settlements = groupBy(recordsByType.get(SETTLED_TYPE) ?? [], (record) => getSettlement(record).obligation_id);
+  const decisionsByKey = groupBy(decisions, (decision) => decision.key);
+  const lastReceipts = new Map<string, number>();
+  for (const obligation of obligations) {
+    const { obligation_id: id, idempotency_key: key, provider, target, payload } = obligation;
+    const ownDecisions = decisionsByKey.get(key) ?? [];
+    const ownSettlements = settlements.get(id) ?? [];
+    decisionsByKey.delete(key);
+    settlements.delete(id);
+    if (ownSettlements.length === 0) report('unsettled', `${id} at ${provider}`);
+    else checkOutcome(obligation, ownSettlements[0], ownDecisions, report);
+    if (ownSettlements.length > 1) report('duplicate_outcome', id);
+
+    const effects = ownDecisions.filter((decision) => decision.kind === 'applied');
+    if (effects.length > 1) report('duplicate_effect', `${provider} applied key ${key} ${effects.length} times`);
+    for (const effect of effects) {
+      if (effect.provider !== provider || !isDeepStrictEqual(effect.body, { stream: final.stream, target, payload })) {
+        report('changed_effect', `${effect.provider} got ${JSON.stringify(effect.body)} for ${id}`);
+      }
+      const lane = `${provider}/${target}`;
+      if (effect.receipt < (lastReceipts.get(lane) ?? 0)) report('reordered_effect', `key ${key} in lane ${lane}`);
+      lastReceipts.set(lane, effect.receipt);
+    }
+  }
+  for (const id of settlements.keys()) report('phantom_outcome', `${id} was never recorded`);
+  for (const key of decisionsByKey.keys()) report('phantom_effect', `no obligation has key ${key}`);
+}
+
+export function getSettlement(record: StreamRecord): Settlement {
+  return record.event.data as Settlement;
+}
+
+/** `relay` records each event's effects in order, and numbers the events from its state. */
+function checkProcessor(final: FinalStream, sources: StreamRecord[], obligations: Obligation[], report: Report): void {
+  if (final.eventCount !== sources.length) {
+    report('wrong_state', `expected event_count ${sources.length}, actual ${final.eventCount}`);
+  }
+  const expected = sources.flatMap(({ offset, committed_at, event }, index) =>
+    (event as ClientEvent).data.effects.map(({ provider, target, payload, ttl_ms }) => [
+      offset,
+      provider,
+      target,
+      { event_id: event.id, event_count: index + 1, payload },
+      ttl_ms === null ? null : Date.parse(committed_at) + ttl_ms,
+    ]),
+  );
+  const actual = obligations.map(({ source_offset, provider, target, payload, expires_at }) => [
+    source_offset,
+    provider,
+    target,
+    payload,
+    expires_at === null ? null : Date.parse(expires_at),
+  ]);
+  for (let index = 0; index < Math.max(expected.length, actual.length); index++) {
+    if (isDeepStrictEqual(expected[index], actual[index])) continue;
+    report('wrong_obligation', `expected ${JSON.stringify(expected[index])}, actual ${JSON.stringify(actual[index])}`);
+    return;
+  }
+}
+
+function checkOutcome(obligation: Obligation, record: StreamRecord, decisions: ProviderDecision[], report: Report) {
+  const { outcome, reason, result } = getSettlement(record);
+  const effect = decisions.find((decision) => decision.kind === 'applied');
+  const detail = `${obligation.provider} key ${obligation.idempotency_key}: ${JSON.stringify(record.event.data)}`;
+  if (outcome === 'fulfilled') {
+    if (!effect) report('missing_effect', detail);
+    else if (result?.receipt !== effect.receipt) report('wrong_result', detail);
+  } else if (reason === 'outcome_unknown') {
+    report('outcome_unknown', detail);
+  } else if (effect) {
+    report('effect_without_fulfillment', detail);
+  } else if (outcome === 'expired') {
+    const expiresAtMs = obligation.expires_at === null ? Number.POSITIVE_INFINITY : Date.parse(obligation.expires_at);
+    if (Date.parse(record.committed_at) < expiresAtMs) report('early_expiry', detail);
+  } else if (outcome !== 'failed' || !decisions.some((decision) => decision.kind === reason)) {
+    report('unjustified_failure', detail);
+  }
+}

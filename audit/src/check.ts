@@ -1,0 +1,75 @@
+/** Checks a history against every promise, and counts what the history covers. */
+import { checkEffects, getSettlement } from './check-effects.ts';
+import { checkStream } from './check-streams.ts';
+import { groupBy, type History, type Obligation, RECORDED_TYPE, SETTLED_TYPE } from './history.ts';
+import { RATE_LIMIT_PER_SECOND } from './providers.ts';
+
+/** docs/scheduling.md allows each of three paused nodes a sixth of the limit on top of it. */
+const MAX_REQUESTS_PER_SECOND = RATE_LIMIT_PER_SECOND * 1.5;
+
+export type Violation = { kind: string; subject: string; detail: string };
+
+export function checkHistory(history: History): Violation[] {
+  const violations: Violation[] = [];
+  const createReport = (subject: string) => (kind: string, detail: string) => {
+    violations.push({ kind, subject, detail });
+  };
+  const entriesByStream = groupBy(history.client, (entry) => entry.stream);
+  const decisions = history.provider.filter((entry) => entry.kind !== 'request');
+  const decisionsByStream = groupBy(decisions, (decision) => decision.body.stream);
+  const keys = new Set<string>();
+  for (const stream of new Set([...entriesByStream.keys(), ...decisionsByStream.keys()])) {
+    const report = createReport(stream);
+    const entries = entriesByStream.get(stream) ?? [];
+    for (const entry of entries) if (entry.kind === 'unexpected') report('unexpected_reply', entry.detail);
+    const final = entries.find((entry) => entry.kind === 'final');
+    if (!final) {
+      report('unread_stream', 'the history has no final read');
+      continue;
+    }
+    checkStream(final, entries, report);
+    checkEffects(final, decisionsByStream.get(stream) ?? [], report);
+    for (const { event } of final.records.filter((record) => record.event.type === RECORDED_TYPE)) {
+      const key = (event.data as Obligation).idempotency_key;
+      if (keys.has(key)) report('reused_key', key);
+      keys.add(key);
+    }
+  }
+  for (const [provider, requestCount] of Object.entries(getPeakRequestCounts(history))) {
+    if (requestCount > MAX_REQUESTS_PER_SECOND) createReport(provider)('flood', `${requestCount} requests in 1 s`);
+  }
+  if (keys.size === 0) createReport('history')('empty_history', 'no obligation was recorded');
+  return violations;
+}
+
+/** Returns each provider's largest request count in any window of one second. */
+function getPeakRequestCounts(history: History): Record<string, number> {
+  const requests = history.provider.filter((entry) => entry.kind === 'request');
+  const peaks: Record<string, number> = {};
+  for (const [provider, arrivals] of groupBy(requests, (request) => request.provider)) {
+    let firstIndex = 0;
+    arrivals.forEach(({ timeMs }, index) => {
+      while (arrivals[firstIndex].timeMs <= timeMs - 1000) firstIndex++;
+      peaks[provider] = Math.max(peaks[provider] ?? 0, index - firstIndex + 1);
+    });
+  }
+  return peaks;
+}
+
+export function countBy<Item>(items: Item[], getKey: (item: Item) => string): Record<string, number> {
+  return Object.fromEntries([...groupBy(items, getKey)].map(([key, group]) => [key, group.length]));
+}
+
+export function summarizeHistory(history: History): object {
+  const appends = history.client.filter((entry) => entry.kind === 'append');
+  const records = history.client.flatMap((entry) => (entry.kind === 'final' ? entry.records : []));
+  const settlements = records.filter((record) => record.event.type === SETTLED_TYPE).map(getSettlement);
+  return {
+    client_entries: countBy(history.client, (entry) => entry.kind),
+    appends: countBy(appends, (append) => (append.requestCount > 1 ? `${append.status}_after_retry` : append.status)),
+    records: countBy(records, (record) => record.event.type),
+    outcomes: countBy(settlements, (settlement) => settlement.reason ?? settlement.outcome),
+    provider_entries: countBy(history.provider, (entry) => (entry.kind === 'request' ? entry.method : entry.kind)),
+    peak_requests_per_second: getPeakRequestCounts(history),
+  };
+}

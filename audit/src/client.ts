@@ -1,0 +1,71 @@
+/** Sends each request once, to a random node, and knows nothing of leaders. */
+import http from 'node:http';
+import https from 'node:https';
+import { text } from 'node:stream/consumers';
+import { setTimeout as sleep } from 'node:timers/promises';
+
+const REQUEST_TIMEOUT_MS = 20_000;
+const MAX_SOCKETS_PER_NODE = 1024;
+
+/** `status` is 0 if there was no complete reply. */
+export type Reply = { status: number; body: string };
+
+export class Client {
+  readonly #nodeUrls: string[];
+  readonly #token: string;
+  readonly #transport: typeof http | typeof https;
+  readonly #agent: http.Agent;
+
+  constructor(nodeUrls: string[], token: string, certificateAuthority?: string) {
+    this.#nodeUrls = nodeUrls;
+    this.#token = token;
+    this.#transport = nodeUrls[0].startsWith('https:') ? https : http;
+    this.#agent = new this.#transport.Agent({
+      keepAlive: true,
+      maxSockets: MAX_SOCKETS_PER_NODE,
+      ca: certificateAuthority,
+    });
+  }
+
+  /** Resolves with the response's head. The exchange is cut after `REQUEST_TIMEOUT_MS`. */
+  openRequest(path: string, headers: http.OutgoingHttpHeaders, body?: string): Promise<http.IncomingMessage> {
+    const nodeUrl = this.#nodeUrls[Math.floor(Math.random() * this.#nodeUrls.length)];
+    const options = {
+      method: body === undefined ? 'GET' : 'POST',
+      headers: { authorization: `Bearer ${this.#token}`, ...headers },
+      agent: this.#agent,
+      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+    };
+    return new Promise((resolve, reject) => {
+      this.#transport
+        .request(nodeUrl + path, options, resolve)
+        .on('error', reject)
+        .end(body);
+    });
+  }
+
+  async sendRequest(path: string, body?: object): Promise<Reply> {
+    try {
+      const headers = body ? { 'content-type': 'application/json' } : {};
+      const response = await this.openRequest(path, headers, body && JSON.stringify(body));
+      return { status: response.statusCode ?? 0, body: await text(response) };
+    } catch (error) {
+      return { status: 0, body: String(error) };
+    }
+  }
+
+  /** Repeats a GET of `path` until it gets status 200, for at most `timeoutMs`. */
+  async getDocument<Document>(path: string, timeoutMs = 120_000): Promise<Document> {
+    const deadlineMs = performance.now() + timeoutMs;
+    for (;;) {
+      const reply = await this.sendRequest(path);
+      if (reply.status === 200) return JSON.parse(reply.body);
+      if (performance.now() > deadlineMs) throw new Error(`GET ${path}: status ${reply.status}: ${reply.body}`);
+      await sleep(500);
+    }
+  }
+}
+
+export function getStreamPath(stream: string): string {
+  return `/v1/streams/${encodeURIComponent(stream)}`;
+}

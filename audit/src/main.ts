@@ -1,0 +1,83 @@
+import { readFileSync } from 'node:fs';
+import { parseArgs } from 'node:util';
+import { checkHistory, countBy, summarizeHistory } from './check.ts';
+import { Client } from './client.ts';
+import { type ClientEntry, createLog, groupBy, type ProviderEntry, readLog } from './history.ts';
+import { createProviderServer, formatConfiguration } from './providers.ts';
+import { Recorder } from './recorder.ts';
+import { Workload } from './workload.ts';
+
+const USAGE = `usage:
+  config    --provider-url URL
+  providers --provider-url URL --provider-log FILE
+  record    --nodes URL,URL --token-file FILE [--ca-file FILE] --client-log FILE --seconds N [--settle-seconds 300]
+  check     --client-log FILE --provider-log FILE`;
+const EXAMPLES_PER_KIND = 5;
+
+const { values, positionals } = parseArgs({
+  allowPositionals: true,
+  options: {
+    'provider-url': { type: 'string' },
+    'provider-log': { type: 'string' },
+    'client-log': { type: 'string' },
+    nodes: { type: 'string' },
+    'token-file': { type: 'string' },
+    'ca-file': { type: 'string' },
+    seconds: { type: 'string' },
+    'settle-seconds': { type: 'string', default: '300' },
+  },
+});
+
+function exitWithUsage(message: string): never {
+  console.error(`${message}\n${USAGE}`);
+  process.exit(2);
+}
+
+function getOption(name: keyof typeof values): string {
+  return values[name] ?? exitWithUsage(`--${name} is required`);
+}
+
+function getDurationMs(name: keyof typeof values): number {
+  const seconds = Number(getOption(name));
+  return seconds > 0 ? seconds * 1000 : exitWithUsage(`--${name}: expected a positive number, actual ${values[name]}`);
+}
+
+async function recordClients(): Promise<void> {
+  const token = readFileSync(getOption('token-file'), 'utf8').trim();
+  const certificateAuthority = values['ca-file'] && readFileSync(values['ca-file'], 'utf8');
+  const client = new Client(getOption('nodes').split(','), token, certificateAuthority);
+  const workload = new Workload(`audit-${Date.now()}/`);
+  const recorder = new Recorder(client, workload, createLog(getOption('client-log')));
+  await recorder.recordRun(getDurationMs('seconds'), getDurationMs('settle-seconds'));
+}
+
+async function checkLogs(): Promise<void> {
+  const history = {
+    client: await readLog<ClientEntry>(getOption('client-log')),
+    provider: await readLog<ProviderEntry>(getOption('provider-log')),
+  };
+  const violations = checkHistory(history);
+  const violationsByKind = groupBy(violations, (violation) => violation.kind);
+  const report = {
+    violations: violations.length,
+    violation_counts: countBy(violations, (violation) => violation.kind),
+    examples: [...violationsByKind.values()].flatMap((group) => group.slice(0, EXAMPLES_PER_KIND)),
+    ...summarizeHistory(history),
+  };
+  console.log(JSON.stringify(report, null, 2));
+  process.exitCode = violations.length === 0 ? 0 : 1;
+}
+
+const [command] = positionals;
+if (command === 'config') {
+  console.log(formatConfiguration(getOption('provider-url')));
+} else if (command === 'providers') {
+  const { port, hostname } = new URL(getOption('provider-url'));
+  createProviderServer(createLog(getOption('provider-log'))).listen(Number(port), hostname);
+} else if (command === 'record') {
+  await recordClients();
+} else if (command === 'check') {
+  await checkLogs();
+} else {
+  exitWithUsage(`unknown command ${command}`);
+}

@@ -1,0 +1,166 @@
+/** Five providers of the `http` connector's protocol. Each gives what its contract states and nothing more. */
+import { createServer, type IncomingMessage, type Server } from 'node:http';
+import { text } from 'node:stream/consumers';
+import { setTimeout as sleep } from 'node:timers/promises';
+import type { ProviderBody, ProviderDecision, ProviderEntry } from './history.ts';
+
+export const RATE_LIMIT_PER_SECOND = 200;
+const CALL_TIMEOUT_MS = 2000;
+const REQUEST_LIFETIME_MS = 5000;
+const AMBIGUOUS_SHARE = 0.01;
+
+type Contract = {
+  hasKeys?: boolean;
+  hasAbort?: boolean;
+  hasLifetime?: boolean;
+  enforcesDeadline?: boolean;
+  isAsynchronous?: boolean;
+  lookupLagMs?: number;
+};
+
+const CONTRACTS: Record<string, Contract> = {
+  payments: { hasKeys: true, hasAbort: true, lookupLagMs: 0 },
+  sandboxes: { hasKeys: true, hasLifetime: true, isAsynchronous: true, lookupLagMs: 100 },
+  reviews: { hasKeys: true },
+  chat: { hasLifetime: true, enforcesDeadline: true, lookupLagMs: 500 },
+  mail: { hasLifetime: true, lookupLagMs: 500 },
+};
+
+/** Returns the nodes' `--config` file. JSON is a subset of YAML. */
+export function formatConfiguration(baseUrl: string): string {
+  const providers = Object.entries(CONTRACTS).map(([name, contract]) => [
+    name,
+    {
+      connector: 'http',
+      url: `${baseUrl}/${name}`,
+      rate_limit: `${RATE_LIMIT_PER_SECOND}/s`,
+      call_timeout: `${CALL_TIMEOUT_MS}ms`,
+      contract: {
+        key_retention: contract.hasKeys && '24h',
+        abort: contract.hasAbort,
+        request_lifetime: contract.hasLifetime && `${REQUEST_LIFETIME_MS}ms`,
+        enforces_deadline: contract.enforcesDeadline,
+        lookup_lag: contract.lookupLagMs === undefined ? undefined : `${contract.lookupLagMs}ms`,
+      },
+    },
+  ]);
+  return JSON.stringify({ providers: Object.fromEntries(providers) }, null, 2);
+}
+
+type KeyState = { state: 'pending' | 'applied' | 'declined' | 'aborted'; result?: { receipt: number } };
+type Reply = { status: number; body: object };
+const SEND_STATUSES = { pending: 202, applied: 200, declined: 402, aborted: 410 };
+
+class Provider {
+  readonly #name: string;
+  readonly #contract: Contract;
+  readonly #log: (entry: ProviderEntry) => void;
+  readonly #states = new Map<string, KeyState>();
+  readonly #lookupStates = new Map<string, KeyState>();
+  #nextReceipt = 0;
+  #tokenCount = RATE_LIMIT_PER_SECOND;
+  #refilledAtMs = performance.now();
+
+  constructor(name: string, contract: Contract, log: (entry: ProviderEntry) => void) {
+    this.#name = name;
+    this.#contract = contract;
+    this.#log = log;
+  }
+
+  /** Returns null for a request that gets no reply. */
+  async handleRequest(request: IncomingMessage, pathKey: string | undefined): Promise<Reply | null> {
+    const bodyText = await text(request);
+    const key = pathKey ?? JSON.parse(String(request.headers['idempotency-key']));
+    const method = pathKey === undefined ? 'send' : request.method === 'GET' ? 'lookup' : 'abort';
+    this.#log({ kind: 'request', provider: this.#name, method, key, timeMs: Date.now() });
+    if (!this.#takeToken()) return { status: 429, body: {} };
+    const execute = () => {
+      if (method === 'lookup') return this.#lookUp(key);
+      if (method === 'abort') return this.#abort(key);
+      return this.#send(key, JSON.parse(bodyText), Number(request.headers['surety-not-after']));
+    };
+    await sleep(Math.random() * 20);
+    if (Math.random() >= AMBIGUOUS_SHARE) return execute();
+    const fault = ['drop', 'lose_reply', 'fail_after_effect', 'apply_late'][Math.floor(Math.random() * 4)];
+    // A provider without a request lifetime may apply a request long after the next attempt.
+    const maxDelayMs = this.#contract.hasLifetime ? REQUEST_LIFETIME_MS - 500 : 15_000;
+    if (fault === 'apply_late') await sleep(CALL_TIMEOUT_MS + Math.random() * (maxDelayMs - CALL_TIMEOUT_MS));
+    if (fault !== 'drop') execute();
+    return fault === 'fail_after_effect' ? { status: 500, body: {} } : null;
+  }
+
+  #takeToken(): boolean {
+    const nowMs = performance.now();
+    const refill = ((nowMs - this.#refilledAtMs) * RATE_LIMIT_PER_SECOND) / 1000;
+    this.#tokenCount = Math.min(RATE_LIMIT_PER_SECOND, this.#tokenCount + refill);
+    this.#refilledAtMs = nowMs;
+    if (this.#tokenCount < 1) return false;
+    this.#tokenCount--;
+    return true;
+  }
+
+  #send(key: string, body: ProviderBody, notAfterMs: number): Reply {
+    let state = this.#contract.hasKeys ? this.#states.get(key) : undefined;
+    if (state) return { status: SEND_STATUSES[state.state], body: state };
+    if (this.#contract.enforcesDeadline && Date.now() > notAfterMs) return { status: 408, body: {} };
+    const refusal = body.payload.payload.refusal;
+    if (refusal === 'invalid') {
+      this.#logDecision('invalid', key, body);
+      return { status: 422, body: { message: 'the payload asks for a rejection' } };
+    }
+    const decide = () => {
+      const decision = refusal ?? 'applied';
+      return this.#setState(key, { state: decision, result: { receipt: this.#logDecision(decision, key, body) } });
+    };
+    if (this.#contract.isAsynchronous) {
+      state = this.#setState(key, { state: 'pending' });
+      setTimeout(decide, Math.random() * 200);
+    } else {
+      state = decide();
+    }
+    return { status: SEND_STATUSES[state.state], body: state };
+  }
+
+  #lookUp(key: string): Reply {
+    if (this.#contract.lookupLagMs === undefined) return { status: 404, body: {} };
+    return { status: 200, body: { state: 'absent', ...this.#lookupStates.get(key), now_ms: Date.now() } };
+  }
+
+  #abort(key: string): Reply {
+    if (!this.#contract.hasAbort) return { status: 404, body: {} };
+    return { status: 200, body: this.#states.get(key) ?? this.#setState(key, { state: 'aborted' }) };
+  }
+
+  #setState(key: string, state: KeyState): KeyState {
+    this.#states.set(key, state);
+    const lagMs = this.#contract.lookupLagMs;
+    // The last fifth of the lag is the margin for a late timer.
+    if (lagMs) setTimeout(() => this.#lookupStates.set(key, state), lagMs * 0.8);
+    else this.#lookupStates.set(key, state);
+    return state;
+  }
+
+  #logDecision(kind: ProviderDecision['kind'], key: string, body: ProviderBody): number {
+    const receipt = this.#nextReceipt++;
+    this.#log({ kind, provider: this.#name, key, body, receipt, timeMs: Date.now() });
+    return receipt;
+  }
+}
+
+export function createProviderServer(log: (entry: ProviderEntry) => void): Server {
+  const providers = new Map(
+    Object.entries(CONTRACTS).map(([name, contract]) => [name, new Provider(name, contract, log)]),
+  );
+  return createServer(async (request, response) => {
+    const [, name, pathKey] = String(request.url).split('/').map(decodeURIComponent);
+    const provider = providers.get(name);
+    try {
+      const reply = provider ? await provider.handleRequest(request, pathKey) : { status: 404, body: {} };
+      if (reply)
+        response.writeHead(reply.status, { 'content-type': 'application/json' }).end(JSON.stringify(reply.body));
+    } catch (error) {
+      console.error(`${request.method} ${request.url} failed: ${error}`);
+      response.destroy();
+    }
+  });
+}

@@ -1,0 +1,177 @@
+/** Sends the workload without waiting for replies, and records every operation and then every stream. */
+import { createInterface } from 'node:readline';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { type Client, getStreamPath, type Reply } from './client.ts';
+import { type Append, type ClientEntry, type ClientEvent, digestRecord, type StreamRecord } from './history.ts';
+import { drawChance, EVENTS_PER_SECOND, type Workload } from './workload.ts';
+
+const TAIL_COUNT = 8;
+const FINAL_READ_CONCURRENCY = 32;
+/** Longer than a provider delays a request, so that an effect after its outcome is in the log. */
+const LATE_EFFECT_WAIT_MS = 16_000;
+const RETRYABLE_STATUSES = [0, 408, 429, 503];
+
+type Page = { records: StreamRecord[]; next_offset: number; end_offset: number };
+type State = { state: { event_count?: number } };
+
+export class Recorder {
+  readonly #client: Client;
+  readonly #workload: Workload;
+  readonly #log: (entry: ClientEntry) => void;
+  readonly #streams = new Set<string>();
+  readonly #operations = new Set<Promise<void>>();
+  #acknowledgedCount = 0;
+  #isStopped = false;
+
+  constructor(client: Client, workload: Workload, log: (entry: ClientEntry) => void) {
+    this.#client = client;
+    this.#workload = workload;
+    this.#log = log;
+  }
+
+  async recordRun(durationMs: number, settleTimeoutMs: number): Promise<void> {
+    await this.#client.getDocument('/health/ready');
+    const tails = Array.from({ length: TAIL_COUNT }, (_, rank) => this.#followTail(this.#workload.getStream(rank)));
+    const progressTimer = setInterval(() => {
+      printProgress(`acknowledged=${this.#acknowledgedCount} in_flight=${this.#operations.size}`);
+    }, 5000);
+    await this.#sendLoad(durationMs);
+    await this.#waitUntilSettled(performance.now() + settleTimeoutMs);
+    clearInterval(progressTimer);
+    this.#isStopped = true;
+    await Promise.all([...this.#operations, ...tails, sleep(LATE_EFFECT_WAIT_MS)]);
+    const streams = this.#streams.values();
+    const readStreams = async () => {
+      for (const stream of streams) await this.#readFinalStream(stream);
+    };
+    await Promise.all(Array.from({ length: FINAL_READ_CONCURRENCY }, readStreams));
+  }
+
+  async #sendLoad(durationMs: number): Promise<void> {
+    const startMs = performance.now();
+    for (let eventCount = 0; performance.now() - startMs < durationMs; await sleep(2)) {
+      while (eventCount < ((performance.now() - startMs) * EVENTS_PER_SECOND) / 1000) {
+        const events = this.#workload.drawBatch();
+        eventCount += events.length;
+        this.#startOperation(this.#appendAndVerify(this.#workload.drawStream(), events));
+        if (drawChance(0.2)) this.#startOperation(this.#readEnd(this.#workload.drawStream()));
+        if (drawChance(0.05)) this.#startOperation(this.#readState(this.#workload.drawStream()));
+      }
+    }
+  }
+
+  #startOperation(operation: Promise<void>): void {
+    this.#operations.add(operation);
+    operation.finally(() => this.#operations.delete(operation));
+  }
+
+  async #appendAndVerify(stream: string, events: ClientEvent[]): Promise<void> {
+    const isAcknowledged = await this.#append(stream, events, drawChance(0.05) ? 1 : Number.POSITIVE_INFINITY);
+    if (!isAcknowledged) return;
+    this.#acknowledgedCount += events.length;
+    if (drawChance(0.2)) await this.#readEnd(stream);
+    if (drawChance(0.02)) await this.#append(stream, events, 1);
+    if (drawChance(0.01)) {
+      const conflictingEvent = { ...events[0], data: { effects: [] } };
+      const reply = await this.#client.sendRequest(`${getStreamPath(stream)}/events`, conflictingEvent);
+      this.#expectStatus(stream, reply, 409);
+    }
+  }
+
+  async #append(stream: string, events: ClientEvent[], maxRequestCount: number): Promise<boolean> {
+    this.#streams.add(stream);
+    const startMs = performance.now();
+    let status: Append['status'] = 'refused';
+    let offsets: number[] = [];
+    let requestCount = 0;
+    for (;;) {
+      const reply = await this.#client.sendRequest(`${getStreamPath(stream)}/events`, events);
+      requestCount++;
+      if (this.#expectStatus(stream, reply, 200)) {
+        status = 'acknowledged';
+        offsets = JSON.parse(reply.body).offsets;
+        break;
+      }
+      if (reply.status === 0 || reply.status >= 500) status = 'unknown';
+      if (requestCount >= maxRequestCount || this.#isStopped) break;
+      await sleep(Math.random() * Math.min(8000, 250 * 2 ** requestCount));
+    }
+    this.#log({ kind: 'append', stream, events, status, offsets, requestCount, startMs, endMs: performance.now() });
+    return status === 'acknowledged';
+  }
+
+  async #readEnd(stream: string): Promise<void> {
+    this.#streams.add(stream);
+    const startMs = performance.now();
+    const reply = await this.#client.sendRequest(`${getStreamPath(stream)}/events?from=-5`);
+    if (!this.#expectStatus(stream, reply, 200)) return;
+    const page: Page = JSON.parse(reply.body);
+    const records = page.records.map(digestRecord);
+    this.#log({ kind: 'read', stream, endOffset: page.end_offset, records, startMs, endMs: performance.now() });
+  }
+
+  async #readState(stream: string): Promise<void> {
+    this.#streams.add(stream);
+    const startMs = performance.now();
+    const reply = await this.#client.sendRequest(`${getStreamPath(stream)}/processors/relay/state`);
+    if (!this.#expectStatus(stream, reply, 200)) return;
+    const eventCount = (JSON.parse(reply.body) as State).state.event_count ?? 0;
+    this.#log({ kind: 'state', stream, eventCount, startMs, endMs: performance.now() });
+  }
+
+  /** Returns whether `reply` has `expectedStatus`, and records any other status that no fault explains. */
+  #expectStatus(stream: string, reply: Reply, expectedStatus: number): boolean {
+    if (reply.status !== expectedStatus && !RETRYABLE_STATUSES.includes(reply.status)) {
+      const detail = `expected status ${expectedStatus}, actual ${reply.status}: ${reply.body}`;
+      this.#log({ kind: 'unexpected', stream, detail });
+    }
+    return reply.status === expectedStatus;
+  }
+
+  async #followTail(stream: string): Promise<void> {
+    this.#streams.add(stream);
+    const headers: Record<string, string> = { accept: 'text/event-stream' };
+    while (!this.#isStopped) {
+      try {
+        const response = await this.#client.openRequest(`${getStreamPath(stream)}/events?from=0`, headers);
+        for await (const line of createInterface({ input: response })) {
+          if (!line.startsWith('data:')) continue;
+          const record: StreamRecord = JSON.parse(line.slice('data:'.length));
+          this.#log({ kind: 'tail', stream, ...digestRecord(record) });
+          headers['last-event-id'] = String(record.offset);
+        }
+      } catch {
+        // A fault or the client's timeout cut the connection. The next one resumes after the last record.
+      }
+      await sleep(200);
+    }
+  }
+
+  /** Waits until no operation is in flight and no obligation is open, or until `deadlineMs`. */
+  async #waitUntilSettled(deadlineMs: number): Promise<void> {
+    for (let idleCount = 0; idleCount < 3 && performance.now() < deadlineMs; await sleep(2000)) {
+      const reply = await this.#client.sendRequest('/v1/providers');
+      const providers: { open_count: number }[] = reply.status === 200 ? JSON.parse(reply.body).providers : [];
+      const openCount = providers.reduce((sum, provider) => sum + provider.open_count, 0);
+      printProgress(`status=${reply.status} open_obligations=${openCount}`);
+      idleCount = reply.status === 200 && openCount === 0 && this.#operations.size === 0 ? idleCount + 1 : 0;
+    }
+  }
+
+  async #readFinalStream(stream: string): Promise<void> {
+    const path = getStreamPath(stream);
+    const records: StreamRecord[] = [];
+    for (let from = 0, endOffset = 1; from < endOffset;) {
+      const page = await this.#client.getDocument<Page>(`${path}/events?from=${from}&limit=1000`);
+      records.push(...page.records);
+      from = page.next_offset;
+      endOffset = page.end_offset;
+    }
+    const { state } = await this.#client.getDocument<State>(`${path}/processors/relay/state`);
+    this.#log({ kind: 'final', stream, records, eventCount: state.event_count ?? 0 });
+  }
+}
+
+function printProgress(message: string): void {
+  console.error(`${new Date().toISOString()} ${message}`);
+}

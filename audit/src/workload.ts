@@ -1,0 +1,59 @@
+/** Balsa's peak: a Zipf distribution over 60,000 streams, for the `relay` processor. */
+import { type ClientEvent, type Effect, REQUESTED_TYPE } from './history.ts';
+
+export const EVENTS_PER_SECOND = 417;
+const STREAM_COUNT = 60_000;
+const TARGETS_PER_PROVIDER = 4;
+// A sandbox costs a send and at least one lookup, so it gets half the share of the others.
+const PROVIDERS = ['payments', 'payments', 'reviews', 'reviews', 'chat', 'chat', 'mail', 'mail', 'sandboxes'];
+
+export function drawChance(probability: number): boolean {
+  return Math.random() < probability;
+}
+
+function drawInteger(bound: number): number {
+  return Math.floor(Math.random() * bound);
+}
+
+export class Workload {
+  readonly #streamPrefix: string;
+  readonly #cumulativeWeights = new Float64Array(STREAM_COUNT);
+  #nextEventNumber = 0;
+
+  constructor(streamPrefix: string) {
+    this.#streamPrefix = streamPrefix;
+    let totalWeight = 0;
+    for (let rank = 0; rank < STREAM_COUNT; rank++) {
+      totalWeight += 1 / (rank + 1);
+      this.#cumulativeWeights[rank] = totalWeight;
+    }
+  }
+
+  getStream(rank: number): string {
+    return `${this.#streamPrefix}${rank}`;
+  }
+
+  drawStream(): string {
+    const weight = Math.random() * this.#cumulativeWeights[STREAM_COUNT - 1];
+    return this.getStream(this.#cumulativeWeights.findIndex((cumulative) => cumulative >= weight));
+  }
+
+  drawBatch(): ClientEvent[] {
+    return Array.from({ length: drawChance(0.05) ? 3 : 1 }, () => {
+      const id = `event-${this.#nextEventNumber++}`;
+      const effects = Array.from({ length: drawChance(0.05) ? 2 : 1 }, (_, index) => drawEffect(`${id}/${index}`));
+      return { id, type: REQUESTED_TYPE, data: { effects } };
+    });
+  }
+}
+
+function drawEffect(effectId: string): Effect {
+  const refusal = drawChance(0.01) ? 'declined' : drawChance(0.005) ? 'invalid' : undefined;
+  return {
+    provider: PROVIDERS[drawInteger(PROVIDERS.length)],
+    target: `target-${drawInteger(TARGETS_PER_PROVIDER)}`,
+    payload: { effect_id: effectId, refusal },
+    // From 10 ms to 30 s, so that deadlines fall before, during and after calls and faults.
+    ttl_ms: drawChance(0.2) ? Math.round(10 * 3000 ** Math.random()) : null,
+  };
+}

@@ -1,0 +1,175 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { checkHistory } from '../src/check.ts';
+import {
+  type Append,
+  type ClientEvent,
+  digestRecord,
+  type FinalStream,
+  type History,
+  type Obligation,
+  type ProviderDecision,
+  RECORDED_TYPE,
+  REQUESTED_TYPE,
+  type Read,
+  SETTLED_TYPE,
+  type Settlement,
+  type StateRead,
+  type TailRecord,
+} from '../src/history.ts';
+
+const stream = 'project-1';
+const lane = { provider: 'chat', target: 'channel-1' };
+const START_TIME = '2027-01-01T00:00:00.000Z';
+const EXPIRY_TIME = '2027-01-01T00:00:01.000Z';
+
+/** One stream with a batch of two events and two single ones, which end fulfilled, fulfilled, expired and declined. */
+function createValidRun() {
+  const events: ClientEvent[] = [0, 1, 2, 3].map((index) => ({
+    id: `event-${index}`,
+    type: REQUESTED_TYPE,
+    data: { effects: [{ ...lane, payload: { effect_id: `effect-${index}` }, ttl_ms: index === 2 ? 1000 : null }] },
+  }));
+  const obligations: Obligation[] = events.map((event, index) => ({
+    obligation_id: `obligation-${index}`,
+    idempotency_key: `key-${index}`,
+    source_offset: index,
+    ...lane,
+    payload: { event_id: event.id, event_count: index + 1, payload: event.data.effects[0].payload },
+    expires_at: index === 2 ? EXPIRY_TIME : null,
+  }));
+  const settlements: Settlement[] = [
+    { obligation_id: 'obligation-0', outcome: 'fulfilled', result: { receipt: 0 } },
+    { obligation_id: 'obligation-1', outcome: 'fulfilled', result: { receipt: 1 } },
+    { obligation_id: 'obligation-2', outcome: 'expired' },
+    { obligation_id: 'obligation-3', outcome: 'failed', reason: 'declined' },
+  ];
+  const records = [
+    ...structuredClone(events),
+    ...obligations.map((data) => ({ id: data.obligation_id, type: RECORDED_TYPE, data })),
+    ...settlements.map((data) => ({ id: data.obligation_id, type: SETTLED_TYPE, data })),
+  ].map((event, offset) => ({ offset, committed_at: offset < 8 ? START_TIME : EXPIRY_TIME, event }));
+  const final: FinalStream = { kind: 'final', stream, records, eventCount: 4 };
+  const appends: Append[] = [[0, 1], [2], [3]].map((offsets, index) => ({
+    kind: 'append',
+    stream,
+    events: offsets.map((offset) => events[offset]),
+    status: 'acknowledged',
+    offsets,
+    requestCount: 1,
+    startMs: 10 * index,
+    endMs: 10 * index + 5,
+  }));
+  const read: Read = {
+    kind: 'read',
+    stream,
+    endOffset: 3,
+    records: [digestRecord(records[2])],
+    startMs: 16,
+    endMs: 17,
+  };
+  const stateRead: StateRead = { kind: 'state', stream, eventCount: 2, startMs: 16, endMs: 17 };
+  const tail: TailRecord[] = records.map((record) => ({ kind: 'tail', stream, ...digestRecord(record) }));
+  const decisions: ProviderDecision[] = obligations.map(({ idempotency_key, payload }, index) => ({
+    kind: index === 3 ? 'declined' : 'applied',
+    provider: lane.provider,
+    key: idempotency_key,
+    body: { stream, target: lane.target, payload },
+    receipt: index,
+    timeMs: 0,
+  }));
+  const history: History = {
+    client: [final, ...appends, read, stateRead, ...tail],
+    provider: [decisions[0], decisions[1], decisions[3]],
+  };
+  return { history, final, records, appends, read, stateRead, tail, obligations, settlements, decisions };
+}
+
+type Run = ReturnType<typeof createValidRun>;
+
+function addRecord(run: Run, event: FinalStream['records'][number]['event']): void {
+  run.final.records.push({ offset: run.final.records.length, committed_at: EXPIRY_TIME, event });
+}
+
+function removeEntry<Entry>(entries: Entry[], entry: Entry): void {
+  entries.splice(entries.indexOf(entry), 1);
+}
+
+const CORRUPTIONS: [kind: string, description: string, corrupt: (run: Run) => unknown][] = [
+  ['lost_event', 'a missing event', (run) => Object.assign(run.appends[2].events[0], { id: 'lost' })],
+  ['lost_event', 'a moved event', (run) => Object.assign(run.appends[2], { offsets: [4] })],
+  ['duplicate_event', 'an id stored twice', (run) => addRecord(run, run.records[0].event)],
+  ['phantom_event', 'an event that nobody sent', (run) => removeEntry(run.history.client, run.appends[2])],
+  ['changed_event', 'other data', (run) => Object.assign(run.records[3].event, { data: { effects: [] } })],
+  ['split_batch', 'half a batch', (run) => Object.assign(run.appends[0].events[1], { id: 'lost' })],
+  ['refused_event_stored', 'a stored 429', (run) => Object.assign(run.appends[1], { status: 'refused' })],
+  ['offset_gap', 'a skipped offset', (run) => Object.assign(run.records[11], { offset: 12 })],
+  ['changed_record', 'a read of another record', (run) => Object.assign(run.read.records[0], { offset: 1 })],
+  ['changed_record', 'a read past the final end', (run) => Object.assign(run.read, { endOffset: 13 })],
+  ['not_linearizable', 'a stale read', (run) => Object.assign(run.read, { endOffset: 2 })],
+  ['not_linearizable', 'a read of a later append', (run) => Object.assign(run.read, { endOffset: 4 })],
+  ['not_linearizable', 'swapped appends', (run) => Object.assign(run.appends[2], { startMs: 6, endMs: 7 })],
+  [
+    'state_regressed',
+    'a count that falls',
+    (run) => run.history.client.push({ ...run.stateRead, eventCount: 1, startMs: 18, endMs: 19 }),
+  ],
+  ['tail_gap', 'a skipped record', (run) => removeEntry(run.history.client, run.tail[4])],
+  ['tail_gap', 'a repeated record', (run) => run.history.client.push(run.tail[11])],
+  ['tail_incomplete', 'a tail that stops', (run) => removeEntry(run.history.client, run.tail[11])],
+  ['changed_tail_record', 'another record', (run) => Object.assign(run.tail[0], { digest: 'other' })],
+  ['unexpected_reply', 'a 500', (run) => run.history.client.push({ kind: 'unexpected', stream, detail: '500' })],
+  ['unexpected_record', 'parking', (run) => addRecord(run, { id: 'a', type: 'surety.processor.parked', data: {} })],
+  ['unread_stream', 'no final read', (run) => removeEntry(run.history.client, run.final)],
+  ['empty_history', 'no entries', (run) => Object.assign(run.history, { client: [], provider: [] })],
+  ['wrong_state', 'an event counted twice', (run) => Object.assign(run.final, { eventCount: 5 })],
+  ['wrong_obligation', 'a stale state', (run) => Object.assign(run.obligations[1].payload, { event_count: 1 })],
+  ['wrong_obligation', 'a repeated commit', (run) => addRecord(run, run.records[7].event)],
+  ['wrong_obligation', 'a skipped event', (run) => run.records.splice(7)],
+  ['wrong_obligation', 'a wrong deadline', (run) => Object.assign(run.obligations[2], { expires_at: START_TIME })],
+  ['reused_key', 'one key for two', (run) => Object.assign(run.obligations[1], { idempotency_key: 'key-0' })],
+  ['unsettled', 'no outcome', (run) => run.records.pop()],
+  ['duplicate_outcome', 'two outcomes', (run) => addRecord(run, run.records[8].event)],
+  ['phantom_outcome', 'no obligation', (run) => Object.assign(run.settlements[0], { obligation_id: 'other' })],
+  ['outcome_unknown', 'an unresolved doubt', (run) => Object.assign(run.settlements[3], { reason: 'outcome_unknown' })],
+  ['unjustified_failure', 'no decline', (run) => run.history.provider.pop()],
+  ['early_expiry', 'before the deadline', (run) => Object.assign(run.records[10], { committed_at: START_TIME })],
+  ['early_expiry', 'no deadline', (run) => Object.assign(run.settlements[3], { outcome: 'expired' })],
+  ['missing_effect', 'fulfilled without effect', (run) => run.history.provider.shift()],
+  ['wrong_result', 'another receipt', (run) => Object.assign(run.settlements[0], { result: { receipt: 1 } })],
+  ['duplicate_effect', 'applied twice', (run) => run.history.provider.push({ ...run.decisions[1], receipt: 4 })],
+  ['phantom_effect', 'another key', (run) => run.history.provider.push({ ...run.decisions[1], key: 'other' })],
+  ['changed_effect', 'another target', (run) => Object.assign(run.decisions[0].body, { target: 'other' })],
+  ['effect_without_fulfillment', 'expired but applied', (run) => run.history.provider.push(run.decisions[2])],
+  ['effect_without_fulfillment', 'failed but applied', (run) => Object.assign(run.decisions[3], { kind: 'applied' })],
+  ['reordered_effect', 'swapped effects', (run) => Object.assign(run.decisions[0], { receipt: 2 })],
+  [
+    'flood',
+    '301 requests in one second',
+    (run) => {
+      for (let timeMs = 800; timeMs <= 1100; timeMs++) {
+        run.history.provider.push({ kind: 'request', provider: 'chat', method: 'send', key: 'key-0', timeMs });
+      }
+    },
+  ],
+];
+
+test('accepts a valid history', () => {
+  assert.deepEqual(checkHistory(createValidRun().history), []);
+});
+
+test('accepts an unanswered append, whether it was stored late or never', () => {
+  const run = createValidRun();
+  Object.assign(run.appends[2], { status: 'unknown', offsets: [], startMs: 0, endMs: 1 });
+  run.history.client.push({ ...run.appends[2], events: [{ ...run.appends[2].events[0], id: 'never-stored' }] });
+  assert.deepEqual(checkHistory(run.history), []);
+});
+
+for (const [kind, description, corrupt] of CORRUPTIONS) {
+  test(`reports ${kind} for ${description}`, () => {
+    const run = createValidRun();
+    corrupt(run);
+    const kinds = checkHistory(run.history).map((violation) => violation.kind);
+    assert.ok(kinds.includes(kind), `expected ${kind}, actual [${kinds}]`);
+  });
+}
