@@ -47,8 +47,10 @@ final class LongHistoryScenario {
             throw new ClusterException(
                 "The obligation at the start of the long stream is no longer open");
           }
-          return checkOptions.withSkippedRange(
-              projects.getResidentStreams().getName(0), endOffset - eventCount, endOffset);
+          return checkOptions
+              .withBacklogProviders(Set.of(BalsaProjects.BACKLOG_PROVIDER, PAUSED_PROVIDER))
+              .withSkippedRange(
+                  projects.getResidentStreams().getName(0), endOffset - eventCount, endOffset);
         });
     Double stormRatio = divideFigure(loaded, empty, "/deploy_storm/resume_p99_ms");
     Double nodeKillRatio = divideFigure(loaded, empty, "/node_kill/resume_p99_ms");
@@ -66,16 +68,20 @@ final class LongHistoryScenario {
 
   /** Waits until every processor has reached the end of the stream. */
   static void waitForProcessors(Testbed testbed, String stream) {
-    testbed.waitForSetup("the processors of " + stream, () -> !isBehind(testbed, stream));
+    testbed.waitForSetup("the processors of " + stream, () -> getLag(testbed, stream) == 0);
   }
 
-  static boolean isBehind(Testbed testbed, String stream) {
+  /** Returns the largest number of records that a processor of the stream is behind by. */
+  private static long getLag(Testbed testbed, String stream) {
     return testbed
         .getClient()
         .getJson(ClusterClient.getStreamPath(stream))
         .path("processors")
         .valueStream()
-        .anyMatch(processor -> processor.path("behind").asBoolean());
+        .filter(processor -> processor.path("behind").asBoolean())
+        .mapToLong(processor -> Math.max(1, processor.path("lag").asLong()))
+        .max()
+        .orElse(0);
   }
 
   private static void addPausedProvider(LocalCluster cluster) {
@@ -110,11 +116,10 @@ final class LongHistoryScenario {
     for (long index = 0; index < eventCount; index += PROGRESS_EVENT_COUNT) {
       long endIndex = Math.min(eventCount, index + PROGRESS_EVENT_COUNT);
       endOffset = BatchLoader.appendEvents(testbed.getClient(), stream, endIndex - index);
-      waitForProcessors(testbed, stream);
-      testbed
-          .getProgress()
-          .printLine("Loaded and processed %,d of %,d events", endIndex, eventCount);
+      testbed.waitForSetup("the processors", () -> getLag(testbed, stream) <= PROGRESS_EVENT_COUNT);
+      testbed.getProgress().printLine("Loaded %,d of %,d events", endIndex, eventCount);
     }
+    waitForProcessors(testbed, stream);
     return endOffset;
   }
 
@@ -131,8 +136,7 @@ final class LongHistoryScenario {
     projects.fillBacklog(backlogCount);
     meter.measureNodeKill(report.putObject("node_kill"));
     report.put("node_rss_mib", FootprintScenario.getMaxRssMib(testbed.getCluster().getNodes()));
-    return CheckOptions.DEFAULT.withBacklogProviders(
-        Set.of(BalsaProjects.BACKLOG_PROVIDER, PAUSED_PROVIDER));
+    return CheckOptions.DEFAULT.withBacklogProviders(Set.of(BalsaProjects.BACKLOG_PROVIDER));
   }
 
   private static @Nullable Double divideFigure(
