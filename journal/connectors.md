@@ -68,3 +68,6 @@ The same author wrote the connectors and the mocks from the same sources, so the
 paging and error classes, but not for behaviour. The conformance suite is seen to fail eight false claims.
 
 `VendorFailureScenariosIT` replays five public incidents on a real cluster. The Crossplane case needs a lagging lookup, which Kubernetes does not have, so its Slack half covers that.
+
+`chaos --providers vendor`, seeds 1 to 10 (40 s for the first, 45 s for the rest, on three shared cores): no violation in 159,642 obligations (132,394 fulfilled, 25,525 expired, 1,723 failed, none open).
+Those counts include the standard mocks, which the same workload also calls.
