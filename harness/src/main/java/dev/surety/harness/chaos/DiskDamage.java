@@ -14,12 +14,20 @@ import java.util.stream.Stream;
 final class DiskDamage {
   private static final int MAX_TORN_BYTES = 64 << 10;
   private static final int MAX_CORRUPT_BYTES = 512;
+  private static final String LOG_SEGMENTS = ".*\\.wal";
+  private static final String SET_ASIDE_FILES = ".*(damaged|\\.corrupt).*";
+
+  /**
+   * Drawn with equal weight, because a uniform draw of files would hardly hit the few small ones.
+   */
+  private static final List<String> FILE_CLASSES =
+      List.of(LOG_SEGMENTS, "state/.*\\.sst", "state/.*(?<!\\.sst)", "raft/(?!wal/).*", "[^/]*");
 
   private DiskDamage() {}
 
   /** Cuts off, zeroes or garbles the end of the newest log segment. Returns what it did. */
   static String tearLogTail(Path dataDirectory, RandomGenerator random) throws IOException {
-    List<Path> segments = listFiles(dataDirectory, ".wal");
+    List<Path> segments = listFiles(dataDirectory, LOG_SEGMENTS);
     if (segments.isEmpty()) {
       throw new IOException("no log segment (*.wal) in " + dataDirectory);
     }
@@ -44,9 +52,10 @@ final class DiskDamage {
 
   /** Overwrites a few bytes of a log segment, a table file or any file. Returns what it did. */
   static String corruptFile(Path dataDirectory, RandomGenerator random) throws IOException {
-    List<Path> files = listFiles(dataDirectory, List.of(".wal", ".sst", "").get(random.nextInt(3)));
+    List<Path> files =
+        listFiles(dataDirectory, FILE_CLASSES.get(random.nextInt(FILE_CLASSES.size())));
     if (files.isEmpty()) {
-      files = listFiles(dataDirectory, "");
+      files = listFiles(dataDirectory, ".*");
     }
     Path file = files.get(random.nextInt(files.size()));
     int usedLength = getUsedLength(file);
@@ -68,12 +77,12 @@ final class DiskDamage {
   }
 
   /** Returns the non-empty files, sorted, except those that the node has set aside as damaged. */
-  private static List<Path> listFiles(Path directory, String suffix) throws IOException {
+  private static List<Path> listFiles(Path directory, String pattern) throws IOException {
     try (Stream<Path> paths = Files.walk(directory)) {
       return paths
           .filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0)
-          .filter(path -> path.toString().endsWith(suffix))
-          .filter(path -> !directory.relativize(path).toString().contains("damaged"))
+          .filter(path -> directory.relativize(path).toString().matches(pattern))
+          .filter(path -> !directory.relativize(path).toString().matches(SET_ASIDE_FILES))
           .sorted()
           .toList();
     }
