@@ -9,3 +9,12 @@
   to get a fresh term, but first tested the role without the lock. On a loaded machine it won that race, saw a transfer, and did nothing.
   JRaft kept sending heartbeats, so nobody called an election.
 - **Fix.** `Replica.abandonTerm` tests the role under the lock.
+
+## A corrupt identity file kept a node down until an operator came
+- **Found by** `surety chaos --seed 11 --faults corrupt_file,pause_node`: three random bytes in `node.properties`, and the node exited at
+  every start with "belongs to node 'nJº-3', not to 'node-3'". No answer was wrong.
+- **Why so late.** The 51 corruptions before it drew from log segments, table files and all files, and never hit one of the few small
+  files. The fault now draws one of five classes of file first.
+- **Cause.** The file had no redundancy, so damage looked like another node's directory or an unknown format.
+- **Fix.** The node keeps a second copy and repairs either from the other. A checksum alone would show the damage but not the owner. A
+  well-formed other `format_version` is still refused.

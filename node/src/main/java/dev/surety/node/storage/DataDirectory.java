@@ -11,14 +11,21 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Properties;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** A node's data directory, locked, and checked for its format and its owner. */
 public final class DataDirectory implements AutoCloseable {
   private static final String FORMAT_VERSION = "1";
   private static final String IDENTITY_FILE = "node.properties";
+  private static final String IDENTITY_COPY_FILE = IDENTITY_FILE + ".copy";
   private static final String LOCK_FILE = "lock";
+
+  /** Another release's identity file, which is never taken for a corrupt one. */
+  private static final Pattern OTHER_FORMAT =
+      Pattern.compile("(?m)^format_version=(?!" + FORMAT_VERSION + "$)\\d+$");
 
   /** What a new directory may have: a mount point's entry, and leftovers of a first start. */
   private static final Set<String> IGNORED_NAMES =
@@ -108,11 +115,26 @@ public final class DataDirectory implements AutoCloseable {
 
   private static void checkIdentity(Path root, String nodeId) throws IOException {
     Path file = root.resolve(IDENTITY_FILE);
-    if (!Files.exists(file)) {
-      String content = "format_version=" + FORMAT_VERSION + "\nnode_id=" + nodeId + "\n";
-      DurableFiles.writeFile(file, content.getBytes(ISO_8859_1));
-      return;
+    Path copy = root.resolve(IDENTITY_COPY_FILE);
+    String content = "format_version=" + FORMAT_VERSION + "\nnode_id=" + nodeId + "\n";
+    if (Files.exists(file)
+        && (!hasContent(copy, content)
+            || OTHER_FORMAT.matcher(Files.readString(file, ISO_8859_1)).find())) {
+      requireIdentity(root, file, nodeId);
     }
+    // Creates both files, or repairs a corrupt one now that the other has shown the owner.
+    for (Path path : List.of(file, copy)) {
+      if (!hasContent(path, content)) {
+        DurableFiles.writeFile(path, content.getBytes(ISO_8859_1));
+      }
+    }
+  }
+
+  private static boolean hasContent(Path file, String content) throws IOException {
+    return Files.exists(file) && Files.readString(file, ISO_8859_1).equals(content);
+  }
+
+  private static void requireIdentity(Path root, Path file, String nodeId) throws IOException {
     var identity = new Properties();
     identity.load(new StringReader(Files.readString(file, ISO_8859_1)));
     if (!FORMAT_VERSION.equals(identity.getProperty("format_version"))) {

@@ -38,6 +38,25 @@ class DataDirectoryTest {
   }
 
   @Test
+  void repairsEitherIdentityFileFromTheOther() throws IOException {
+    DataDirectory.open(root, "a").close();
+    for (String name : new String[] {"node.properties", "node.properties.copy"}) {
+      Files.writeString(root.resolve(name), "format_version=1\nnode_id=garbled");
+      assertThatThrownBy(() -> DataDirectory.open(root, "b")).hasMessageContaining("not to 'b'");
+      DataDirectory.open(root, "a").close();
+      assertThat(root.resolve(name)).hasContent("format_version=1\nnode_id=a\n");
+    }
+  }
+
+  @Test
+  void neverRepairsANewerFormat() throws IOException {
+    DataDirectory.open(root, "a").close();
+    Files.writeString(root.resolve("node.properties"), "format_version=12\nnode_id=a\n");
+    assertThatThrownBy(() -> DataDirectory.open(root, "a"))
+        .hasMessageContaining("format_version 12");
+  }
+
+  @Test
   void leavesADirectoryWithOtherFilesUntouched() throws IOException {
     Path file = Files.writeString(root.resolve("notes.txt"), "text");
     assertThatThrownBy(() -> DataDirectory.open(root, "a")).hasMessageContaining("notes.txt");
