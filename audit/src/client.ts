@@ -3,33 +3,34 @@ import http from 'node:http';
 import https from 'node:https';
 import { text } from 'node:stream/consumers';
 import { setTimeout as sleep } from 'node:timers/promises';
+import { createSecureContext } from 'node:tls';
 
-const REQUEST_TIMEOUT_MS = 20_000;
-const MAX_SOCKETS_PER_NODE = 1024;
+const REQUEST_TIMEOUT_MS = 10_000;
+/** More connections would saturate this process with TLS handshakes after an outage. */
+const MAX_REQUESTS_PER_NODE = 96;
 
 /** `status` is 0 if there was no complete reply. */
 export type Reply = { status: number; body: string };
+type NodeState = { url: string; requestCount: number };
 
 export class Client {
-  readonly #nodeUrls: string[];
+  readonly #nodes: NodeState[];
+  readonly #waiters: ((node: NodeState) => void)[] = [];
   readonly #token: string;
   readonly #transport: typeof http | typeof https;
   readonly #agent: http.Agent;
 
   constructor(nodeUrls: string[], token: string, certificateAuthority?: string) {
-    this.#nodeUrls = nodeUrls;
+    this.#nodes = nodeUrls.map((url) => ({ url, requestCount: 0 }));
     this.#token = token;
     this.#transport = nodeUrls[0].startsWith('https:') ? https : http;
-    this.#agent = new this.#transport.Agent({
-      keepAlive: true,
-      maxSockets: MAX_SOCKETS_PER_NODE,
-      ca: certificateAuthority,
-    });
+    const secureContext = createSecureContext({ ca: certificateAuthority });
+    this.#agent = new this.#transport.Agent({ keepAlive: true, secureContext });
   }
 
   /** Resolves with the response's head. The exchange is cut after `REQUEST_TIMEOUT_MS`. */
-  openRequest(path: string, headers: http.OutgoingHttpHeaders, body?: string): Promise<http.IncomingMessage> {
-    const nodeUrl = this.#nodeUrls[Math.floor(Math.random() * this.#nodeUrls.length)];
+  async openRequest(path: string, headers: http.OutgoingHttpHeaders, body?: string): Promise<http.IncomingMessage> {
+    const node = await this.#acquireNode();
     const options = {
       method: body === undefined ? 'GET' : 'POST',
       headers: { authorization: `Bearer ${this.#token}`, ...headers },
@@ -38,10 +39,25 @@ export class Client {
     };
     return new Promise((resolve, reject) => {
       this.#transport
-        .request(nodeUrl + path, options, resolve)
+        .request(node.url + path, options, resolve)
         .on('error', reject)
+        .on('close', () => this.#releaseNode(node))
         .end(body);
     });
+  }
+
+  async #acquireNode(): Promise<NodeState> {
+    const availableNodes = this.#nodes.filter((node) => node.requestCount < MAX_REQUESTS_PER_NODE);
+    if (availableNodes.length === 0) return new Promise((resolve) => this.#waiters.push(resolve));
+    const node = availableNodes[Math.floor(Math.random() * availableNodes.length)];
+    node.requestCount++;
+    return node;
+  }
+
+  #releaseNode(node: NodeState): void {
+    const waiter = this.#waiters.shift();
+    if (waiter) waiter(node);
+    else node.requestCount--;
   }
 
   async sendRequest(path: string, body?: object): Promise<Reply> {
