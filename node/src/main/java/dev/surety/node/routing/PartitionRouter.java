@@ -143,6 +143,7 @@ public final class PartitionRouter implements RequestRouter {
     private final int size;
     private final long deadlineNs;
     private int partition;
+    private boolean mayBeStored;
 
     RoutedRequest(int partition, PartitionRequest request) {
       this.partition = partition;
@@ -182,7 +183,14 @@ public final class PartitionRouter implements RequestRouter {
       boolean retriable =
           code == ErrorCode.ERROR_CODE_NOT_LEADER
               || (code == ErrorCode.ERROR_CODE_UNAVAILABLE && !request.hasOperator());
-      if (!retriable) {
+      mayBeStored |= code == ErrorCode.ERROR_CODE_UNAVAILABLE && request.hasAppend();
+      if (code == ErrorCode.ERROR_CODE_OVERLOADED && mayBeStored) {
+        // OVERLOADED would promise the client that nothing was stored.
+        finishRequest(
+            createError(
+                ErrorCode.ERROR_CODE_UNAVAILABLE,
+                "The leader is overloaded, and an earlier attempt may or may not have been stored"));
+      } else if (!retriable) {
         finishRequest(response);
       } else if (clock.getMonotonicNs() < deadlineNs) {
         retries.add(this);

@@ -65,6 +65,28 @@ class PartitionRouterTest {
   }
 
   @Test
+  void answersUnavailableIfTheRepeatOfAnUnansweredAppendIsOverloaded() {
+    CompletableFuture<PartitionResponse> result = local.router.routeRequest(createAppend(7, 0));
+    leaderId = "second";
+    second.isOverloaded = true;
+    advanceTime(Duration.ofSeconds(1));
+    second.answerAll();
+    assertThat(result.getNow(null).getError().getCode())
+        .isEqualTo(ErrorCode.ERROR_CODE_UNAVAILABLE);
+  }
+
+  @Test
+  void answersOverloadedIfNoLeaderGotTheAppendBefore() {
+    leaderId = null;
+    CompletableFuture<PartitionResponse> result = local.router.routeRequest(createAppend(7, 0));
+    leaderId = "second";
+    second.isOverloaded = true;
+    advanceTime(Duration.ofSeconds(1));
+    second.answerAll();
+    assertThat(result.getNow(null).getError().getCode()).isEqualTo(ErrorCode.ERROR_CODE_OVERLOADED);
+  }
+
+  @Test
   void neverRepeatsAnOperatorRequestWhoseResultIsUnknown() {
     CompletableFuture<PartitionResponse> result = local.router.routeRequest(CANCEL);
     leaderId = "second";
@@ -128,6 +150,7 @@ class PartitionRouterTest {
     private final Deque<Runnable> pending = new ArrayDeque<>();
     private final PartitionRouter router;
     private Handler handler;
+    private boolean isOverloaded;
 
     FakeNode(String id) {
       this.id = id;
@@ -155,10 +178,13 @@ class PartitionRouterTest {
     public void submitRequest(
         int partition, PartitionRequest request, Consumer<PartitionResponse> onResponse) {
       PartitionResponse response =
-          PartitionResponse.newBuilder()
-              .setAppend(
-                  AppendResponse.newBuilder().addOffsets(request.getAppend().getExpectedOffset()))
-              .build();
+          isOverloaded
+              ? PartitionRouter.createError(ErrorCode.ERROR_CODE_OVERLOADED, "queue is full")
+              : PartitionResponse.newBuilder()
+                  .setAppend(
+                      AppendResponse.newBuilder()
+                          .addOffsets(request.getAppend().getExpectedOffset()))
+                  .build();
       pending.add(() -> onResponse.accept(isLeading(partition) ? response : Responses.NOT_LEADER));
     }
 
