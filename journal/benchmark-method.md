@@ -48,6 +48,10 @@ A fixed warm-up of two bursts was too short. In a small run, successive bursts r
 2,113 events/s; a probe failed while the JIT compilers were still busy, and capped the search. The
 warm-up now lasts until a burst gains less than 10%, and a probe that fails narrowly is repeated.
 
+The backlog was first only a count. With Zipf keys that let a 6 s probe pass with an effect p99 of 2.2 s:
+the busiest lane was falling behind, but it is a small part of the total. The age of the oldest event
+without an effect now counts too.
+
 ## The demo on two cores
 
 | JVM options | Start | Acknowledged of the first 6,700 events, when they were due | Expired | Verdict |

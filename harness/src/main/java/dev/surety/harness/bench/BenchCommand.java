@@ -110,9 +110,9 @@ public final class BenchCommand implements Callable<Integer> {
     }
     if (options.usesExistingCluster()
         && scenario.control() == Control.DEPLOY
-        && options.deployCommand == null) {
+        && (options.killCommand == null || options.startCommand == null)) {
       throw new IllegalArgumentException(
-          scenario.name() + " on an existing cluster needs --deploy-command");
+          scenario.name() + " on an existing cluster needs --kill-command and --start-command");
     }
   }
 

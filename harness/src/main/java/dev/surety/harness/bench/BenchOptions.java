@@ -124,11 +124,16 @@ final class BenchOptions {
   @Nullable Path clusterDirectory;
 
   @Option(
-      names = "--deploy-command",
+      names = "--kill-command",
       paramLabel = "COMMAND",
-      description =
-          "For an existing cluster: a shell command that kills every worker and starts new ones.")
-  @Nullable String deployCommand;
+      description = "For an existing cluster: a shell command that kills every worker.")
+  @Nullable String killCommand;
+
+  @Option(
+      names = "--start-command",
+      paramLabel = "COMMAND",
+      description = "For an existing cluster: a shell command that starts new workers and returns.")
+  @Nullable String startCommand;
 
   boolean usesExistingCluster() {
     return nodeUrls != null || clusterDirectory != null;

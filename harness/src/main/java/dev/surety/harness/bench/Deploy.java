@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -21,16 +20,16 @@ final class Deploy {
   private static final Duration CONNECT_TIMEOUT = Duration.ofMinutes(2);
 
   private final Testbed testbed;
-  private final @Nullable String deployCommand;
+  private final BenchOptions options;
   private final List<ManagedProcess> processes = new ArrayList<>();
   private final Set<String> oldWorkerIds;
-  private CompletableFuture<?> commandResult = CompletableFuture.completedFuture(null);
+
   private long killMicros;
 
   Deploy(Testbed testbed, BenchOptions options, boolean includesNodes) {
     this.testbed = testbed;
-    deployCommand = options.usesExistingCluster() ? options.deployCommand : null;
-    if (deployCommand == null) {
+    this.options = options;
+    if (!options.usesExistingCluster()) {
       processes.addAll(includesNodes ? testbed.getCluster().getNodes() : List.of());
       processes.addAll(testbed.getCluster().getWorkers());
     }
@@ -44,14 +43,11 @@ final class Deploy {
             .collect(Collectors.toSet());
   }
 
-  /** Sends the signals without waiting, and returns the time just before the first. */
+  /** Returns, once the signals are sent, the time just before the first. */
   long sendKill() {
     killMicros = WallClock.getEpochMicros();
     processes.forEach(ManagedProcess::sendKill);
-    String command = deployCommand;
-    if (command != null) {
-      commandResult = CompletableFuture.runAsync(() -> Commands.run("sh", "-c", command));
-    }
+    runCommand(options.killCommand);
     return killMicros;
   }
 
@@ -60,6 +56,7 @@ final class Deploy {
     ManagedProcess.killAll(processes);
     timeline.put("processes_gone_ms", getElapsedMs());
     processes.forEach(ManagedProcess::start);
+    runCommand(options.startCommand);
     timeline.put("processes_started_ms", getElapsedMs());
     if (testbed.waitUntil(CONNECT_TIMEOUT, this::areWorkersConnected)) {
       timeline.put("workers_connected_ms", getElapsedMs());
@@ -67,9 +64,7 @@ final class Deploy {
   }
 
   private boolean areWorkersConnected() {
-    if (commandResult.isCompletedExceptionally()) {
-      commandResult.join();
-    }
+
     ClusterClient client = testbed.getClient();
     try {
       JsonNode status =
@@ -83,6 +78,12 @@ final class Deploy {
           >= oldWorkerIds.size();
     } catch (IOException e) {
       return false;
+    }
+  }
+
+  private void runCommand(@Nullable String command) {
+    if (command != null && options.usesExistingCluster()) {
+      Commands.run("sh", "-c", command);
     }
   }
 

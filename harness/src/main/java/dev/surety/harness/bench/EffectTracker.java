@@ -27,6 +27,7 @@ public final class EffectTracker {
     private final long[] requestMicros;
     private final long[] decisionMicros;
     private int decisionCount;
+    private int firstPendingIndex;
 
     private TrackedRun(LoadRun run) {
       this.run = run;
@@ -52,6 +53,19 @@ public final class EffectTracker {
     /** Returns the number of events whose effect was applied or declined. */
     public int getEffectCount() {
       return decisionCount;
+    }
+
+    /**
+     * Returns how long the oldest due event without an effect has waited, or 0 if there is none.
+     */
+    long getOldestPendingMicros(long nowMicros) {
+      int dueCount = run.countDue(nowMicros);
+      while (firstPendingIndex < dueCount && decisionMicros[firstPendingIndex] != LoadRun.NEVER) {
+        firstPendingIndex++;
+      }
+      return firstPendingIndex < dueCount
+          ? nowMicros - run.getScheduledMicros(firstPendingIndex)
+          : 0;
     }
 
     private void recordEntry(int index, ProviderLogEntry entry) {

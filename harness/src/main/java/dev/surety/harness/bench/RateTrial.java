@@ -45,7 +45,7 @@ record RateTrial(
       long dueMicros =
           run.getScheduledMicros(0) + (backlogSeconds.size() + 1) * 1_000_000L - 50_000;
       Waits.sleep(Duration.ofNanos(1000 * (dueMicros - WallClock.getEpochMicros())));
-      backlogSeconds.add(Math.round(100 * measureBacklog(testbed, tracked) / rate) / 100.0);
+      backlogSeconds.add(measureBacklogSeconds(testbed, tracked, rate));
       if (backlogSeconds.size() % 30 == 0) {
         testbed
             .getProgress()
@@ -72,13 +72,12 @@ record RateTrial(
     testbed
         .getProgress()
         .printLine(
-            "%,.0f events/s for %d s: %s; completed %,.0f/s, effect p99 %s ms, %.1f cores",
+            "%,.0f events/s for %d s: %s; completed %,.0f/s, effect p99 %s ms",
             rate,
             backlogSeconds.size(),
             sustained ? "sustained" : "not sustained",
             completedPerSecond,
-            effects.getPercentileMs(99),
-            clusterCpuSeconds / backlogSeconds.size());
+            effects.getPercentileMs(99));
     return new RateTrial(
         rate, sustained, completedPerSecond, run.getSentCount(), clusterCpuSeconds, report);
   }
@@ -94,6 +93,14 @@ record RateTrial(
     return sampleCount == expectedSampleCount
         && backlogSeconds.getLast() < ABORT_BACKLOG_SECONDS
         && window.get(windowSize / 2) <= limitSeconds;
+  }
+
+  /** The age of the oldest event shows one lane falling behind, which the total count dilutes. */
+  private static double measureBacklogSeconds(Testbed testbed, TrackedRun tracked, double rate) {
+    long nowMicros = WallClock.getEpochMicros();
+    double loadSeconds = measureBacklog(testbed, tracked) / rate;
+    double ageSeconds = tracked.getOldestPendingMicros(nowMicros) / 1e6;
+    return Math.round(100 * Math.max(loadSeconds, ageSeconds / 2)) / 100.0;
   }
 
   /** Counts the due events without an effect, or the open obligations if those are more. */
