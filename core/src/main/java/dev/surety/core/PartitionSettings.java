@@ -16,6 +16,6 @@ public record PartitionSettings(
       new PartitionSettings(Duration.ofSeconds(30), () -> false);
 
   public PartitionSettings(Duration rescanInterval, BooleanSupplier dropMark) {
-    this(rescanInterval, Duration.ofSeconds(2), dropMark);
+    this(rescanInterval, Duration.ofSeconds(5), dropMark);
   }
 }

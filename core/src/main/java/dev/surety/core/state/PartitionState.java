@@ -37,6 +37,7 @@ public final class PartitionState {
   private final Map<String, ProviderDefinition> providers = new HashMap<>();
   private final Map<String, ProcessorDefinition> processors = new HashMap<>();
   private final Map<String, ProviderCounts.Builder> counts = new HashMap<>();
+  private final HeadCache heads = new HeadCache();
   private PartitionHeader header;
   private long appliedIndex;
   private long bufferedBytes;
@@ -92,9 +93,15 @@ public final class PartitionState {
 
   /** Returns an empty head for a stream that has no record. */
   public StreamHead getHead(StreamKeys keys) {
-    return Objects.requireNonNullElse(
-        store.get(keys.createKey(Table.STREAMS), StreamHead.parser()),
-        StreamHead.getDefaultInstance());
+    StreamHead head = heads.getHead(keys.getStream());
+    if (head == null) {
+      head = store.get(keys.createKey(Table.STREAMS), StreamHead.parser());
+      if (head == null) {
+        return StreamHead.getDefaultInstance();
+      }
+      heads.putHead(keys.getStream(), head);
+    }
+    return head;
   }
 
   public @Nullable Checkpoint findCheckpoint(StreamKeys keys, String processorId) {
@@ -174,6 +181,11 @@ public final class PartitionState {
   /** Returns how many keys were read from the base store so far. */
   public long getBaseReadCount() {
     return store.getBaseReadCount();
+  }
+
+  void putHead(StreamKeys keys, StreamHead head) {
+    store.put(keys.createKey(Table.STREAMS), head);
+    heads.putHead(keys.getStream(), head);
   }
 
   PartitionHeader getHeader() {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StateChanges {
   /** Bounds what each commit rewrites, whatever the size of the whole state. */
-  private static final int MAX_INLINE_BYTES = 2048;
+  static final int MAX_INLINE_BYTES = 2048;
 
   private record SpilledChange(Key key, @Nullable StateEntry entry) {}
 

@@ -12,8 +12,8 @@ import java.util.List;
  * rechecks its preconditions, so a stale proposer is harmless.
  */
 public final class StateMachine {
-  private static final int MAX_BUFFERED_CHANGE_COUNT = 16_384;
-  private static final int MAX_BUFFERED_BYTES = 4 << 20;
+  private static final int MAX_BUFFERED_CHANGE_COUNT = 32_768;
+  private static final int MAX_BUFFERED_BYTES = 8 << 20;
 
   private final PartitionState state;
   private long flushedIndex;

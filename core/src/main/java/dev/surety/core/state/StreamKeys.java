@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.StreamHash;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The store keys of one stream: a table byte, the stream's hash, its length-prefixed name, and then
@@ -14,17 +15,12 @@ public final class StreamKeys {
   private static final int NAME_START = 1 + Integer.BYTES;
 
   private final String stream;
-  private final byte[] prefix;
+
+  /** Many users need only the name, so this is encoded on demand. */
+  private byte @Nullable [] prefix;
 
   public StreamKeys(String stream) {
     this.stream = stream;
-    byte[] name = stream.getBytes(UTF_8);
-    prefix =
-        ByteBuffer.allocate(Integer.BYTES + Short.BYTES + name.length)
-            .putInt(StreamHash.hashStream(name))
-            .putShort((short) name.length)
-            .put(name)
-            .array();
   }
 
   public String getStream() {
@@ -74,6 +70,15 @@ public final class StreamKeys {
   }
 
   private ByteBuffer allocateKey(Table table, int suffixLength) {
+    if (prefix == null) {
+      byte[] name = stream.getBytes(UTF_8);
+      prefix =
+          ByteBuffer.allocate(Integer.BYTES + Short.BYTES + name.length)
+              .putInt(StreamHash.hashStream(name))
+              .putShort((short) name.length)
+              .put(name)
+              .array();
+    }
     return ByteBuffer.allocate(1 + prefix.length + suffixLength).put(table.getTag()).put(prefix);
   }
 

@@ -134,7 +134,7 @@ final class StreamWriter {
     } else if (!behind && result.getBehind()) {
       store.delete(keys.createKey(Table.BEHIND_STREAMS));
     }
-    store.put(keys.createKey(Table.STREAMS), result.setBehind(behind).build());
+    state.putHead(keys, result.setBehind(behind).build());
     observer.onStreamChanged(keys.getStream(), behind);
   }
 

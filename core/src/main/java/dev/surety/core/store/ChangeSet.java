@@ -22,7 +22,7 @@ public final class ChangeSet {
    */
   record Change(@Nullable MessageLite value, boolean inserted) {}
 
-  final Map<Key, Change> hashedChanges = new HashMap<>();
+  final Map<Key, Change> hashedChanges = new HashMap<>(1024);
   final NavigableMap<Key, Change> sortedChanges = new TreeMap<>();
   private volatile boolean written;
 

@@ -1,5 +1,6 @@
 package dev.surety.core.store;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** An immutable store key, ordered by unsigned bytes. */
@@ -7,10 +8,16 @@ public final class Key implements Comparable<Key> {
   private final byte[] bytes;
   private final int hash;
 
+  /** The first 8 bytes, which hold the table and the stream's hash and decide most comparisons. */
+  private final long leadingBytes;
+
   /** Takes ownership of {@code bytes}. */
   public Key(byte[] bytes) {
     this.bytes = bytes;
     this.hash = Arrays.hashCode(bytes);
+    leadingBytes =
+        ByteBuffer.wrap(bytes.length < Long.BYTES ? Arrays.copyOf(bytes, Long.BYTES) : bytes)
+            .getLong();
   }
 
   /** The caller must not change the result. */
@@ -44,7 +51,9 @@ public final class Key implements Comparable<Key> {
 
   @Override
   public int compareTo(Key other) {
-    return Arrays.compareUnsigned(bytes, other.bytes);
+    return leadingBytes != other.leadingBytes
+        ? Long.compareUnsigned(leadingBytes, other.leadingBytes)
+        : Arrays.compareUnsigned(bytes, other.bytes);
   }
 
   @Override
