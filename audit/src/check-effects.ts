@@ -7,6 +7,7 @@ import {
   groupBy,
   type Obligation,
   type ProviderDecision,
+  type ProviderRequest,
   RECORDED_TYPE,
   REQUESTED_TYPE,
   SETTLED_TYPE,
@@ -15,7 +16,12 @@ import {
 } from './history.ts';
 
 /** `decisions` are the providers' decisions about requests that named this stream. */
-export function checkEffects(final: FinalStream, decisions: ProviderDecision[], report: Report): void {
+export function checkEffects(
+  final: FinalStream,
+  decisions: ProviderDecision[],
+  requestsByKey: Map<string, ProviderRequest[]>,
+  report: Report,
+): void {
   const recordsByType = groupBy(final.records, (record) => record.event.type);
   for (const type of recordsByType.keys()) {
     if (![REQUESTED_TYPE, RECORDED_TYPE, SETTLED_TYPE].includes(type)) report('unexpected_record', type);
@@ -33,8 +39,16 @@ export function checkEffects(final: FinalStream, decisions: ProviderDecision[], 
     decisionsByKey.delete(key);
     settlements.delete(id);
     if (ownSettlements.length === 0) report('unsettled', `${id} at ${provider}`);
-    else checkOutcome(obligation, ownSettlements[0], ownDecisions, report);
     if (ownSettlements.length > 1) report('duplicate_outcome', id);
+    for (const record of ownSettlements) {
+      checkOutcome(obligation, getSettlement(record), ownDecisions, report);
+      if (
+        getSettlement(record).outcome === 'expired' &&
+        !isOverdue(final, obligation, record, requestsByKey.get(key))
+      ) {
+        report('early_expiry', `${id} expires at ${obligation.expires_at}, and settled at ${record.committed_at}`);
+      }
+    }
 
     const effects = ownDecisions.filter((decision) => decision.kind === 'applied');
     if (effects.length > 1) report('duplicate_effect', `${provider} applied key ${key} ${effects.length} times`);
@@ -83,10 +97,10 @@ function checkProcessor(final: FinalStream, sources: StreamRecord[], obligations
   }
 }
 
-function checkOutcome(obligation: Obligation, record: StreamRecord, decisions: ProviderDecision[], report: Report) {
-  const { outcome, reason, result } = getSettlement(record);
+function checkOutcome(obligation: Obligation, settlement: Settlement, decisions: ProviderDecision[], report: Report) {
+  const { outcome, reason, result } = settlement;
   const effect = decisions.find((decision) => decision.kind === 'applied');
-  const detail = `${obligation.provider} key ${obligation.idempotency_key}: ${JSON.stringify(record.event.data)}`;
+  const detail = `${obligation.provider} key ${obligation.idempotency_key}: ${JSON.stringify(settlement)}`;
   if (outcome === 'fulfilled') {
     if (!effect) report('missing_effect', detail);
     else if (result?.receipt !== effect.receipt) report('wrong_result', detail);
@@ -94,10 +108,26 @@ function checkOutcome(obligation: Obligation, record: StreamRecord, decisions: P
     report('outcome_unknown', detail);
   } else if (effect) {
     report('effect_without_fulfillment', detail);
-  } else if (outcome === 'expired') {
-    const expiresAtMs = obligation.expires_at === null ? Number.POSITIVE_INFINITY : Date.parse(obligation.expires_at);
-    if (Date.parse(record.committed_at) < expiresAtMs) report('early_expiry', detail);
-  } else if (outcome !== 'failed' || !decisions.some((decision) => decision.kind === reason)) {
+  } else if (outcome !== 'expired' && (outcome !== 'failed' || !decisions.some(({ kind }) => kind === reason))) {
     report('unjustified_failure', detail);
   }
+}
+
+/**
+ * Returns whether the outcome's own time is past the deadline, or the provider's clock shows that the whole TTL
+ * elapsed between two requests. The second proof is needed when a node's clock steps back after the withdrawal.
+ */
+function isOverdue(
+  final: FinalStream,
+  obligation: Obligation,
+  outcome: StreamRecord,
+  requests: ProviderRequest[] = [],
+): boolean {
+  if (obligation.expires_at === null) return false;
+  const expiresAtMs = Date.parse(obligation.expires_at);
+  const ttlMs = expiresAtMs - Date.parse(final.records[obligation.source_offset]?.committed_at);
+  return (
+    Date.parse(outcome.committed_at) >= expiresAtMs ||
+    requests.some(({ timeMs }) => timeMs - requests[0].timeMs >= ttlMs)
+  );
 }

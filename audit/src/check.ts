@@ -17,6 +17,8 @@ export function checkHistory(history: History): Violation[] {
   const entriesByStream = groupBy(history.client, (entry) => entry.stream);
   const decisions = history.provider.filter((entry) => entry.kind !== 'request');
   const decisionsByStream = groupBy(decisions, (decision) => decision.body.stream);
+  const requests = history.provider.filter((entry) => entry.kind === 'request');
+  const requestsByKey = groupBy(requests, (request) => request.key);
   const keys = new Set<string>();
   for (const stream of new Set([...entriesByStream.keys(), ...decisionsByStream.keys()])) {
     const report = createReport(stream);
@@ -28,7 +30,7 @@ export function checkHistory(history: History): Violation[] {
       continue;
     }
     checkStream(final, entries, report);
-    checkEffects(final, decisionsByStream.get(stream) ?? [], report);
+    checkEffects(final, decisionsByStream.get(stream) ?? [], requestsByKey, report);
     for (const { event } of final.records.filter((record) => record.event.type === RECORDED_TYPE)) {
       const key = (event.data as Obligation).idempotency_key;
       if (keys.has(key)) report('reused_key', key);

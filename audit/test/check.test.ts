@@ -95,6 +95,16 @@ function removeEntry<Entry>(entries: Entry[], entry: Entry): void {
   entries.splice(entries.indexOf(entry), 1);
 }
 
+/** Dates the expiry before its deadline, and logs a send and an abort `intervalMs` apart. */
+function stepClockBack(run: Run, intervalMs: number): void {
+  run.records[10].committed_at = START_TIME;
+  const request = { kind: 'request', provider: lane.provider, key: 'key-2' } as const;
+  run.history.provider.push(
+    { ...request, method: 'send', timeMs: 0 },
+    { ...request, method: 'abort', timeMs: intervalMs },
+  );
+}
+
 const CORRUPTIONS: [kind: string, description: string, corrupt: (run: Run) => unknown][] = [
   ['lost_event', 'a missing event', (run) => Object.assign(run.appends[2].events[0], { id: 'lost' })],
   ['lost_event', 'a moved event', (run) => Object.assign(run.appends[2], { offsets: [4] })],
@@ -134,6 +144,7 @@ const CORRUPTIONS: [kind: string, description: string, corrupt: (run: Run) => un
   ['outcome_unknown', 'an unresolved doubt', (run) => Object.assign(run.settlements[3], { reason: 'outcome_unknown' })],
   ['unjustified_failure', 'no decline', (run) => run.history.provider.pop()],
   ['early_expiry', 'before the deadline', (run) => Object.assign(run.records[10], { committed_at: START_TIME })],
+  ['early_expiry', 'an abort within the TTL', (run) => stepClockBack(run, 999)],
   ['early_expiry', 'no deadline', (run) => Object.assign(run.settlements[3], { outcome: 'expired' })],
   ['missing_effect', 'fulfilled without effect', (run) => run.history.provider.shift()],
   ['wrong_result', 'another receipt', (run) => Object.assign(run.settlements[0], { result: { receipt: 1 } })],
@@ -162,6 +173,12 @@ test('accepts an unanswered append, whether it was stored late or never', () => 
   const run = createValidRun();
   Object.assign(run.appends[2], { status: 'unknown', offsets: [], startMs: 0, endMs: 1 });
   run.history.client.push({ ...run.appends[2], events: [{ ...run.appends[2].events[0], id: 'never-stored' }] });
+  assert.deepEqual(checkHistory(run.history), []);
+});
+
+test("accepts an expiry that the provider's clock shows to be after the TTL", () => {
+  const run = createValidRun();
+  stepClockBack(run, 1000);
   assert.deepEqual(checkHistory(run.history), []);
 });
 
