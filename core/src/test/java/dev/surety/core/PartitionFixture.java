@@ -259,10 +259,13 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
               .setEpoch(delivery.getEpoch())
               .setProcessedCount(delivery.getEventsCount());
       for (DeliveredEvent event : delivery.getEventsList()) {
-        result.addOutputs(
-            EventOutput.newBuilder()
-                .setSourceOffset(event.getOffset())
-                .addAllObligations(processor.apply(event.getEvent())));
+        List<ObligationRequest> obligations = processor.apply(event.getEvent());
+        if (!obligations.isEmpty()) {
+          result.addOutputs(
+              EventOutput.newBuilder()
+                  .setSourceOffset(event.getOffset())
+                  .addAllObligations(obligations));
+        }
       }
       tasks.add(() -> partition.handleDeliveryResult(this, result.build()));
     }

@@ -12,7 +12,6 @@ import dev.surety.protocol.StreamRecord;
 
 /** Reads the next events of a host. The bounds keep a long backlog from starving other streams. */
 final class DeliveryReader {
-  private static final int MAX_EVENT_COUNT = 256;
   private static final int MAX_RECORD_COUNT = 1024;
   private static final int MAX_READ_BYTES = 512 << 10;
 
@@ -23,27 +22,30 @@ final class DeliveryReader {
       PartitionState state,
       StreamKeys keys,
       Checkpoint checkpoint,
-      boolean single,
+      int maxEventCount,
       Delivery.Builder delivery) {
     ProcessorDefinition processor = state.getProcessor(checkpoint.getProcessorId());
     long offset = checkpoint.getCursor();
-    long endOffset = Math.min(checkpoint.getPendingEnd(), offset + MAX_RECORD_COUNT);
-    int maxEventCount = single ? 1 : MAX_EVENT_COUNT;
+    long endOffset =
+        Math.min(checkpoint.getPendingEnd(), offset + Math.max(maxEventCount, MAX_RECORD_COUNT));
     long readBytes = 0;
-    for (;
-        offset < endOffset
-            && delivery.getEventsCount() < maxEventCount
-            && readBytes < MAX_READ_BYTES;
-        offset++) {
-      StreamRecord record = state.getRecord(keys, offset);
-      readBytes += record.getSerializedSize();
-      if (EventFilter.matches(processor, record)
-          && !checkpoint.getSkippedOffsetsList().contains(offset)) {
-        delivery.addEvents(
-            DeliveredEvent.newBuilder()
-                .setOffset(offset)
-                .setTimeMs(record.hasOriginTimeMs() ? record.getOriginTimeMs() : record.getTimeMs())
-                .setEvent(RecordEvents.toEvent(keys.getStream(), offset, record)));
+    while (offset < endOffset
+        && delivery.getEventsCount() < maxEventCount
+        && readBytes < MAX_READ_BYTES) {
+      long pageEndOffset = Math.min(endOffset, offset + maxEventCount - delivery.getEventsCount());
+      for (StreamRecord record :
+          state.getRecords(keys, offset, pageEndOffset, MAX_READ_BYTES - readBytes)) {
+        readBytes += record.getSerializedSize();
+        if (EventFilter.matches(processor, record)
+            && !checkpoint.getSkippedOffsetsList().contains(offset)) {
+          delivery.addEvents(
+              DeliveredEvent.newBuilder()
+                  .setOffset(offset)
+                  .setTimeMs(
+                      record.hasOriginTimeMs() ? record.getOriginTimeMs() : record.getTimeMs())
+                  .setEvent(RecordEvents.toEvent(keys.getStream(), offset, record)));
+        }
+        offset++;
       }
     }
     return offset;

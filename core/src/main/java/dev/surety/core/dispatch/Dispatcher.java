@@ -205,7 +205,8 @@ public final class Dispatcher {
     boolean traced = cursor < host.tracedUntilOffset;
     boolean single = traced || cursor < host.singleUntilOffset;
     Delivery.Builder builder = Delivery.newBuilder();
-    long endOffset = DeliveryReader.readEvents(state, keys, checkpoint, single, builder);
+    int eventLimit = single ? 1 : host.eventLimit;
+    long endOffset = DeliveryReader.readEvents(state, keys, checkpoint, eventLimit, builder);
     CheckpointCondition condition = createCondition(checkpoint);
     if (builder.getEventsCount() == 0) {
       Commit.Builder commit =
@@ -259,6 +260,7 @@ public final class Dispatcher {
   }
 
   private void submitCommit(PendingDelivery delivery, DeliveryResult result) {
+    delivery.host.adaptEventLimit(result.getProcessedCount(), result.getOutputsCount());
     long newCursor = delivery.getCursorAfter(result.getProcessedCount());
     Commit.Builder commit =
         Commit.newBuilder()

@@ -4,7 +4,13 @@ package dev.surety.core.dispatch;
 final class Host {
   record Id(String stream, String processorId) {}
 
+  private static final int DEFAULT_EVENT_LIMIT = 256;
+  private static final int MAX_EVENT_LIMIT = 4096;
+
   final Id id;
+
+  /** The most events in the next delivery. */
+  int eventLimit = DEFAULT_EVENT_LIMIT;
 
   /**
    * Events below this offset were in flight when a worker was lost. Any of them may have killed it,
@@ -20,5 +26,16 @@ final class Host {
 
   Host(Id id) {
     this.id = id;
+  }
+
+  /**
+   * Lets a fast processor that is far behind take more events for each commit. Outputs prevent
+   * that, because applying them blocks the partition.
+   */
+  void adaptEventLimit(int processedCount, int outputCount) {
+    eventLimit =
+        outputCount >= DEFAULT_EVENT_LIMIT / 2
+            ? DEFAULT_EVENT_LIMIT
+            : Math.clamp(2L * processedCount, DEFAULT_EVENT_LIMIT, MAX_EVENT_LIMIT);
   }
 }

@@ -8,7 +8,6 @@ import dev.surety.protocol.Limits;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ReadRequest;
 import dev.surety.protocol.ReadResponse;
-import dev.surety.protocol.StreamRecord;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -114,15 +113,10 @@ final class RecordReader {
     long endOffset = context.state().getHead(keys).getNextOffset();
     ReadResponse.Builder page =
         ReadResponse.newBuilder().setFirstOffset(fromOffset).setEndOffset(endOffset);
-    long pageBytes = 0;
-    for (long offset = fromOffset;
-        offset < endOffset
-            && page.getRecordsCount() < limit
-            && pageBytes < Responses.MAX_PAGE_BYTES;
-        offset++) {
-      StreamRecord record = context.state().getRecord(keys, offset);
-      pageBytes += record.getSerializedSize();
-      page.addRecords(record);
+    if (fromOffset < endOffset) {
+      long pageEndOffset = Math.min(endOffset, fromOffset + limit);
+      page.addAllRecords(
+          context.state().getRecords(keys, fromOffset, pageEndOffset, Responses.MAX_PAGE_BYTES));
     }
     return PartitionResponse.newBuilder().setRead(page).build();
   }

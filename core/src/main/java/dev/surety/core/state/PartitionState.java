@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A partition's replicated state. Its public methods only read; this package changes it. */
 public final class PartitionState {
+  /** A range scan seeks in every file, so shorter ranges are read key by key. */
+  private static final int MIN_SCAN_RECORD_COUNT = 32;
+
   final BufferedStore store;
 
   private final Map<String, ProviderDefinition> providers = new HashMap<>();
@@ -140,6 +143,30 @@ public final class PartitionState {
 
   public StreamRecord getRecord(StreamKeys keys, long offset) {
     return requireStored(findRecord(keys, offset), "record at offset", offset);
+  }
+
+  /**
+   * Returns the records from {@code offset} up to {@code endOffset}, which must all exist, or up to
+   * the one with which they reach {@code maxBytes}.
+   */
+  public List<StreamRecord> getRecords(
+      StreamKeys keys, long offset, long endOffset, long maxBytes) {
+    int count = Math.toIntExact(endOffset - offset);
+    List<StreamRecord> records = new ArrayList<>();
+    long byteCount = 0;
+    if (count >= MIN_SCAN_RECORD_COUNT) {
+      // No record is ever deleted, and the base store has a prefix of each stream.
+      Key from = keys.createKey(Table.RECORDS, offset);
+      Key to = keys.createKey(Table.RECORDS, endOffset);
+      records.addAll(store.scanWritten(from, to, count, maxBytes, StreamRecord.parser()));
+      byteCount = records.stream().mapToLong(StreamRecord::getSerializedSize).sum();
+    }
+    while (records.size() < count && byteCount < maxBytes) {
+      StreamRecord record = getRecord(keys, offset + records.size());
+      records.add(record);
+      byteCount += record.getSerializedSize();
+    }
+    return records;
   }
 
   public @Nullable LaneEnds findLane(StreamKeys keys, String provider, String target) {

@@ -12,7 +12,12 @@ public interface BaseStore {
   byte @Nullable [] get(byte[] key);
 
   /** Returns, in order, the first {@code limit} entries with {@code from <= key < to}. */
-  List<Entry> scan(byte[] from, byte[] to, int limit);
+  default List<Entry> scan(byte[] from, byte[] to, int limit) {
+    return scan(from, to, limit, Long.MAX_VALUE);
+  }
+
+  /** Also stops after the entry with which the values reach {@code maxBytes}. */
+  List<Entry> scan(byte[] from, byte[] to, int limit, long maxBytes);
 
   /**
    * Applies {@code changes} atomically, after all earlier ones, on any thread. Need not be durable:

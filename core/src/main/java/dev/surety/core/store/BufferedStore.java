@@ -44,12 +44,10 @@ public final class BufferedStore {
   }
 
   public <T extends MessageLite> @Nullable T get(Key key, Parser<T> parser) {
-    for (ChangeSet layer : layers) {
-      Change change = layer.getChanges(key).get(key);
-      if (change != null) {
-        MessageLite value = change.value();
-        return value == null ? null : decodeValue(value, parser);
-      }
+    Change change = findChange(key);
+    if (change != null) {
+      MessageLite value = change.value();
+      return value == null ? null : decodeValue(value, parser);
     }
     baseReadCount++;
     byte[] bytes = base.get(key.getBytes());
@@ -105,6 +103,22 @@ public final class BufferedStore {
     return new Page<>(entries, null);
   }
 
+  /** Returns the current values of the keys that {@link BaseStore#scan} finds, so of no new key. */
+  public <T extends MessageLite> List<T> scanWritten(
+      Key from, Key to, int limit, long maxBytes, Parser<T> parser) {
+    List<BaseStore.Entry> stored = base.scan(from.getBytes(), to.getBytes(), limit, maxBytes);
+    baseReadCount += stored.size();
+    List<T> values = new ArrayList<>(stored.size());
+    for (BaseStore.Entry entry : stored) {
+      Change change = findChange(new Key(entry.key()));
+      Object value = change == null ? entry.value() : change.value();
+      if (value != null) {
+        values.add(decodeValue(value, parser));
+      }
+    }
+    return values;
+  }
+
   /** Returns every entry whose key starts with {@code prefix}. The caller knows a bound. */
   public <T extends MessageLite> List<Entry<T>> scanAll(Key prefix, Parser<T> parser) {
     List<Entry<T>> entries = new ArrayList<>();
@@ -139,6 +153,16 @@ public final class BufferedStore {
   /** Returns how many keys were read from the base store so far. */
   public long getBaseReadCount() {
     return baseReadCount;
+  }
+
+  private @Nullable Change findChange(Key key) {
+    for (ChangeSet layer : layers) {
+      Change change = layer.getChanges(key).get(key);
+      if (change != null) {
+        return change;
+      }
+    }
+    return null;
   }
 
   private static void visitRange(

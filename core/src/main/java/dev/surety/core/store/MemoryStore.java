@@ -1,7 +1,9 @@
 package dev.surety.core.store;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +24,17 @@ public final class MemoryStore implements BaseStore {
   }
 
   @Override
-  public List<Entry> scan(byte[] from, byte[] to, int limit) {
-    return entries.subMap(from, to).entrySet().stream()
-        .limit(limit)
-        .map(entry -> new Entry(entry.getKey(), entry.getValue()))
-        .toList();
+  public List<Entry> scan(byte[] from, byte[] to, int limit, long maxBytes) {
+    List<Entry> found = new ArrayList<>();
+    long byteCount = 0;
+    for (Map.Entry<byte[], byte[]> entry : entries.subMap(from, to).entrySet()) {
+      if (found.size() >= limit || byteCount >= maxBytes) {
+        break;
+      }
+      found.add(new Entry(entry.getKey(), entry.getValue()));
+      byteCount += entry.getValue().length;
+    }
+    return found;
   }
 
   @Override

@@ -95,14 +95,17 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   }
 
   @Override
-  public List<Entry> scan(byte[] from, byte[] to, int limit) {
+  public List<Entry> scan(byte[] from, byte[] to, int limit, long maxBytes) {
+    long byteCount = 0;
     List<Entry> entries = new ArrayList<>();
     try (var upperBound = new Slice(to);
         ReadOptions options = new ReadOptions().setIterateUpperBound(upperBound);
         RocksIterator iterator = database.newIterator(getFamily(from), options)) {
       for (iterator.seek(from); iterator.isValid(); iterator.next()) {
-        entries.add(new Entry(iterator.key(), iterator.value()));
-        if (entries.size() >= limit) {
+        byte[] value = iterator.value();
+        entries.add(new Entry(iterator.key(), value));
+        byteCount += value.length;
+        if (entries.size() >= limit || byteCount >= maxBytes) {
           break;
         }
       }

@@ -41,6 +41,7 @@ class RocksStoreTest {
       assertThat(scanKeys(store, "R", "S", 10)).containsExactly("R1", "R2");
       assertThat(scanKeys(store, "o", "p", 10)).containsExactly("o1", "o3");
       assertThat(scanKeys(store, "o", "p", 1)).containsExactly("o1");
+      assertThat(store.scan(new byte[] {'R'}, new byte[] {'T'}, 10, /* maxBytes= */ 3)).hasSize(2);
     }
     assertThat(failures).isEmpty();
   }

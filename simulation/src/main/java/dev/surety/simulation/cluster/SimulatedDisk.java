@@ -39,8 +39,8 @@ final class SimulatedDisk implements BaseStore {
   }
 
   @Override
-  public List<Entry> scan(byte[] from, byte[] to, int limit) {
-    return contents.scan(from, to, limit);
+  public List<Entry> scan(byte[] from, byte[] to, int limit, long maxBytes) {
+    return contents.scan(from, to, limit, maxBytes);
   }
 
   @Override
