@@ -98,6 +98,7 @@ function removeEntry<Entry>(entries: Entry[], entry: Entry): void {
 /** Dates the expiry before its deadline, and logs a send and an abort `intervalMs` apart. */
 function stepClockBack(run: Run, intervalMs: number): void {
   run.records[10].committed_at = START_TIME;
+  Object.assign(run.tail[10], digestRecord(run.records[10]));
   const request = { kind: 'request', provider: lane.provider, key: 'key-2' } as const;
   run.history.provider.push(
     { ...request, method: 'send', timeMs: 0 },
