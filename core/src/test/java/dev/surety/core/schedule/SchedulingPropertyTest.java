@@ -22,7 +22,7 @@ import net.jqwik.api.ShrinkingMode;
 
 /** Random limits and faults. Every limit holds throughout, and every lane finishes afterwards. */
 class SchedulingPropertyTest {
-  private static final int NODE_COUNT = 4;
+  private static final int CLUSTER_SIZE = 4;
   private static final int TRY_COUNT = 60;
   private static final List<EvidenceKind> FAILURES =
       List.of(
@@ -37,7 +37,7 @@ class SchedulingPropertyTest {
     Random random = fixture.random;
     random.setSeed(seed);
     ProviderDefinition.Builder provider = drawProvider(random);
-    fixture.startCluster(NODE_COUNT, provider);
+    fixture.startCluster(CLUSTER_SIZE, provider);
     fixture.lanes.commitSeconds = nodeIndex -> random.nextDouble(0.001, 0.05);
     fixture.lanes.commitFailureProbability = 0.05;
     List<Lane> lanes = new ArrayList<>();
@@ -60,13 +60,13 @@ class SchedulingPropertyTest {
     var fixture = new SchedulingFixture();
     Random random = fixture.random;
     random.setSeed(seed);
-    fixture.startCluster(NODE_COUNT, drawProvider(random));
+    fixture.startCluster(CLUSTER_SIZE, drawProvider(random));
     fixture.lanes.commitSeconds = nodeIndex -> random.nextInt(50) == 0 ? 2 : 0.002;
     List<Lane> lanes = new ArrayList<>();
     for (int step = 0; step < 15; step++) {
       lanes.addAll(addLanes(fixture));
       injectClusterFault(fixture);
-      fixture.cluster.getNode(random.nextInt(NODE_COUNT)).setPaused(random.nextInt(4) == 0);
+      fixture.cluster.getNode(random.nextInt(CLUSTER_SIZE)).setPaused(random.nextInt(4) == 0);
       if (random.nextInt(3) == 0) {
         ProviderDefinition.Builder provider =
             drawProvider(random).setPaused(random.nextInt(5) == 0);
@@ -115,7 +115,7 @@ class SchedulingPropertyTest {
     Random random = fixture.random;
     List<Lane> lanes = new ArrayList<>();
     for (int count = random.nextInt(80); count > 0; count--) {
-      Lane lane = fixture.lanes.addLane(random.nextInt(NODE_COUNT), "s" + random.nextInt(30));
+      Lane lane = fixture.lanes.addLane(random.nextInt(CLUSTER_SIZE), "s" + random.nextInt(30));
       lane.account = random.nextInt(4) == 0 ? "" : "a" + random.nextInt(3);
       lane.target = "t" + random.nextInt(10);
       lane.remainingCount = random.nextInt(1, 4);
@@ -127,10 +127,10 @@ class SchedulingPropertyTest {
   private static void injectClusterFault(SchedulingFixture fixture) {
     Random random = fixture.random;
     switch (random.nextInt(6)) {
-      case 0 -> fixture.cluster.electLeader(random.nextInt(-1, NODE_COUNT));
-      case 1 -> fixture.cluster.electLeader(random.nextInt(NODE_COUNT));
+      case 0 -> fixture.cluster.electLeader(random.nextInt(-1, CLUSTER_SIZE));
+      case 1 -> fixture.cluster.electLeader(random.nextInt(CLUSTER_SIZE));
       case 2 ->
-          fixture.cluster.getNode(random.nextInt(NODE_COUNT)).setIsolated(random.nextBoolean());
+          fixture.cluster.getNode(random.nextInt(CLUSTER_SIZE)).setIsolated(random.nextBoolean());
       case 3 -> fixture.cluster.lossProbability = random.nextBoolean() ? 0.02 : 0;
       default -> {}
     }
@@ -138,7 +138,7 @@ class SchedulingPropertyTest {
 
   private static void assertAllLanesFinish(SchedulingFixture fixture, List<Lane> lanes) {
     fixture.cluster.lossProbability = 0;
-    for (int index = 0; index < NODE_COUNT; index++) {
+    for (int index = 0; index < CLUSTER_SIZE; index++) {
       fixture.cluster.getNode(index).setPaused(false);
       fixture.cluster.getNode(index).setIsolated(false);
     }
