@@ -5,9 +5,12 @@ import static dev.surety.core.PartitionFixture.createEvent;
 import static dev.surety.core.PartitionFixture.createObligation;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_ABSENT;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_APPLIED;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_MORE_PAGES;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_PREPARED;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_THROTTLED;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.surety.core.port.ProviderCall;
 import dev.surety.core.state.StreamKeys;
@@ -15,7 +18,7 @@ import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.Event;
-import dev.surety.protocol.GetStatisticsRequest;
+import dev.surety.protocol.Evidence;
 import dev.surety.protocol.ListObligationsRequest;
 import dev.surety.protocol.ObligationFilter;
 import dev.surety.protocol.ObligationPage;
@@ -23,6 +26,7 @@ import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.Outcome;
 import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.RecordEvidence;
 import dev.surety.protocol.ResolveDoubt;
 import dev.surety.protocol.WaitReason;
 import java.time.Duration;
@@ -170,6 +174,126 @@ class ObligationTest {
   }
 
   @Test
+  void expiresDuringAStalledCallOnlyWithProofAndThenRunsTheNextObligation() {
+    var fixture = new PartitionFixture(LOOKUP_ONLY);
+    fixture.processor =
+        event ->
+            List.of(
+                createObligation("t").setTtlMs(500).build(),
+                createObligation("t").setTtlMs(600).build(),
+                createObligation("t").build());
+    fixture.stallsCall = call -> call.id().offset() == 1 && isSend(call);
+    fixture.provider =
+        call ->
+            call.id().offset() != 1
+                ? EVIDENCE_KIND_APPLIED
+                : isSend(call) ? EVIDENCE_KIND_UNKNOWN : EVIDENCE_KIND_ABSENT;
+    fixture.append("s", createEvent("a", "t"));
+    fixture.processor = event -> List.of();
+    for (int index = 0; index < 10; index++) {
+      fixture.append("s", createEvent("traffic-" + index, "t"));
+      fixture.advanceTime(Duration.ofMillis(100));
+    }
+    assertThat(fixture.getObligation("s", 1).getOpen().getWithdrawalCause())
+        .isEqualTo(Cause.CAUSE_DEADLINE);
+    assertThat(getOutcome(fixture, 2).getCause()).isEqualTo(Cause.CAUSE_DEADLINE);
+
+    fixture.finishStalledCalls();
+    fixture.advanceTime(Duration.ofMillis(14_999));
+    assertThat(fixture.getObligation("s", 1).getInDoubt()).isTrue();
+    assertThat(listSentOffsets(fixture)).containsExactly(1L);
+    fixture.advanceTime(Duration.ofMillis(1));
+
+    assertThat(getOutcome(fixture, 1).getKind()).isEqualTo(OutcomeKind.OUTCOME_KIND_EXPIRED);
+    assertThat(getOutcome(fixture, 3).getKind()).isEqualTo(OutcomeKind.OUTCOME_KIND_FULFILLED);
+    assertThat(listSentOffsets(fixture)).containsExactly(1L, 3L);
+  }
+
+  @Test
+  void fulfilsLateIfAStalledCallSucceedsAfterTheDeadline() {
+    var fixture = new PartitionFixture(LOOKUP_ONLY);
+    fixture.processor = event -> List.of(createObligation("t").setTtlMs(500).build());
+    fixture.stallsCall = call -> true;
+    fixture.append("s", createEvent("a", "t"));
+    fixture.advanceTime(Duration.ofMillis(900));
+
+    fixture.finishStalledCalls();
+
+    assertThat(getOutcome(fixture, 1).getKind()).isEqualTo(OutcomeKind.OUTCOME_KIND_FULFILLED);
+    assertThat(getOutcome(fixture, 1).getLate()).isTrue();
+  }
+
+  @Test
+  void continuesAPrepareFromItsCursorWithoutALogEntryAndSendsWithItsHandle() {
+    var fixture = new PartitionFixture(KEYS_ONLY.toBuilder().setPrepare(true).build());
+    var replies =
+        new ArrayDeque<>(
+            List.of(
+                EVIDENCE_KIND_MORE_PAGES,
+                EVIDENCE_KIND_MORE_PAGES,
+                EVIDENCE_KIND_UNKNOWN,
+                EVIDENCE_KIND_PREPARED,
+                EVIDENCE_KIND_APPLIED));
+    var handles = new ArrayDeque<>(List.of("page-2", "page-3", "", "intent", ""));
+    List<Integer> entryCounts = new ArrayList<>();
+    fixture.provider =
+        call -> {
+          entryCounts.add(fixture.entryCount);
+          return replies.remove();
+        };
+    fixture.replyHandle = call -> handles.remove();
+
+    fixture.append("s", createEvent("a", "t"));
+    fixture.advanceTime(Duration.ofSeconds(1));
+
+    assertThat(fixture.calls)
+        .extracting(ProviderCall::kind, ProviderCall::pageCursor, ProviderCall::handle)
+        .containsExactly(
+            tuple(CallKind.CALL_KIND_PREPARE, "", ""),
+            tuple(CallKind.CALL_KIND_PREPARE, "page-2", ""),
+            tuple(CallKind.CALL_KIND_PREPARE, "page-3", ""),
+            tuple(CallKind.CALL_KIND_PREPARE, "page-3", ""),
+            tuple(CallKind.CALL_KIND_SEND, "", "intent"));
+    assertThat(entryCounts.get(2)).isEqualTo(entryCounts.getFirst());
+    assertThat(getOutcome(fixture, 1).getKind()).isEqualTo(OutcomeKind.OUTCOME_KIND_FULFILLED);
+  }
+
+  @Test
+  void notesProofThatContradictsAnOperatorAndRefusesTheResubmission() {
+    var fixture = new PartitionFixture(LOOKUP_ONLY);
+    fixture.provider = call -> isSend(call) ? EVIDENCE_KIND_UNKNOWN : EVIDENCE_KIND_APPLIED;
+    fixture.stallsCall = call -> !isSend(call);
+    fixture.append("s", createEvent("a", "t"));
+    fixture.advanceTime(Duration.ofSeconds(7));
+    var declined =
+        Outcome.newBuilder()
+            .setKind(OutcomeKind.OUTCOME_KIND_FAILED)
+            .setCause(Cause.CAUSE_DECLINED);
+    fixture.operate(
+        "s",
+        OperatorRequest.newBuilder()
+            .setResolve(ResolveDoubt.newBuilder().setOffset(1).setOutcome(declined)));
+
+    fixture.finishStalledCalls();
+    var repeat =
+        RecordEvidence.newBuilder()
+            .setOffset(1)
+            .setEvidence(Evidence.newBuilder().setKind(EVIDENCE_KIND_APPLIED));
+    fixture.send(PartitionRequest.newBuilder().setStream("s").setLateEvidence(repeat));
+
+    assertThat(getOutcome(fixture, 1).getCause()).isEqualTo(Cause.CAUSE_DECLINED);
+    assertThat(fixture.getObligation("s", 1).getNotesList())
+        .extracting(note -> note.getObligationNote().getFinding().getKind())
+        .containsExactly(OutcomeKind.OUTCOME_KIND_FULFILLED);
+    assertThat(
+            fixture
+                .operate("s", OperatorRequest.newBuilder().setResubmitOffset(1))
+                .getError()
+                .getMessage())
+        .contains("took effect");
+  }
+
+  @Test
   void handsAnUnprovableDoubtToAnOperator() {
     var fixture = new PartitionFixture(KEYS_ONLY);
     fixture.provider = call -> EVIDENCE_KIND_UNKNOWN;
@@ -252,12 +376,7 @@ class ObligationTest {
             .mapToObj(index -> createEvent("e" + index, "t"))
             .toArray(Event[]::new));
     fixture.restart();
-    return fixture
-        .send(
-            PartitionRequest.newBuilder()
-                .setGetStatistics(GetStatisticsRequest.getDefaultInstance()))
-        .getStatistics()
-        .getRecoveryReadCount();
+    return fixture.getStatistics().getRecoveryReadCount();
   }
 
   private static int countObligations(PartitionFixture fixture, ObligationFilter filter) {
@@ -278,6 +397,13 @@ class ObligationTest {
 
   private static List<String> listTargets(PartitionFixture fixture) {
     return fixture.calls.stream().map(call -> call.obligation().getRequest().getTarget()).toList();
+  }
+
+  private static List<Long> listSentOffsets(PartitionFixture fixture) {
+    return fixture.calls.stream()
+        .filter(ObligationTest::isSend)
+        .map(call -> call.id().offset())
+        .toList();
   }
 
   private static boolean isSend(ProviderCall call) {

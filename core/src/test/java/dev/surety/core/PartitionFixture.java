@@ -23,11 +23,13 @@ import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.GetObligationRequest;
+import dev.surety.protocol.GetStatisticsRequest;
 import dev.surety.protocol.ObligationRequest;
 import dev.surety.protocol.ObligationView;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.PartitionStatistics;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.Sender;
@@ -38,16 +40,21 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** One partition that leads alone, with a virtual clock, one worker and a scripted provider. */
 final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGateway, WorkerLink {
   static final String PROVIDER = "payments";
   static final Contract KEYS_ONLY = Contract.newBuilder().setKeyRetentionMs(60_000).build();
+
+  record QueuedRequest(PermitRequest request, Consumer<Permit> onGrant) {}
 
   final List<ProviderCall> calls = new ArrayList<>();
   final List<Delivery> deliveries = new ArrayList<>();
@@ -57,6 +64,15 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
   Function<Event, List<ObligationRequest>> processor =
       event -> List.of(createObligation(event.getType()).build());
 
+  /** The handle or page cursor of the provider's reply. */
+  Function<ProviderCall, String> replyHandle = call -> "";
+
+  /** Selects the calls that get no reply before {@link #finishStalledCalls}. */
+  Predicate<ProviderCall> stallsCall = call -> false;
+
+  /** The permit requests that wait for {@link #grantPermits}. */
+  final Map<Ticket, QueuedRequest> queuedRequests = new LinkedHashMap<>();
+
   boolean permitsAvailable = true;
   boolean workerResponds = true;
   int entryCount;
@@ -64,6 +80,7 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
 
   private final MemoryStore store = new MemoryStore();
   private final Deque<Runnable> tasks = new ArrayDeque<>();
+  private final List<Runnable> stalledReplies = new ArrayList<>();
   private final PartitionSettings settings;
   private ClusterConfiguration configuration;
   private long nowNs;
@@ -112,6 +129,8 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
       partition.flushChanges();
     }
     tasks.clear();
+    stalledReplies.clear();
+    queuedRequests.clear();
     term++;
     var ports =
         new PartitionPorts(
@@ -138,6 +157,28 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
       nowNs = Math.min(endNs, runUntilIdle());
     }
     runUntilIdle();
+  }
+
+  void finishStalledCalls() {
+    tasks.addAll(stalledReplies);
+    stalledReplies.clear();
+    runUntilIdle();
+  }
+
+  /** Grants every queued request, and every later one at once. */
+  void grantPermits() {
+    permitsAvailable = true;
+    queuedRequests
+        .values()
+        .forEach(queued -> tasks.add(() -> queued.onGrant().accept(tryAcquire(queued.request()))));
+    queuedRequests.clear();
+    runUntilIdle();
+  }
+
+  PartitionStatistics getStatistics() {
+    return send(PartitionRequest.newBuilder()
+            .setGetStatistics(GetStatisticsRequest.getDefaultInstance()))
+        .getStatistics();
   }
 
   PartitionResponse send(PartitionRequest.Builder request) {
@@ -180,7 +221,14 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
 
   private void startCall(ProviderCall call, Consumer<Evidence> onEvidence) {
     calls.add(call);
-    tasks.add(() -> onEvidence.accept(Evidence.newBuilder().setKind(provider.apply(call)).build()));
+    Runnable reply =
+        () ->
+            onEvidence.accept(
+                Evidence.newBuilder()
+                    .setKind(provider.apply(call))
+                    .setHandle(replyHandle.apply(call))
+                    .build());
+    (stallsCall.test(call) ? stalledReplies : tasks).add(reply);
   }
 
   @Override
@@ -222,15 +270,20 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
 
   @Override
   public Ticket enqueue(PermitRequest request, Consumer<Permit> onGrant) {
-    return new Ticket() {
-      @Override
-      public void cancel() {}
+    Ticket ticket =
+        new Ticket() {
+          @Override
+          public void cancel() {
+            queuedRequests.remove(this);
+          }
 
-      @Override
-      public WaitReason getWaitReason() {
-        return WaitReason.WAIT_REASON_RATE_LIMIT;
-      }
-    };
+          @Override
+          public WaitReason getWaitReason() {
+            return WaitReason.WAIT_REASON_RATE_LIMIT;
+          }
+        };
+    queuedRequests.put(ticket, new QueuedRequest(request, onGrant));
+    return ticket;
   }
 
   @Override

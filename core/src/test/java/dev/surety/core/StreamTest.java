@@ -100,6 +100,20 @@ class StreamTest {
   }
 
   @Test
+  void countsNoParkedHostAfterTheLastEventOfAStreamIsSkipped() {
+    fixture.processor = event -> List.of(createObligation("t").setProvider("unknown").build());
+    fixture.append("s", createEvent("a", "t"));
+    fixture.advanceTime(Duration.ofMinutes(1));
+    assertThat(fixture.getStatistics().getParkedHostCount()).isEqualTo(1);
+
+    var parked = ParkedEvent.newBuilder().setProcessorId("main").setEventOffset(0);
+    fixture.operate("s", OperatorRequest.newBuilder().setSkip(parked));
+
+    assertThat(fixture.getStatistics().getParkedHostCount()).isZero();
+    assertThat(fixture.getStatistics().getBehindHostCount()).isZero();
+  }
+
+  @Test
   void blamesAnEventOnlyIfItsWorkerWasLostAfterStartingIt() {
     fixture.workerResponds = false;
     fixture.append("s", createEvent("a", "t"));

@@ -91,6 +91,14 @@ public final class Dispatcher {
     markedStreams.add(stream);
   }
 
+  /** Forgets a parked host that a skip has left with no event, which no mark would reach. */
+  public void reviewParkedHost(String stream, String processorId) {
+    Host host = hosts.get(new Host.Id(stream, processorId));
+    if (host != null) {
+      unparkHost(host);
+    }
+  }
+
   public void addWorker(WorkerLink worker) {
     for (ProcessorDefinition processor : worker.getHello().getProcessorsList()) {
       ProcessorQueue queue = getQueue(processor.getId());

@@ -14,12 +14,21 @@ public record LeaderContext(
     WakeQueue wakes,
     PartitionPorts ports,
     PartitionSettings settings) {
+  private static final int HORIZON_RESCAN_COUNT = 3;
+
   public long getWallMs() {
     return ports.clock().getWallMs();
   }
 
   public long getMonotonicNs() {
     return ports.clock().getMonotonicNs();
+  }
+
+  /**
+   * Whether several rescans precede {@code timeMs}, so that work due then need not be in memory.
+   */
+  public boolean isBeyondHorizon(long timeMs) {
+    return timeMs - HORIZON_RESCAN_COUNT * settings.rescanInterval().toMillis() > getWallMs();
   }
 
   public WakeQueue.Wake scheduleAfter(long delayMs, Runnable action) {

@@ -17,6 +17,7 @@ import dev.surety.protocol.FailureView;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.ListFailuresRequest;
 import dev.surety.protocol.OffsetValue;
+import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.PartitionStatistics;
@@ -67,7 +68,7 @@ public final class RequestHandler {
       case OPERATOR ->
           submitCommand(
               command.setOperator(request.getOperator()),
-              offsets -> describeSubject(new StreamKeys(request.getStream()), offsets),
+              offsets -> finishOperatorRequest(request.getStream(), request.getOperator(), offsets),
               onResponse);
       case LATE_EVIDENCE ->
           submitCommand(
@@ -139,7 +140,12 @@ public final class RequestHandler {
   }
 
   /** Describes the obligation that an operator acted on, or else the stream. */
-  private PartitionResponse describeSubject(StreamKeys keys, List<Long> offsets) {
+  private PartitionResponse finishOperatorRequest(
+      String stream, OperatorRequest request, List<Long> offsets) {
+    if (request.hasSkip()) {
+      dispatcher.reviewParkedHost(stream, request.getSkip().getProcessorId());
+    }
+    var keys = new StreamKeys(stream);
     return offsets.isEmpty()
         ? getStream(keys, "")
         : obligations.getObligation(keys, offsets.getFirst());

@@ -14,12 +14,11 @@ import java.util.TreeSet;
  * the next few rescans, which bring in the later ones.
  */
 final class DeadlineQueue {
-  private static final int HORIZON_RESCAN_COUNT = 3;
 
   private record Deadline(long timeMs, long offset, String stream) {}
 
   private final LeaderContext context;
-  private final long horizonMs;
+
   private final NavigableSet<Deadline> deadlines =
       new TreeSet<>(
           Comparator.comparingLong(Deadline::timeMs)
@@ -28,13 +27,12 @@ final class DeadlineQueue {
 
   DeadlineQueue(LeaderContext context) {
     this.context = context;
-    horizonMs = HORIZON_RESCAN_COUNT * context.settings().rescanInterval().toMillis();
   }
 
   void addDeadline(String stream, long offset, OpenObligation obligation) {
     if (obligation.hasExpiresAtMs()
         && !EffectRules.isWithdrawn(obligation)
-        && obligation.getExpiresAtMs() - horizonMs <= context.getWallMs()) {
+        && !context.isBeyondHorizon(obligation.getExpiresAtMs())) {
       deadlines.add(new Deadline(obligation.getExpiresAtMs(), offset, stream));
     }
   }

@@ -1,5 +1,7 @@
 package dev.surety.core.reconcile;
 
+import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.ProviderStatistics;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -13,9 +15,19 @@ final class LaneTable {
   /** Further lanes stay in the open-obligation index until a rescan has room for them. */
   private static final int MAX_LANE_COUNT_PER_PROVIDER = 200_000;
 
+  /** Room above that limit for small streams, so that a large one cannot exclude them. */
+  private static final int RESERVED_LANE_COUNT = 50_000;
+
+  private static final int MAX_SMALL_STREAM_OPEN_COUNT = 1_000;
+
+  private final PartitionState state;
   private final Map<Lane.Id, Lane> lanes = new LinkedHashMap<>();
   private final Map<String, ProviderLanes> groups = new HashMap<>();
   private final Deque<Lane> markedLanes = new ArrayDeque<>();
+
+  LaneTable(PartitionState state) {
+    this.state = state;
+  }
 
   @Nullable Lane findLane(String stream, String provider, String target) {
     return lanes.get(new Lane.Id(stream, provider, target));
@@ -26,7 +38,7 @@ final class LaneTable {
     ProviderLanes group = groups.computeIfAbsent(provider, ProviderLanes::new);
     var id = new Lane.Id(stream, group.provider, target);
     Lane lane = lanes.get(id);
-    if (lane == null && group.laneCount < MAX_LANE_COUNT_PER_PROVIDER) {
+    if (lane == null && hasRoom(group, stream)) {
       lane = new Lane(id, group);
       lanes.put(id, lane);
       group.laneCount++;
@@ -84,5 +96,12 @@ final class LaneTable {
     lanes.values().forEach(Lane::cancelPermitWait);
     lanes.clear();
     markedLanes.clear();
+  }
+
+  private boolean hasRoom(ProviderLanes group, String stream) {
+    return group.laneCount < MAX_LANE_COUNT_PER_PROVIDER
+        || (group.laneCount < MAX_LANE_COUNT_PER_PROVIDER + RESERVED_LANE_COUNT
+            && state.getHead(new StreamKeys(stream)).getOpenObligationCount()
+                <= MAX_SMALL_STREAM_OPEN_COUNT);
   }
 }

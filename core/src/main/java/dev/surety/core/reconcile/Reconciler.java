@@ -36,7 +36,7 @@ public final class Reconciler {
 
   private final LeaderContext context;
   private final PartitionState state;
-  private final LaneTable lanes = new LaneTable();
+  private final LaneTable lanes;
   private final CallRunner calls;
   private final StepPlanner planner;
   private final DeadlineQueue deadlines;
@@ -45,6 +45,7 @@ public final class Reconciler {
   public Reconciler(LeaderContext context) {
     this.context = context;
     state = context.state();
+    lanes = new LaneTable(state);
     calls = new CallRunner(context, lanes);
     planner = new StepPlanner(context);
     deadlines = new DeadlineQueue(context);
@@ -59,7 +60,7 @@ public final class Reconciler {
 
   public void markObligation(String stream, long offset, OpenObligation obligation) {
     deadlines.addDeadline(stream, offset, obligation);
-    if (!obligation.hasPreviousOffset()) {
+    if (!obligation.hasPreviousOffset() && !isScheduledBeyondHorizon(obligation)) {
       Lane lane = lanes.trackLane(stream, obligation.getProvider(), obligation.getTarget());
       if (lane == null) {
         scanner.requestEarlyPass();
@@ -203,6 +204,10 @@ public final class Reconciler {
     }
     long offset = ends.getHeadOffset();
     OpenObligation obligation = state.getOpenObligation(keys, offset);
+    if (isScheduledBeyondHorizon(obligation)) {
+      lanes.removeLane(lane);
+      return false;
+    }
     lane.setInDoubt(EffectRules.mayHaveEffect(obligation) && !obligation.getAccepted());
     Decision decision = planner.decideStep(lane, offset, obligation);
     if (decision.review() != null) {
@@ -221,6 +226,13 @@ public final class Reconciler {
       startCall(lane, offset, obligation, decision, permit);
     }
     return usesGrant;
+  }
+
+  /** Such a lane is left to a later rescan, so that it takes no room from lanes that are due. */
+  private boolean isScheduledBeyondHorizon(OpenObligation head) {
+    return head.getNotBeforeMs() != 0
+        && context.isBeyondHorizon(head.getNotBeforeMs())
+        && !EffectRules.mayHaveEffect(head);
   }
 
   private void wakeLane(Lane lane) {

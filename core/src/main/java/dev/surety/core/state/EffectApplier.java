@@ -14,6 +14,7 @@ import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.RecordEvidence;
 import dev.surety.protocol.ReviewObligation;
 import dev.surety.protocol.StartAttempt;
+import dev.surety.protocol.StreamRecord;
 import java.util.List;
 
 /** Applies the reconciler's commands, each only if the effect rules still call for it. */
@@ -91,13 +92,14 @@ final class EffectApplier {
     return CommandResult.APPLIED;
   }
 
-  /** A proof that arrives after outcome_unknown is kept, once, for the person who deals with it. */
+  /** Proof of an effect that the stream does not show yet is noted, which bars a resubmission. */
   private static CommandResult applyEvidenceAfterOutcome(
       StreamWriter stream, long offset, Evidence evidence) {
+    StreamRecord record = stream.state.findRecord(stream.keys, offset);
     if (evidence.getKind() != EvidenceKind.EVIDENCE_KIND_APPLIED
-        || !ObligationWriter.needsPerson(stream, offset)
-        || stream.state.getRecord(stream.keys, offset).getObligationRecorded().getNoteOffsetsCount()
-            > 0) {
+        || record == null
+        || !record.hasObligationRecorded()
+        || ObligationWriter.isKnownToBeFulfilled(stream, record.getObligationRecorded())) {
       return CommandResult.STALE;
     }
     ObligationWriter.appendNote(stream, offset, EvidenceRules.createFulfilment(evidence, true));

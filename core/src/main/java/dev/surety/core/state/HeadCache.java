@@ -27,7 +27,7 @@ final class HeadCache {
   }
 
   private static long estimateBytes(String stream, StreamHead head) {
-    long bytes = OBJECT_OVERHEAD_BYTES + stream.length();
+    long bytes = OBJECT_OVERHEAD_BYTES + (long) stream.length();
     for (int index = 0; index < head.getCheckpointsCount(); index++) {
       Checkpoint checkpoint = head.getCheckpoints(index);
       bytes +=

@@ -12,6 +12,7 @@ import dev.surety.protocol.ObligationSettled;
 import dev.surety.protocol.OffsetValue;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.Outcome;
+import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.ProviderCounts;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.StreamRecord;
@@ -134,6 +135,16 @@ final class ObligationWriter {
       ProviderCounts.Builder counts = stream.state.editCounts(provider);
       counts.setOutcomeUnknownCount(counts.getOutcomeUnknownCount() - 1);
     }
+  }
+
+  /** Whether the outcome of a settled obligation, or a later note, says that it took effect. */
+  static boolean isKnownToBeFulfilled(StreamWriter stream, ObligationRecorded recorded) {
+    StreamRecord settled = stream.state.getRecord(stream.keys, recorded.getSettledOffset());
+    return settled.getObligationSettled().getOutcome().getKind()
+            == OutcomeKind.OUTCOME_KIND_FULFILLED
+        || recorded.getNoteOffsetsList().stream()
+            .map(offset -> stream.state.getRecord(stream.keys, offset).getObligationNote())
+            .anyMatch(note -> note.getFinding().getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED);
   }
 
   /** Appends what was learned about a settled obligation. Its outcome stays as it is. */

@@ -95,7 +95,7 @@ final class OperatorApplier {
       return rejectAsConflict(
           "The obligation was already resubmitted, at offset " + original.getResubmittedAsOffset());
     }
-    if (isKnownToBeFulfilled(original)) {
+    if (ObligationWriter.isKnownToBeFulfilled(stream, original)) {
       return rejectAsConflict("The obligation took effect, so resubmitting it would duplicate it");
     }
     if (!ObligationWriter.isProviderAvailable(stream, original.getRequest().getProvider())) {
@@ -156,20 +156,9 @@ final class OperatorApplier {
     return false;
   }
 
-  private boolean isKnownToBeFulfilled(ObligationRecorded recorded) {
-    Outcome outcome = getRecord(recorded.getSettledOffset()).getObligationSettled().getOutcome();
-    return isFulfilment(outcome)
-        || recorded.getNoteOffsetsList().stream()
-            .anyMatch(offset -> isFulfilment(getRecord(offset).getObligationNote().getFinding()));
-  }
-
-  private static boolean isFulfilment(Outcome outcome) {
-    return outcome.getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED;
-  }
-
   private static boolean isWellFormed(Outcome outcome) {
     return switch (outcome.getCause()) {
-      case CAUSE_NONE -> isFulfilment(outcome);
+      case CAUSE_NONE -> outcome.getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED;
       case CAUSE_DEADLINE, CAUSE_CANCELLED, CAUSE_SUPERSEDED ->
           outcome.getKind() == OutcomeKind.OUTCOME_KIND_EXPIRED;
       case CAUSE_INVALID, CAUSE_DECLINED, CAUSE_OUTCOME_UNKNOWN ->
@@ -183,12 +172,8 @@ final class OperatorApplier {
     return record != null && record.hasObligationRecorded();
   }
 
-  private StreamRecord getRecord(long offset) {
-    return stream.state.getRecord(stream.keys, offset);
-  }
-
   private ObligationRecorded getRecorded(long offset) {
-    return getRecord(offset).getObligationRecorded();
+    return stream.state.getRecord(stream.keys, offset).getObligationRecorded();
   }
 
   private OperatorAction.Builder createAction(String action) {

@@ -136,7 +136,7 @@ components:
               failure: {$ref: "#/components/schemas/Failure"}
     Note:
       type: object
-      description: What was learned after an outcome_unknown
+      description: What was learned after the outcome
       required: [time, outcome]
       properties:
         time: {$ref: "#/components/schemas/Time"}
