@@ -39,6 +39,16 @@ class HarnessIT {
     assertThat(report.required("waiting_obligation_count").asLong()).isGreaterThanOrEqualTo(1000);
   }
 
+  @Test
+  void latencyRunsOverTls() throws IOException {
+    JsonNode report =
+        runCommand("bench", "latency", "--tls", "--streams=200", "--rate=50", "--seconds=5");
+
+    assertThat(Files.readString(directory.resolve("output.log"))).contains("at https://");
+    assertThat(report.required("violations").asLong()).isZero();
+    assertThat(report.at("/checked/acknowledged_event_count").asLong()).isGreaterThanOrEqualTo(250);
+  }
+
   private JsonNode runCommand(String subcommand, String... arguments) throws IOException {
     Path reportFile = directory.resolve("report.json");
     var spec = new ProcessSpec(subcommand).addArguments(List.of(arguments));

@@ -36,6 +36,11 @@ final class BenchOptions {
   int workerCount = 2;
 
   @Option(
+      names = "--tls",
+      description = "Use TLS between the load generator, the workers and the nodes.")
+  boolean tls;
+
+  @Option(
       names = "--cluster-cores",
       paramLabel = "LIST",
       description =
@@ -112,6 +117,12 @@ final class BenchOptions {
   @Nullable Path tokenFile;
 
   @Option(
+      names = "--ca-file",
+      paramLabel = "FILE",
+      description = "The authority of the existing cluster's certificates.")
+  @Nullable Path caFile;
+
+  @Option(
       names = "--mocks",
       paramLabel = "URL",
       description = "The `surety mock-providers` that the existing cluster calls, on this machine.")
@@ -162,6 +173,10 @@ final class BenchOptions {
     requirePositive("--rate", eventsPerSecond);
     requirePositive("--streams", streamCount);
     requirePositive("--history-events", historyEventCount);
+    if (tls && usesExistingCluster()) {
+      throw new IllegalArgumentException(
+          "--tls applies to a fresh cluster. For an existing one, use https URLs and --ca-file");
+    }
     if ((clusterCores == null) != (loadCores == null)) {
       throw new IllegalArgumentException("--cluster-cores and --load-cores go together");
     }

@@ -92,7 +92,13 @@ final class BenchRunner {
     var cluster =
         new LocalCluster(
             new ClusterOptions(
-                directory.getPath(), ports, options.nodeCount, options.workerCount, null, null));
+                directory.getPath(),
+                ports,
+                options.nodeCount,
+                options.workerCount,
+                null,
+                null,
+                options.tls));
     directory.setCluster(cluster);
     configureCluster.accept(cluster);
     cores.pinCluster(cluster);
@@ -136,7 +142,8 @@ final class BenchRunner {
       }
       List<URI> nodeUrls =
           manifest.path("nodes").findValuesAsText("url").stream().map(URI::create).toList();
-      return createEndpoints(nodeUrls, manifest.path("token").asText(), mockUrl);
+      Path caFile = manifest.has("ca_file") ? Path.of(manifest.path("ca_file").asText()) : null;
+      return createEndpoints(nodeUrls, manifest.path("token").asText(), caFile, mockUrl);
     }
     if (options.nodeUrls == null
         || options.tokenFile == null
@@ -144,20 +151,21 @@ final class BenchRunner {
       throw new IllegalArgumentException("--url needs a --token-file that exists");
     }
     String token = Files.readString(options.tokenFile).strip().lines().findFirst().orElse("");
-    return createEndpoints(options.nodeUrls, token, options.mockUrl);
+    return createEndpoints(options.nodeUrls, token, options.caFile, options.mockUrl);
   }
 
   private static Endpoints createEndpoints(
-      List<URI> nodeUrls, String token, @Nullable URI mockUrl) {
+      List<URI> nodeUrls, String token, @Nullable Path caFile, @Nullable URI mockUrl) {
     if (mockUrl == null) {
       throw new IllegalArgumentException(
           "--mocks is required: the URL of the `surety mock-providers` that the cluster calls");
     }
     for (URI nodeUrl : nodeUrls) {
-      if (!"http".equals(nodeUrl.getScheme()) || nodeUrl.getPort() < 0) {
-        throw new IllegalArgumentException("--url: expected http://HOST:PORT, actual " + nodeUrl);
+      if (!nodeUrl.toString().matches("https?://.*") || nodeUrl.getPort() < 0) {
+        throw new IllegalArgumentException(
+            "--url: expected http://HOST:PORT or https://HOST:PORT, actual " + nodeUrl);
       }
     }
-    return new Endpoints(new ClusterClient(nodeUrls, token), new MockProviders(mockUrl));
+    return new Endpoints(new ClusterClient(nodeUrls, token, caFile), new MockProviders(mockUrl));
   }
 }

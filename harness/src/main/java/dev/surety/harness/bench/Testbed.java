@@ -205,8 +205,7 @@ public final class Testbed implements AutoCloseable {
     options.backlogProviders().forEach(provider -> setPaused(provider, true));
     Verdict verdict;
     try {
-      verdict =
-          Checker.check(client.getNodeUrls(), client.getToken(), sendLog, providers, scopedOptions);
+      verdict = Checker.check(client, sendLog, providers, scopedOptions);
     } finally {
       options.backlogProviders().forEach(provider -> setPaused(provider, false));
     }

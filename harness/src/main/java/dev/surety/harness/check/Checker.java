@@ -10,7 +10,6 @@ import dev.surety.harness.provider.MockStatus;
 import dev.surety.harness.provider.ProviderLogEntry;
 import dev.surety.harness.provider.ProviderLogEntry.Result;
 import java.io.IOException;
-import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -50,9 +49,9 @@ public final class Checker {
    * have every event of those streams, and the mocks must have served no other stream.
    */
   public static Verdict check(
-      List<URI> nodeUrls, String token, SendLog sendLog, MockProviders mocks, CheckOptions options)
+      ClusterClient client, SendLog sendLog, MockProviders mocks, CheckOptions options)
       throws IOException {
-    return check(new ClusterClient(nodeUrls, token), sendLog, mocks, options, new Findings());
+    return check(client, sendLog, mocks, options, new Findings());
   }
 
   /** Adds to the findings of checks that ran during the load. */

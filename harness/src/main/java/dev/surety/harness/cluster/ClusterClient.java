@@ -4,15 +4,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.net.URLEncoder;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 
 /** A blocking client of the public HTTP API, for control requests. Thread-safe. */
 public final class ClusterClient {
@@ -27,11 +36,27 @@ public final class ClusterClient {
 
   private final List<URI> nodeUrls;
   private final String token;
+  private final @Nullable JdkSslContext tlsContext;
+  // HttpsURLConnection reuses a connection only for the same factory instance.
+  private final @Nullable SSLSocketFactory socketFactory;
   private final AtomicInteger nextNodeIndex = new AtomicInteger();
 
   public ClusterClient(List<URI> nodeUrls, String token) {
+    this(nodeUrls, token, null);
+  }
+
+  /** {@code caFile} has the authority of {@code https} nodes; null uses the JDK's trust store. */
+  public ClusterClient(List<URI> nodeUrls, String token, @Nullable Path caFile) {
     this.nodeUrls = List.copyOf(nodeUrls);
     this.token = token;
+    tlsContext =
+        nodeUrls.stream().anyMatch(ClusterClient::usesTls) ? createTlsContext(caFile) : null;
+    socketFactory = tlsContext == null ? null : tlsContext.context().getSocketFactory();
+  }
+
+  /** Returns the context for connections to {@code nodeUrl}, or null if they are plaintext. */
+  public @Nullable SslContext findTlsContext(URI nodeUrl) {
+    return usesTls(nodeUrl) ? tlsContext : null;
   }
 
   public List<URI> getNodeUrls() {
@@ -79,6 +104,9 @@ public final class ClusterClient {
       throws IOException {
     var connection =
         (HttpURLConnection) nodeUrl.resolve(path).toURL().openConnection(Proxy.NO_PROXY);
+    if (connection instanceof HttpsURLConnection secureConnection) {
+      secureConnection.setSSLSocketFactory(socketFactory);
+    }
     connection.setConnectTimeout((int) timeout.toMillis());
     connection.setReadTimeout((int) timeout.toMillis());
     connection.setRequestMethod(method);
@@ -93,6 +121,21 @@ public final class ClusterClient {
     try (InputStream input =
         status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
       return new Reply(status, input == null ? new byte[0] : input.readAllBytes());
+    }
+  }
+
+  private static boolean usesTls(URI nodeUrl) {
+    return "https".equals(nodeUrl.getScheme());
+  }
+
+  private static JdkSslContext createTlsContext(@Nullable Path caFile) {
+    SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
+    try {
+      return (JdkSslContext)
+          (caFile == null ? builder : builder.trustManager(caFile.toFile())).build();
+    } catch (SSLException | IllegalArgumentException e) {
+      throw new ClusterException(
+          "--ca-file: cannot read PEM certificates from " + caFile + ": " + e, e);
     }
   }
 

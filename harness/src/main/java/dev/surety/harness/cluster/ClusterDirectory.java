@@ -31,6 +31,10 @@ final class ClusterDirectory implements AutoCloseable {
     return root.resolve("token");
   }
 
+  Path getTlsDirectory() {
+    return root.resolve("tls");
+  }
+
   Path getManifestFile() {
     return root.resolve("cluster.json");
   }

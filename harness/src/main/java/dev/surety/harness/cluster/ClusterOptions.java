@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param configFile the provider configuration; null starts the mock providers
  * @param processorsJar the workers' processors; null uses the examples
+ * @param tls whether the nodes serve HTTPS and use mutual TLS
  */
 public record ClusterOptions(
     Path directory,
@@ -15,7 +16,8 @@ public record ClusterOptions(
     int nodeCount,
     int workerCount,
     @Nullable Path configFile,
-    @Nullable Path processorsJar) {
+    @Nullable Path processorsJar,
+    boolean tls) {
 
   public ClusterOptions {
     if (nodeCount < 1 || nodeCount > PortRange.MAX_NODE_COUNT) {
@@ -26,6 +28,17 @@ public record ClusterOptions(
       throw new ClusterException("--workers: expected 0 to 100, actual " + workerCount);
     }
     directory = directory.toAbsolutePath().normalize();
+  }
+
+  /** A cluster without TLS. */
+  public ClusterOptions(
+      Path directory,
+      PortRange ports,
+      int nodeCount,
+      int workerCount,
+      @Nullable Path configFile,
+      @Nullable Path processorsJar) {
+    this(directory, ports, nodeCount, workerCount, configFile, processorsJar, false);
   }
 
   /** Three nodes and two workers with the example processors. */

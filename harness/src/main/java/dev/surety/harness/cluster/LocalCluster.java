@@ -47,7 +47,10 @@ public final class LocalCluster implements AutoCloseable {
     try {
       directory = new ClusterDirectory(options.directory());
       directory.requireNodeCount(options.nodeCount());
-      client = new ClusterClient(nodeUrls, directory.loadToken());
+      if (options.tls()) {
+        createCertificates();
+      }
+      client = new ClusterClient(nodeUrls, directory.loadToken(), getCaFile());
     } catch (IOException e) {
       throw new ClusterException("Cannot use the directory " + options.directory() + ": " + e, e);
     }
@@ -61,10 +64,11 @@ public final class LocalCluster implements AutoCloseable {
 
   /**
    * On a small machine, limits every JVM to the C1 compiler. C2 in six JVMs at once would take most
-   * of two cores for the first minute; see journal/benchmark-method.md.
+   * of two cores for the first minute; see journal/benchmark-method.md. TLS needs the AES
+   * intrinsics of C2.
    */
   public void limitCompilersOnFewCores() {
-    if (Runtime.getRuntime().availableProcessors() < MIN_CORE_COUNT_FOR_C2) {
+    if (!options.tls() && Runtime.getRuntime().availableProcessors() < MIN_CORE_COUNT_FOR_C2) {
       String userOptions = System.getenv().getOrDefault("SURETY_JAVA_OPTS", "");
       String javaOptions = ("-XX:TieredStopAtLevel=1 " + userOptions).strip();
       getProcesses().forEach(it -> it.getSpec().setEnvironment("SURETY_JAVA_OPTS", javaOptions));
@@ -123,6 +127,11 @@ public final class LocalCluster implements AutoCloseable {
     return directory.getTokenFile();
   }
 
+  /** Returns the certificate of the nodes' authority, or null without TLS. */
+  public @Nullable Path getCaFile() {
+    return options.tls() ? directory.getTlsDirectory().resolve("ca.pem") : null;
+  }
+
   public ClusterClient getClient() {
     return client;
   }
@@ -149,7 +158,8 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public URI getNodeUrl(int nodeIndex) {
-    return URI.create("http://" + formatAddress(options.ports().getHttpPort(nodeIndex)));
+    String scheme = options.tls() ? "https://" : "http://";
+    return URI.create(scheme + formatAddress(options.ports().getHttpPort(nodeIndex)));
   }
 
   public Path getDataDirectory(int nodeIndex) {
@@ -184,6 +194,10 @@ public final class LocalCluster implements AutoCloseable {
                 "--nodes", client.getNodeUrls().stream().map(URI::toString).collect(joining(",")))
             .setOption("--token-file", directory.getTokenFile())
             .setOption("--processors", jar.toAbsolutePath());
+    Path caFile = getCaFile();
+    if (caFile != null) {
+      spec.setOption("--ca-file", caFile);
+    }
     ManagedProcess worker = createProcess("worker-" + (workers.size() + 1), spec);
     workers.add(worker);
     return worker;
@@ -246,7 +260,19 @@ public final class LocalCluster implements AutoCloseable {
     spec.setOption(
         "--config",
         configFile == null ? directory.getMockConfigFile() : configFile.toAbsolutePath());
+    if (options.tls()) {
+      spec.setOption("--tls", directory.getTlsDirectory());
+    }
     return createProcess(getNodeId(index), spec);
+  }
+
+  private void createCertificates() {
+    var spec = new ProcessSpec("certificates").setOption("--output", directory.getTlsDirectory());
+    spec.addArguments(List.of("--renew"));
+    for (int index = 0; index < options.nodeCount(); index++) {
+      spec.addArguments(List.of(getNodeId(index) + "=" + PortRange.HOST + ",localhost"));
+    }
+    Commands.run(spec.buildCommand().toArray(String[]::new));
   }
 
   private ManagedProcess createProcess(String name, ProcessSpec spec) {
@@ -269,6 +295,10 @@ public final class LocalCluster implements AutoCloseable {
     auxiliaries.forEach(process -> manifest.set(process.getName(), describeProcess(process)));
     if (mocks != null) {
       manifest.withObject(MockProcess.NAME).put("url", mocks.getUrl().toString());
+    }
+    Path caFile = getCaFile();
+    if (caFile != null) {
+      manifest.put("ca_file", caFile.toString());
     }
     manifest.put("token", client.getToken());
     return manifest.put("token_file", directory.getTokenFile().toString());

@@ -47,12 +47,15 @@ public final class UpCommand implements Runnable {
       description = "The workers' processors. Without it, the examples.")
   @Nullable Path processorsJar;
 
+  @Option(names = "--tls", description = "Use TLS, with certificates that it creates in DIR/tls.")
+  boolean tls;
+
   @Override
   public void run() {
     PrintWriter out = command.commandLine().getOut();
     var options =
         new ClusterOptions(
-            directory, new PortRange(port), nodeCount, workerCount, configFile, processorsJar);
+            directory, new PortRange(port), nodeCount, workerCount, configFile, processorsJar, tls);
     try (var cluster = new LocalCluster(options)) {
       out.printf(
           "Starting %d nodes and %d workers in %s%n", nodeCount, workerCount, options.directory());
@@ -63,6 +66,9 @@ public final class UpCommand implements Runnable {
       }
       out.println("  Console:    " + cluster.getNodeUrl(0) + "/console");
       out.println("  Token file: " + cluster.getTokenFile());
+      if (tls) {
+        out.println("  CA file:    " + cluster.getCaFile());
+      }
       out.println("  Processes:  " + cluster.getManifestFile());
       out.println("The cluster is ready. Ctrl-C stops it.");
       reportExits(cluster, out);

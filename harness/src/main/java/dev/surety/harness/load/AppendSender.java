@@ -21,9 +21,7 @@ final class AppendSender {
     this.eventLoop = eventLoop;
     this.router = router;
     for (var nodeUrl : client.getNodeUrls()) {
-      pools.add(
-          new ConnectionPool(
-              eventLoop, nodeUrl, client.getToken(), connectionCount, this::retryAppend));
+      pools.add(new ConnectionPool(eventLoop, nodeUrl, client, connectionCount, this::retryAppend));
     }
     eventLoop.scheduleAtFixedRate(
         () -> pools.forEach(ConnectionPool::expireRequests), 1, 1, TimeUnit.SECONDS);

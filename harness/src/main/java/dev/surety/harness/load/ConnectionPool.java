@@ -9,6 +9,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -19,6 +20,8 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -56,15 +59,16 @@ final class ConnectionPool {
   ConnectionPool(
       EventLoop eventLoop,
       URI nodeUrl,
-      String token,
+      ClusterClient client,
       int maxConnectionCount,
       BiConsumer<Append, String> onRefusal) {
     this.maxConnectionCount = maxConnectionCount;
     this.onRefusal = onRefusal;
     requestHeaders =
         "/events HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\n"
-                .formatted(nodeUrl.getAuthority(), token)
+                .formatted(nodeUrl.getAuthority(), client.getToken())
             + "Content-Type: application/json\r\nContent-Length: ";
+    SslContext tlsContext = client.findTlsContext(nodeUrl);
     bootstrap =
         new Bootstrap()
             .group(eventLoop)
@@ -75,6 +79,13 @@ final class ConnectionPool {
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    if (tlsContext != null) {
+                      channel
+                          .pipeline()
+                          .addLast(
+                              tlsContext.newHandler(
+                                  channel.alloc(), nodeUrl.getHost(), nodeUrl.getPort()));
+                    }
                     channel
                         .pipeline()
                         .addLast(new HttpResponseDecoder(), new HttpObjectAggregator(1 << 20))
@@ -113,13 +124,33 @@ final class ConnectionPool {
         && connectingCount + connections.size() < maxConnectionCount
         && !bootstrap.config().group().isShuttingDown()) {
       connectingCount++;
-      bootstrap.connect().addListener(result -> handleConnectResult(result.isSuccess()));
+      openConnection();
     }
   }
 
-  private void handleConnectResult(boolean connected) {
+  /** A connection counts as connecting, and takes no append, until its TLS handshake is over. */
+  private void openConnection() {
+    ChannelFuture connect = bootstrap.connect();
+    Channel channel = connect.channel();
+    connect.addListener(
+        result -> {
+          SslHandler tls = channel.pipeline().get(SslHandler.class);
+          if (tls == null || !result.isSuccess()) {
+            handleConnectResult(channel, result.isSuccess());
+          } else {
+            tls.handshakeFuture().addListener(it -> handleConnectResult(channel, it.isSuccess()));
+          }
+        });
+  }
+
+  private void handleConnectResult(Channel channel, boolean connected) {
     connectingCount--;
-    if (!connected) {
+    if (connected && channel.isActive()) {
+      Connection connection = channel.pipeline().get(Connection.class);
+      connections.add(connection);
+      idleConnections.push(connection);
+      dispatchAppends();
+    } else {
       avoidUntilNanos = System.nanoTime() + AVOID_NANOS;
       for (int count = waitingAppends.size(); count > 0; count--) {
         onRefusal.accept(waitingAppends.remove(), "no connection");
@@ -134,13 +165,6 @@ final class ConnectionPool {
 
     Connection(Channel channel) {
       this.channel = channel;
-    }
-
-    @Override
-    public void channelActive(ChannelHandlerContext context) {
-      connections.add(this);
-      idleConnections.push(this);
-      dispatchAppends();
     }
 
     @Override
