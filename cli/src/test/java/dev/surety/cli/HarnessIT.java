@@ -46,7 +46,7 @@ class HarnessIT {
 
     assertThat(Files.readString(directory.resolve("output.log"))).contains("at https://");
     assertThat(report.required("violations").asLong()).isZero();
-    assertThat(report.at("/checked/acknowledged_event_count").asLong()).isGreaterThanOrEqualTo(250);
+    assertThat(report.required("event_count").asLong()).isEqualTo(250);
   }
 
   private JsonNode runCommand(String subcommand, String... arguments) throws IOException {
