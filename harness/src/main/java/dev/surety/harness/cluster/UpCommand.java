@@ -47,6 +47,12 @@ public final class UpCommand implements Runnable {
       description = "The workers' processors. Without it, the examples.")
   @Nullable Path processorsJar;
 
+  @Option(
+      names = "--connectors",
+      paramLabel = "JAR",
+      description = "A jar with more connectors, for each node.")
+  @Nullable Path connectorsJar;
+
   @Option(names = "--tls", description = "Use TLS, with certificates that it creates in DIR/tls.")
   boolean tls;
 
@@ -57,6 +63,10 @@ public final class UpCommand implements Runnable {
         new ClusterOptions(
             directory, new PortRange(port), nodeCount, workerCount, configFile, processorsJar, tls);
     try (var cluster = new LocalCluster(options)) {
+      if (connectorsJar != null) {
+        Path jar = connectorsJar.toAbsolutePath();
+        cluster.getNodes().forEach(node -> node.getSpec().setOption("--connectors", jar));
+      }
       out.printf(
           "Starting %d nodes and %d workers in %s%n", nodeCount, workerCount, options.directory());
       cluster.limitCompilersOnFewCores();
