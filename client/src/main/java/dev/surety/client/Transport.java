@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.URI;
@@ -240,6 +241,8 @@ final class Transport implements AutoCloseable {
       case SSLHandshakeException e ->
           "TLS handshake failed; check the certificate authority and the host name: "
               + e.getMessage();
+      case IOException e ->
+          "the connection ended without a response; if that persists, check the URL's port, and http against https: " + e;
       default -> failure.toString();
     };
   }

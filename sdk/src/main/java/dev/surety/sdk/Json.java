@@ -10,6 +10,9 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import java.io.IOException;
 import java.lang.reflect.Type;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +87,18 @@ public final class Json {
   private static IllegalArgumentException createMismatch(
       String description, Type type, IOException cause) {
     return new IllegalArgumentException(
-        description + ": expected JSON for " + type.getTypeName() + ": " + cause.getMessage(),
+        "%s%s: expected JSON for %s: %s"
+            .formatted(description, formatField(cause), type.getTypeName(), cause.getMessage()),
         cause);
+  }
+
+  /** Jackson names the field only on a second line, which a table of failures does not show. */
+  private static String formatField(IOException cause) {
+    if (!(cause instanceof JsonMappingException mismatch) || mismatch.getPath().isEmpty()) {
+      return "";
+    }
+    return mismatch.getPath().stream()
+        .map(step -> Objects.toString(step.getFieldName(), Integer.toString(step.getIndex())))
+        .collect(Collectors.joining(".", ", field \"", "\""));
   }
 }

@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Tests each feature of the SDK through the kit, and so through the production core. */
@@ -273,6 +274,19 @@ class ProcessorTestKitTest {
 
     assertThat(getPayloads()).containsExactly("a", "b");
     assertThat(kit.getFailures()).isEmpty();
+  }
+
+  @Test
+  void missingFieldIsNamedOnTheFirstLineOfTheError() {
+    record Line(long cents) {}
+    record Invoice(List<Line> lines) {}
+    kit.allowFailures();
+    body = (event, context) -> event.dataAs(Invoice.class);
+
+    kit.append("invoices", "invoice.finalized", Map.of("lines", List.of(Map.of())));
+
+    assertThat(kit.getFailures().getFirst().error().lines().findFirst().orElseThrow())
+        .contains("field \"lines.0.cents\"");
   }
 
   @Test
