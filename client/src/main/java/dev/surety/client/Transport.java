@@ -242,7 +242,8 @@ final class Transport implements AutoCloseable {
           "TLS handshake failed; check the certificate authority and the host name: "
               + e.getMessage();
       case IOException e ->
-          "the connection ended without a response; if that persists, check the URL's port, and http against https: " + e;
+          "the connection ended without a response; if that persists, check the URL's port, and http against https: "
+              + e;
       default -> failure.toString();
     };
   }
