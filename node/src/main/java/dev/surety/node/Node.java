@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -110,9 +111,14 @@ public final class Node implements AutoCloseable {
   }
 
   private List<LocalPartitions.Loop> createLoops(Vertx vertx, NodeOptions options, Clock clock) {
+    // Vert.x assigns threads round robin, also to the context that an HTTP client creates. So all
+    // of these contexts are created first, or they would get only every second thread.
+    List<Context> eventLoops =
+        Stream.<Context>generate(((VertxInternal) vertx)::createEventLoopContext)
+            .limit(options.eventLoopCount())
+            .toList();
     List<LocalPartitions.Loop> loops = new ArrayList<>();
-    for (int index = 0; index < options.eventLoopCount(); index++) {
-      Context eventLoop = ((VertxInternal) vertx).createEventLoopContext();
+    for (Context eventLoop : eventLoops) {
       var providers = new HttpProviderGateway(eventLoop, options.connectors(), clock);
       resources.push(() -> providers.close().await());
       loops.add(new LocalPartitions.Loop(eventLoop, providers));
