@@ -8,6 +8,8 @@ import dev.surety.protocol.Limits;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ReadRequest;
 import dev.surety.protocol.ReadResponse;
+import dev.surety.protocol.StreamRecord;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,15 +24,15 @@ final class RecordReader {
   private static final int MAX_WAITER_COUNT = 65_536;
   private static final int MAX_WAIT_MS = 60_000;
 
+  private record Range(long fromOffset, int limit, int maxBytes) {}
+
   private static final class Waiter {
-    final long fromOffset;
-    final int limit;
+    final Range range;
     final Consumer<PartitionResponse> onResponse;
     WakeQueue.@Nullable Wake timeout;
 
-    Waiter(long fromOffset, int limit, Consumer<PartitionResponse> onResponse) {
-      this.fromOffset = fromOffset;
-      this.limit = limit;
+    Waiter(Range range, Consumer<PartitionResponse> onResponse) {
+      this.range = range;
       this.onResponse = onResponse;
     }
   }
@@ -51,15 +53,16 @@ final class RecordReader {
       fromOffset = Math.max(0, endOffset + fromOffset);
     }
     int limit = Math.clamp(request.getLimit(), 0, Limits.MAX_PAGE_SIZE);
+    var range = new Range(fromOffset, limit, request.getMaxBytes());
     if (fromOffset < endOffset || request.getWaitMs() <= 0) {
-      onResponse.accept(readPage(keys, fromOffset, limit));
+      onResponse.accept(readPage(keys, range));
     } else if (waiterCount >= MAX_WAITER_COUNT) {
       onResponse.accept(
           Responses.createError(
               ErrorCode.ERROR_CODE_OVERLOADED,
               "live tails: the limit is " + MAX_WAITER_COUNT + " for one partition"));
     } else {
-      var waiter = new Waiter(fromOffset, limit, onResponse);
+      var waiter = new Waiter(range, onResponse);
       waiters.computeIfAbsent(keys.getStream(), stream -> new LinkedHashSet<>()).add(waiter);
       waiterCount++;
       waiter.timeout =
@@ -67,7 +70,7 @@ final class RecordReader {
               Math.min(request.getWaitMs(), MAX_WAIT_MS),
               () -> {
                 removeWaiter(keys.getStream(), waiter);
-                onResponse.accept(readPage(keys, waiter.fromOffset, limit));
+                onResponse.accept(readPage(keys, range));
               });
     }
   }
@@ -82,10 +85,13 @@ final class RecordReader {
     while (!markedStreams.isEmpty()) {
       var keys = new StreamKeys(markedStreams.removeFirst());
       long endOffset = context.state().getHead(keys).getNextOffset();
+      // The tails of one stream usually wait at one offset, so they share a page.
+      Map<Range, PartitionResponse> pages = new HashMap<>();
       for (Waiter waiter : List.copyOf(waiters.getOrDefault(keys.getStream(), Set.of()))) {
-        if (waiter.fromOffset < endOffset) {
+        if (waiter.range.fromOffset() < endOffset) {
           removeWaiter(keys.getStream(), waiter);
-          waiter.onResponse.accept(readPage(keys, waiter.fromOffset, waiter.limit));
+          waiter.onResponse.accept(
+              pages.computeIfAbsent(waiter.range, range -> readPage(keys, range)));
         }
       }
     }
@@ -109,14 +115,26 @@ final class RecordReader {
     }
   }
 
-  private PartitionResponse readPage(StreamKeys keys, long fromOffset, int limit) {
+  private PartitionResponse readPage(StreamKeys keys, Range range) {
+    long fromOffset = range.fromOffset();
     long endOffset = context.state().getHead(keys).getNextOffset();
     ReadResponse.Builder page =
         ReadResponse.newBuilder().setFirstOffset(fromOffset).setEndOffset(endOffset);
     if (fromOffset < endOffset) {
-      long pageEndOffset = Math.min(endOffset, fromOffset + limit);
-      page.addAllRecords(
-          context.state().getRecords(keys, fromOffset, pageEndOffset, Responses.MAX_PAGE_BYTES));
+      long pageEndOffset = Math.min(endOffset, fromOffset + range.limit());
+      boolean hasByteLimit = range.maxBytes() > 0;
+      long maxBytes =
+          hasByteLimit
+              ? Math.min(range.maxBytes(), Responses.MAX_PAGE_BYTES)
+              : Responses.MAX_PAGE_BYTES;
+      List<StreamRecord> records =
+          context.state().getRecords(keys, fromOffset, pageEndOffset, maxBytes);
+      // Only the last record can cross the limit.
+      if (hasByteLimit
+          && records.stream().mapToLong(StreamRecord::getSerializedSize).sum() > range.maxBytes()) {
+        records = records.subList(0, records.size() - 1);
+      }
+      page.addAllRecords(records);
     }
     return PartitionResponse.newBuilder().setRead(page).build();
   }

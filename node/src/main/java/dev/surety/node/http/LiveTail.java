@@ -24,7 +24,12 @@ final class LiveTail {
   /** Also the interval of the comment lines by which a client can tell idle from disconnected. */
   private static final int POLL_WAIT_MS = 5000;
 
-  /** A read that waits is outside the ReadLimiter, so it takes a small page. */
+  /**
+   * A read that waits is outside the ReadLimiter, and one append can answer those of every tail at
+   * once. So its page is small, and a larger record takes a second read.
+   */
+  private static final int POLL_PAGE_BYTES = 8 << 10;
+
   private static final int POLL_PAGE_SIZE = 64;
 
   private static final long RETRY_DELAY_MS = 200;
@@ -78,7 +83,8 @@ final class LiveTail {
                 ReadRequest.newBuilder()
                     .setFromOffset(nextOffset)
                     .setLimit(behind ? pageSize : Math.min(pageSize, POLL_PAGE_SIZE))
-                    .setWaitMs(behind ? 0 : POLL_WAIT_MS))
+                    .setWaitMs(behind ? 0 : POLL_WAIT_MS)
+                    .setMaxBytes(behind ? 0 : POLL_PAGE_BYTES))
             .build();
     Future.fromCompletionStage(
             behind ? api.readPage(request) : api.runRequest(request), exchange.getContext())
@@ -95,6 +101,10 @@ final class LiveTail {
     }
     ReadResponse page = result.result().getRead();
     endOffset = page.getEndOffset();
+    if (page.getRecordsCount() == 0 && nextOffset < endOffset) {
+      readNextPage();
+      return;
+    }
     long byteCount = RecordWriter.estimateBytes(stream, page);
     if (!api.responseBudget().tryReserve(byteCount)) {
       retryLater();

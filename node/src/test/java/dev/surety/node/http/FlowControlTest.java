@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.RequestError;
+import io.vertx.core.internal.ContextInternal;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,40 @@ class FlowControlTest extends NodeTestBase {
           .doesNotContain("id: 0");
       api.append("tail", createEvent("c", "2")).json();
       assertThat(ApiCaller.readUntil(tail, "}\n\n")).contains("id: 2\ndata: {\"offset\":2,");
+    }
+  }
+
+  @Test
+  void runsEachEventLoopOnItsOwnThread() {
+    assertThat(node.getContext().eventLoops())
+        .extracting(context -> ((ContextInternal) context).nettyEventLoop())
+        .hasSize(2)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void readsALargeRecordOfATailOutsideTheWaitingRead() throws Exception {
+    var waitingReadBytes = new AtomicInteger();
+    String data = '"' + "x".repeat(100_000) + '"';
+    try (ApiServer server =
+            node.startServer(
+                ApiOptions.Capacity.DEFAULT,
+                (request, real) ->
+                    real.get()
+                        .thenApply(
+                            response -> {
+                              if (request.getRead().getWaitMs() > 0) {
+                                waitingReadBytes.addAndGet(response.getSerializedSize());
+                              }
+                              return response;
+                            }));
+        Socket tail = connect(server).openSocket("GET /v1/streams/large/events", ACCEPT)) {
+      ApiCaller.readUntil(tail, ": connected");
+      api.append("large", "[" + createEvent("a", "0") + "," + createEvent("b", data) + "]").json();
+
+      assertThat(ApiCaller.readUntil(tail, "}\n\n")).contains("id: 0\n");
+      assertThat(ApiCaller.readUntil(tail, "}\n\n")).contains("id: 1\n", data);
+      assertThat(waitingReadBytes.get()).isLessThan(1000);
     }
   }
 

@@ -134,6 +134,10 @@ final class TestNode implements AutoCloseable, WorkerLink {
     return findRecorded.call().getFirst().get("obligation_id").asText();
   }
 
+  NodeContext getContext() {
+    return node.getContext();
+  }
+
   /** Starts another API server for this node. */
   ApiServer startServer(ApiOptions.Capacity capacity, Interceptor interceptor) throws IOException {
     NodeContext context = node.getContext();
