@@ -55,6 +55,9 @@ final class Output {
 
   /** Replaces control, format and separator characters with their JSON escapes. */
   static String neutralizeText(String text) {
+    if (text.chars().allMatch(unit -> unit >= ' ' && unit <= '~')) {
+      return text;
+    }
     var result = new StringBuilder(text.length());
     text.codePoints()
         .forEach(
