@@ -6,11 +6,13 @@ import dev.surety.core.metadata.Groups;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.MemberState;
 import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.ReplicaStatus;
 import dev.surety.protocol.SetMemberState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -45,6 +47,28 @@ class ElasticClusterTest {
 
       cluster.waitUntilReady();
       cluster.stopNode("c");
+      cluster.checkEvents("a");
+    }
+  }
+
+  @Test
+  void finishesAMoveOnlyOnceTheNewReplicaHasCaughtUp() throws IOException {
+    try (var cluster = new TestCluster(directory)) {
+      cluster.startCluster("b", "c", "d");
+      cluster.appendEvents("b", 120);
+      // Few entries behind, but seconds away from having their snapshot.
+      cluster.snapshotBytesPerSecond = 8 << 10;
+      cluster.addPeers("a");
+      cluster.startNode("a");
+
+      cluster.waitUntil(
+          "a partition has moved to a", () -> !listPartitions(cluster, "a").isEmpty());
+
+      int partition = listPartitions(cluster, "a").getFirst();
+      assertThat(cluster.getNode("a").status().getLocalStatus().getReplicasList())
+          .filteredOn(replica -> replica.getPartition() == partition)
+          .extracting(ReplicaStatus::getQuarantineReason)
+          .containsExactly("");
       cluster.checkEvents("a");
     }
   }
@@ -88,6 +112,14 @@ class ElasticClusterTest {
                 .getError()
                 .getMessage())
         .isEmpty();
+  }
+
+  private static List<Integer> listPartitions(TestCluster cluster, String id) {
+    ClusterMetadata metadata = cluster.getNode("c").metadata().getMetadata();
+    return IntStream.range(0, metadata.getPartitionsCount())
+        .filter(index -> metadata.getPartitions(index).getReplicaIdsList().contains(id))
+        .boxed()
+        .toList();
   }
 
   private static long countReplicas(TestCluster cluster, String id) {

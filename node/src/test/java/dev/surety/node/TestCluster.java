@@ -34,8 +34,9 @@ final class TestCluster implements AutoCloseable {
   static final int PARTITION_COUNT = 3;
   private static final int STREAM_COUNT = 12;
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
-  private static final SnapshotPolicy SNAPSHOTS =
-      new SnapshotPolicy(32 << 10, Duration.ofMinutes(5), 0, 100L << 20);
+
+  /** Applies to each node that starts later. */
+  long snapshotBytesPerSecond = 100L << 20;
 
   /** The failures that would have ended a node's process, as "reason: cause". */
   final List<String> failures = new CopyOnWriteArrayList<>();
@@ -83,11 +84,12 @@ final class TestCluster implements AutoCloseable {
     NodeOptions parsed =
         CommandLine.populateCommand(new NodeCommand(), arguments.toArray(String[]::new))
             .createOptions();
+    var snapshots = new SnapshotPolicy(32 << 10, Duration.ofMinutes(5), 0, snapshotBytesPerSecond);
     var options =
         new NodeOptions(
             parsed.dataDirectory(),
             parsed.cluster(),
-            parsed.createRaftOptions().andThen(raft -> raft.withSnapshots(SNAPSHOTS)),
+            parsed.createRaftOptions().andThen(raft -> raft.withSnapshots(snapshots)),
             parsed.api(),
             parsed.connectors(),
             parsed.eventLoopCount(),

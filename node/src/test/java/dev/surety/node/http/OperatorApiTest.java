@@ -142,6 +142,26 @@ class OperatorApiTest extends NodeTestBase {
   }
 
   @Test
+  void removesAProviderOnlyOnceItHasNoOpenObligation() throws Exception {
+    String added =
+        node.configuration.replaceFirst(
+            "(?s)providers:\n  applied:(.*?)(?=  declined:)", "$0  retired:$1");
+    api.send("PUT", "/v1/providers", BodyPublishers.ofString(added)).json();
+    api.post("/v1/providers/retired/pause", "").json();
+    String id = node.recordObligation("retired", "retired");
+
+    JsonNode problem =
+        api.send("PUT", "/v1/providers", BodyPublishers.ofString(node.configuration)).problem(409);
+    assertThat(problem.get("detail").asText()).contains("open obligations: [retired]");
+    assertThat(getProvider("retired").get("removed").asBoolean()).isFalse();
+
+    api.post("/v1/providers/retired/resume", "").json();
+    waitForField(id, "outcome", "fulfilled");
+    api.send("PUT", "/v1/providers", BodyPublishers.ofString(node.configuration)).json();
+    assertThat(getProvider("retired").get("removed").asBoolean()).isTrue();
+  }
+
+  @Test
   void describesTheCluster() throws Exception {
     JsonNode cluster = api.get("/v1/cluster").json();
     assertThat(cluster.at("/nodes/0/url").asText()).isEqualTo(api.getUrl());
