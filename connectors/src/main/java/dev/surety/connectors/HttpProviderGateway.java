@@ -33,7 +33,7 @@ import java.util.function.Consumer;
  */
 public final class HttpProviderGateway implements ProviderGateway {
   /** Also how long a rotated secret can take to be used. */
-  private static final long SWEEP_INTERVAL_MS = 1_000;
+  private static final long EVICTION_INTERVAL_MS = 1_000;
 
   private static final int CONNECT_TIMEOUT_MS = 5_000;
   private static final int MAX_HEADER_BYTES = 64 << 10;
@@ -42,7 +42,7 @@ public final class HttpProviderGateway implements ProviderGateway {
   private final ConnectorRegistry registry;
   private final Clock clock;
   private final HttpClientAgent client;
-  private final long sweepTimerId;
+  private final long evictionTimerId;
   private final Map<Endpoint.Origin, ConnectionPool> pools = new HashMap<>();
   private final IdentityHashMap<ProviderDefinition, Map<String, Endpoint>> endpointsByAccount =
       new IdentityHashMap<>();
@@ -56,7 +56,7 @@ public final class HttpProviderGateway implements ProviderGateway {
             .setConnectTimeout(CONNECT_TIMEOUT_MS)
             .setMaxHeaderSize(MAX_HEADER_BYTES);
     client = context.owner().createHttpClient(options);
-    sweepTimerId = this.context.setPeriodic(SWEEP_INTERVAL_MS, id -> sweepCaches());
+    evictionTimerId = this.context.setPeriodic(EVICTION_INTERVAL_MS, id -> evictCachedEntries());
   }
 
   @Override
@@ -84,7 +84,7 @@ public final class HttpProviderGateway implements ProviderGateway {
 
   /** Closes every connection. Calls in flight end with evidence. */
   public Future<Void> close() {
-    context.owner().cancelTimer(sweepTimerId);
+    context.owner().cancelTimer(evictionTimerId);
     return client.close();
   }
 
@@ -143,7 +143,7 @@ public final class HttpProviderGateway implements ProviderGateway {
         .build();
   }
 
-  private void sweepCaches() {
+  private void evictCachedEntries() {
     endpointsByAccount.clear();
     long nowNs = clock.getMonotonicNs();
     pools.values().forEach(pool -> pool.closeIdleConnections(nowNs));

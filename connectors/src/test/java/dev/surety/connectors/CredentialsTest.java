@@ -14,7 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,12 +25,7 @@ class CredentialsTest {
   private static final String TOKEN = "sk_live_Zm9v/YmFy+0123456789";
 
   @TempDir Path directory;
-  private GatewayFixture fixture;
-
-  @AfterEach
-  void closeFixture() throws IOException {
-    fixture.close();
-  }
+  @AutoClose private GatewayFixture fixture;
 
   @BeforeEach
   void createFixture() throws IOException {

@@ -22,7 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,12 +35,7 @@ class HttpConnectorTest {
       "connector: http, url: '$URL/effects', contract: {key_retention: 1h, not_applied_statuses: [503]}";
 
   @TempDir Path directory;
-  private GatewayFixture fixture;
-
-  @AfterEach
-  void closeFixture() throws IOException {
-    fixture.close();
-  }
+  @AutoClose private GatewayFixture fixture;
 
   @BeforeEach
   void createFixture() throws IOException {

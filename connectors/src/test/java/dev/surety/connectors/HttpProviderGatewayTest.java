@@ -25,7 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,12 +38,7 @@ class HttpProviderGatewayTest {
   private static final String PROVIDER = HTTP + "url: '$URL/effects', ";
 
   @TempDir Path directory;
-  private GatewayFixture fixture;
-
-  @AfterEach
-  void closeFixture() throws IOException {
-    fixture.close();
-  }
+  @AutoClose private GatewayFixture fixture;
 
   @BeforeEach
   void createFixture() throws IOException {

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import javax.tools.ToolProvider;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,12 +47,7 @@ class UserConnectorTest {
       """;
 
   @TempDir Path directory;
-  private GatewayFixture fixture;
-
-  @AfterEach
-  void closeFixture() throws IOException {
-    fixture.close();
-  }
+  @AutoClose private GatewayFixture fixture;
 
   @BeforeEach
   void createFixture() throws IOException {

@@ -16,7 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,12 +30,7 @@ class VendorConnectorsTest {
           + "'text':'<!channel> a & b','title':'T','branch':'a&b','image':'i','command':['echo','$(HOME)']}";
 
   @TempDir Path directory;
-  private GatewayFixture fixture;
-
-  @AfterEach
-  void closeFixture() throws IOException {
-    fixture.close();
-  }
+  @AutoClose private GatewayFixture fixture;
 
   @BeforeEach
   void createFixture() throws IOException {

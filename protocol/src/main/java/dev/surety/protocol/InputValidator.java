@@ -14,11 +14,11 @@ public final class InputValidator {
     validateName("stream", stream);
     int eventCount = request.getEventsCount();
     if (eventCount == 0) {
-      throw createInvalid("events: expected at least one event, actual 0");
+      throw new InvalidInputException("events: expected at least one event, actual 0");
     }
     checkMaximum("events", eventCount, Limits.MAX_BATCH_EVENT_COUNT, "events");
     if (request.getExpectedOffset() < 0) {
-      throw createInvalid("expected_offset: must not be negative");
+      throw new InvalidInputException("expected_offset: must not be negative");
     }
     for (int index = 0; index < eventCount; index++) {
       try {
@@ -66,7 +66,7 @@ public final class InputValidator {
   /** Requires Unicode text of 1 to {@link Limits#MAX_NAME_BYTES} bytes. */
   public static void validateName(String field, String value) {
     if (value.isEmpty()) {
-      throw createInvalid(field + ": is required and must not be empty");
+      throw new InvalidInputException(field + ": is required and must not be empty");
     }
     validateOptionalName(field, value);
   }
@@ -109,7 +109,8 @@ public final class InputValidator {
   private static void validateOptionalName(String field, String value) {
     long byteCount = countUtf8Bytes(field, value);
     if (byteCount > Limits.MAX_NAME_BYTES) {
-      throw createInvalid(describeExcess(field, byteCount, Limits.MAX_NAME_BYTES, "bytes"));
+      throw new InvalidInputException(
+          describeExcess(field, byteCount, Limits.MAX_NAME_BYTES, "bytes"));
     }
   }
 
@@ -120,7 +121,7 @@ public final class InputValidator {
     while (index < value.length()) {
       int codePoint = value.codePointAt(index);
       if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
-        throw createInvalid(field + ": unpaired surrogate at index " + index);
+        throw new InvalidInputException(field + ": unpaired surrogate at index " + index);
       }
       byteCount += codePoint < 0x80 ? 1 : codePoint < 0x800 ? 2 : codePoint < 0x10000 ? 3 : 4;
       index += Character.charCount(codePoint);
@@ -130,7 +131,7 @@ public final class InputValidator {
 
   private static void checkNotReserved(String field, String value) {
     if (value.startsWith(Limits.RESERVED_PREFIX)) {
-      throw createInvalid(
+      throw new InvalidInputException(
           "%s: the prefix \"%s\" is reserved for the runtime, actual \"%s\""
               .formatted(field, Limits.RESERVED_PREFIX, value));
     }
@@ -142,7 +143,8 @@ public final class InputValidator {
 
   private static void checkTime(String field, long valueMs) {
     if (valueMs < 0 || valueMs > MAX_TIME_MS) {
-      throw createInvalid(field + ": expected 0 to " + MAX_TIME_MS + ", actual " + valueMs);
+      throw new InvalidInputException(
+          field + ": expected 0 to " + MAX_TIME_MS + ", actual " + valueMs);
     }
   }
 
@@ -155,9 +157,5 @@ public final class InputValidator {
 
   private static String describeExcess(String field, long actual, long maximum, String unit) {
     return field + ": the limit is " + maximum + " " + unit + ", actual " + actual;
-  }
-
-  private static InvalidInputException createInvalid(String message) {
-    return new InvalidInputException(ErrorCode.ERROR_CODE_INVALID, message);
   }
 }

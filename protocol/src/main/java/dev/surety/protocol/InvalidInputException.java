@@ -6,6 +6,10 @@ public final class InvalidInputException extends RuntimeException {
 
   private final ErrorCode code;
 
+  public InvalidInputException(String message) {
+    this(ErrorCode.ERROR_CODE_INVALID, message);
+  }
+
   public InvalidInputException(ErrorCode code, String message) {
     super(message);
     this.code = code;

@@ -29,25 +29,23 @@ public final class WorkerProtocol {
   public static void validateProcessor(ProcessorDefinition processor) {
     InputValidator.validateName("id", processor.getId());
     if (processor.getVersion() < 1 || processor.getStateVersion() < 1) {
-      throw createInvalid(
+      throw new InvalidInputException(
           "version and state version: expected at least 1, actual %d and %d"
               .formatted(processor.getVersion(), processor.getStateVersion()));
     }
     StartPosition start = processor.getStartPosition();
     if (start != StartPosition.START_POSITION_EARLIEST
         && start != StartPosition.START_POSITION_LATEST) {
-      throw createInvalid("start position: expected earliest or latest, actual " + start);
+      throw new InvalidInputException(
+          "start position: expected earliest or latest, actual " + start);
     }
     for (String pattern : processor.getEventTypesList()) {
       InputValidator.validateName("event type", pattern);
       int wildcardIndex = pattern.indexOf('*');
       if (wildcardIndex >= 0 && wildcardIndex < pattern.length() - 1) {
-        throw createInvalid("event type: * is allowed only at the end, actual \"" + pattern + "\"");
+        throw new InvalidInputException(
+            "event type: * is allowed only at the end, actual \"" + pattern + "\"");
       }
     }
-  }
-
-  private static InvalidInputException createInvalid(String message) {
-    return new InvalidInputException(ErrorCode.ERROR_CODE_INVALID, message);
   }
 }

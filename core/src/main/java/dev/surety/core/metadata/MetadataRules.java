@@ -66,8 +66,7 @@ public final class MetadataRules {
       case START_MOVE -> MemberRules.startMove(next, command.getStartMove());
       case FINISH_MOVE -> MemberRules.finishMove(next, command.getFinishMove());
       case COMMAND_NOT_SET ->
-          throw new InvalidInputException(
-              ErrorCode.ERROR_CODE_INVALID, "The metadata command is empty or of a newer release");
+          throw new InvalidInputException("The metadata command is empty or of a newer release");
     }
     return next.build().equals(state) ? state : assignVersions(state, next);
   }

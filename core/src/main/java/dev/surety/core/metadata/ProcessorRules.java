@@ -76,7 +76,6 @@ final class ProcessorRules {
   }
 
   private static InvalidInputException createRefusal(ProcessorDefinition processor, String cause) {
-    return new InvalidInputException(
-        ErrorCode.ERROR_CODE_INVALID, "Processor '" + processor.getId() + "' " + cause);
+    return new InvalidInputException("Processor '" + processor.getId() + "' " + cause);
   }
 }

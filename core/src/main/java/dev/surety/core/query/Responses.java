@@ -17,7 +17,7 @@ public final class Responses {
 
   private Responses() {}
 
-  static PartitionResponse createError(ErrorCode code, String message) {
+  public static PartitionResponse createError(ErrorCode code, String message) {
     return PartitionResponse.newBuilder()
         .setError(RequestError.newBuilder().setCode(code).setMessage(message))
         .build();

@@ -91,8 +91,8 @@ final class CallRunner {
   /**
    * Commits an attempt for the lane's head and then sends it.
    *
-   * @param command names the account, and the head unless the attempt rides with the command that
-   *     creates it
+   * @param command names the account, and the head unless the attempt shares an entry with the
+   *     command that creates it
    */
   void startAttempt(Lane lane, StartAttempt.Builder command, Permit permit) {
     command.setProvider(lane.id.provider()).setTarget(lane.id.target()).setSender(sender);
@@ -320,7 +320,7 @@ final class CallRunner {
             });
   }
 
-  /** Lets the lane's next attempt ride in the same entry as the outcome that was just submitted. */
+  /** Lets the lane's next attempt share an entry with the outcome that was just submitted. */
   private void startNextAttempt(Lane lane, StreamKeys keys, OpenObligation settling) {
     lane.setInDoubt(false);
     if (!settling.hasNextOffset()) {

@@ -78,7 +78,7 @@ public final class Reconciler {
     }
   }
 
-  /** Lets first attempts ride in the same entry as the commit that records their obligations. */
+  /** Lets first attempts share an entry with the commit that records their obligations. */
   public void startAttemptsWithCommit(String stream, List<EventOutput> outputs) {
     for (EventOutput output : outputs) {
       for (ObligationRequest request : output.getObligationsList()) {

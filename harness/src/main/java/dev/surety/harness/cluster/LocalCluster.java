@@ -203,13 +203,6 @@ public final class LocalCluster implements AutoCloseable {
     return worker;
   }
 
-  /** Adds a process that starts and stops with the cluster, such as the mock providers. */
-  public ManagedProcess addAuxiliary(String name, ProcessSpec spec) {
-    ManagedProcess process = createProcess(name, spec);
-    auxiliaries.add(process);
-    return process;
-  }
-
   /** Stops the workers, then the nodes, then the rest. Keeps the data. */
   @Override
   public synchronized void close() {

@@ -12,7 +12,6 @@ public final class ProcessSpec {
   private final String subcommand;
   private final List<String> arguments = new ArrayList<>();
   private final Map<String, String> environment = new LinkedHashMap<>();
-  private List<String> wrapper = List.of();
   private @Nullable String cores;
 
   public ProcessSpec(String subcommand) {
@@ -55,12 +54,6 @@ public final class ProcessSpec {
     return this;
   }
 
-  /** Sets a command prefix that replaces itself with the rest, such as {@code prlimit ... --}. */
-  public ProcessSpec setWrapper(List<String> prefix) {
-    wrapper = List.copyOf(prefix);
-    return this;
-  }
-
   /** Returns an argument list that needs no particular environment or working directory. */
   public List<String> buildCommand() {
     var command = new ArrayList<String>();
@@ -71,7 +64,6 @@ public final class ProcessSpec {
     if (cores != null) {
       command.addAll(List.of("taskset", "-c", cores));
     }
-    command.addAll(wrapper);
     command.add(getHome().resolve("bin/surety").toString());
     command.add(subcommand);
     command.addAll(arguments);

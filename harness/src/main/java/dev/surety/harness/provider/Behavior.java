@@ -87,9 +87,4 @@ public record Behavior(
     return new Behavior(
         requestsPerSecond, outage, ambiguousShare, endings, share, latencyMedianMs, latencyP99Ms);
   }
-
-  public Behavior withLatency(double medianMs, double p99Ms) {
-    return new Behavior(
-        requestsPerSecond, outage, ambiguousShare, endings, declinedShare, medianMs, p99Ms);
-  }
 }

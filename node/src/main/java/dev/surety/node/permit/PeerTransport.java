@@ -2,9 +2,8 @@ package dev.surety.node.permit;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Parser;
 import dev.surety.core.schedule.PermitTransport;
+import dev.surety.node.Messages;
 import dev.surety.node.PeerServices;
 import dev.surety.protocol.PermitSyncReply;
 import dev.surety.protocol.PermitSyncRequest;
@@ -47,7 +46,8 @@ final class PeerTransport implements PermitTransport {
             CompletableFuture.supplyAsync(
                     () ->
                         handler
-                            .apply(senderId, parseMessage(PermitSyncRequest.parser(), bytes))
+                            .apply(
+                                senderId, Messages.parseMessage(PermitSyncRequest.parser(), bytes))
                             .toByteArray(),
                     thread)
                 .whenComplete((reply, failure) -> logFailure(failure)));
@@ -70,7 +70,7 @@ final class PeerTransport implements PermitTransport {
         () ->
             network
                 .sendRequest(nodeId, PeerServices.PERMITS, request.toByteArray(), TIMEOUT)
-                .thenApply(bytes -> parseMessage(PermitSyncReply.parser(), bytes)),
+                .thenApply(bytes -> Messages.parseMessage(PermitSyncReply.parser(), bytes)),
         PermitSyncReply.getDefaultInstance(),
         onReply);
   }
@@ -88,14 +88,6 @@ final class PeerTransport implements PermitTransport {
   private static void logFailure(@Nullable Throwable failure) {
     if (failure != null) {
       LOG.error("Handling a permit message failed", failure);
-    }
-  }
-
-  private static <T> T parseMessage(Parser<T> parser, byte[] bytes) {
-    try {
-      return parser.parseFrom(bytes);
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalArgumentException("bytes: not a permit message", e);
     }
   }
 }

@@ -109,7 +109,7 @@ final class Forwarder {
   }
 
   private static PartitionResponse createFailure(String leaderId) {
-    return PartitionRouter.createError(
+    return Responses.createError(
         ErrorCode.ERROR_CODE_UNAVAILABLE,
         "Node '" + leaderId + "' did not answer; the request may or may not have taken effect");
   }

@@ -10,7 +10,6 @@ import dev.surety.protocol.ForwardedRequests;
 import dev.surety.protocol.ForwardedResponses;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
-import dev.surety.protocol.RequestError;
 import dev.surety.protocol.StreamHash;
 import dev.surety.raft.PeerNetwork;
 import java.util.ArrayList;
@@ -69,7 +68,7 @@ public final class PartitionRouter implements RequestRouter {
     var routed = new RoutedRequest(partition, request);
     if (inFlightBytes.addAndGet(routed.size) > MAX_IN_FLIGHT_BYTES) {
       routed.finishRequest(
-          createError(
+          Responses.createError(
               ErrorCode.ERROR_CODE_OVERLOADED,
               "This node has more than "
                   + (MAX_IN_FLIGHT_BYTES >> 20)
@@ -98,12 +97,6 @@ public final class PartitionRouter implements RequestRouter {
       due.add(routed);
     }
     due.forEach(RoutedRequest::dispatchRequest);
-  }
-
-  static PartitionResponse createError(ErrorCode code, String message) {
-    return PartitionResponse.newBuilder()
-        .setError(RequestError.newBuilder().setCode(code).setMessage(message))
-        .build();
   }
 
   private @Nullable String findRemoteLeader(int partition) {
@@ -187,7 +180,7 @@ public final class PartitionRouter implements RequestRouter {
       if (code == ErrorCode.ERROR_CODE_OVERLOADED && mayBeStored) {
         // OVERLOADED would promise the client that nothing was stored.
         finishRequest(
-            createError(
+            Responses.createError(
                 ErrorCode.ERROR_CODE_UNAVAILABLE,
                 "The leader is overloaded, and an earlier attempt may or may not have been stored"));
       } else if (!retriable) {
@@ -198,7 +191,7 @@ public final class PartitionRouter implements RequestRouter {
         finishRequest(response);
       } else {
         finishRequest(
-            createError(
+            Responses.createError(
                 ErrorCode.ERROR_CODE_UNAVAILABLE,
                 partition == BY_STREAM
                     ? "This node has not joined a cluster yet"

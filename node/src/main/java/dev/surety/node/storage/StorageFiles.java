@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.zip.CRC32C;
 
 /** Files with a checksum, and directories that are deleted atomically. */
 public final class StorageFiles {
@@ -15,17 +14,13 @@ public final class StorageFiles {
 
   /** Writes {@code message} behind its CRC-32C. */
   public static void writeMessage(Path file, MessageLite message) throws IOException {
-    byte[] bytes = message.toByteArray();
-    ByteBuffer content = ByteBuffer.allocate(Integer.BYTES + bytes.length);
-    DurableFiles.writeFile(
-        file, content.putInt(computeChecksum(ByteBuffer.wrap(bytes))).put(bytes).array());
+    DurableFiles.writeChecksummedFile(file, message.toByteArray());
   }
 
   /** Throws {@link CorruptStateException} if the checksum does not match. */
   public static <T> T readMessage(Path file, Parser<T> parser) throws IOException {
-    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
-    if (content.remaining() <= Integer.BYTES
-        || content.getInt() != computeChecksum(content.duplicate())) {
+    ByteBuffer content = DurableFiles.readChecksummedFile(file);
+    if (content == null) {
       throw new CorruptStateException("The checksum of " + file + " does not match", null);
     }
     return parser.parseFrom(content);
@@ -43,11 +38,5 @@ public final class StorageFiles {
 
   static Path addSuffix(Path path, String suffix) {
     return path.resolveSibling(path.getFileName() + suffix);
-  }
-
-  private static int computeChecksum(ByteBuffer bytes) {
-    var checksum = new CRC32C();
-    checksum.update(bytes);
-    return (int) checksum.getValue();
   }
 }

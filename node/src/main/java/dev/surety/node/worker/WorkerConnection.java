@@ -5,7 +5,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.surety.core.port.WorkerLink;
 import dev.surety.node.WorkerRegistry;
 import dev.surety.protocol.Delivery;
-import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.NodeMessage;
@@ -261,13 +260,13 @@ final class WorkerConnection implements WorkerLink {
 
   private static void validateHello(WorkerHello hello) {
     if (hello.getProtocolVersion() != WorkerProtocol.VERSION) {
-      throw createInvalid(
+      throw new InvalidInputException(
           "hello.protocol_version: expected %d, actual %d"
               .formatted(WorkerProtocol.VERSION, hello.getProtocolVersion()));
     }
     InputValidator.validateName("worker_id", hello.getWorkerId());
     if (hello.getProcessorsCount() == 0 || hello.getProcessorsCount() > MAX_PROCESSOR_COUNT) {
-      throw createInvalid(
+      throw new InvalidInputException(
           "processors: expected 1 to %d, actual %d"
               .formatted(MAX_PROCESSOR_COUNT, hello.getProcessorsCount()));
     }
@@ -275,13 +274,10 @@ final class WorkerConnection implements WorkerLink {
     for (ProcessorDefinition processor : hello.getProcessorsList()) {
       WorkerProtocol.validateProcessor(processor);
       if (!ids.add(processor.getId())) {
-        throw createInvalid("processor id \"" + processor.getId() + "\": is declared twice");
+        throw new InvalidInputException(
+            "processor id \"" + processor.getId() + "\": is declared twice");
       }
     }
-  }
-
-  private static InvalidInputException createInvalid(String message) {
-    return new InvalidInputException(ErrorCode.ERROR_CODE_INVALID, message);
   }
 
   /** Any byte ends the silence, because one large message can take longer than the timeout. */

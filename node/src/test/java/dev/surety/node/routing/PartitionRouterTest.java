@@ -179,7 +179,7 @@ class PartitionRouterTest {
         int partition, PartitionRequest request, Consumer<PartitionResponse> onResponse) {
       PartitionResponse response =
           isOverloaded
-              ? PartitionRouter.createError(ErrorCode.ERROR_CODE_OVERLOADED, "queue is full")
+              ? Responses.createError(ErrorCode.ERROR_CODE_OVERLOADED, "queue is full")
               : PartitionResponse.newBuilder()
                   .setAppend(
                       AppendResponse.newBuilder()

@@ -45,24 +45,17 @@ final class SnapshotFiles {
   }
 
   static void writeManifest(Path snapshot, SnapshotManifest manifest) throws IOException {
-    byte[] body = manifest.toByteArray();
+
     DurableFiles.syncPath(getFilesDirectory(snapshot));
-    DurableFiles.writeFile(
-        snapshot.resolve(MANIFEST),
-        ByteBuffer.allocate(Integer.BYTES + body.length)
-            .putInt(computeChecksum(ByteBuffer.wrap(body)))
-            .put(body)
-            .array());
+    DurableFiles.writeChecksummedFile(snapshot.resolve(MANIFEST), manifest.toByteArray());
   }
 
   /** Reads the manifest, and verifies every file's size and the checksums of the small files. */
   static SnapshotManifest readManifest(Path snapshot) throws IOException {
     Path manifestFile = snapshot.resolve(MANIFEST);
     ByteBuffer content =
-        ByteBuffer.wrap(
-            Files.exists(manifestFile) ? Files.readAllBytes(manifestFile) : new byte[0]);
-    if (content.remaining() <= Integer.BYTES
-        || content.getInt() != computeChecksum(content.duplicate())) {
+        Files.exists(manifestFile) ? DurableFiles.readChecksummedFile(manifestFile) : null;
+    if (content == null) {
       throw new CorruptLogException(manifestFile + " is missing or has a wrong checksum");
     }
     SnapshotManifest manifest = SnapshotManifest.parseFrom(content);
@@ -82,11 +75,5 @@ final class SnapshotFiles {
       }
     }
     return manifest;
-  }
-
-  private static int computeChecksum(ByteBuffer bytes) {
-    var checksum = new CRC32C();
-    checksum.update(bytes);
-    return (int) checksum.getValue();
   }
 }

@@ -1,6 +1,7 @@
 package dev.surety.raft.wal;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +10,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** File operations that survive a power loss. */
 public final class DurableFiles {
@@ -40,6 +42,22 @@ public final class DurableFiles {
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
     syncPath(Files.write(temporaryFile, content));
     movePath(temporaryFile, file);
+  }
+
+  /** Replaces {@code file} atomically with the CRC-32C of {@code body}, followed by it. */
+  public static void writeChecksummedFile(Path file, byte[] body) throws IOException {
+    ByteBuffer content = ByteBuffer.allocate(Integer.BYTES + body.length);
+    writeFile(
+        file, content.putInt(LogRecord.computeChecksum(ByteBuffer.wrap(body))).put(body).array());
+  }
+
+  /** Returns the body of such a file, or null if it is empty or does not match its checksum. */
+  public static @Nullable ByteBuffer readChecksummedFile(Path file) throws IOException {
+    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
+    boolean valid =
+        content.remaining() > Integer.BYTES
+            && content.getInt() == LogRecord.computeChecksum(content.duplicate());
+    return valid ? content : null;
   }
 
   /** Returns the sorted children of {@code directory}, or none if it does not exist. */

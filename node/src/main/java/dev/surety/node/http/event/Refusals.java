@@ -11,7 +11,7 @@ public final class Refusals {
   private Refusals() {}
 
   public static InvalidInputException createInvalid(String field, String cause) {
-    return new InvalidInputException(ErrorCode.ERROR_CODE_INVALID, field + ": " + cause);
+    return new InvalidInputException(field + ": " + cause);
   }
 
   public static InvalidInputException createUnexpected(
