@@ -9,11 +9,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one index in pages, again and again. The first pass is a new leader's recovery and runs at
- * full speed between other work; later passes repair lost marks and are paced.
+ * Reads one index in pages, again and again. The first pass is a new leader's recovery, and later
+ * passes repair lost marks. Only the first pages run at full speed, so that a large index does not
+ * delay the requests that have waited for the election.
  */
 public final class IndexScanner<T extends MessageLite> {
   private static final int PAGE_SIZE = 256;
+  private static final int UNPACED_PAGE_COUNT = 16;
   private static final long PAGE_INTERVAL_MS = 5;
   private static final long EARLY_PASS_DELAY_MS = 1_000;
 
@@ -26,6 +28,7 @@ public final class IndexScanner<T extends MessageLite> {
   private boolean earlyPassRequested;
   private boolean firstPassComplete;
   private long firstPassReadCount;
+  private long pageCount;
 
   public IndexScanner(
       LeaderContext context,
@@ -75,7 +78,8 @@ public final class IndexScanner<T extends MessageLite> {
       firstPassReadCount += context.state().getBaseReadCount() - readCountBefore;
     }
     if (nextKey != null) {
-      context.scheduleAfter(firstPassComplete ? PAGE_INTERVAL_MS : 0, this::scanPage);
+      boolean paced = firstPassComplete || ++pageCount > UNPACED_PAGE_COUNT;
+      context.scheduleAfter(paced ? PAGE_INTERVAL_MS : 0, this::scanPage);
       return;
     }
     firstPassComplete = true;
