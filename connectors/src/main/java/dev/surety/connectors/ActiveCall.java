@@ -74,7 +74,7 @@ final class ActiveCall implements ConnectionPool.Waiter {
         context
             .nettyEventLoop()
             .schedule(
-                () -> fail("call_timeout of " + timeoutMs + "ms elapsed"),
+                () -> failCall("call_timeout of " + timeoutMs + "ms elapsed"),
                 timeoutMs,
                 TimeUnit.MILLISECONDS);
     pool.acquireConnection(this, startNs);
@@ -90,7 +90,7 @@ final class ActiveCall implements ConnectionPool.Waiter {
 
   @Override
   public void onConnectionFailure(String message) {
-    fail(message);
+    failCall(message);
   }
 
   private void writeRequest(PooledConnection acquired, HttpClientRequest request) {
@@ -111,12 +111,12 @@ final class ActiveCall implements ConnectionPool.Waiter {
 
       long nowNs = clock.getMonotonicNs();
       if (!acquired.isOpen()) {
-        fail("the connection closed");
+        failCall("the connection closed");
       } else if (nowNs >= call.leaseEndNs()) {
-        fail("the send lease ended");
+        failCall("the send lease ended");
       } else if ((nowNs - startNs) / 1_000_000 > call.provider().getCallTimeoutMs() / 2) {
         // A request without time for its response would only create a doubt.
-        fail("no connection was available within half of call_timeout");
+        failCall("no connection was available within half of call_timeout");
       } else {
         writeStarted = true;
         requestWritten = body == null ? request.end() : request.end(body);
@@ -144,10 +144,10 @@ final class ActiveCall implements ConnectionPool.Waiter {
           responseBody = responseBody == null ? chunk : responseBody.appendBuffer(chunk);
           if (responseBody.length() > MAX_RESPONSE_BYTES) {
             responseBody = null;
-            complete(response, false);
+            completeCall(response, false);
           }
         });
-    response.endHandler(ignored -> complete(response, isConnectionReusable(response)));
+    response.endHandler(ignored -> completeCall(response, isConnectionReusable(response)));
   }
 
   private boolean isConnectionReusable(HttpClientResponse response) {
@@ -159,7 +159,7 @@ final class ActiveCall implements ConnectionPool.Waiter {
         && (options == null || !options.toLowerCase(Locale.ROOT).contains("close"));
   }
 
-  private void complete(HttpClientResponse response, boolean reusable) {
+  private void completeCall(HttpClientResponse response, boolean reusable) {
     if (!markFinished()) {
       return;
     }
@@ -192,10 +192,10 @@ final class ActiveCall implements ConnectionPool.Waiter {
   }
 
   private void onError(Throwable error) {
-    fail(error.getMessage() == null ? error.toString() : error.getMessage());
+    failCall(error.getMessage() == null ? error.toString() : error.getMessage());
   }
 
-  private void fail(String message) {
+  private void failCall(String message) {
     if (markFinished()) {
       pool.removeWaiter(this);
       reportAfterAbort(

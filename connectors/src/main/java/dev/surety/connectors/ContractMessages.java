@@ -48,40 +48,40 @@ public final class ContractMessages {
   private static void validateContract(Contract contract) {
     boolean hasKeys = contract.keyRetention().isPresent();
     boolean hasLifetime = contract.requestLifetime().isPresent();
-    require(
+    requireCondition(
         hasKeys || hasLifetime,
         "expected key_retention or request_lifetime; with neither, a timeout can never be resolved");
-    require(
+    requireCondition(
         contract.keyRetention().map(value -> value.toMillis() > 0).orElse(true),
         "key_retention must be positive; leave it out if the provider has no idempotency keys");
-    require(
+    requireCondition(
         contract.requestLifetime().map(value -> value.toMillis() > 0).orElse(true),
         "request_lifetime must be positive");
-    require(
+    requireCondition(
         !contract.lookupLag().map(Duration::isNegative).orElse(false),
         "lookup_lag must not be negative");
-    require(
+    requireCondition(
         !contract.enforcesDeadline() || hasLifetime, "enforces_deadline requires request_lifetime");
-    require(
+    requireCondition(
         !contract.cachesErrors() || (hasKeys && contract.lookupLag().isPresent()),
         "caches_errors requires key_retention and lookup_lag");
     if (hasKeys && hasLifetime) {
       long retentionMs = contract.keyRetention().orElseThrow().toMillis();
       long lifetimeMs = contract.requestLifetime().orElseThrow().toMillis();
-      require(
+      requireCondition(
           lifetimeMs <= retentionMs / 2,
           ("request_lifetime (%dms) must be at most half of key_retention (%dms), or a resend"
                   + " could take effect after its key is pruned")
               .formatted(lifetimeMs, retentionMs));
     }
     for (int status : contract.notAppliedStatuses()) {
-      require(
+      requireCondition(
           status == 409 || (status >= 500 && status <= 599),
           "not_applied_statuses: expected 409 or 500 to 599, actual " + status);
     }
   }
 
-  private static void require(boolean condition, String problem) {
+  private static void requireCondition(boolean condition, String problem) {
     if (!condition) {
       throw new ConfigurationException(problem);
     }

@@ -10,6 +10,8 @@ import dev.surety.core.port.PermitRequest;
 import dev.surety.core.port.PermitSource;
 import dev.surety.core.port.ProviderCall;
 import dev.surety.core.port.WorkerLink;
+import dev.surety.core.store.BaseStore;
+import dev.surety.core.store.ChangeSet;
 import dev.surety.core.store.MemoryStore;
 import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.ClusterConfiguration;
@@ -76,6 +78,13 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
   boolean permitsAvailable = true;
   boolean workerResponds = true;
   int entryCount;
+
+  /** Permits that were handed out and have not ended. */
+  int heldPermitCount;
+
+  /** Selects the keys whose read from the base store throws. */
+  Predicate<byte[]> isCorrupt = key -> false;
+
   Partition partition;
 
   private final MemoryStore store = new MemoryStore();
@@ -135,7 +144,7 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
     var ports =
         new PartitionPorts(
             "node", term, this, new SplittableRandom(term), this, this::startCall, this);
-    partition = new Partition(0, store, ports, settings);
+    partition = new Partition(0, new CorruptibleStore(), ports, settings);
     partition.offerConfiguration(configuration);
     partition.addWorker(this);
     partition.startLeading(term, this);
@@ -254,6 +263,7 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
 
   @Override
   public Permit tryAcquire(PermitRequest request) {
+    heldPermitCount += permitsAvailable ? 1 : 0;
     return !permitsAvailable
         ? null
         : new Permit() {
@@ -261,10 +271,14 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
           public void start() {}
 
           @Override
-          public void cancel() {}
+          public void cancel() {
+            heldPermitCount--;
+          }
 
           @Override
-          public void complete(Evidence evidence) {}
+          public void complete(Evidence evidence) {
+            heldPermitCount--;
+          }
         };
   }
 
@@ -321,6 +335,26 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
         }
       }
       tasks.add(() -> partition.handleDeliveryResult(this, result.build()));
+    }
+  }
+
+  private final class CorruptibleStore implements BaseStore {
+    @Override
+    public byte[] get(byte[] key) {
+      if (isCorrupt.test(key)) {
+        throw new IllegalStateException("The stored value is corrupt");
+      }
+      return store.get(key);
+    }
+
+    @Override
+    public List<Entry> scan(byte[] from, byte[] to, int limit, long maxBytes) {
+      return store.scan(from, to, limit, maxBytes);
+    }
+
+    @Override
+    public void write(ChangeSet changes) {
+      store.write(changes);
     }
   }
 }

@@ -42,16 +42,17 @@ public final class Node implements AutoCloseable {
     String nodeId = options.cluster().getNodeId();
     long bootId = new SecureRandom().nextLong();
     Clock clock = new SystemClock();
-    DataDirectory directory = register(DataDirectory.open(options.dataDirectory(), nodeId));
-    RocksResources storage = register(new RocksResources(options.storageMemoryBytes()));
+    DataDirectory directory = registerResource(DataDirectory.open(options.dataDirectory(), nodeId));
+    RocksResources storage = registerResource(new RocksResources(options.storageMemoryBytes()));
     Vertx vertx = createVertx(options.eventLoopCount());
     resources.push(() -> vertx.close().await());
     List<LocalPartitions.Loop> loops = createLoops(vertx, options, clock);
     List<Context> eventLoops = loops.stream().map(LocalPartitions.Loop::context).toList();
     RaftNode raft =
-        register(RaftNode.open(options.createRaftOptions().apply(directory.getRaftDirectory())));
+        registerResource(
+            RaftNode.open(options.createRaftOptions().apply(directory.getRaftDirectory())));
     agent =
-        register(
+        registerResource(
             new ClusterAgent(
                 options.cluster(), bootId, directory, raft, clock, loops, storage, failures));
     context =
@@ -77,7 +78,7 @@ public final class Node implements AutoCloseable {
             yaml ->
                 updater.replaceProviders(ProviderConfiguration.parse(yaml, options.connectors())),
             workers);
-    register(ApiServer.start(vertx, eventLoops, options.api(), backend));
+    registerResource(ApiServer.start(vertx, eventLoops, options.api(), backend));
     agent.start(workers::listWorkers);
   }
 
@@ -105,7 +106,7 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  private <T extends AutoCloseable> T register(T resource) {
+  private <T extends AutoCloseable> T registerResource(T resource) {
     resources.push(resource);
     return resource;
   }

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -278,22 +279,20 @@ public final class Dispatcher {
             .addAllStateChanges(result.getStateChangesList())
             .addAllOutputs(result.getOutputsList());
     String stream = delivery.host.id.stream();
-    context
-        .batcher()
-        .submit(
-            Command.newBuilder().setStream(stream).setCommit(commit),
-            outcome -> {
-              if (outcome instanceof CommandResult.Rejected(ErrorCode code, String message)
-                  && code == ErrorCode.ERROR_CODE_INVALID) {
-                handleInvalidResult(delivery, result, message);
-              } else if (outcome instanceof CommandResult.Applied && !result.getError().isEmpty()) {
-                CheckpointCondition.Builder condition =
-                    delivery.condition.toBuilder().setCursor(newCursor).setEpoch(result.getEpoch());
-                submitFailure(delivery, condition.build(), newCursor, result.getError());
-              } else {
-                resumeHost(delivery.host);
-              }
-            });
+    submitCommand(
+        Command.newBuilder().setStream(stream).setCommit(commit),
+        outcome -> {
+          if (outcome instanceof CommandResult.Rejected(ErrorCode code, String message)
+              && code == ErrorCode.ERROR_CODE_INVALID) {
+            handleInvalidResult(delivery, result, message);
+          } else if (outcome instanceof CommandResult.Applied && !result.getError().isEmpty()) {
+            CheckpointCondition.Builder condition =
+                delivery.condition.toBuilder().setCursor(newCursor).setEpoch(result.getEpoch());
+            submitFailure(delivery, condition.build(), newCursor, result.getError());
+          } else {
+            resumeHost(delivery.host);
+          }
+        });
     onCommitSubmitted.accept(stream, result.getOutputsList());
   }
 
@@ -321,11 +320,9 @@ public final class Dispatcher {
             .setEventOffset(eventOffset)
             .setError(InputValidator.truncateMessage(error, Limits.MAX_MESSAGE_LENGTH))
             .setProcessorVersion(delivery.slot.processor.getVersion());
-    context
-        .batcher()
-        .submit(
-            Command.newBuilder().setStream(host.id.stream()).setRecordFailure(failure),
-            result -> backOffHost(host));
+    submitCommand(
+        Command.newBuilder().setStream(host.id.stream()).setRecordFailure(failure),
+        result -> backOffHost(host));
   }
 
   private void submitReset(Host host, StreamKeys keys, Checkpoint checkpoint) {
@@ -339,7 +336,20 @@ public final class Dispatcher {
   }
 
   private void submitForHost(Host host, Command.Builder command) {
-    context.batcher().submit(command.setStream(host.id.stream()), result -> resumeHost(host));
+    submitCommand(command.setStream(host.id.stream()), result -> resumeHost(host));
+  }
+
+  /** At the term's end nothing is left to do, and the store may be unreadable. */
+  private void submitCommand(Command.Builder command, Consumer<CommandResult> onResult) {
+    context
+        .batcher()
+        .submit(
+            command,
+            result -> {
+              if (!result.equals(CommandResult.UNKNOWN)) {
+                onResult.accept(result);
+              }
+            });
   }
 
   private void backOffHost(Host host) {

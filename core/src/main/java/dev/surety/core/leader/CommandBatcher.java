@@ -42,7 +42,8 @@ public final class CommandBatcher {
   }
 
   /**
-   * Calls {@code onResult} exactly once: after the whole entry is applied, or at the term's end.
+   * Calls {@code onResult} after the whole entry is applied, or at the term's end. It is called
+   * once, unless it throws: the term then ends, and it is called again with UNKNOWN.
    */
   public void submit(Command.Builder builder, Consumer<CommandResult> onResult) {
     if (closed) {
@@ -91,8 +92,14 @@ public final class CommandBatcher {
       return;
     }
     List<Submission> submissions = inFlight.removeFirst();
-    for (int index = 0; index < submissions.size(); index++) {
-      submissions.get(index).onResult().accept(results.get(index));
+    int index = 0;
+    try {
+      for (; index < submissions.size(); index++) {
+        submissions.get(index).onResult().accept(results.get(index));
+      }
+    } catch (RuntimeException e) {
+      inFlight.addFirst(submissions.subList(index, submissions.size()));
+      throw e;
     }
   }
 

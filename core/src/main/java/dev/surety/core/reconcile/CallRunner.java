@@ -135,8 +135,15 @@ final class CallRunner {
     ProviderDefinition provider = state.getProvider(obligation);
     String lookupCursor = progress.lookup == null ? "" : progress.lookup.pageCursor();
     String pageCursor = kind == CallKind.CALL_KIND_PREPARE ? progress.prepareCursor : lookupCursor;
-    startCall(
-        new Call(lane, keys, offset, obligation, provider, kind, null, permit), pageCursor, nowNs);
+    try {
+      startCall(
+          new Call(lane, keys, offset, obligation, provider, kind, null, permit),
+          pageCursor,
+          nowNs);
+    } catch (RuntimeException e) {
+      permit.cancel(); // The record is unreadable. The provider's budget outlives this replica.
+      throw e;
+    }
   }
 
   /** Returns false if a later command of the same entry has closed the attempt. */

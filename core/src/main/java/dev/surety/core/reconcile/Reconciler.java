@@ -187,8 +187,8 @@ public final class Reconciler {
     }
   }
 
-  /** Takes the next step for the lane's head. Returns whether it spent the granted permit. */
-  private boolean reconcileLane(Lane lane, @Nullable Grant grant) {
+  /** Takes the next step for the lane's head. */
+  private void reconcileLane(Lane lane, @Nullable Grant grant) {
     if (lane.wake != null) {
       context.wakes().cancel(lane.wake);
       lane.wake = null;
@@ -200,32 +200,36 @@ public final class Reconciler {
             : state.findLane(keys, lane.id.provider(), lane.id.target());
     if (ends == null) {
       lanes.removeLane(lane);
-      return false;
+      return;
     }
     long offset = ends.getHeadOffset();
     OpenObligation obligation = state.getOpenObligation(keys, offset);
     if (isScheduledBeyondHorizon(obligation)) {
       lanes.removeLane(lane);
-      return false;
+      return;
     }
     lane.setInDoubt(EffectRules.mayHaveEffect(obligation) && !obligation.getAccepted());
     Decision decision = planner.decideStep(lane, offset, obligation);
     if (decision.review() != null) {
       submitReview(lane, decision.review());
-      return false;
+      return;
     }
     if (decision.step() == Step.WAIT) {
       lane.cancelPermitWait();
       lane.wake = context.wakes().schedule(decision.nextLookNs(), () -> wakeLane(lane));
-      return false;
+      return;
     }
     PermitRequest request = calls.createPermitRequest(lane, keys, obligation);
-    boolean usesGrant = grant != null && grant.account().equals(request.account());
-    Permit permit = grant != null && usesGrant ? grant.permit() : acquirePermit(lane, request);
+    Permit permit;
+    if (grant != null && grant.account.equals(request.account())) {
+      grant.spent = true;
+      permit = grant.permit;
+    } else {
+      permit = acquirePermit(lane, request);
+    }
     if (permit != null) {
       startCall(lane, offset, obligation, decision, permit);
     }
-    return usesGrant;
   }
 
   /** Such a lane is left to a later rescan, so that it takes no room from lanes that are due. */
@@ -275,8 +279,13 @@ public final class Reconciler {
       return;
     }
     lane.permitWait = null;
-    if (!reconcileLane(lane, new Grant(permit, wait.account))) {
-      permit.cancel();
+    var grant = new Grant(permit, wait.account);
+    try {
+      reconcileLane(lane, grant);
+    } finally {
+      if (!grant.spent) {
+        permit.cancel();
+      }
     }
   }
 
@@ -303,5 +312,14 @@ public final class Reconciler {
     }
   }
 
-  private record Grant(Permit permit, String account) {}
+  private static final class Grant {
+    final Permit permit;
+    final String account;
+    boolean spent;
+
+    Grant(Permit permit, String account) {
+      this.permit = permit;
+      this.account = account;
+    }
+  }
 }

@@ -35,7 +35,7 @@ final class OperatorApplier {
       case RESUBMIT_OFFSET -> resubmitObligation(request.getResubmitOffset());
       case RETRY -> releaseParkedEvent(request.getRetry(), false);
       case SKIP -> releaseParkedEvent(request.getSkip(), true);
-      case ACTION_NOT_SET -> reject(ErrorCode.ERROR_CODE_INVALID, "action: is required");
+      case ACTION_NOT_SET -> createRejection(ErrorCode.ERROR_CODE_INVALID, "action: is required");
     };
   }
 
@@ -60,7 +60,7 @@ final class OperatorApplier {
 
   private CommandResult resolveDoubt(long offset, Outcome finding) {
     if (!isWellFormed(finding)) {
-      return reject(
+      return createRejection(
           ErrorCode.ERROR_CODE_INVALID,
           "outcome: expected fulfilled, expired with a cause, or failed with a reason");
     }
@@ -190,14 +190,15 @@ final class OperatorApplier {
   private CommandResult rejectUnlessObligation(long offset, String conflictMessage) {
     return isObligation(offset)
         ? rejectAsConflict(conflictMessage)
-        : reject(ErrorCode.ERROR_CODE_NOT_FOUND, "No obligation is recorded at offset " + offset);
+        : createRejection(
+            ErrorCode.ERROR_CODE_NOT_FOUND, "No obligation is recorded at offset " + offset);
   }
 
   private static CommandResult rejectAsConflict(String message) {
-    return reject(ErrorCode.ERROR_CODE_CONFLICT, message);
+    return createRejection(ErrorCode.ERROR_CODE_CONFLICT, message);
   }
 
-  private static CommandResult reject(ErrorCode code, String message) {
+  private static CommandResult createRejection(ErrorCode code, String message) {
     return new CommandResult.Rejected(code, message);
   }
 }

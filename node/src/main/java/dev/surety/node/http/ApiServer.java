@@ -73,7 +73,7 @@ public final class ApiServer implements AutoCloseable {
     var server = new ApiServer(vertx, options, backend);
     try {
       for (Context eventLoop : eventLoops) {
-        server.servers.add(await(server.listenOn(eventLoop, options)));
+        server.servers.add(awaitResult(server.listenOn(eventLoop, options)));
       }
     } catch (CompletionException e) {
       server.close();
@@ -93,7 +93,7 @@ public final class ApiServer implements AutoCloseable {
   @Override
   public void close() {
     vertx.cancelTimer(tokenTimerId);
-    await(Future.join(servers.stream().map(HttpServer::close).toList()));
+    awaitResult(Future.join(servers.stream().map(HttpServer::close).toList()));
   }
 
   List<Route> listRoutes() {
@@ -169,7 +169,7 @@ public final class ApiServer implements AutoCloseable {
     authenticator.terminateInvalidSessions();
   }
 
-  private static <T> T await(Future<T> future) {
+  private static <T> T awaitResult(Future<T> future) {
     return future.toCompletionStage().toCompletableFuture().join();
   }
 }

@@ -176,8 +176,11 @@ public final class LocalPartitions implements LocalLeaders {
           evidence ->
               thread.execute(
                   () -> {
-                    onEvidence.accept(evidence);
-                    openCallCount.decrement();
+                    try {
+                      onEvidence.accept(evidence);
+                    } finally {
+                      openCallCount.decrement();
+                    }
                   }));
     };
   }

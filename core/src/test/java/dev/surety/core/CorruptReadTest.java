@@ -1,0 +1,80 @@
+package dev.surety.core;
+
+import static dev.surety.core.PartitionFixture.KEYS_ONLY;
+import static dev.surety.core.PartitionFixture.createEvent;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import dev.surety.core.state.StreamKeys;
+import dev.surety.core.state.Table;
+import dev.surety.protocol.AppendRequest;
+import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The node survives a replica that finds corruption, so its leader must leave nothing pending. */
+class CorruptReadTest {
+  @ParameterizedTest
+  @CsvSource({
+    "RECORDS, false, false",
+    "RECORDS, false, true",
+    "RECORDS, true, false",
+    "RECORDS, true, true",
+    "OPEN_OBLIGATIONS, false, true"
+  })
+  void returnsEveryPermit(Table table, boolean prepare, boolean queued) {
+    var fixture = new PartitionFixture(KEYS_ONLY.toBuilder().setPrepare(prepare).build());
+    fixture.permitsAvailable = false;
+    fixture.append("s", createEvent("a", "x"), createEvent("b", "y"));
+    fixture.restart();
+    corruptKey(fixture, table, 2);
+    fixture.stallsCall = call -> true;
+    fixture.permitsAvailable = true;
+
+    assertThatIllegalStateException().isThrownBy(queued ? fixture::grantPermits : fixture::restart);
+    fixture.partition.stopLeading();
+    fixture.runUntilIdle();
+
+    assertThat(fixture.calls).isEmpty();
+    assertThat(fixture.heldPermitCount).isZero();
+  }
+
+  @Test
+  void answersEveryRequestOfTheEntry() {
+    var fixture = new PartitionFixture(KEYS_ONLY);
+    fixture.permitsAvailable = false;
+    fixture.append("s", createEvent("a", "x"));
+    fixture.restart();
+    corruptKey(fixture, Table.RECORDS, 1);
+    List<PartitionResponse> responses = new ArrayList<>();
+    var append =
+        PartitionRequest.newBuilder()
+            .setStream("other")
+            .setAppend(AppendRequest.newBuilder().addEvents(createEvent("b", "x")))
+            .build();
+
+    // The attempt, whose send reads the record, is between two appends in one entry.
+    fixture.partition.handleRequest(append, responses::add);
+    fixture.permitsAvailable = true;
+    var queued = fixture.queuedRequests.values().iterator().next();
+    queued.onGrant().accept(fixture.tryAcquire(queued.request()));
+    fixture.partition.handleRequest(append, responses::add);
+    assertThatIllegalStateException().isThrownBy(fixture::runUntilIdle);
+    fixture.partition.stopLeading();
+
+    assertThat(responses)
+        .extracting(response -> response.getError().getCode())
+        .containsExactly(ErrorCode.ERROR_CODE_UNSPECIFIED, ErrorCode.ERROR_CODE_UNAVAILABLE);
+  }
+
+  private static void corruptKey(PartitionFixture fixture, Table table, long offset) {
+    byte[] corruptKey = new StreamKeys("s").createKey(table, offset).getBytes();
+    fixture.isCorrupt = key -> Arrays.equals(key, corruptKey);
+  }
+}
