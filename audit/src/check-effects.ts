@@ -6,6 +6,7 @@ import {
   type FinalStream,
   groupBy,
   type Obligation,
+  OPERATOR_TYPE,
   type ProviderDecision,
   type ProviderRequest,
   RECORDED_TYPE,
@@ -14,6 +15,7 @@ import {
   type Settlement,
   type StreamRecord,
 } from './history.ts';
+import { KEY_ONLY_PROVIDER } from './providers.ts';
 
 /** `decisions` are the providers' decisions about requests that named this stream. */
 export function checkEffects(
@@ -24,8 +26,14 @@ export function checkEffects(
 ): void {
   const recordsByType = groupBy(final.records, (record) => record.event.type);
   for (const type of recordsByType.keys()) {
-    if (![REQUESTED_TYPE, RECORDED_TYPE, SETTLED_TYPE].includes(type)) report('unexpected_record', type);
+    if (![REQUESTED_TYPE, RECORDED_TYPE, SETTLED_TYPE, OPERATOR_TYPE].includes(type)) report('unexpected_record', type);
   }
+  const resolvedCount = (recordsByType.get(SETTLED_TYPE) ?? []).filter(
+    (record) => getSettlement(record).operator,
+  ).length;
+  const actionCount = recordsByType.get(OPERATOR_TYPE)?.length ?? 0;
+  if (actionCount !== resolvedCount)
+    report('unexpected_record', `${actionCount} operator actions for ${resolvedCount} outcomes`);
   const obligations = (recordsByType.get(RECORDED_TYPE) ?? []).map((record) => record.event.data as Obligation);
   checkProcessor(final, recordsByType.get(REQUESTED_TYPE) ?? [], obligations, report);
 
@@ -98,9 +106,11 @@ function checkProcessor(final: FinalStream, sources: StreamRecord[], obligations
 }
 
 function checkOutcome(obligation: Obligation, settlement: Settlement, decisions: ProviderDecision[], report: Report) {
-  const { outcome, reason, result } = settlement;
+  const { outcome, reason, result, operator } = settlement;
   const effect = decisions.find((decision) => decision.kind === 'applied');
   const detail = `${obligation.provider} key ${obligation.idempotency_key}: ${JSON.stringify(settlement)}`;
+  if (operator && (obligation.provider !== KEY_ONLY_PROVIDER || reason !== 'invalid'))
+    report('needed_operator', detail);
   if (outcome === 'fulfilled') {
     if (!effect) report('missing_effect', detail);
     else if (result?.receipt !== effect.receipt) report('wrong_result', detail);

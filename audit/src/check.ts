@@ -71,6 +71,7 @@ export function summarizeHistory(history: History): object {
     appends: countBy(appends, (append) => (append.requestCount > 1 ? `${append.status}_after_retry` : append.status)),
     records: countBy(records, (record) => record.event.type),
     outcomes: countBy(settlements, (settlement) => settlement.reason ?? settlement.outcome),
+    resolved_by_operator: settlements.filter((settlement) => settlement.operator).length,
     provider_entries: countBy(history.provider, (entry) => (entry.kind === 'request' ? entry.method : entry.kind)),
     peak_requests_per_second: getPeakRequestCounts(history),
   };

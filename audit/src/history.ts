@@ -17,7 +17,13 @@ export type Obligation = {
   payload: RelayPayload;
   expires_at: string | null;
 };
-export type Settlement = { obligation_id: string; outcome: string; reason?: string; result?: { receipt?: number } };
+export type Settlement = {
+  obligation_id: string;
+  outcome: string;
+  reason?: string;
+  operator?: string;
+  result?: { receipt?: number };
+};
 export type StreamRecord = { offset: number; committed_at: string; event: { id: string; type: string; data: unknown } };
 export type RecordDigest = { offset: number; digest: string };
 
@@ -58,6 +64,7 @@ export type History = { client: ClientEntry[]; provider: ProviderEntry[] };
 
 export const REQUESTED_TYPE = 'effect.requested';
 export const RECORDED_TYPE = 'surety.obligation.recorded';
+export const OPERATOR_TYPE = 'surety.operator.action';
 export const SETTLED_TYPE = 'surety.obligation.settled';
 
 export function digestRecord(record: StreamRecord): RecordDigest {

@@ -5,6 +5,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import type { ProviderBody, ProviderDecision, ProviderEntry } from './history.ts';
 
 export const RATE_LIMIT_PER_SECOND = 200;
+export const KEY_ONLY_PROVIDER = 'reviews';
 const CALL_TIMEOUT_MS = 2000;
 const REQUEST_LIFETIME_MS = 5000;
 const AMBIGUOUS_SHARE = 0.01;
@@ -21,7 +22,7 @@ type Contract = {
 const CONTRACTS: Record<string, Contract> = {
   payments: { hasKeys: true, hasAbort: true, lookupLagMs: 0 },
   sandboxes: { hasKeys: true, hasLifetime: true, isAsynchronous: true, lookupLagMs: 100 },
-  reviews: { hasKeys: true },
+  [KEY_ONLY_PROVIDER]: { hasKeys: true },
   chat: { hasLifetime: true, enforcesDeadline: true, lookupLagMs: 500 },
   mail: { hasLifetime: true, lookupLagMs: 500 },
 };

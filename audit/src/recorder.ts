@@ -3,6 +3,7 @@ import { createInterface } from 'node:readline';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { type Client, getStreamPath, type Reply } from './client.ts';
 import { type Append, type ClientEntry, type ClientEvent, digestRecord, type StreamRecord } from './history.ts';
+import { KEY_ONLY_PROVIDER } from './providers.ts';
 import { drawChance, EVENTS_PER_SECOND, type Workload } from './workload.ts';
 
 const TAIL_COUNT = 8;
@@ -12,6 +13,7 @@ const LATE_EFFECT_WAIT_MS = 16_000;
 const RETRYABLE_STATUSES = [0, 408, 429, 503];
 
 type Page = { records: StreamRecord[]; next_offset: number; end_offset: number };
+type Listing = { obligations: { obligation_id: string; withdrawn: string | null }[]; next_page_token: string | null };
 type State = { state: { event_count?: number } };
 
 export class Recorder {
@@ -150,11 +152,29 @@ export class Recorder {
   /** Waits until no operation is in flight and no obligation is open, or until `deadlineMs`. */
   async #waitUntilSettled(deadlineMs: number): Promise<void> {
     for (let idleCount = 0; idleCount < 3 && performance.now() < deadlineMs; await sleep(2000)) {
+      await this.#resolveRejectedDoubts();
       const reply = await this.#client.sendRequest('/v1/providers');
       const providers: { open_count: number }[] = reply.status === 200 ? JSON.parse(reply.body).providers : [];
       const openCount = providers.reduce((sum, provider) => sum + provider.open_count, 0);
       printProgress(`status=${reply.status} open_obligations=${openCount}`);
       idleCount = reply.status === 200 && openCount === 0 && this.#operations.size === 0 ? idleCount + 1 : 0;
+    }
+  }
+
+  /** Acts as the operator for the one doubt that docs/guarantees.md leaves to a person with these contracts. */
+  async #resolveRejectedDoubts(): Promise<void> {
+    const path = `/v1/obligations?state=in_doubt&provider=${KEY_ONLY_PROVIDER}`;
+    for (let query: string | null = ''; query !== null;) {
+      const reply = await this.#client.sendRequest(path + query);
+      if (reply.status !== 200) return;
+      const listing: Listing = JSON.parse(reply.body);
+      for (const { obligation_id } of listing.obligations.filter(({ withdrawn }) => withdrawn === 'invalid')) {
+        await this.#client.sendRequest(`/v1/obligations/${obligation_id}/resolve`, {
+          outcome: 'failed',
+          reason: 'invalid',
+        });
+      }
+      query = listing.next_page_token && `&page_token=${listing.next_page_token}`;
     }
   }
 
