@@ -13,12 +13,15 @@ final class ByteBudget {
 
   /** A reservation above the limit succeeds if it is the only one, so that it cannot starve. */
   boolean tryReserve(long byteCount) {
-    long previousBytes = usedBytes.getAndAdd(byteCount);
-    if (previousBytes > 0 && previousBytes + byteCount > limitBytes) {
+    if (!canAdd(usedBytes.getAndAdd(byteCount), byteCount)) {
       release(byteCount);
       return false;
     }
     return true;
+  }
+
+  boolean hasCapacity(long byteCount) {
+    return canAdd(usedBytes.get(), byteCount);
   }
 
   void release(long byteCount) {
@@ -31,5 +34,9 @@ final class ByteBudget {
 
   long getUsedBytes() {
     return usedBytes.get();
+  }
+
+  private boolean canAdd(long previousBytes, long byteCount) {
+    return previousBytes == 0 || previousBytes + byteCount <= limitBytes;
   }
 }

@@ -48,6 +48,9 @@ final class LiveTail {
   private long lastPageNs = System.nanoTime();
   private boolean closed;
 
+  /** The size of a page that the budget refused. It is read again only once it would fit. */
+  private long refusedBytes;
+
   LiveTail(ApiContext api, Exchange exchange, int pageSize) {
     this.api = api;
     this.exchange = exchange;
@@ -73,6 +76,10 @@ final class LiveTail {
 
   private void readNextPage() {
     if (closed) {
+      return;
+    }
+    if (refusedBytes > 0 && !api.responseBudget().hasCapacity(refusedBytes)) {
+      retryLater();
       return;
     }
     boolean behind = nextOffset < endOffset;
@@ -106,10 +113,14 @@ final class LiveTail {
       return;
     }
     long byteCount = RecordWriter.estimateBytes(stream, page);
-    if (!api.responseBudget().tryReserve(byteCount)) {
+    // Small pages are outside the budget, so that slow readers of large ones do not stop them.
+    long reservedBytes = byteCount > POLL_PAGE_BYTES ? byteCount : 0;
+    if (reservedBytes > 0 && !api.responseBudget().tryReserve(reservedBytes)) {
+      refusedBytes = reservedBytes;
       retryLater();
       return;
     }
+    refusedBytes = 0;
     nextOffset += page.getRecordsCount();
     CompletableFuture<Buffer> events =
         CompletableFuture.supplyAsync(
@@ -120,7 +131,7 @@ final class LiveTail {
             .compose(response::write)
             .andThen(
                 ignored -> {
-                  api.responseBudget().release(byteCount);
+                  api.responseBudget().release(reservedBytes);
                   lastPageNs = System.nanoTime();
                 }));
   }

@@ -135,6 +135,27 @@ class FlowControlTest extends NodeTestBase {
   }
 
   @Test
+  void sendsSmallPagesWhileASlowReaderHoldsTheBudget() throws Exception {
+    for (int index = 0; index < 20; index++) {
+      api.append("held", createEvent("e" + index, '"' + "x".repeat(1_000_000) + '"')).json();
+    }
+    api.append("refused", createEvent("a", '"' + "x".repeat(100_000) + '"')).json();
+    var capacity = new ApiOptions.Capacity(1 << 20, 1 << 20, 3, Duration.ofSeconds(60));
+    try (ApiServer server = node.startServer(capacity, (request, real) -> real.get());
+        Socket slow = connect(server).openSocket("GET /v1/streams/held/events", ACCEPT)) {
+      ApiCaller.readUntil(slow, "id: 0");
+      try (Socket large = connect(server).openSocket("GET /v1/streams/refused/events", ACCEPT);
+          Socket small = connect(server).openSocket("GET /v1/streams/small/events", ACCEPT)) {
+        api.append("small", createEvent("a", "0")).json();
+        assertThat(ApiCaller.readUntil(small, "}\n\n")).contains("id: 0\n");
+
+        slow.close();
+        assertThat(ApiCaller.readUntil(large, "}\n\n")).contains("id: 0\n");
+      }
+    }
+  }
+
+  @Test
   void refusesATailPastTheLimit() throws Exception {
     var capacity = new ApiOptions.Capacity(1 << 20, 1 << 20, 1, Duration.ofSeconds(60));
     try (ApiServer server = node.startServer(capacity, (request, real) -> real.get());
