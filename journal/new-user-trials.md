@@ -1,0 +1,74 @@
+# Trials as a new user
+
+The documents had been written by the authors of each part, and nobody had followed them from the outside. These trials used the unpacked
+archive and `docs/`, in directories outside the checkout, with an empty Maven repository. They were made by a model, on one machine over
+loopback. It had read the launcher, the harness and the TLS options for the packaging work, so it was not wholly ignorant. It opened
+other source only to fix a stumble.
+
+## Packaging
+
+| Option for the Maven artifacts | Verdict |
+|---|---|
+| `mvn install` in a checkout, as the manual said | Needs the checkout, a JDK 25 and protoc's download, and left out the client |
+| A second archive | Two files whose versions must match |
+| A file repository inside the one archive | Chosen. A project names it in `<repositories>`, and it can be uploaded as it is |
+
+The BOM has no parent and is outside the reactor. With the parent, a user's build would import our versions of JUnit, Netty and Vert.x too.
+The cost is a second copy of the version, which `bin/package` checks. The archive is 142 MB, of which RocksDB's jar is 88 MB.
+
+`surety demo` passed with 0 violations from a clone of a `file://` URL, and from the archive after that clone was moved away.
+
+The fixture of the data directory is 69 KB. The first one was 243 KB and held the machine's paths, both because of RocksDB's `LOG` files.
+It has one node, table files from a clean stop, and a log tail from a SIGKILL. It has no snapshot. A rolling restart under load
+(`NodeProcessIT`) and the refusal of an unknown format (`DataDirectoryTest`, `LogStoreTest`, `PeerNetworkTest`) already had tests; a
+refusal by the real process was added.
+
+## A processor and a connector
+
+The files of `writing-processors.md` were extracted by a script, so the trial ran the manual's exact text, with other ports.
+
+| Stumble | Fix |
+|---|---|
+| The manual needed a checkout | The archive's repository and BOM |
+| The connector example had no imports, lookup, mock or configuration, and left the meaning of `Evidence` to the source. A lookup had to be guessed | A complete connector in `writing-processors.md`, and tables in `connectors.md` |
+| `cluster up` could not load a connector at all | `--connectors` |
+| An event without `cents` parked its stream with "Cannot map `null` into type `long`". The table showed no field name | The first line names the field |
+
+Afterwards both tests passed, and an invoice was fulfilled through the connector on three nodes. A lookup changed to report `absent` for any
+error status failed the conformance suite, which named the case. A forgotten or misspelled `--connectors` named its cause.
+
+## An operator
+
+Three nodes were started as in `security.md`, each in a directory with only its own key, and with a `providers.yaml` that had a byte-order
+mark and CRLF. The provider was a small script that logs each key.
+
+| Step | What the CLI showed |
+|---|---|
+| The provider was killed | `obligations list`: `circuit_open`. `explain`: seven attempts, each "Connection refused" with the address |
+| It applied a charge and never answered, and was paused | `in_doubt`. `cancel` was refused with the reason. `resolve --fulfilled` recorded the outcome and the operator |
+| The same for a provider with only `request_lifetime` | `outcome_unknown` after 7 s, and the lane moved on |
+| It returned | The backlog drained. Its log had 15 keys for 15 obligations, each once |
+
+| Stumble | Fix |
+|---|---|
+| Resolving an `outcome_unknown` left its state unchanged, which looked like a failure | By design: it adds a note. `cli.md` now says so |
+| An `http` URL for a TLS port gave "header parser received no bytes" | The client suggests the scheme |
+| `--cluster DIR` did not trust the authority of the new `cluster up --tls` | It reads `ca_file` from `cluster.json` |
+| `operations.md` said to watch replicas in `cluster members`, which has no such column | `cluster status` |
+| `guarantees.md` sent the reader to `testing.md` for the simulation, which it did not describe | A section there |
+| During the outage `providers list` showed "29" seconds to drain, because failed probes count as calls | Only documented |
+| With one target, an outage of the whole provider shows as `failing targets: 1`, and the error is only in `explain` | Not changed |
+| Over TLS, appending one event takes about a second and prints a progress line | Not changed |
+
+The console was not used in this trial.
+
+## Bad input and the public interfaces
+
+Each of these got an error that named the cause, and the line or field: malformed JSON, a missing `id` or `type`, a reserved type in a batch,
+a wrong content type, an event over 1 MiB, bad query parameters; UTF-16, Latin-1, CSV and empty files; a tab, a missing unit, a missing
+contract and a literal secret in the configuration; a wrong token, scope, authority or host name; a port or data directory in use. An
+unknown provider parked its stream and listed the known ones. A byte-order mark and CRLF made no difference in events, request bodies, the
+configuration, token files or the authority's file.
+
+Each `command` of `cluster.json` was run from `/` with only `PATH` set. A node was ready in 1.9 to 2.8 s after a SIGKILL, after its directory
+was deleted or emptied (each node in turn), and after a SIGKILL of every process. The stream and the processor's count were exact each time.
