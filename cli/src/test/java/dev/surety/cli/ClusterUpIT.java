@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.surety.harness.cluster.ClusterClient;
+import dev.surety.harness.cluster.Commands;
 import dev.surety.harness.cluster.Directories;
 import dev.surety.harness.cluster.ManagedProcess;
 import dev.surety.harness.cluster.PortRange;
@@ -97,6 +98,22 @@ class ClusterUpIT {
     assertThat(waitForFailure(startLauncher("--config", configFile.toString())))
         .contains("node-", "provdiers");
     assertThat(getManifestFile()).doesNotExist();
+  }
+
+  @Test
+  void passesConnectorsToTheNodes() {
+    assertThat(waitForFailure(startLauncher("--connectors", "missing.jar")))
+        .contains("cannot read connector jar", "missing.jar");
+  }
+
+  @Test
+  void operatorCommandsTrustTheAuthorityOfATlsCluster() throws IOException {
+    waitForManifest(startLauncher("--tls", "--nodes=1", "--workers=1"));
+    var status = new ProcessSpec("cluster").addArguments(List.of("status"));
+    status.setOption("--cluster", getManifestFile().getParent());
+
+    assertThat(Commands.run(status.buildCommand().toArray(String[]::new)))
+        .contains("https://127.0.0.1:" + ports.basePort());
   }
 
   private ManagedProcess startLauncher(String... arguments) {

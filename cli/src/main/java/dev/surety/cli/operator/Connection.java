@@ -97,6 +97,8 @@ final class Connection {
             .discoverLeaders(false);
     if (authorityFile != null) {
       builder.certificateAuthority(authorityFile);
+    } else if (local != null && local.has("ca_file")) {
+      builder.certificateAuthority(Path.of(local.path("ca_file").asText()));
     }
     return addToken(builder, local).build();
   }
