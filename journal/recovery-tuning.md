@@ -1,0 +1,68 @@
+# Recovery: restarts, backlogs and long histories
+
+The first measurements of these scenarios with 12 cores for the cluster, and what followed from them. The machine is a
+32-vCPU AMD EPYC VM whose other 16 cores and disk had other work, and the same build of `full-restart` varied by about
+1 s. So a difference below that, in the single runs here, shows nothing.
+
+## At `baseline`
+
+One run each, with zero violations.
+
+| Scenario | Result | Floor | Goal |
+|---|---|---|---|
+| `backlog` | utilization 0.979, first request 1,995 ms, no 429, quiet streams 222 ms | 0.90, 10,000, 0.02, 5,000 | 0.98, 4,000, 0.002, 1,000 |
+| `node-kill` | 377 ms | 3,000 | 1,000 |
+| `deploy-quiet` | 306 ms | 1,500 | 300 |
+| `full-restart` | 9,703 ms | 10,000 | 5,000 |
+| `rolling-deploy` | 40 ms | 100 | 100 |
+| `hot-stream` | 15 ms; the catch-up of 2M events took 43 s | 1,000 | 100 |
+
+On a starved machine, `backlog` had lost most of its utilization in the first 8 s, and the suspects were leader
+balancing, the issuer's start-up wait and the limit on a node's reserved tokens. All three were wrong guesses: with its
+cores, the provider got 204, 195, 200 and 198 requests in the first four seconds, and a restart elects four leaders on
+each node, so nothing is transferred. None was changed.
+
+## `full-restart`: the compiler takes the cores
+
+At `baseline`, from the kill: the old processes are gone at 0.4 s, the first append is acknowledged at 2.8 s, and the
+50,000 events then need 7 s, against 4 s on warm JVMs. In a profile of a node's first 8 s, 52% of the CPU went to the JIT
+compilers and 26% to the event loops. Each JVM sizes its compiler pool as if it had the 12 cores to itself.
+
+| Build | Change | `resume_p99_ms`, each run |
+|---|---|---|
+| `baseline` | none | 9,703 |
+| | C1 only | 7,815 |
+| | The AOT cache's method profiles unused (`-XX:-AOTReplayTraining`) | 11,726 |
+| | Cache trained at full load | 17,167 |
+| With the head cache, ParallelGC and smaller inlining | none | 9,056, 8,835 |
+| | No AOT cache | 10,192 |
+| | Cache trained at full load | 8,535, 9,563 |
+| | C1 only | 6,723 |
+| | **One C2 thread (`-XX:CICompilerCount=2`)** | **5,345** |
+| | One C2 thread, and the cache trained at full load | 6,721 |
+
+The last two ran while the machine was quieter, so they overstate the gain. C1 alone gives up peak speed for good, whereas
+one C2 thread only delays it. `deploy-storm`, 13 s after the nodes start, took 3,222 ms with it and 3,067 ms without.
+
+Training the cache on a whole restart at full load (`experiments/recovery-tuning/full-load-training.patch`) was meant to
+give the hot methods their profiles in advance. It never won, and it took 49 s instead of 29. The likely cause, not
+confirmed, is that more trained methods mean more compilations during the very seconds that count.
+
+## Catching up with a long stream
+
+A processor that was far behind got 256 events for each commit, each read by its own key: 46,000 events/s, or 18 minutes
+for the 50M events of `long-history`. Two changes, measured together:
+
+- Ranges of 32 records or more are read with one RocksDB iterator, bounded in bytes. The API's reads use it too. The first
+  version assumed that a record never changes, but settling an obligation rewrites its record, so each scanned key is also
+  looked up in the write-back buffer. That was found by reading the writers, and `CatchUpTest` now covers it.
+- A host's deliveries double, up to 4,096 events, while it processes them whole with few outputs. A fixed 4,096 was
+  rejected: a worker returns a partial result after 50 ms, so a slow processor would have most events read many times,
+  and a commit with 4,096 obligations would block its partition.
+
+## A takeover with 1M open obligations
+
+A new leader read its whole index of open obligations at full speed, between the requests that had waited for the
+election. Now only the first 16 pages (4,096 entries) run so, and the rest at one page in 5 ms. This is reasoned: there
+was no time for a run without it, so its own gain is unknown. Its cost is that the last of a partition's 83,000
+obligations is seen about 1.5 s later.
