@@ -55,7 +55,7 @@ mark and CRLF. The provider was a small script that logs each key.
 | An `http` URL for a TLS port gave "header parser received no bytes" | The client suggests the scheme |
 | `--cluster DIR` did not trust the authority of the new `cluster up --tls` | It reads `ca_file` from `cluster.json` |
 | `operations.md` said to watch replicas in `cluster members`, which has no such column | `cluster status` |
-| `guarantees.md` sent the reader to `testing.md` for the simulation, which it did not describe | A section there |
+| `guarantees.md` sent the reader to `testing.md` for the simulation, which it did not describe | It has a section now |
 | During the outage `providers list` showed "29" seconds to drain, because failed probes count as calls | Only documented |
 | With one target, an outage of the whole provider shows as `failing targets: 1`, and the error is only in `explain` | Not changed |
 | Over TLS, appending one event takes about a second and prints a progress line | Not changed |
