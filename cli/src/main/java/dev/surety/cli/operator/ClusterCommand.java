@@ -25,7 +25,8 @@ public final class ClusterCommand {
           createColumn("URL", "url"),
           createColumn("PEER ADDRESS", "peer_address"),
           createColumn("ZONE", "zone"),
-          createColumn("STATE", "state"));
+          createColumn("STATE", "state"),
+          createColumn("REPLICAS", "replica_count"));
 
   private static final List<Column<JsonNode>> NODE_COLUMNS =
       List.of(
