@@ -13,7 +13,10 @@ const LATE_EFFECT_WAIT_MS = 16_000;
 const RETRYABLE_STATUSES = [0, 408, 429, 503];
 
 type Page = { records: StreamRecord[]; next_offset: number; end_offset: number };
-type Listing = { obligations: { obligation_id: string; withdrawn: string | null }[]; next_page_token: string | null };
+type Listing = {
+  obligations: { obligation_id: string; evidence: { kind: string }[] }[];
+  next_page_token: string | null;
+};
 type State = { state: { event_count?: number } };
 
 export class Recorder {
@@ -168,7 +171,8 @@ export class Recorder {
       const reply = await this.#client.sendRequest(path + query);
       if (reply.status !== 200) return;
       const listing: Listing = JSON.parse(reply.body);
-      for (const { obligation_id } of listing.obligations.filter(({ withdrawn }) => withdrawn === 'invalid')) {
+      for (const { obligation_id, evidence } of listing.obligations) {
+        if (!evidence.some(({ kind }) => kind === 'invalid')) continue;
         await this.#client.sendRequest(`/v1/obligations/${obligation_id}/resolve`, {
           outcome: 'failed',
           reason: 'invalid',
