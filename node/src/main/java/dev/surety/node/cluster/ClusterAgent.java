@@ -109,7 +109,7 @@ public final class ClusterAgent implements AutoCloseable {
     router = new PartitionRouter(nodeId, partitions, view::getLeaderId, raft.getNetwork(), clock);
     join = new ClusterJoin(options, view, metadata, replicas);
     balancer = new LeaderBalancer(nodeId, view, replicas);
-    mover = new ReplicaMover(options, view, metadata, replicas);
+    mover = new ReplicaMover(options, view, metadata, replicas, balancer);
     copy.addListener(next -> partitions.applyMetadata(next, router));
   }
 

@@ -8,6 +8,7 @@ import dev.surety.protocol.ReplicaStatus;
 import dev.surety.raft.ReplicatedLog;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -78,6 +79,13 @@ final class LeaderBalancer {
       }
     }
     return !givenCounts.isEmpty();
+  }
+
+  /** Starts a transfer to the first of {@code candidateIds} that can lead, if there is one. */
+  boolean handOverGroup(int group, List<String> candidateIds) {
+    Optional<String> successor = candidateIds.stream().filter(id -> canLead(id, group)).findFirst();
+    successor.ifPresent(id -> transferLeadership(group, id));
+    return successor.isPresent();
   }
 
   /** Whether a group has no leader yet, so that a successor may still need this node's vote. */

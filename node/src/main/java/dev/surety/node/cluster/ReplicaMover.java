@@ -17,6 +17,7 @@ import dev.surety.raft.ReplicatedLog;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -36,16 +37,26 @@ final class ReplicaMover {
   private final ClusterView view;
   private final MetadataService metadata;
   private final ReplicaSet replicas;
+  private final LeaderBalancer balancer;
   private final Map<String, Long> lastReachableNs = new HashMap<>();
   private final Map<Integer, CompletableFuture<?>> voterChanges = new HashMap<>();
+
+  /** By group, the last move for which this node tried to hand its leadership over. */
+  private final Map<Integer, Long> handOverMoveCounts = new HashMap<>();
+
   private CompletableFuture<?> planning = IDLE;
 
   ReplicaMover(
-      ClusterOptions options, ClusterView view, MetadataService metadata, ReplicaSet replicas) {
+      ClusterOptions options,
+      ClusterView view,
+      MetadataService metadata,
+      ReplicaSet replicas,
+      LeaderBalancer balancer) {
     this.options = options;
     this.view = view;
     this.metadata = metadata;
     this.replicas = replicas;
+    this.balancer = balancer;
   }
 
   void advanceMoves(ClusterMetadata current, long nowNs) {
@@ -93,7 +104,7 @@ final class ReplicaMover {
       return IDLE;
     }
     if (!reached) {
-      return log.changeVoters(voterIds);
+      return startHandOver(replica, placement) ? IDLE : log.changeVoters(voterIds);
     }
     // The old replica is kept, and the next move waits, until the new one can stand in for it.
     if (!voterIds.stream()
@@ -107,6 +118,23 @@ final class ReplicaMover {
             .build();
     // The status may show voters that are not committed yet, which this call refuses or confirms.
     return log.changeVoters(voterIds).thenCompose(_ -> metadata.submitCommand(finish));
+  }
+
+  /**
+   * A leader that removes itself may name the new replica as its successor, which cannot campaign
+   * before its disk check. The group would then wait for an election timeout, so the leader hands
+   * over first. It tries once for each move, and otherwise removes itself.
+   */
+  private boolean startHandOver(ReplicaStatus replica, Placement placement) {
+    List<String> finalIds = Groups.getFinalIds(placement);
+    if (finalIds.contains(options.getNodeId())) {
+      return false;
+    }
+    Long previousCount = handOverMoveCounts.put(replica.getPartition(), placement.getMoveCount());
+    return !Objects.equals(previousCount, placement.getMoveCount())
+        && balancer.handOverGroup(
+            replica.getPartition(),
+            finalIds.stream().filter(replica.getVoterIdsList()::contains).toList());
   }
 
   private boolean canVote(String id, int group) {
