@@ -43,9 +43,9 @@ With 200 partitions a node still has 12 replicas and at most 24 Raft peers, so t
 
 | Limit | At 50 nodes | Remedy |
 |---|---|---|
-| The partition count is fixed | A cluster created for 12 nodes has 48 partitions. At 50, two nodes lead nothing, and each node uses about 3 of its threads for 3 replicas | Create it with more partitions. Splitting does not exist |
+| The partition count is fixed | A cluster created for 12 nodes has 48 partitions. At 50, two nodes lead nothing, and the others lead one partition each, on one thread | Create it with more partitions. Splitting does not exist |
 | One replica moves at a time in the cluster | A dead node with 12 replicas of 10 GB takes 21 minutes at any size, while failures are 4 times as frequent as at 12. Growing from 12 to 50 nodes moves 456 of 600 replicas: 13 hours at that size | One move for each pair of nodes |
-| The hottest lane is serial | Under Zipf traffic on 6M streams the first has 6.2% of the load. At one effect for each commit and call, about 500/s, it falls behind from 8,000 events/s, on any cluster | More targets |
+| The hottest lane is serial | Under Zipf traffic on 6M streams the first has 6.2% of the load. If a commit and a call take 2 ms, which is assumed here, it falls behind from 8,000 events/s, on any cluster | More targets |
 | One permit issuer takes 5,000 requests/s | 100/s for each node. In simulation the share of the limit used stays at 99.7%, but a quiet stream's p99 beside a backlog grows from 59 to 454 ms | Shard the issuer by provider |
 | Calls in flight are limited for each node | Without `concurrency`, a slow provider can get 51,200 connections | Set `concurrency` |
 | `GET /v1/providers` asks every partition | 200 requests for each call, and 503 whenever one partition has no leader | `?partial=true` |
@@ -55,4 +55,4 @@ With 200 partitions a node still has 12 replicas and at most 24 Raft peers, so t
 ## Not done
 
 A 3-minute hold, a search for the highest rate through the faults, repeated runs, Zipf keys or limited providers at scale, a machine that vanishes without closing its connections, and zones.
-The scale rows were measured before the last tuning of the node's JVM.
+The scale rows were measured before the last tuning of the JVM, and the large-state rows of the sizing guide before the event loop fix.
