@@ -36,4 +36,4 @@ loss are repeated singly and announced, one at a time on each worker, and only a
 ## The write-back buffer
 An event with one effect makes 15 changes over its three entries, counting rewrites of the head and index entries that are deleted
 again milliseconds later. The Raft log already makes all of it durable, so changes stay parsed in a map and go to RocksDB every 2 s, or
-16,384 keys or 4 MiB, with the applied index. What is left is 5 puts (event, id, recorded, settled, head) and no tombstone.
+16,384 keys or 4 MiB (later 5 s, 32,768 and 8 MiB: deploy-storm.md), with the applied index. What is left is 5 puts (event, id, recorded, settled, head) and no tombstone.

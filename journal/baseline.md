@@ -12,6 +12,8 @@ disk at the time, so these are if anything pessimistic. Every run had zero viola
 | `latency --seconds 30` | `effect_p50_ms` 3.22, `effect_p99_ms` 8.16 | 6, 12 | 3, 6 |
 | `throughput --keys uniform` | `events_per_second` 22,064 for 180 s, `events_per_cpu_second` 2,183 | 16,000, 1,300 | 40,000, 3,300 |
 
+On a quiet machine, three later runs of `deploy-storm` on this commit gave 3,535, 3,587 and 4,449 ms.
+
 The Zipf row was not run on this commit. Its hold could also pass there while the busiest lane fell behind, which was fixed later.
 
 `bin/test` took 12 min 56 s on 10 cores of a busy machine.

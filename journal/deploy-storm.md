@@ -1,0 +1,67 @@
+# The deploy storm
+
+## Problem
+At the baseline, `deploy-storm` took 3,535 to 4,449 ms at p99 on a quiet machine and 5,279 ms beside another benchmark, against a floor of 4,000 and a
+goal of 1,500.
+
+## The timeline
+Now, in the median of three runs (p99 2,410 ms):
+
+| From the kill | What happens |
+|---|---|
+| 0 to 500 ms | New workers start from their AOT cache. Nodes already acknowledge appends |
+| 500 ms | The first effect reaches the provider |
+| 1,790 ms | 99% of the appends are acknowledged. They have shared the cores with commits and effects since 500 ms |
+| 1,930 ms | Half of the streams have resumed |
+| 2,430 ms | The last one has |
+
+The same burst without a kill, sent a few seconds earlier on colder code, takes 2,540 ms. So the kill costs nothing that can be measured, and the storm is a
+throughput test: three nodes use 23.4 CPU seconds and two workers 3.6, and 27 CPU seconds over 12 cores is 2.25 s.
+
+## The first profile of a node in the storm
+On a slower 8-core machine: JIT compiler 34%, event loops 35% (RocksDB reads 15%, of which stream heads 10%), sorting and writing change sets 14%, garbage
+collection 6%, all Raft threads 5%. The guess had been Raft entries and worker start-up. Both were wrong.
+
+## Each change
+Single runs vary by about 15%, so smaller differences are noise. Rows in one group ran in one sitting. Groups 1, 3 and 5 shared the machine with a second benchmark.
+
+| Group | Configuration | p99, ms | CPU s of one node |
+|---|---|---|---|
+| 1 | Before the baseline: G1 from a 256 MiB heap, workers with C2 | 6,456 | 18.0 |
+| 1 | Workers with C1 only (7.7 to 2.5 CPU s each). In the baseline | 4,699 | 14.8 |
+| 1 | + the parallel collector, 1 GiB at the start, huge pages | 3,580 | 12.2 |
+| 1 | + less inlining | 3,517 | 10.2 |
+| 1 | + 6 partitions instead of 12. Not kept | 4,331 | 12.5 |
+| 1 | Nodes with C1 only. Not kept | 6,903 | 17.4 |
+| 2 | The parallel collector and less inlining | 4,277 | 12.7 |
+| 2 | The same with G1 instead | 3,588 | 11.0 |
+| 2 | The parallel collector + a cache of stream heads + comparing keys by a cached prefix. These two were not measured apart | 3,180 | 10.3 |
+| 2 | + a write-back buffer of 49,152 changes instead of 16,384 | 2,940 | 9.2 |
+| 2 | The cache, with the node's AOT cache as well. No gain on a node that has run for 20 s | 3,919 | 11.6 |
+| 3 | G1, less inlining, flushing after 5 s | 3,683, 2,990 | 11.0, 9.1 |
+| 3 | + no uncommon traps | 3,663, 3,301 | 10.4, 9.3 |
+| 3 | + the parallel collector | 2,983, 3,367 | 9.0, 10.0 |
+| 3 | + the larger buffer. Kept, at 32,768 | 2,902, 3,035 | 7.9, 8.6 |
+| 3 | Default inlining, the parallel collector, no uncommon traps | 3,739, 3,525 | 11.5, 10.8 |
+| 3 | Far less inlining | 3,464 | 9.7 |
+| 4 | All event loops running (see scale.md), 4 compiler threads | 2,841, 2,823, 2,600 | 9.3, 8.4, 8.2 |
+| 4 | 2 compiler threads. Kept, because it shortens a full restart by far more (recovery-tuning.md) | 3,467, 3,055, 2,969 | 11.0, 9.8, 9.6 |
+| 5 | 2 or 4 event loops, 6 or 12 partitions | 3,333 to 8,969 | discarded: the host withheld the CPUs for 1,075 s in all |
+| 6 | Baseline, alternately with the next row | 4,449, 3,535, 3,587 | 15.4, 11.7, 11.7 |
+| 6 | Now | 2,495, 2,410, 2,379 | 8.7, 7.7, 8.3 |
+
+The head cache, the larger buffer and less inlining are clear gains in CPU. The choice of collector and the trap limits are within the noise, and were kept on
+the strength of the best combination only.
+
+## What it costs elsewhere
+- Steady throughput did not gain: 2,183 events per CPU second at the baseline and 2,171 now. Buffered changes live for seconds, so at full load about
+  57 MB/s is promoted, and a full collection of about 200 ms follows every 30 s.
+- The parallel collector fills the old generation before it collects it. At 417 events/s a node's resident memory grew from 930 to 1,360 MiB in 30 minutes,
+  and was still growing when that run was stopped. The heap limit of 2 GiB bounds it. Whether it levels off below the footprint floor is not known.
+
+## Between here and 1,500 ms
+The goal needs 18 CPU seconds in all, or 360 µs an event, against 540 now and 460 in the steady state. Workers take 500 ms to start, which appends can fill.
+The steady profile of a node is flat: applying commands 23% (a quarter of it the deduplication lookup), the Raft threads 17%, writing change sets 10%,
+garbage collection 9%, provider calls 6%, HTTP 6%, flush and compaction 5%. Every replica applies every command, so the largest single step would be to
+replicate the leader's change sets instead of commands. It was not tried. 6 partitions instead of 12 gave 2,643 against 2,083 events per CPU second in one
+short run, but would stop a cluster from growing past 6 busy nodes.
