@@ -44,6 +44,7 @@ compilers and 26% to the event loops. Each JVM sizes its compiler pool as if it 
 | | **One C2 thread** | **8,775, 10,600, 10,878** |
 | | One C2 thread, `--threads 2` | 8,957, against 10,156 in the next run without it |
 | | C1 only | 6,996 |
+| | One C2 thread, and less profiling while it is busy (`-XX:Tier3DelayOn=1 -XX:Tier3DelayOff=0`) | 12,624 |
 
 The 5,345 ms was first taken for the flag's gain, but the machine was quieter then. The two sets of three put the gain at
 about 1.7 s. C1 alone gives up peak speed for good, whereas
