@@ -52,6 +52,8 @@ final class HeadProgress {
   private double jitter = 1;
   private int keyWindowAttemptNumber = -1;
   private long keyWindowSeenNs;
+  private long watchedDoubtStartMs = Long.MIN_VALUE;
+  private long doubtSeenNs;
 
   HeadProgress(long offset) {
     this.offset = offset;
@@ -67,6 +69,15 @@ final class HeadProgress {
       keyWindowSeenNs = nowNs;
     }
     return nowNs - keyWindowSeenNs >= MILLISECONDS.toNanos(Contracts.getKeyWindowMs(contract));
+  }
+
+  /** Returns for how long this leader has seen the obligation's current doubt. */
+  long getDoubtWatchNs(OpenObligation obligation, long nowNs) {
+    if (watchedDoubtStartMs != obligation.getDoubtStartedAtMs()) {
+      watchedDoubtStartMs = obligation.getDoubtStartedAtMs();
+      doubtSeenNs = nowNs;
+    }
+    return nowNs - doubtSeenNs;
   }
 
   /** Counts a reply after which the obligation is still open, for the next call's backoff. */

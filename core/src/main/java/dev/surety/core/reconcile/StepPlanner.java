@@ -19,6 +19,9 @@ final class StepPlanner {
   private static final long FIRST_IDLE_LOOK_MS = 100;
   private static final long MAX_IDLE_LOOK_MS = 30_000;
 
+  /** Short enough that frequent changes of leader cannot postpone outcome_unknown for ever. */
+  private static final long MAX_DOUBT_WATCH_MS = 600_000;
+
   /** A lapse time that is derived from the wall clock varies with its resolution. */
   private static final long WALL_CLOCK_TOLERANCE_NS = MILLISECONDS.toNanos(2);
 
@@ -57,15 +60,19 @@ final class StepPlanner {
     List<Integer> lapsed = lapses.lapsedAttemptNumbers();
     boolean windowOver = progress != null && progress.isKeyWindowOver(obligation, contract, nowNs);
     OpenObligation current = EffectRules.advanceTime(obligation, contract, nowMs, windowOver);
+    List<Integer> lapsedForGivingUp =
+        progress != null && hasWatchedDoubt(progress, obligation, provider, nowNs)
+            ? lapsed
+            : List.of();
     Step step =
         EffectRules.decideStep(
-            current, provider, nowMs, lapsed, progress != null && progress.lookedUp);
+            current, provider, nowMs, lapsedForGivingUp, progress != null && progress.lookedUp);
     if (step == Step.SETTLE_WITHDRAWN || step == Step.GIVE_UP || !current.equals(obligation)) {
       ReviewObligation.Builder review =
           ReviewObligation.newBuilder()
               .setOffset(offset)
               .setCloseKeyWindow(windowOver)
-              .addAllLapsedAttemptNumbers(lapsed);
+              .addAllLapsedAttemptNumbers(lapsedForGivingUp);
       return new Decision(step, nowNs, lapsed, review.build());
     }
     long dueNs = Long.MIN_VALUE;
@@ -84,6 +91,17 @@ final class StepPlanner {
     }
     return new Decision(
         dueNs > nowNs ? Step.WAIT : step, Math.min(dueNs, lapses.nextLookNs()), lapsed, null);
+  }
+
+  /**
+   * A step of the wall clock can end doubt_timeout at once, while the provider is still working. So
+   * the leader also has to have watched the doubt for a while on its monotonic clock.
+   */
+  private static boolean hasWatchedDoubt(
+      HeadProgress progress, OpenObligation obligation, ProviderDefinition provider, long nowNs) {
+    long watchMs = Math.min(provider.getDoubtTimeoutMs(), MAX_DOUBT_WATCH_MS);
+    return !Contracts.offersEvidence(provider.getContract())
+        || progress.getDoubtWatchNs(obligation, nowNs) >= MILLISECONDS.toNanos(watchMs);
   }
 
   /** Nothing can be called, so only the passing of time can change the step. */
