@@ -9,7 +9,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -29,7 +28,6 @@ import picocli.CommandLine.Parameters;
 public final class AppendCommand implements Callable<Integer> {
   private static final int BATCH_EVENT_COUNT = 2000;
   private static final int BATCH_BYTES = 2 << 20;
-  private static final long PROGRESS_INTERVAL_NS = Duration.ofSeconds(1).toNanos();
 
   @Mixin private Connection connection;
 
@@ -44,7 +42,6 @@ public final class AppendCommand implements Callable<Integer> {
   private Path input;
 
   private final LongSummaryStatistics offsets = new LongSummaryStatistics();
-  private long lastProgressNs = System.nanoTime();
 
   @Override
   public Integer call() throws IOException {
@@ -74,11 +71,12 @@ public final class AppendCommand implements Callable<Integer> {
 
   private void appendFile(SuretyClient client, Output output, Path path, String name)
       throws IOException {
-    long eventCount = checkFile(output, path, name);
+    var progress = new ProgressReporter(output);
+    long eventCount = checkFile(progress, path, name);
     try (var file = new EventFile(path, name)) {
       for (var batch = readBatch(file); !batch.isEmpty(); batch = readBatch(file)) {
+        progress.reportProgress("Appended " + offsets.getCount() + " of " + eventCount + " events");
         sendBatch(client, name, batch);
-        reportProgress(output, "Appended " + offsets.getCount() + " of " + eventCount + " events");
       }
     }
     output.printLine(
@@ -89,13 +87,13 @@ public final class AppendCommand implements Callable<Integer> {
             .formatted(offsets.getCount(), offsets.getMin(), offsets.getMax()));
   }
 
-  private long checkFile(Output output, Path path, String name) throws IOException {
+  private long checkFile(ProgressReporter progress, Path path, String name) throws IOException {
     long eventCount = 0;
     try (var file = new EventFile(path, name)) {
       for (var entry = file.readEntry(); entry != null; entry = file.readEntry()) {
         file.validateEntry(stream, entry);
         eventCount++;
-        reportProgress(output, "Checked " + eventCount + " events");
+        progress.reportProgress("Checked " + eventCount + " events");
       }
     }
     if (eventCount == 0) {
@@ -134,14 +132,6 @@ public final class AppendCommand implements Callable<Integer> {
                       Connection.describeFailure(e),
                       offsets.getCount())),
           e);
-    }
-  }
-
-  private void reportProgress(Output output, String message) {
-    long nowNs = System.nanoTime();
-    if (nowNs - lastProgressNs >= PROGRESS_INTERVAL_NS) {
-      lastProgressNs = nowNs;
-      output.printNotice(message);
     }
   }
 }
