@@ -74,8 +74,12 @@ final class BalsaProjects {
 
   /** Starts the Balsa workload, which runs until the check. */
   TrackedRun startWorkload() {
+    return startWorkload(MAX_WORKLOAD_DURATION);
+  }
+
+  TrackedRun startWorkload(Duration duration) {
     testbed.getProgress().printLine("Starting the Balsa workload");
     var workload = new BalsaWorkload(testbed.createSeed(), allStreams, BalsaWorkload.Route.RELAY);
-    return testbed.startRun(workload, eventsPerSecond, MAX_WORKLOAD_DURATION);
+    return testbed.startRun(workload, eventsPerSecond, duration);
   }
 }

@@ -7,6 +7,7 @@ import dev.surety.harness.cluster.Commands;
 import dev.surety.harness.cluster.ProcessSpec;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.NumberFormat;
 import java.util.ArrayList;
@@ -50,6 +51,9 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Report the median and the worst of this many.")
   int runCount = 1;
 
+  @Option(names = "--plot", paramLabel = "FILE", description = "Write load-curve as an SVG image.")
+  @Nullable Path plotFile;
+
   @Mixin BenchOptions options;
 
   static final class ScenarioNames implements Iterable<String> {
@@ -84,7 +88,13 @@ public final class BenchCommand implements Callable<Integer> {
     Reports.writeReport(reportFile, report);
     printFigures(out, scenario, report);
     out.println(report);
-    return report.path("violations").asLong() == 0 ? 0 : 1;
+    if (report.path("violations").asLong() > 0) {
+      return 1;
+    }
+    if (plotFile != null) {
+      Files.writeString(plotFile, LoadCurvePlot.renderSvg(report));
+    }
+    return 0;
   }
 
   private Scenario findScenario() {
@@ -103,6 +113,11 @@ public final class BenchCommand implements Callable<Integer> {
     options.validate();
     BenchOptions.requirePositive("--runs", runCount);
     Reports.requireWritable(reportFile);
+    Reports.requireWritable("--plot", plotFile);
+    if (plotFile != null && !scenario.name().equals(LoadCurveScenario.NAME)) {
+      throw new IllegalArgumentException(
+          "--plot: expected the scenario load-curve, actual " + scenario.name());
+    }
     if (options.usesExistingCluster() && scenario.control() == Control.FULL) {
       throw new IllegalArgumentException(
           scenario.name()

@@ -76,7 +76,7 @@ final class FootprintScenario {
     return CheckOptions.DEFAULT;
   }
 
-  private static void activateHosts(Testbed testbed, StreamSet streams, boolean setsState) {
+  static void activateHosts(Testbed testbed, StreamSet streams, boolean setsState) {
     testbed
         .getProgress()
         .printLine(

@@ -44,7 +44,7 @@ record RateTrial(
       // Just before each full second, so that the last sample is still under load.
       long dueMicros =
           run.getScheduledMicros(0) + (backlogSeconds.size() + 1) * 1_000_000L - 50_000;
-      Waits.sleep(Duration.ofNanos(1000 * (dueMicros - WallClock.getEpochMicros())));
+      Waits.sleep(WallClock.getDurationUntil(dueMicros));
       backlogSeconds.add(measureBacklogSeconds(testbed, tracked, rate));
       if (backlogSeconds.size() % 30 == 0) {
         testbed

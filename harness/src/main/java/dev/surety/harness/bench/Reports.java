@@ -18,9 +18,13 @@ public final class Reports {
 
   /** Fails before a run, not after it, if the report cannot be written. */
   public static void requireWritable(@Nullable Path file) {
+    requireWritable("--report", file);
+  }
+
+  static void requireWritable(String option, @Nullable Path file) {
     if (file != null && (Files.isDirectory(file) || !Files.isWritable(file.resolveSibling(".")))) {
       throw new IllegalArgumentException(
-          "--report: expected a file in a writable directory, actual " + file);
+          option + ": expected a file in a writable directory, actual " + file);
     }
   }
 
@@ -36,6 +40,13 @@ public final class Reports {
 
   static JsonNode toJson(Object value) {
     return JSON.valueToTree(value);
+  }
+
+  /** Rounds to three decimals. Returns null if an operand is null or {@code divisor} is zero. */
+  static @Nullable Double computeRatio(@Nullable Double dividend, @Nullable Double divisor) {
+    return dividend == null || divisor == null || divisor == 0
+        ? null
+        : Math.round(1000 * dividend / divisor) / 1000.0;
   }
 
   /** Returns the report of one run. With a violation, the figures are not at its top level. */

@@ -85,7 +85,16 @@ record Scenario(String name, Control control, Body body, List<Figure> figures) {
             Control.FULL,
             FootprintScenario::run,
             new Figure("node_rss_mib", 2048, 768),
-            new Figure("host_bytes", 2048, 512)));
+            new Figure("host_bytes", 2048, 512)),
+        create(LoadCurveScenario.NAME, Control.NONE, LoadCurveScenario::run),
+        create(
+            "soak",
+            Control.FULL,
+            SoakScenario::run,
+            new Figure("node_rss_ratio", 1.1, 1.02),
+            new Figure("worker_rss_ratio", 1.1, 1.02),
+            new Figure("append_p99_ratio", 1.5, 1.1),
+            new Figure("effect_p99_ratio", 1.5, 1.1)));
   }
 
   private static Scenario create(String name, Control control, Body body, Figure... figures) {

@@ -39,13 +39,21 @@ final class ThroughputScenario {
         testbed -> new ThroughputScenario(testbed, runner.getOptions()).measure(report));
   }
 
+  /** Returns the uniform streams that the warm-up used. */
+  static StreamSet warmUpCluster(Testbed testbed, BenchOptions options) {
+    int streamCount = options.getStreamCount(BalsaWorkload.STREAM_COUNT);
+    StreamSet streams = StreamSet.createUniform(testbed.getStreamPrefix("project"), streamCount);
+    testbed.getProgress().printLine("Warming up");
+    new ThroughputScenario(testbed, options)
+        .warmUp(streams, Math.min(streamCount, WARM_UP_EVENT_COUNT));
+    return streams;
+  }
+
   private CheckOptions measure(ObjectNode report) {
     String prefix = testbed.getStreamPrefix("project");
     int streamCount = options.getStreamCount(BalsaWorkload.STREAM_COUNT);
     int warmUpCount = Math.min(streamCount, WARM_UP_EVENT_COUNT);
-    StreamSet uniformStreams = StreamSet.createUniform(prefix, streamCount);
-    testbed.getProgress().printLine("Warming up");
-    warmUp(uniformStreams, warmUpCount);
+    StreamSet uniformStreams = warmUpCluster(testbed, options);
     if (options.keys != Keys.ZIPF) {
       testbed.getProgress().printLine("Uniform keys");
       RateTrial hold = findSustainedRate(uniformStreams, warmUpCount, report.putObject("uniform"));
