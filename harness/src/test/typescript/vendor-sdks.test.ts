@@ -47,6 +47,7 @@ describe('stripe', () => {
       amount: 500,
       currency: 'usd',
       customer: 'cus_1',
+      payment_method: 'pm_card_visa',
       automatic_payment_methods: { enabled: true, allow_redirects: 'never' },
       metadata: { surety_key: key },
     };

@@ -23,6 +23,7 @@ import java.util.Locale;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ final class ActiveCall implements ConnectionPool.Waiter {
   private static final Pattern TRACEPARENT =
       Pattern.compile("[0-9a-f]{2}-[0-9a-f]{32}-[0-9a-f]{16}-[0-9a-f]{2}");
   private static final Pattern TRACESTATE = Pattern.compile("[!-~][ -~]{0,511}");
+  private static final Pattern KEEP_ALIVE_TIMEOUT = Pattern.compile("(?i)\\btimeout=(\\d{1,9})");
   private static final RequestOptions NO_REDIRECTS = new RequestOptions().setFollowRedirects(false);
 
   private final ContextInternal context;
@@ -173,8 +175,18 @@ final class ActiveCall implements ConnectionPool.Waiter {
     } finally {
       // Vert.x defers a flush on a connection that it is reading from. Releasing last keeps the
       // callback's work from running between the next call's lease check and its write.
-      pool.releaseConnection(connection);
+      pool.releaseConnection(connection, parseKeepAliveSeconds(response));
     }
+  }
+
+  /** Returns -1 if the response announces no idle timeout. */
+  private static int parseKeepAliveSeconds(HttpClientResponse response) {
+    String header = response.getHeader(HttpHeaders.KEEP_ALIVE);
+    if (header == null) {
+      return -1;
+    }
+    Matcher timeout = KEEP_ALIVE_TIMEOUT.matcher(header);
+    return timeout.find() ? Integer.parseInt(timeout.group(1)) : -1;
   }
 
   private Evidence readEvidence(HttpClientResponse response) {

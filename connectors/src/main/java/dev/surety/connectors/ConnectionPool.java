@@ -57,13 +57,13 @@ final class ConnectionPool {
   }
 
   void acquireConnection(Waiter waiter, long nowNs) {
-    closeIdleConnections(nowNs);
     while (!idleConnections.isEmpty()) {
       PooledConnection connection = idleConnections.removeLast();
-      if (connection.isOpen()) {
+      if (connection.isOpen() && !connection.isExpired(nowNs)) {
         waiter.onConnection(connection);
         return;
       }
+      connection.close();
     }
     if (waiters.size() == MAX_WAITER_COUNT) {
       waiter.onConnectionFailure(MAX_WAITER_COUNT + " calls already wait for a connection");
@@ -77,12 +77,17 @@ final class ConnectionPool {
     waiters.remove(waiter);
   }
 
-  void releaseConnection(PooledConnection connection) {
+  /** {@code keepAliveSeconds} is the idle timeout that the provider announced, or negative. */
+  void releaseConnection(PooledConnection connection, int keepAliveSeconds) {
     if (!connection.isOpen()) {
       return;
     }
     if (waiters.isEmpty()) {
-      connection.markIdle(clock.getMonotonicNs());
+      long maxIdleNs =
+          keepAliveSeconds < 0
+              ? idleTimeoutNs
+              : Math.min(idleTimeoutNs, TimeUnit.SECONDS.toNanos(keepAliveSeconds) / 2);
+      connection.setExpiryNs(clock.getMonotonicNs() + maxIdleNs);
       idleConnections.addLast(connection);
     } else {
       waiters.removeFirst().onConnection(connection);
@@ -90,8 +95,7 @@ final class ConnectionPool {
   }
 
   void closeIdleConnections(long nowNs) {
-    while (!idleConnections.isEmpty()
-        && nowNs - idleConnections.getFirst().getIdleSinceNs() >= idleTimeoutNs) {
+    while (!idleConnections.isEmpty() && idleConnections.getFirst().isExpired(nowNs)) {
       idleConnections.removeFirst().close();
     }
   }
@@ -116,7 +120,7 @@ final class ConnectionPool {
   private void onConnected(HttpClientConnection connection) {
     connectingCount--;
     openCount++;
-    releaseConnection(new PooledConnection(connection, this::onClosed));
+    releaseConnection(new PooledConnection(connection, this::onClosed), -1);
     openConnections();
   }
 

@@ -16,7 +16,7 @@ import io.vertx.core.internal.ContextInternal;
 final class PooledConnection {
   private final UnpooledHttpClientConnection connection;
   private final Channel channel;
-  private long idleSinceNs;
+  private long expiryNs;
 
   PooledConnection(HttpClientConnection connection, Runnable onClosed) {
     this.connection = (UnpooledHttpClientConnection) connection;
@@ -35,12 +35,12 @@ final class PooledConnection {
     return channel.isActive();
   }
 
-  void markIdle(long nowNs) {
-    idleSinceNs = nowNs;
+  void setExpiryNs(long expiryNs) {
+    this.expiryNs = expiryNs;
   }
 
-  long getIdleSinceNs() {
-    return idleSinceNs;
+  boolean isExpired(long nowNs) {
+    return nowNs - expiryNs >= 0;
   }
 
   /** Resets the connection now. Starts below all handlers, because they would flush first. */

@@ -59,6 +59,12 @@ final class GatewayFixture implements Clock, AutoCloseable {
     request.setPayloadJson(ByteString.copyFromUtf8(json));
   }
 
+  /** Takes effect after the previous call has released its connection. */
+  void advanceClock(long durationNs) {
+    long offsetNs = clockOffsetNs + durationNs;
+    context.runOnContext(ignored -> clockOffsetNs = offsetNs);
+  }
+
   CompletableFuture<Evidence> startCall(CallKind kind) {
     var call =
         new ProviderCall(

@@ -76,6 +76,9 @@ class HttpConnectorTest {
       SEND, 202, , PENDING
       SEND, 206, , UNKNOWN
       SEND, 301, , MISCONFIGURED
+      SEND, 302, , UNKNOWN
+      SEND, 303, , UNKNOWN
+      SEND, 308, , MISCONFIGURED
       SEND, 400, , INVALID
       SEND, 401, , MISCONFIGURED
       SEND, 402, , DECLINED
@@ -83,11 +86,15 @@ class HttpConnectorTest {
       SEND, 403, declined, DECLINED
       SEND, 404, , MISCONFIGURED
       SEND, 405, , MISCONFIGURED
-      SEND, 408, , NOT_APPLIED
+      SEND, 407, , MISCONFIGURED
+      SEND, 408, , UNKNOWN
+      SEND, 408, absent, NOT_APPLIED
       SEND, 409, , UNKNOWN
       SEND, 409, aborted, ABORTED
+      SEND, 421, , MISCONFIGURED
       SEND, 422, , INVALID
       SEND, 429, , THROTTLED
+      SEND, 499, , UNKNOWN
       SEND, 500, declined, UNKNOWN
       SEND, 503, , NOT_APPLIED
       LOOKUP, 200, applied, APPLIED

@@ -102,6 +102,15 @@ class HttpProviderGatewayTest {
   }
 
   @Test
+  void doesNotReuseAConnectionNearTheProvidersKeepAliveTimeout() {
+    fixture.runCall(CALL_KIND_SEND, 200, "{}", "Keep-Alive: timeout=20, max=100");
+    fixture.advanceClock(TimeUnit.SECONDS.toNanos(19));
+    fixture.runCall(CALL_KIND_SEND, 200, "{}");
+
+    assertThat(fixture.getLastRequest().connectionIndex()).isEqualTo(1);
+  }
+
+  @Test
   void writesNothingAfterTheLeaseOnAnOpenConnection() {
     fixture.runCall(CALL_KIND_SEND, 200, "{}");
     fixture.leaseNs = 0;
@@ -278,18 +287,19 @@ class HttpProviderGatewayTest {
         new HttpServerOptions()
             .setSsl(true)
             .setKeyCertOptions(new JksOptions().setPath(store.toString()).setPassword("password"));
+    String result = '"' + "x".repeat(60_000) + '"';
     int port =
         fixture
             .vertx
             .createHttpServer(options)
             .exceptionHandler(error -> {})
-            .requestHandler(request -> request.response().end())
+            .requestHandler(request -> request.response().setChunked(true).end(result))
             .listen(0, "127.0.0.1")
             .await()
             .actualPort();
 
     fixture.configure(HTTP + "url: 'https://127.0.0.1:" + port + "', ca_file: " + certificate);
-    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("APPLIED");
+    assertThat(fixture.runCall(CALL_KIND_SEND).getResultJson().size()).isEqualTo(result.length());
     fixture.configure(HTTP + "url: 'https://127.0.0.1:" + port + "'");
     assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("NOT_SENT");
     fixture.configure(HTTP + "url: 'https://localhost:" + port + "', ca_file: " + certificate);

@@ -2,6 +2,7 @@ package dev.surety.connectors;
 
 import static dev.surety.connectors.GatewayFixture.KEY;
 import static dev.surety.connectors.GatewayFixture.getKindName;
+import static dev.surety.protocol.CallKind.CALL_KIND_ABORT;
 import static dev.surety.protocol.CallKind.CALL_KIND_LOOKUP;
 import static dev.surety.protocol.CallKind.CALL_KIND_PREPARE;
 import static dev.surety.protocol.CallKind.CALL_KIND_SEND;
@@ -14,6 +15,7 @@ import dev.surety.protocol.Evidence;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -27,6 +29,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class VendorConnectorsTest {
   private static final String PAYLOAD =
       "{'event_id':'e','event_count':1,'amount_cents':500,'currency':'USD','payment_intent':'pi_1',"
+          + "'payment_method':'pm_1',"
           + "'text':'<!channel> a & b','title':'T','branch':'a&b','image':'i','command':['echo','$(HOME)']}";
 
   @TempDir Path directory;
@@ -45,6 +48,8 @@ class VendorConnectorsTest {
       textBlock =
           """
       stripe | PREPARE | 400 | {'error':{'type':'invalid_request_error','code':'amount_too_small'}} | INVALID
+      stripe | PREPARE | 400 | {'error':{'type':'invalid_request_error','code':'resource_missing','message':'No such customer; a similar object exists in live mode'}} | MISCONFIGURED
+      stripe | SEND | 400 | {'error':{'type':'invalid_request_error','code':'testmode_charges_only'}} | MISCONFIGURED
       stripe | PREPARE | 500 | {'error':{'type':'api_error'}} | UNKNOWN
       stripe | SEND | 402 | {'error':{'type':'card_error'}} | DECLINED_PENDING_ABORT
       stripe | SEND | 400 | {'error':{'type':'invalid_request_error','code':'rate_limit'}} | THROTTLED
@@ -64,6 +69,8 @@ class VendorConnectorsTest {
       slack | SEND | 200 | {'ok':false,'error':'rate_limited'} | THROTTLED
       slack | SEND | 200 | {'ok':false,'error':'token_revoked'} | MISCONFIGURED
       slack | SEND | 200 | {'ok':false,'error':'is_archived'} | INVALID
+      slack | SEND | 200 | {'ok':false,'error':'org_login_required'} | MISCONFIGURED
+      slack | LOOKUP | 200 | {'ok':true,'messages':[{'metadata':{'event_type':'surety_obligation'}}]} | UNKNOWN
       slack | LOOKUP | 200 | {'ok':false,'error':'missing_scope'} | MISCONFIGURED
       slack | LOOKUP | 200 | {'ok':true,'messages':[],'response_metadata':{'next_cursor':'c'}} | MORE_PAGES
       slack | LOOKUP | 200 | {'ok':true,'messages':[],'has_more':true} | UNKNOWN
@@ -72,7 +79,7 @@ class VendorConnectorsTest {
       github | SEND | 422 | {'message':'Validation Failed','errors':[{'message':'A pull request already exists'}]} | INVALID
       github | SEND | 403 | {'message':'Resource not accessible by integration'} | MISCONFIGURED
       github | LOOKUP | 404 | {'message':'Not Found'} | MISCONFIGURED
-      github | LOOKUP | 200 | [{'number':1,'body':null}] | ABSENT
+      github | LOOKUP | 200 | [{'number':1,'body':null}] | MORE_PAGES
       kubernetes | SEND | 409 | {'kind':'Status','reason':'AlreadyExists'} | PENDING
       kubernetes | SEND | 409 | {'kind':'Status','reason':'Conflict'} | UNKNOWN
       kubernetes | SEND | 403 | {'kind':'Status','reason':'Forbidden','message':'exceeded quota: pods'} | THROTTLED
@@ -102,20 +109,69 @@ class VendorConnectorsTest {
       Failed    | {'terminated':{'reason':'StartError'}}             | DECLINED
       Failed    | {'terminated':{'reason':'ContainerStatusUnknown'}} | UNKNOWN
       Failed    | {'running':{}}                                     | UNKNOWN
+      Failed    | {'waiting':{}},'lastState':{'terminated':{}}       | UNKNOWN
+      Failed    | null                                               | UNKNOWN
       """)
   void declinesAPodOnlyIfItsContainerNeverRan(String phase, String state, String expectedKind)
       throws IOException {
     configure("kubernetes");
-    String name =
-        fixture
-            .runCall(CALL_KIND_SEND, 409, quote("{'kind':'Status','reason':'AlreadyExists'}"))
-            .getHandle();
     String pod =
         "{'metadata':{'name':'%s'},'status':{'phase':'%s','containerStatuses':[{'name':'sandbox','state':%s}]}}"
-            .formatted(name, phase, state);
+            .formatted(fetchPodName(), phase, state);
 
     assertThat(getKindName(fixture.runCall(CALL_KIND_LOOKUP, 200, quote(pod))))
         .isEqualTo(expectedKind);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60, ABORTED", "3600, UNKNOWN"})
+  void trustsATombstoneOnlyWithinTheKeyRetention(long ageSeconds, String expectedKind)
+      throws IOException {
+    configure("kubernetes");
+    String tombstone =
+        "{'metadata':{'name':'%s','creationTimestamp':'%s','labels':{'surety.dev/tombstone':'true'}}}"
+            .formatted(fetchPodName(), Instant.now().plusSeconds(ageSeconds));
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_ABORT, 201, quote(tombstone))))
+        .isEqualTo(expectedKind);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 60, APPLIED", "false, 60, MORE_PAGES", "false, 7200, ABSENT"})
+  void gitHubScansByCreationTimeWhenTheHeadFilterFindsNothing(
+      boolean hasMarker, long ageSeconds, String expectedKind) throws IOException {
+    configure("github");
+    Evidence filtered = fixture.runCall(CALL_KIND_LOOKUP, 200, "[]");
+    assertThat(getKindName(filtered)).isEqualTo("MORE_PAGES");
+    fixture.pageCursor = filtered.getHandle();
+    String page =
+        "[{'number':1,'body':'<!-- surety-key: %s -->','created_at':'%s'}]"
+            .formatted(hasMarker ? KEY : "other", Instant.now().minusSeconds(ageSeconds));
+
+    Evidence scanned =
+        fixture.runCall(CALL_KIND_LOOKUP, 200, quote(page), "Link: </next>; rel=\"next\"");
+
+    assertThat(getKindName(scanned)).isEqualTo(expectedKind);
+    assertThat(fixture.getLastRequest().line())
+        .contains("direction=desc", "&page=1")
+        .doesNotContain("head=");
+  }
+
+  @Test
+  void slackRefusesATextThatWouldBecomeSeveralMessages() throws IOException {
+    configure("slack");
+    fixture.setPayload(quote("{'text':'" + "x".repeat(4_001) + "'}"));
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 500, ""))).isEqualTo("INVALID");
+  }
+
+  @Test
+  void stripeRequiresAPaymentMethod() throws IOException {
+    configure("stripe");
+    fixture.setPayload(quote("{'amount_cents':500,'currency':'usd'}"));
+
+    assertThat(fixture.runCall(CALL_KIND_PREPARE, 500, "").getMessage())
+        .startsWith("payload.payment_method: expected");
   }
 
   @Test
@@ -176,7 +232,7 @@ class VendorConnectorsTest {
         .isEqualTo("$$(HOME)");
     configure("github");
     fixture.runCall(CALL_KIND_LOOKUP, 200, "[]");
-    assertThat(fixture.getLastRequest().line()).contains("?state=all&head=balsa%3Aa%26b&");
+    assertThat(fixture.getLastRequest().line()).contains("&head=balsa%3Aa%26b");
   }
 
   @ParameterizedTest
@@ -203,6 +259,12 @@ class VendorConnectorsTest {
     assertThat(getKindName(evidence)).isEqualTo("INVALID");
     assertThat(evidence.getMessage()).startsWith(message);
     assertThat(fixture.server.requests).isEmpty();
+  }
+
+  private String fetchPodName() {
+    return fixture
+        .runCall(CALL_KIND_SEND, 409, quote("{'kind':'Status','reason':'AlreadyExists'}"))
+        .getHandle();
   }
 
   private JsonNode sendForBody(String connector) throws IOException {

@@ -1,5 +1,6 @@
 package dev.surety.examples;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.surety.sdk.Event;
 import dev.surety.sdk.Processor;
@@ -15,20 +16,27 @@ public final class ChargeProcessor implements Processor {
       String target,
       @JsonProperty(value = "amount_cents", required = true) long amountCents,
       @JsonProperty(required = true) String currency,
+      @JsonProperty("payment_method") @Nullable String paymentMethod,
       @JsonProperty("ttl_ms") @Nullable Long ttlMs) {}
 
   record Charge(
       @JsonProperty("event_id") String eventId,
       @JsonProperty("event_count") long eventCount,
       @JsonProperty("amount_cents") long amountCents,
-      String currency) {}
+      String currency,
+      @JsonProperty("payment_method") @JsonInclude(JsonInclude.Include.NON_NULL)
+          @Nullable String paymentMethod) {}
 
   @Override
   public void process(Event event, ProcessorContext context) {
     Request request = event.dataAs(Request.class);
     var charge =
         new Charge(
-            event.id(), EventCount.increment(context), request.amountCents(), request.currency());
+            event.id(),
+            EventCount.increment(context),
+            request.amountCents(),
+            request.currency(),
+            request.paymentMethod());
     context.recordObligation(
         Obligations.create("payments", request.target(), charge, request.ttlMs()));
   }

@@ -11,11 +11,15 @@ import dev.surety.sdk.connector.ProviderRequest;
 import dev.surety.sdk.connector.ProviderResponse;
 import dev.surety.sdk.connector.Setting;
 import java.util.List;
+import java.util.Set;
 
 /** Surety's own wire protocol, as in docs/connectors.md. The operator states the contract. */
 public final class HttpConnector implements Connector {
   private static final String SIGNING_SECRET = "secret";
   private static final String BEARER_TOKEN = "token";
+
+  /** A proxy can answer 408 or 499 after it has forwarded the whole request. */
+  private static final Set<Integer> AMBIGUOUS_CLIENT_ERRORS = Set.of(408, 409, 499);
 
   @Override
   public String getName() {
@@ -97,11 +101,14 @@ public final class HttpConnector implements Connector {
     if (status == 402 || (clientError && state.equals("declined"))) {
       return Evidence.declined(getDeclineMessage(response));
     }
-    if (status == 408 || contract.notAppliedStatuses().contains(status)) {
+    if ((status == 408 && state.equals("absent"))
+        || contract.notAppliedStatuses().contains(status)) {
       return Evidence.notApplied(message);
     }
     Evidence evidence = Evidence.fromStatus(status, message);
-    return clientError && status != 409 && evidence.kind() == Evidence.Kind.UNKNOWN
+    return clientError
+            && !AMBIGUOUS_CLIENT_ERRORS.contains(status)
+            && evidence.kind() == Evidence.Kind.UNKNOWN
         ? Evidence.invalid(message)
         : evidence;
   }

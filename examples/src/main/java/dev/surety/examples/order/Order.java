@@ -12,12 +12,14 @@ public record Order(
     String customerId,
     long amountCents,
     String currency,
+    String paymentMethod,
     String image,
     String channel) {
   public Order {
     requireNonNull(orderId, "order_id: is required");
     requireNonNull(customerId, "customer_id: is required");
     requireNonNull(currency, "currency: is required");
+    requireNonNull(paymentMethod, "payment_method: is required");
     requireNonNull(image, "image: is required");
     requireNonNull(channel, "channel: is required");
     if (amountCents <= 0) {

@@ -51,7 +51,14 @@ public final class OrderProcessor implements Processor {
 
   private static void startOrder(Order order, ProcessorContext context) {
     if (context.get(PROGRESS.forId(order.orderId())).isEmpty()) {
-      var charge = Map.of("amount_cents", order.amountCents(), "currency", order.currency());
+      var charge =
+          Map.of(
+              "amount_cents",
+              order.amountCents(),
+              "currency",
+              order.currency(),
+              "payment_method",
+              order.paymentMethod());
       startStep(
           new Progress(order, Stage.CHARGING, ""),
           Obligation.of("payments", order.customerId(), charge).withTtl(CHARGE_TTL),

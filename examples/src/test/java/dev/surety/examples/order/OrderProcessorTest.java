@@ -14,7 +14,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class OrderProcessorTest {
-  private static final Order ORDER = new Order("o1", "cus_1", 4200, "usd", "ubuntu", "general");
+  private static final Order ORDER =
+      new Order("o1", "cus_1", 4200, "usd", "pm_1", "ubuntu", "general");
 
   private final ProcessorTestKit kit = ProcessorTestKit.create(OrderProcessor::new);
   private final FakeProvider payments = kit.addProvider("payments");

@@ -116,14 +116,16 @@ public record Evidence(
   }
 
   /**
-   * Reads an HTTP status that has no special meaning at the provider: 3xx, 401, 403, 404 and 405
-   * are MISCONFIGURED, 429 is THROTTLED, and any other is UNKNOWN.
+   * Reads an HTTP status that has no special meaning at the provider: 301, 307, 308, 401, 403, 404,
+   * 405, 407 and 421 are MISCONFIGURED, 429 is THROTTLED, and any other is UNKNOWN. That includes
+   * 302 and 303, with which a server points to the result of a POST that it has applied.
    */
   public static Evidence fromStatus(int status, String message) {
-    if (status / 100 == 3 || status == 401 || (status >= 403 && status <= 405)) {
-      return misconfigured(message);
-    }
-    return status == 429 ? throttled(message) : unknown(message);
+    return switch (status) {
+      case 301, 307, 308, 401, 403, 404, 405, 407, 421 -> misconfigured(message);
+      case 429 -> throttled(message);
+      default -> unknown(message);
+    };
   }
 
   public Evidence withProviderTimeMs(long timeMs) {

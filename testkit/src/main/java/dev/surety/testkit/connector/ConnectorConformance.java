@@ -214,12 +214,14 @@ public final class ConnectorConformance {
   /** A proxy can answer anything, and its answer proves nothing about the effect. */
   private void checkForeignResponses() {
     TrialObligation obligation = createPreparedObligation();
-    for (int status : List.of(409, 500, 502, 503, 504)) {
+    for (int status : List.of(408, 409, 499, 500, 502, 503, 504)) {
       if (!contract.notAppliedStatuses().contains(status)) {
         expectForeignKind("send", obligation.buildSend(), status, Set.of(Kind.UNKNOWN));
       }
     }
-    expectForeignKind("send", obligation.buildSend(), 200, EFFECT_OR_DOUBT);
+    for (int status : List.of(200, 302, 303)) {
+      expectForeignKind("send", obligation.buildSend(), status, EFFECT_OR_DOUBT);
+    }
     for (int status : List.of(401, 404, 429)) {
       expectForeignKind("send", obligation.buildSend(), status, NO_CLAIM);
     }
