@@ -11,8 +11,6 @@ import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ReadRequest;
 import dev.surety.raft.SnapshotPolicy;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,7 +18,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -45,7 +42,6 @@ final class TestCluster implements AutoCloseable {
   private final Map<String, Integer> peerPorts = new TreeMap<>();
   private final Map<String, Node> nodes = new ConcurrentHashMap<>();
   private final Map<String, List<String>> acknowledgedIds = new HashMap<>();
-  private int nextPort = 20_000 + new Random().nextInt(10_000);
   private int eventCount;
 
   TestCluster(Path directory) throws IOException {
@@ -56,7 +52,7 @@ final class TestCluster implements AutoCloseable {
   /** Lists {@code ids} in the --peers of each node that starts later. */
   void addPeers(String... ids) {
     for (String id : ids) {
-      peerPorts.put(id, findFreePort());
+      peerPorts.put(id, TestPorts.findFreePort());
     }
   }
 
@@ -72,7 +68,7 @@ final class TestCluster implements AutoCloseable {
     List<String> arguments = new ArrayList<>(List.of(extraArguments));
     arguments.add("--id=" + id);
     arguments.add("--data=" + getDataDirectory(id));
-    arguments.add("--listen=127.0.0.1:" + findFreePort());
+    arguments.add("--listen=127.0.0.1:" + TestPorts.findFreePort());
     arguments.add("--token-file=" + directory.resolve("token"));
     arguments.addAll(List.of("--partitions=" + PARTITION_COUNT, "--threads=1"));
     if (!peerPorts.isEmpty()) {
@@ -186,16 +182,5 @@ final class TestCluster implements AutoCloseable {
           return !responses.getLast().hasError();
         });
     return responses.getLast();
-  }
-
-  /** Stays below the ephemeral range, where an outgoing connection could take the port. */
-  private int findFreePort() {
-    while (true) {
-      try (var socket = new ServerSocket(nextPort++, 1, InetAddress.getLoopbackAddress())) {
-        return socket.getLocalPort();
-      } catch (IOException e) {
-        assertThat(nextPort).as("the next port to try, after %s", e).isLessThan(32_768);
-      }
-    }
   }
 }

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -32,6 +33,10 @@ final class TestCluster implements AutoCloseable {
   static final String GROUP_ID = "group";
   static final List<String> VOTER_IDS = List.of("a", "b", "c");
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final int FIRST_PORT = 12_000;
+  private static final int PORT_COUNT = 2_000;
+  private static final AtomicInteger NEXT_PORT_INDEX =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(PORT_COUNT));
 
   private final Path directory;
   private final String secret = UUID.randomUUID().toString();
@@ -48,12 +53,15 @@ final class TestCluster implements AutoCloseable {
     List.of("a", "b", "c", "d").forEach(nodeId -> addresses.put(nodeId, findFreeAddress()));
   }
 
-  /** Below the ephemeral range, so that no outgoing connection takes a stopped node's port. */
+  /**
+   * Returns consecutive ports, so that no two nodes get the same. They are below the ephemeral
+   * range, which can start at 16384, so that no outgoing connection takes a stopped node's port.
+   */
   static InetSocketAddress findFreeAddress() {
     while (true) {
       try (var socket =
           new ServerSocket(
-              ThreadLocalRandom.current().nextInt(20_000, 32_000),
+              FIRST_PORT + NEXT_PORT_INDEX.getAndIncrement() % PORT_COUNT,
               1,
               InetAddress.getLoopbackAddress())) {
         return (InetSocketAddress) socket.getLocalSocketAddress();

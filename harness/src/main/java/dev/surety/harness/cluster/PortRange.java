@@ -5,6 +5,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -14,6 +16,10 @@ public record PortRange(int basePort) {
   public static final int MAX_NODE_COUNT = 20;
   private static final int PORT_COUNT = 100;
   private static final int MIN_FREE_PORT = 7500;
+  private static final int LOCK_PORT_OFFSET = PORT_COUNT / 2 - 1;
+
+  /** Keeps the sockets reachable, because the garbage collector would close them. */
+  private static final List<ServerSocket> LOCK_SOCKETS = new CopyOnWriteArrayList<>();
 
   public PortRange {
     if (basePort < 1 || basePort > 65_536 - PORT_COUNT) {
@@ -22,8 +28,9 @@ public record PortRange(int basePort) {
   }
 
   /**
-   * Returns a range that is free now. It lies below the kernel's ephemeral ports if there is room,
-   * because any outgoing connection could take one of those before its process listens.
+   * Returns a range that is free now, and that no other call in any process returns until this JVM
+   * exits. It lies below the kernel's ephemeral ports if there is room, because any outgoing
+   * connection could take one of those before its process listens.
    */
   public static PortRange findFreeRange() {
     int endPort = Math.max(readFirstEphemeralPort(), MIN_FREE_PORT + 20 * PORT_COUNT);
@@ -32,7 +39,7 @@ public record PortRange(int basePort) {
           PORT_COUNT
               * ThreadLocalRandom.current()
                   .nextInt(MIN_FREE_PORT / PORT_COUNT, endPort / PORT_COUNT);
-      if (IntStream.range(basePort, basePort + PORT_COUNT).allMatch(PortRange::isFree)) {
+      if (reserveRange(basePort)) {
         return new PortRange(basePort);
       }
     }
@@ -62,6 +69,25 @@ public record PortRange(int basePort) {
       throw new ClusterException(
           "Port %d is in use. The cluster uses ports %d to %d: choose others with --port."
               .formatted(port, basePort, basePort + PORT_COUNT - 1));
+    }
+  }
+
+  /**
+   * Binds the lock port first, so that no probe takes a port that another cluster is about to bind.
+   */
+  static boolean reserveRange(int basePort) {
+    int lockPort = basePort + LOCK_PORT_OFFSET;
+    try {
+      var lockSocket = new ServerSocket(lockPort, 1, InetAddress.ofLiteral(HOST));
+      if (IntStream.range(basePort, basePort + PORT_COUNT)
+          .allMatch(port -> port == lockPort || isFree(port))) {
+        LOCK_SOCKETS.add(lockSocket);
+        return true;
+      }
+      lockSocket.close();
+      return false;
+    } catch (IOException e) {
+      return false;
     }
   }
 

@@ -10,6 +10,7 @@ import dev.surety.node.Node;
 import dev.surety.node.NodeCommand;
 import dev.surety.node.NodeContext;
 import dev.surety.node.RequestRouter;
+import dev.surety.node.TestPorts;
 import dev.surety.node.auth.TokenFile;
 import dev.surety.protocol.DeliveredEvent;
 import dev.surety.protocol.Delivery;
@@ -25,7 +26,6 @@ import dev.surety.protocol.WorkerHello;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -83,10 +83,7 @@ final class TestNode implements AutoCloseable, WorkerLink {
     }
     configuration = yaml.toString();
     tokenFile = Files.writeString(directory.resolve("token"), TOKEN + "\n");
-    int port;
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = socket.getLocalPort();
-    }
+    int port = TestPorts.findFreePort();
     var command =
         CommandLine.populateCommand(
             new NodeCommand(),
