@@ -29,6 +29,7 @@ import picocli.CommandLine.Spec;
     name = "bench",
     showDefaultValues = true,
     sortOptions = false,
+    subcommands = {ScaleCommand.class, ScaleMergeCommand.class},
     description = {
       "Run a benchmark on real processes, then check every promise.",
       "The last line of the output is the report. The exit status is 1 after a violation."
@@ -37,10 +38,11 @@ public final class BenchCommand implements Callable<Integer> {
   @Spec CommandSpec command;
 
   @Parameters(
+      arity = "0..1",
       paramLabel = "SCENARIO",
       completionCandidates = ScenarioNames.class,
       description = "One of ${COMPLETION-CANDIDATES}.")
-  String scenarioName;
+  @Nullable String scenarioName;
 
   @Option(names = "--report", paramLabel = "FILE", description = "Write the report to this file.")
   @Nullable Path reportFile;
@@ -86,8 +88,7 @@ public final class BenchCommand implements Callable<Integer> {
     report.set(
         "arguments", Reports.toJson(command.root().commandLine().getParseResult().originalArgs()));
     Reports.writeReport(reportFile, report);
-    printFigures(out, scenario, report);
-    out.println(report);
+    printReport(out, scenario.figures(), report);
     if (report.path("violations").asLong() > 0) {
       return 1;
     }
@@ -105,8 +106,10 @@ public final class BenchCommand implements Callable<Integer> {
             () ->
                 new ParameterException(
                     command.commandLine(),
-                    "SCENARIO: expected one of %s, actual %s"
-                        .formatted(String.join(", ", new ScenarioNames()), scenarioName)));
+                    "SCENARIO: expected one of %s, scale, actual %s"
+                        .formatted(
+                            String.join(", ", new ScenarioNames()),
+                            scenarioName == null ? "none" : scenarioName)));
   }
 
   private void validateOptions(Scenario scenario) {
@@ -149,9 +152,17 @@ public final class BenchCommand implements Callable<Integer> {
         : CoreLayout.detectLayout();
   }
 
-  private static void printFigures(PrintWriter out, Scenario scenario, ObjectNode report) {
+  /** A subcommand has its own options, and would ignore those of this command. */
+  static void rejectParentArguments(CommandSpec subcommand) {
+    if (!subcommand.parent().commandLine().getParseResult().matchedArgs().isEmpty()) {
+      throw new ParameterException(
+          subcommand.commandLine(), "Expected every argument after " + subcommand.name());
+    }
+  }
+
+  static void printReport(PrintWriter out, List<Figure> figures, ObjectNode report) {
     NumberFormat numbers = NumberFormat.getInstance(Locale.ROOT);
-    for (Figure figure : scenario.figures()) {
+    for (Figure figure : figures) {
       JsonNode value = report.path(figure.field());
       if (!value.isMissingNode()) {
         out.printf(
@@ -163,5 +174,6 @@ public final class BenchCommand implements Callable<Integer> {
             numbers.format(figure.goal()));
       }
     }
+    out.println(report);
   }
 }

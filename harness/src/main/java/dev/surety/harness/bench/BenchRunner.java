@@ -145,13 +145,18 @@ final class BenchRunner {
       Path caFile = manifest.has("ca_file") ? Path.of(manifest.path("ca_file").asText()) : null;
       return createEndpoints(nodeUrls, manifest.path("token").asText(), caFile, mockUrl);
     }
-    if (options.nodeUrls == null
-        || options.tokenFile == null
-        || !Files.isRegularFile(options.tokenFile)) {
-      throw new IllegalArgumentException("--url needs a --token-file that exists");
+    if (options.nodeUrls == null || options.tokenFile == null) {
+      throw new IllegalArgumentException("--url needs --token-file");
     }
-    String token = Files.readString(options.tokenFile).strip().lines().findFirst().orElse("");
-    return createEndpoints(options.nodeUrls, token, options.caFile, options.mockUrl);
+    return createEndpoints(
+        options.nodeUrls, readToken(options.tokenFile), options.caFile, options.mockUrl);
+  }
+
+  static String readToken(Path tokenFile) throws IOException {
+    if (!Files.isRegularFile(tokenFile)) {
+      throw new IllegalArgumentException("--token-file: " + tokenFile + " is not a file");
+    }
+    return Files.readString(tokenFile).strip().lines().findFirst().orElse("");
   }
 
   private static Endpoints createEndpoints(
@@ -160,12 +165,16 @@ final class BenchRunner {
       throw new IllegalArgumentException(
           "--mocks is required: the URL of the `surety mock-providers` that the cluster calls");
     }
+    return new Endpoints(createClient(nodeUrls, token, caFile), new MockProviders(mockUrl));
+  }
+
+  static ClusterClient createClient(List<URI> nodeUrls, String token, @Nullable Path caFile) {
     for (URI nodeUrl : nodeUrls) {
       if (!nodeUrl.toString().matches("https?://.*") || nodeUrl.getPort() < 0) {
         throw new IllegalArgumentException(
             "--url: expected http://HOST:PORT or https://HOST:PORT, actual " + nodeUrl);
       }
     }
-    return new Endpoints(new ClusterClient(nodeUrls, token, caFile), new MockProviders(mockUrl));
+    return new ClusterClient(nodeUrls, token, caFile);
   }
 }

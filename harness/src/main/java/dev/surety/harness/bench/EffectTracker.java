@@ -9,15 +9,13 @@ import dev.surety.harness.provider.ProviderLogEntry.Result;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /** Follows the providers' log, and matches its entries with the events of load runs. */
 public final class EffectTracker {
   private final MockProviders providers;
-  private final Map<String, TrackedRun> runsByName = new HashMap<>();
+  private final EffectMatcher matcher = new EffectMatcher();
   private final List<Consumer<ProviderLogEntry>> listeners = new ArrayList<>();
   private long position;
 
@@ -29,7 +27,7 @@ public final class EffectTracker {
     private int decisionCount;
     private int firstPendingIndex;
 
-    private TrackedRun(LoadRun run) {
+    TrackedRun(LoadRun run) {
       this.run = run;
       requestMicros = new long[run.getEventCount()];
       Arrays.fill(requestMicros, LoadRun.NEVER);
@@ -68,7 +66,7 @@ public final class EffectTracker {
           : 0;
     }
 
-    private void recordEntry(int index, ProviderLogEntry entry) {
+    void recordEntry(int index, ProviderLogEntry entry) {
       if (entry.call() == Call.SEND) {
         requestMicros[index] = Math.min(requestMicros[index], entry.timeMicros());
       }
@@ -86,7 +84,7 @@ public final class EffectTracker {
 
   /** Call this between the start of the run and the next {@link #readLog}. */
   TrackedRun trackRun(LoadRun run) {
-    return runsByName.computeIfAbsent(run.getName(), _ -> new TrackedRun(run));
+    return matcher.trackRun(run);
   }
 
   /** Passes each entry that is read from now on to the listener. */
@@ -105,11 +103,6 @@ public final class EffectTracker {
 
   private void handleEntry(ProviderLogEntry entry) {
     listeners.forEach(listener -> listener.accept(entry));
-    String eventId = entry.effect().eventId();
-    int separatorIndex = eventId.lastIndexOf('-');
-    TrackedRun run = runsByName.get(eventId.substring(0, Math.max(0, separatorIndex)));
-    if (run != null) {
-      run.recordEntry(Integer.parseInt(eventId, separatorIndex + 1, eventId.length(), 10), entry);
-    }
+    matcher.matchEntry(entry);
   }
 }

@@ -9,6 +9,7 @@ import dev.surety.harness.provider.StandardMocks;
 import dev.surety.harness.provider.WallClock;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -26,7 +27,7 @@ record RateTrial(
     ObjectNode report) {
 
   /** The backlog is measured in seconds of load. One this large ends a trial early. */
-  private static final double ABORT_BACKLOG_SECONDS = 5;
+  static final double ABORT_BACKLOG_SECONDS = 5;
 
   private static final double MAX_FINAL_BACKLOG_SECONDS = 0.5;
 
@@ -91,7 +92,7 @@ record RateTrial(
     double limitSeconds =
         Math.min(MAX_FINAL_BACKLOG_SECONDS, MAX_FINAL_BACKLOG_SHARE * sampleCount);
     return sampleCount == expectedSampleCount
-        && backlogSeconds.getLast() < ABORT_BACKLOG_SECONDS
+        && Collections.max(backlogSeconds) < ABORT_BACKLOG_SECONDS
         && window.get(windowSize / 2) <= limitSeconds;
   }
 

@@ -4,9 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.harness.bench.EffectTracker.TrackedRun;
 import dev.surety.harness.check.CheckOptions;
 import dev.surety.harness.check.Checker;
+import dev.surety.harness.check.Findings;
 import dev.surety.harness.check.SendLog;
 import dev.surety.harness.check.Verdict;
-import dev.surety.harness.check.Violation;
 import dev.surety.harness.cluster.ClusterClient;
 import dev.surety.harness.cluster.ClusterException;
 import dev.surety.harness.cluster.LocalCluster;
@@ -19,11 +19,9 @@ import dev.surety.harness.provider.MockProviders;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 public final class Testbed implements AutoCloseable {
   private static final Duration SETUP_TIMEOUT = Duration.ofMinutes(10);
   private static final long MIN_FREE_BYTES = 1L << 30;
-  private static final int MAX_EXAMPLE_COUNT = 5;
 
   private final ClusterClient client;
   private final MockProviders providers;
@@ -43,7 +40,6 @@ public final class Testbed implements AutoCloseable {
   private final EffectTracker tracker;
   private final SplittableRandom seeds = new SplittableRandom();
   private final String streamPrefix = HexFormat.of().toHexDigits(seeds.nextInt());
-  private final List<Violation> violations = new ArrayList<>();
 
   /**
    * @param cluster the cluster's processes, or null if this program did not start them
@@ -161,15 +157,7 @@ public final class Testbed implements AutoCloseable {
   }
 
   long getOpenCount(String provider) {
-    return client
-        .getJson("/v1/providers")
-        .path("providers")
-        .valueStream()
-        .filter(entry -> entry.path("name").asText().equals(provider))
-        .findAny()
-        .orElseThrow(() -> new ClusterException("The cluster has no provider named " + provider))
-        .path("open_count")
-        .asLong();
+    return client.getProviderStatus(provider).path("open_count").asLong();
   }
 
   void setPaused(String provider, boolean paused) {
@@ -195,9 +183,10 @@ public final class Testbed implements AutoCloseable {
     runs.forEach(LoadRun::stop);
     waitUntil(options.settleTimeout(), () -> runs.stream().allMatch(LoadRun::isComplete));
     generator.close();
+    var findings = new Findings();
     for (LoadRun run : runs) {
       run.writeTo(sendLog);
-      recordFailedAppends(run);
+      run.reportFailedAppends(findings);
     }
     // The mock providers of an existing cluster may have served other runs.
     CheckOptions scopedOptions = cluster == null ? options.withStreamPrefix(streamPrefix) : options;
@@ -205,16 +194,12 @@ public final class Testbed implements AutoCloseable {
     options.backlogProviders().forEach(provider -> setPaused(provider, true));
     Verdict verdict;
     try {
-      verdict = Checker.check(client, sendLog, providers, scopedOptions);
+      verdict = Checker.check(client, sendLog, providers, scopedOptions, findings);
     } finally {
       options.backlogProviders().forEach(provider -> setPaused(provider, false));
     }
     requireHealthy();
-    var counts = new TreeMap<>(verdict.violationCounts());
-    violations.forEach(violation -> counts.merge(violation.kind(), 1L, Long::sum));
-    var examples = new ArrayList<>(verdict.examples());
-    examples.addAll(violations.stream().limit(MAX_EXAMPLE_COUNT).toList());
-    return new Verdict(counts, examples, verdict.counts());
+    return verdict;
   }
 
   @Override
@@ -226,24 +211,5 @@ public final class Testbed implements AutoCloseable {
   private static boolean hasAllEffects(TrackedRun tracked) {
     LoadRun run = tracked.getRun();
     return run.isComplete() && tracked.getEffectCount() >= run.getAcknowledgedCount();
-  }
-
-  /** Every generated event is valid, so a healthy cluster has to acknowledge it. */
-  private void recordFailedAppends(LoadRun run) {
-    run.getRejections()
-        .forEach(
-            (index, reply) ->
-                violations.add(
-                    new Violation(
-                        Violation.Kind.UNEXPECTED_REPLY, run.getEventId(index) + ": " + reply)));
-    if (!run.isComplete()) {
-      String detail =
-          "%d of %d appends were never acknowledged; refusals: %s"
-              .formatted(
-                  run.getSentCount() - run.getAcknowledgedCount(),
-                  run.getSentCount(),
-                  run.getRefusalCounts());
-      violations.add(new Violation(Violation.Kind.NO_RECOVERY, detail));
-    }
   }
 }

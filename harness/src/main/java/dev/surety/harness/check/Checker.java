@@ -34,7 +34,7 @@ public final class Checker {
   private static final int READER_COUNT = 96;
 
   /** The providers' side of a run. */
-  interface Providers {
+  public interface Providers {
     /** Returns the configured limit of each provider that has one, in requests per second. */
     Map<String, Double> getLimits() throws IOException;
 
@@ -65,7 +65,8 @@ public final class Checker {
     return check(client::getJson, sendLog, new RemoteProviders(mocks), options, findings);
   }
 
-  static Verdict check(
+  /** {@code api} returns the JSON reply to a GET of a stream's path. */
+  public static Verdict check(
       Function<String, JsonNode> api,
       SendLog sendLog,
       Providers providers,
@@ -126,8 +127,7 @@ public final class Checker {
         .forEach((name, limit) -> rates.put(name, new RateCheck(name, limit, findings)));
     providers.readLog(
         entry -> {
-          String stream = entry.effect().stream();
-          if (stream.isEmpty() || stream.startsWith(streamPrefix)) {
+          if (entry.belongsTo(streamPrefix)) {
             effects.checkEntry(entry);
           }
           if (entry.isRequest()) {

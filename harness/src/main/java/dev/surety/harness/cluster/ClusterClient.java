@@ -81,6 +81,16 @@ public final class ClusterClient {
     return sendJson("GET", path, new byte[0]);
   }
 
+  /** Returns the provider's entry in {@code GET /v1/providers}. */
+  public JsonNode getProviderStatus(String provider) {
+    return getJson("/v1/providers")
+        .path("providers")
+        .valueStream()
+        .filter(entry -> entry.path("name").asText().equals(provider))
+        .findAny()
+        .orElseThrow(() -> new ClusterException("The cluster has no provider named " + provider));
+  }
+
   /** Sends an idempotent request, and repeats it on other nodes while they are unavailable. */
   public JsonNode sendJson(String method, String path, byte[] body) {
     long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();

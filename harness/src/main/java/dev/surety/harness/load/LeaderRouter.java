@@ -5,13 +5,15 @@ import dev.surety.harness.cluster.ClusterClient;
 import dev.surety.protocol.StreamHash;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /** Tracks the leader of each partition through {@code GET /v1/cluster/leaders}. Thread-safe. */
-final class LeaderRouter implements AutoCloseable {
+public final class LeaderRouter implements AutoCloseable {
   private static final String LEADERS_PATH = "/v1/cluster/leaders";
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
   private static final long MIN_REFRESH_INTERVAL_MS = 100;
@@ -23,7 +25,7 @@ final class LeaderRouter implements AutoCloseable {
   private volatile int[] nodeIndexByPartition;
   private int statusNodeIndex;
 
-  LeaderRouter(ClusterClient client) {
+  public LeaderRouter(ClusterClient client) {
     this.client = client;
     nodeIndexByPartition = parseLeaders(client.getJson(LEADERS_PATH));
     thread = Thread.ofPlatform().name("load-router").daemon().start(this::refreshUntilClosed);
@@ -33,6 +35,19 @@ final class LeaderRouter implements AutoCloseable {
   int getNodeIndex(String stream) {
     int[] leaders = nodeIndexByPartition;
     return leaders[StreamHash.getPartition(stream, leaders.length)];
+  }
+
+  /**
+   * Gets a path under {@code /v1/streams/STREAM} from the stream's leader, or else from any node.
+   */
+  public JsonNode getStreamJson(String path) {
+    String stream = URLDecoder.decode(path.split("/", -1)[3], StandardCharsets.UTF_8);
+    try {
+      return client.getJson(client.getNodeUrls().get(getNodeIndex(stream)), path, STATUS_TIMEOUT);
+    } catch (IOException e) {
+      requestRefresh();
+      return client.getJson(path);
+    }
   }
 
   void requestRefresh() {

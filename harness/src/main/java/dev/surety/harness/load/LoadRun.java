@@ -1,6 +1,8 @@
 package dev.surety.harness.load;
 
+import dev.surety.harness.check.Findings;
 import dev.surety.harness.check.SendLog;
+import dev.surety.harness.check.Violation;
 import dev.surety.harness.cluster.Waits;
 import dev.surety.harness.provider.WallClock;
 import java.time.Duration;
@@ -120,6 +122,19 @@ public final class LoadRun {
       sendLog.record(
           event.toSentEvent(
               getEventId(index), getScheduledMicros(index), getAcknowledgedMicros(index), offset));
+    }
+  }
+
+  /** Every generated event is valid, so a healthy cluster has to acknowledge it. */
+  public void reportFailedAppends(Findings findings) {
+    rejections.forEach(
+        (index, reply) ->
+            findings.report(Violation.Kind.UNEXPECTED_REPLY, getEventId(index) + ": " + reply));
+    if (!isComplete()) {
+      findings.report(
+          Violation.Kind.NO_RECOVERY,
+          "%d of %d appends were never acknowledged; refusals: %s"
+              .formatted(sentCount - getAcknowledgedCount(), sentCount, getRefusalCounts()));
     }
   }
 

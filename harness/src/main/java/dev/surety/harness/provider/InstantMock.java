@@ -5,7 +5,6 @@ import dev.surety.harness.digest.Digests;
 import dev.surety.harness.provider.ProviderLogEntry.Call;
 import dev.surety.harness.provider.ProviderLogEntry.Result;
 import io.vertx.core.http.HttpServerRequest;
-import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -13,9 +12,6 @@ import java.util.stream.IntStream;
  * logs it as one entry. Of its behavior, only the outage and the limit apply.
  */
 final class InstantMock implements ProviderMock {
-  private static final long RETENTION_MS =
-      Objects.requireNonNull(MockContract.INSTANT.keyRetentionMs());
-
   /** Enough stripes that a table's growth holds its lock for under a millisecond. */
   private static final int STRIPE_BITS = 9;
 
@@ -31,7 +27,7 @@ final class InstantMock implements ProviderMock {
 
     boolean add(long digest) {
       long nowMs = System.currentTimeMillis();
-      if (nowMs - rotatedAtMs > RETENTION_MS) {
+      if (nowMs - rotatedAtMs > StandardMocks.INSTANT_KEY_RETENTION_MS) {
         previous.close();
         previous = current;
         current = new DigestTable(0, null);

@@ -22,7 +22,8 @@ public record MockContract(
   static final MockContract CHAT = new MockContract(null, 1_000L, false, 5_000L, true, 0);
   static final MockContract CHAT_NO_DEADLINE =
       new MockContract(null, 1_000L, false, 5_000L, false, 0);
-  static final MockContract INSTANT = new MockContract(300_000L, null, false, null, false, 0);
+  static final MockContract INSTANT =
+      new MockContract(StandardMocks.INSTANT_KEY_RETENTION_MS, null, false, null, false, 0);
 
   /** Returns the settings of a provider with this contract. */
   String toYaml(String baseUrl, Behavior behavior) {

@@ -78,22 +78,37 @@ public final class MockProviders {
    */
   public long readLog(long position, Consumer<ProviderLogEntry> consumer) throws IOException {
     while (true) {
-      ByteBuffer page = ByteBuffer.wrap(send(createRequest("/log?from=" + position)));
-      while (page.hasRemaining()) {
-        int start = page.position();
-        ProviderLogEntry entry;
-        try {
-          entry = ProviderLogEntry.decode(page);
-        } catch (BufferUnderflowException e) {
-          break; // The next page starts with this entry.
-        }
-        position += page.position() - start;
-        consumer.accept(entry);
-      }
+      ByteBuffer page = fetchLogPage(position);
+      position += decodeEntries(page, consumer);
       if (page.limit() < MockProviderServer.MAX_LOG_PAGE_BYTES) {
         return position;
       }
     }
+  }
+
+  /** Like {@link #readLog}, but stops after one page. */
+  public long readLogPage(long position, Consumer<ProviderLogEntry> consumer) throws IOException {
+    return position + decodeEntries(fetchLogPage(position), consumer);
+  }
+
+  private ByteBuffer fetchLogPage(long position) throws IOException {
+    return ByteBuffer.wrap(send(createRequest("/log?from=" + position)));
+  }
+
+  /** Returns the byte count of the page's complete entries. */
+  private static int decodeEntries(ByteBuffer page, Consumer<ProviderLogEntry> consumer) {
+    int byteCount = 0;
+    while (page.hasRemaining()) {
+      ProviderLogEntry entry;
+      try {
+        entry = ProviderLogEntry.decode(page);
+      } catch (BufferUnderflowException e) {
+        break; // The next page starts with this entry.
+      }
+      byteCount = page.position();
+      consumer.accept(entry);
+    }
+    return byteCount;
   }
 
   private HttpRequest.Builder createRequest(String path) {

@@ -47,6 +47,11 @@ public record ProviderLogEntry(
     return result == Result.APPLIED;
   }
 
+  /** Returns false if the entry names a stream without {@code streamPrefix}. */
+  public boolean belongsTo(String streamPrefix) {
+    return effect.stream().isEmpty() || effect.stream().startsWith(streamPrefix);
+  }
+
   /** Returns the binary form, whose first eight bytes are the time. */
   @SuppressWarnings("EnumOrdinal") // A log is read by the build that wrote it.
   byte[] encode() {

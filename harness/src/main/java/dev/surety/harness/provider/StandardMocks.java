@@ -13,6 +13,7 @@ public final class StandardMocks {
   public static final String CHAT_NO_DEADLINE = "chat-no-deadline";
 
   public static final String INSTANT = "instant";
+  public static final long INSTANT_KEY_RETENTION_MS = 300_000;
 
   private StandardMocks() {}
 
