@@ -72,7 +72,7 @@ and the vendors' own sources were not compared line by line.
 - `docs/guarantees.md` said that only `key_retention` rests on wall clocks. The Slack lookup does too. Corrected.
 - A node that answers under a known id with a new boot id counts as proof that the old process has stopped. That is false if an operator
   replaces a machine that is only suspended. A duplicate then needs a provider without keys or deadlines, and a suspension between the
-  lease check and the write. Not reproduced, and not changed.
+  lease check and the write. Later reproduced in the simulation and fixed; see `sender-exit.md`.
 
 ## The audit's own mistakes
 

@@ -3,3 +3,4 @@
 | Bug | Found by | Fix |
 |---|---|---|
 | A 429 promises that nothing was stored, but could follow a stored append. A node repeats an append whose leader did not answer, and passed on the next leader's overload refusal. A client that then gave up, or sent the request under a new id, got an effect that it did not expect | Reading the router against the status table of `docs/http-api.md`; reproduced in `PartitionRouterTest` | 503 once an earlier attempt may be stored |
+| Any process with another boot id counted as proof that a sender had stopped. A machine that was suspended between its lease check and its write, replaced under the same node id and then woken, duplicated an effect or caused an expired one | Reading `Partition.hasStopped`; reproduced by the simulation's machine replacement, and kept as the mutant `REPLACEMENT_STOPS_SENDER` | Only a [real proof of exit](../sender-exit.md) counts. Otherwise the attempt waits `max_sender_pause` |

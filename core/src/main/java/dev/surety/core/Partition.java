@@ -180,10 +180,10 @@ public final class Partition {
     }
   }
 
-  /** Whether {@code sender}, a leader on this node, will never write another request. */
+  /** Whether {@code sender}, a leader with this node id, is proved to write no further request. */
   public boolean hasStopped(Sender sender) {
-    if (sender.getBootId() != ports.bootId()) {
-      return true;
+    if (sender.getBootId() != ports.process().bootId()) {
+      return ports.process().hasExited().test(sender);
     }
     Reconciler past = pastReconcilers.get(sender.getTerm());
     return (leader == null || leader.context.term() != sender.getTerm())

@@ -3,6 +3,7 @@ package dev.surety.core;
 import com.google.protobuf.ByteString;
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.LeaderLog;
+import dev.surety.core.port.LocalProcess;
 import dev.surety.core.port.PartitionPorts;
 import dev.surety.core.port.PeerGateway;
 import dev.surety.core.port.Permit;
@@ -143,7 +144,13 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
     term++;
     var ports =
         new PartitionPorts(
-            "node", term, this, new SplittableRandom(term), this, this::startCall, this);
+            "node",
+            new LocalProcess(term, sender -> true),
+            this,
+            new SplittableRandom(term),
+            this,
+            this::startCall,
+            this);
     partition = new Partition(0, new CorruptibleStore(), ports, settings);
     partition.offerConfiguration(configuration);
     partition.addWorker(this);

@@ -8,6 +8,7 @@ import dev.surety.node.cluster.ProviderUpdater;
 import dev.surety.node.http.ApiBackend;
 import dev.surety.node.http.ApiServer;
 import dev.surety.node.partition.LocalPartitions;
+import dev.surety.node.process.ProcessHistory;
 import dev.surety.node.storage.DataDirectory;
 import dev.surety.node.storage.RocksResources;
 import dev.surety.node.worker.WorkerGateway;
@@ -43,9 +44,14 @@ public final class Node implements AutoCloseable {
     long bootId = new SecureRandom().nextLong();
     Clock clock = new SystemClock();
     DataDirectory directory = registerResource(DataDirectory.open(options.dataDirectory(), nodeId));
+    ProcessHistory history = ProcessHistory.recordStart(directory, bootId);
     RocksResources storage = registerResource(new RocksResources(options.storageMemoryBytes()));
     Vertx vertx = createVertx(options.eventLoopCount());
-    resources.push(() -> vertx.close().await());
+    resources.push(
+        () -> {
+          vertx.close().await();
+          history.recordStop(); // Only the event loops write to providers.
+        });
     List<LocalPartitions.Loop> loops = createLoops(vertx, options, clock);
     List<Context> eventLoops = loops.stream().map(LocalPartitions.Loop::context).toList();
     RaftNode raft =
@@ -54,7 +60,14 @@ public final class Node implements AutoCloseable {
     agent =
         registerResource(
             new ClusterAgent(
-                options.cluster(), bootId, directory, raft, clock, loops, storage, failures));
+                options.cluster(),
+                history.getLocalProcess(),
+                directory,
+                raft,
+                clock,
+                loops,
+                storage,
+                failures));
     context =
         new NodeContext(
             nodeId,

@@ -92,6 +92,12 @@ class MutantTest {
         WRONG_RESULT),
     LEADER_CHANGE_STOPS_SENDER(
         "reconcile/LapseClock.java", "seenNs + maxSendDelayNs", "seenNs", "simulate", WRONG_RESULT),
+    REPLACEMENT_STOPS_SENDER(
+        "Partition.java",
+        "ports.process().hasExited().test(sender)",
+        "true",
+        "simulate",
+        WRONG_RESULT),
     IGNORE_PINNED_PROVIDER(
         "state/PartitionState.java",
         "version == current.getVersion() ||",

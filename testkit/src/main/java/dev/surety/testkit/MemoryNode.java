@@ -3,6 +3,7 @@ package dev.surety.testkit;
 import dev.surety.core.Partition;
 import dev.surety.core.PartitionSettings;
 import dev.surety.core.port.LeaderLog;
+import dev.surety.core.port.LocalProcess;
 import dev.surety.core.port.PartitionPorts;
 import dev.surety.core.port.PeerGateway;
 import dev.surety.core.port.PermitSource;
@@ -36,7 +37,14 @@ final class MemoryNode implements LeaderLog, PeerGateway {
   MemoryNode(VirtualTime time, PermitSource permits, ProviderGateway providers) {
     this.time = time;
     var ports =
-        new PartitionPorts("test", 1, time, new SplittableRandom(1), permits, providers, this);
+        new PartitionPorts(
+            "test",
+            new LocalProcess(1, sender -> false),
+            time,
+            new SplittableRandom(1),
+            permits,
+            providers,
+            this);
     partition = new Partition(0, new MemoryStore(), ports, SETTINGS);
     partition.startLeading(1, this);
   }

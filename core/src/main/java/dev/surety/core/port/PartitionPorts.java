@@ -5,12 +5,11 @@ import java.util.random.RandomGenerator;
 /**
  * Everything outside that a partition uses, apart from its store and its log.
  *
- * @param bootId random for each start of the node's process
  * @param random used on the partition's thread only, for backoff jitter
  */
 public record PartitionPorts(
     String nodeId,
-    long bootId,
+    LocalProcess process,
     Clock clock,
     RandomGenerator random,
     PermitSource permits,

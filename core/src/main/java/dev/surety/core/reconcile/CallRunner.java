@@ -58,12 +58,7 @@ final class CallRunner {
     this.context = context;
     this.state = context.state();
     this.lanes = lanes;
-    sender =
-        Sender.newBuilder()
-            .setNodeId(context.ports().nodeId())
-            .setBootId(context.ports().bootId())
-            .setTerm(context.term())
-            .build();
+    sender = context.ports().process().createSender(context.ports().nodeId(), context.term());
   }
 
   void close() {

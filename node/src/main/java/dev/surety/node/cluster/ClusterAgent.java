@@ -2,6 +2,7 @@ package dev.surety.node.cluster;
 
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.port.Clock;
+import dev.surety.core.port.LocalProcess;
 import dev.surety.node.FailureHandler;
 import dev.surety.node.MetadataService;
 import dev.surety.node.Replica;
@@ -80,7 +81,7 @@ public final class ClusterAgent implements AutoCloseable {
   /** Starts nothing yet. */
   public ClusterAgent(
       ClusterOptions options,
-      long bootId,
+      LocalProcess process,
       DataDirectory directory,
       RaftNode raft,
       Clock clock,
@@ -98,14 +99,14 @@ public final class ClusterAgent implements AutoCloseable {
     copy = new MetadataCopy(directory.getMetadataFile(), options.isForcedRecovery(), failures);
     replicas = new ReplicaSet(nodeId, raft, this::createReplica, this::requestGossip, failures);
     metadata = new MetadataClient(raft.getNetwork(), view, copy, replicas);
-    health = new NodeHealth(options, bootId, view, copy, replicas);
+    health = new NodeHealth(options, process.bootId(), view, copy, replicas);
     gossiper = new Gossiper(options, raft.getNetwork(), view, copy);
     permits =
         new PermitService(nodeId, raft.getNetwork(), clock, new MetadataElection(view, replicas));
     partitions =
         new LocalPartitions(
             new LocalPartitions.Dependencies(
-                nodeId, bootId, clock, loops, raft.getNetwork(), permits, storage, failures));
+                nodeId, process, clock, loops, raft.getNetwork(), permits, storage, failures));
     router = new PartitionRouter(nodeId, partitions, view::getLeaderId, raft.getNetwork(), clock);
     join = new ClusterJoin(options, view, metadata, replicas);
     balancer = new LeaderBalancer(nodeId, view, replicas);

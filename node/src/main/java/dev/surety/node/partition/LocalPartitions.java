@@ -2,6 +2,7 @@ package dev.surety.node.partition;
 
 import dev.surety.core.Partition;
 import dev.surety.core.port.Clock;
+import dev.surety.core.port.LocalProcess;
 import dev.surety.core.port.PartitionPorts;
 import dev.surety.core.port.ProviderGateway;
 import dev.surety.core.port.WorkerLink;
@@ -41,7 +42,7 @@ public final class LocalPartitions implements LocalLeaders {
   /** What every partition uses. */
   public record Dependencies(
       String nodeId,
-      long bootId,
+      LocalProcess process,
       Clock clock,
       List<Loop> loops,
       PeerNetwork network,
@@ -158,7 +159,7 @@ public final class LocalPartitions implements LocalLeaders {
         thread ->
             new PartitionPorts(
                 dependencies.nodeId(),
-                dependencies.bootId(),
+                dependencies.process(),
                 dependencies.clock(),
                 new SplittableRandom(),
                 dependencies.permits().createSource(thread),
@@ -193,7 +194,7 @@ public final class LocalPartitions implements LocalLeaders {
                 .get(probe.getPartition())
                 .callTask(each -> each.hasStopped(probe.getSender()))
             : CompletableFuture.completedFuture(
-                probe.getSender().getBootId() != dependencies.bootId());
+                dependencies.process().hasExited().test(probe.getSender()));
     return stopped.thenApply(
         answer -> SenderProbeReply.newBuilder().setStopped(answer).build().toByteArray());
   }

@@ -11,10 +11,12 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Properties;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** A node's data directory, locked, and checked for its format and its owner. */
 public final class DataDirectory implements AutoCloseable {
@@ -82,6 +84,16 @@ public final class DataDirectory implements AutoCloseable {
   /** Returns the file that exists from the start of a forced recovery to the next normal start. */
   public Path getRecoveryFile() {
     return root.resolve("recovery");
+  }
+
+  /** Returns the file that records the latest process, and the earlier ones that have exited. */
+  public Path getProcessFile() {
+    return root.resolve("process");
+  }
+
+  /** Returns the device and inode of the lock file, or null if the file system has none. */
+  public @Nullable Object readLockFileKey() throws IOException {
+    return Files.readAttributes(root.resolve(LOCK_FILE), BasicFileAttributes.class).fileKey();
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.surety.simulation.cluster;
 import dev.surety.core.Partition;
 import dev.surety.core.PartitionSettings;
 import dev.surety.core.port.Clock;
+import dev.surety.core.port.LocalProcess;
 import dev.surety.core.port.PartitionPorts;
 import dev.surety.core.port.PeerGateway;
 import dev.surety.core.port.ProviderCall;
@@ -26,6 +27,7 @@ final class NodeProcess implements Clock {
   private static final long TURN_NS = 20_000;
 
   final SimulatedNode node;
+  final long bootId;
 
   /** The term in which each partition believes that it leads, or 0. */
   final long[] leadingTerms = new long[Scenario.PARTITION_COUNT];
@@ -46,7 +48,7 @@ final class NodeProcess implements Clock {
     this.node = node;
     timeline = cluster.timeline;
     monotonicOriginNs = timeline.random.nextLong(-(1L << 50), 1L << 50);
-    long bootId = timeline.random.nextLong();
+    bootId = timeline.random.nextLong();
     permits = new PermitNode(node.id, bootId, this, new SimulatedPermitTransport(cluster, this));
     var settings =
         new PartitionSettings(
@@ -56,7 +58,7 @@ final class NodeProcess implements Clock {
       var ports =
           new PartitionPorts(
               node.id,
-              bootId,
+              new LocalProcess(bootId, node::hasExited),
               this,
               timeline.random,
               permits.createSource(grant -> post(0, grant)),
@@ -206,6 +208,10 @@ final class NodeProcess implements Clock {
           if (getMonotonicNs() >= call.leaseEndNs() || cluster.drawFault(0.02)) {
             onEvidence.accept(
                 Evidence.newBuilder().setKind(EvidenceKind.EVIDENCE_KIND_NOT_SENT).build());
+          } else if (cluster.drawMachineReplacement()) {
+            // The suspended machine wakes only to finish this write, and is then powered off.
+            timeline.schedule(timeline.drawNs(Scenario.MAX_PAUSE_MS - 10), write);
+            node.replaceMachine();
           } else if (cluster.drawFault(0.01)) {
             pause();
             deferredTasks.addFirst(write);

@@ -41,6 +41,7 @@ public final class SimulatedCluster {
   private final Map<String, SimulatedProvider> endpoints = new LinkedHashMap<>();
 
   private final boolean rebuilds;
+  private final boolean replacesMachines;
   private ClusterConfiguration configuration;
   private int release = 1;
   private boolean faults = true;
@@ -50,6 +51,8 @@ public final class SimulatedCluster {
     scenario = Scenario.draw(timeline);
     checker = new PromiseChecker(scenario);
     rebuilds = timeline.drawChance(0.3);
+    // Not drawn, so that the other seeds, which include the regression seeds, keep their runs.
+    replacesMachines = seed % 4 == 1;
     configuration =
         ClusterConfiguration.newBuilder()
             .setClusterId("cluster-" + seed)
@@ -72,6 +75,10 @@ public final class SimulatedCluster {
 
   boolean drawFault(double probability) {
     return faults && timeline.drawChance(probability);
+  }
+
+  boolean drawMachineReplacement() {
+    return replacesMachines && drawFault(0.02);
   }
 
   ClusterConfiguration getConfiguration() {

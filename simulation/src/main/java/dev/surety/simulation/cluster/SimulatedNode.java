@@ -1,8 +1,11 @@
 package dev.surety.simulation.cluster;
 
 import dev.surety.core.store.MemoryStore;
+import dev.surety.protocol.Sender;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** A machine: its disks, its wall clock, its network link and its current process. */
 final class SimulatedNode {
@@ -12,6 +15,7 @@ final class SimulatedNode {
   boolean isolated;
 
   private final SimulatedCluster cluster;
+  private final Set<Long> exitedBootIds = new HashSet<>();
   private NodeProcess process;
 
   SimulatedNode(SimulatedCluster cluster, String id) {
@@ -30,8 +34,24 @@ final class SimulatedNode {
 
   void restartIfDead() {
     if (!process.isAlive()) {
-      disks.replaceAll(SimulatedDisk::reopen);
-      process = new NodeProcess(cluster, this);
+      exitedBootIds.add(process.bootId);
+      startProcess();
     }
+  }
+
+  /** Starts another machine with this id, which knows of no earlier process's exit. */
+  void replaceMachine() {
+    process.kill();
+    exitedBootIds.clear();
+    startProcess();
+  }
+
+  boolean hasExited(Sender sender) {
+    return exitedBootIds.contains(sender.getBootId());
+  }
+
+  private void startProcess() {
+    disks.replaceAll(SimulatedDisk::reopen);
+    process = new NodeProcess(cluster, this);
   }
 }
