@@ -57,7 +57,7 @@ None gave a wrong answer. Three cases stall a lane for much longer than the docu
   lane stays blocked for `doubt_timeout`, 24 hours. In run 2, 146 obligations waited behind two of these. The protocol is right, and it
   needs a person: about one in 20,000 obligations of that provider here. The recorder now acts as that person, for this case only.
 - **The same, but overdue before the rejection.** The first withdrawal keeps its cause, so R6 resends the rejected request every 5 s until
-  the key window closes: 121 requests in 7 minutes in run 3. Letting a rejection replace the cause `deadline` would stop that. It is not done.
+  the key window closes: 121 requests in 7 minutes in run 3. A rejection now replaces the cause `deadline`, which stops that.
 - **A clock that is ahead, with `enforces_deadline`.** The not-after time comes from the node's clock, so an unanswered call stays in doubt
   for as long as the clock was ahead, also after the clock is corrected. Two obligations in run 2 would have waited an hour. Taking the
   not-after time from the provider's clock would remove this.

@@ -5,6 +5,7 @@ import static dev.surety.core.PartitionFixture.createEvent;
 import static dev.surety.core.PartitionFixture.createObligation;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_ABSENT;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_APPLIED;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_INVALID;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_MORE_PAGES;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_PREPARED;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_THROTTLED;
@@ -120,6 +121,24 @@ class ObligationTest {
   @Test
   void readsAsManyKeysOnTakeoverAfterALongHistoryAsAfterAShortOne() {
     assertThat(countTakeoverReads(20_000)).isEqualTo(countTakeoverReads(1)).isLessThan(5);
+  }
+
+  @Test
+  void stopsResendingAnOverdueObligationOnceItIsRejected() {
+    var fixture = new PartitionFixture(KEYS_ONLY);
+    fixture.processor = event -> List.of(createObligation("t").setTtlMs(100).build());
+    fixture.provider = call -> EVIDENCE_KIND_UNKNOWN;
+    fixture.append("s", createEvent("a", "t"));
+    fixture.advanceTime(Duration.ofSeconds(1));
+    int unansweredCount = fixture.calls.size();
+
+    fixture.provider = call -> EVIDENCE_KIND_INVALID;
+    fixture.advanceTime(Duration.ofSeconds(10));
+    fixture.restart();
+    fixture.advanceTime(Duration.ofMinutes(5));
+
+    assertThat(fixture.calls.size()).isEqualTo(unansweredCount + 1);
+    assertThat(getOutcome(fixture, 1).getCause()).isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
   }
 
   @Test

@@ -99,6 +99,15 @@ public final class EffectRules {
         : obligation.toBuilder().setWithdrawalCause(cause).setWithdrawalMessage(message).build();
   }
 
+  /** Also replaces the cause DEADLINE, under which R6 would keep resending the rejected request. */
+  static OpenObligation withdrawAsInvalid(OpenObligation obligation, String message) {
+    boolean overdue = obligation.getWithdrawalCause() == Cause.CAUSE_DEADLINE;
+    return withdraw(
+        overdue ? obligation.toBuilder().clearWithdrawalCause().build() : obligation,
+        Cause.CAUSE_INVALID,
+        message);
+  }
+
   /** A cancel or supersede is too late unless the contract can still prove absence. */
   public static boolean canCancel(OpenObligation obligation, Contract contract) {
     return !mayHaveEffect(obligation)

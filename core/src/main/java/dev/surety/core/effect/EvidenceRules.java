@@ -152,7 +152,7 @@ public final class EvidenceRules {
     return keepOpen(
         answered.getAccepted()
             ? answered
-            : EffectRules.withdraw(answered, Cause.CAUSE_INVALID, evidence.getMessage()));
+            : EffectRules.withdrawAsInvalid(answered, evidence.getMessage()));
   }
 
   private static OpenObligation applyAbsent(
