@@ -45,7 +45,7 @@ methods of the same name found more: the checksummed file (node and Raft), the e
 product file has about 400 lines. Private methods with a bare verb as their name, and the words "ride" and "sweep", were replaced.
 
 ## Weaknesses that remain
-- 200,000 lanes of small streams that wait for one paused account or dead target, and then the reserve, still exclude that provider's other lanes in the partition.
+- Dozens of blocked accounts or targets, which fill the lane table and then its [overflow quota](lane-admission.md) one after another, still exclude that provider's other lanes in the partition.
 - A full lane table is refilled in key order, not by age.
 - Each obligation copies its source event's trace attributes, up to 16 KiB, so 10,000 obligations of one such event store 160 MiB.
 - Operator commands are accepted while a lookup is in flight. A contradiction is then visible as a note, but the outcome stays the operator's.

@@ -8,3 +8,4 @@
 | `append`, `read` and `tail` ran without the optimizing compiler, and every output line was copied by code point | Reading 300 MiB took the CLI 15.6 s and the Java client 4.5 s | 6.6 s |
 | The steps for removing a node wait on a replica count that `cluster members` printed only with `--json` | Following the steps | A `REPLICAS` column |
 | During a drain, 2 of the 4 partitions whose leader was moved away had no leader for 1.6 s. A leader that removes itself names a successor. The likely cause is that this was the new replica, which cannot campaign before its disk check | Append p99 of 1.3 s in the elastic run, and the nodes' logs | The leader hands over to a remaining voter before the move. The p99 of the same drain is 55 ms |
+| 250,000 lanes of small streams that waited for one account filled a partition's lane table, and the provider's other accounts got no call | The maintainer review; reproduced in `BacklogTest` | An [overflow quota](../lane-admission.md) by account and target |

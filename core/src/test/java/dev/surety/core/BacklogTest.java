@@ -80,6 +80,35 @@ class BacklogTest {
     assertThat(getCounts().getFulfilledCount()).isEqualTo(EXCESSIVE_LANE_COUNT + 1);
   }
 
+  @Test
+  void queuesAnotherAccountHoweverManyLanesWaitForOne() {
+    fixture.permitsAvailable = false;
+    recordLanes(260_000, 260, 0); // Small streams, which also fill the reserve.
+    fixture.processor =
+        event -> List.of(createObligation("t").setAccount("other").setTtlMs(6_500).build());
+
+    fixture.append("z-last-in-key-order", createEvent("a", "t"));
+    assertThat(countQueuedRequests("other")).isEqualTo(1);
+    fixture.restart();
+    fixture.advanceTime(Duration.ofSeconds(6));
+
+    assertThat(countQueuedRequests("other")).isEqualTo(1);
+    long blockedCount = countQueuedRequests("");
+    assertThat(blockedCount).isBetween(250_000L, 256_000L);
+
+    // The lane's next head is of the full account, so the lane gives up its slot.
+    recordOneLane("z-last-in-key-order");
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(countQueuedRequests("other")).isZero();
+    assertThat(countQueuedRequests("")).isEqualTo(blockedCount);
+  }
+
+  private long countQueuedRequests(String account) {
+    return fixture.queuedRequests.values().stream()
+        .filter(queued -> queued.request().account().equals(account))
+        .count();
+  }
+
   private void recordLanes(int laneCount, int streamCount, long notBeforeMs) {
     fixture.processor =
         event ->

@@ -30,15 +30,19 @@ final class Lane {
   /** The only thing under way is the outcome of the lane's last obligation. */
   boolean emptying;
 
+  /** Who is charged for the lane, if it holds a slot of the overflow quota. */
+  final OverflowQuota.@Nullable Owner overflowOwner;
+
   boolean marked;
   boolean inDoubt;
   @Nullable PermitWait permitWait;
   WakeQueue.@Nullable Wake wake;
   @Nullable HeadProgress progress;
 
-  Lane(Id id, ProviderLanes group) {
+  Lane(Id id, ProviderLanes group, OverflowQuota.@Nullable Owner overflowOwner) {
     this.id = id;
     this.group = group;
+    this.overflowOwner = overflowOwner;
   }
 
   HeadProgress getProgress(long offset) {

@@ -34,15 +34,21 @@ final class LaneTable {
   }
 
   /** Returns null if the lane is not tracked and there is no room for it. */
-  @Nullable Lane trackLane(String stream, String provider, String target) {
+  @Nullable Lane trackLane(String stream, String provider, String account, String target) {
     ProviderLanes group = groups.computeIfAbsent(provider, ProviderLanes::new);
     var id = new Lane.Id(stream, group.provider, target);
     Lane lane = lanes.get(id);
-    if (lane == null && hasRoom(group, stream)) {
-      lane = new Lane(id, group);
-      lanes.put(id, lane);
-      group.laneCount++;
+    if (lane != null) {
+      return lane;
     }
+    OverflowQuota.Owner owner =
+        hasRoom(group, stream) ? null : new OverflowQuota.Owner(account, target);
+    if (owner != null && !group.overflow.tryAcquireSlot(owner)) {
+      return null;
+    }
+    lane = new Lane(id, group, owner);
+    lanes.put(id, lane);
+    group.laneCount++;
     return lane;
   }
 
@@ -51,6 +57,9 @@ final class LaneTable {
     lane.setInDoubt(false);
     if (lanes.remove(lane.id, lane)) {
       lane.group.laneCount--;
+      if (lane.overflowOwner != null) {
+        lane.group.overflow.releaseSlot(lane.overflowOwner);
+      }
     }
   }
 
@@ -99,8 +108,9 @@ final class LaneTable {
   }
 
   private boolean hasRoom(ProviderLanes group, String stream) {
-    return group.laneCount < MAX_LANE_COUNT_PER_PROVIDER
-        || (group.laneCount < MAX_LANE_COUNT_PER_PROVIDER + RESERVED_LANE_COUNT
+    int laneCount = group.laneCount - group.overflow.getUsedCount();
+    return laneCount < MAX_LANE_COUNT_PER_PROVIDER
+        || (laneCount < MAX_LANE_COUNT_PER_PROVIDER + RESERVED_LANE_COUNT
             && state.getHead(new StreamKeys(stream)).getOpenObligationCount()
                 <= MAX_SMALL_STREAM_OPEN_COUNT);
   }

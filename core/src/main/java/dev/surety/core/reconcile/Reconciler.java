@@ -61,7 +61,9 @@ public final class Reconciler {
   public void markObligation(String stream, long offset, OpenObligation obligation) {
     deadlines.addDeadline(stream, offset, obligation);
     if (!obligation.hasPreviousOffset() && !isScheduledBeyondHorizon(obligation)) {
-      Lane lane = lanes.trackLane(stream, obligation.getProvider(), obligation.getTarget());
+      Lane lane =
+          lanes.trackLane(
+              stream, obligation.getProvider(), obligation.getAccount(), obligation.getTarget());
       if (lane == null) {
         scanner.requestEarlyPass();
       } else {
@@ -165,7 +167,8 @@ public final class Reconciler {
   }
 
   private void startFirstAttempt(String stream, ObligationRequest request) {
-    Lane lane = lanes.trackLane(stream, request.getProvider(), request.getTarget());
+    Lane lane =
+        lanes.trackLane(stream, request.getProvider(), request.getAccount(), request.getTarget());
     if (lane == null) {
       return;
     }
@@ -206,6 +209,12 @@ public final class Reconciler {
     OpenObligation obligation = state.getOpenObligation(keys, offset);
     if (isScheduledBeyondHorizon(obligation)) {
       lanes.removeLane(lane);
+      return;
+    }
+    if (lane.overflowOwner != null
+        && !lane.overflowOwner.account().equals(obligation.getAccount())) {
+      lanes.removeLane(lane); // The new head must not wait in another account's slot.
+      markObligation(lane.id.stream(), offset, obligation);
       return;
     }
     lane.setInDoubt(EffectRules.mayHaveEffect(obligation) && !obligation.getAccepted());
