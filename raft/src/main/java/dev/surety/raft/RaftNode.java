@@ -138,13 +138,14 @@ public final class RaftNode implements AutoCloseable {
    * returns if there is a snapshot. Different groups may be opened in parallel.
    *
    * @param groupId a letter followed by letters, digits, underscores and hyphens
-   * @param initialVoterIds the voters with which the group was created, the same on each of them
-   *     and at every restart, with the preferred leader first; empty for a replica that joins
-   *     through {@link ReplicatedLog#changeVoters}. Voters stored in the log take precedence.
+   * @param voterIds the group's voters as far as the caller knows. For a new group they are the
+   *     same on each voter, with the preferred leader first. Empty for a replica without data once
+   *     the voters have changed. Voters stored in the log take precedence, but a log that names
+   *     only this node is checked against the others listed here.
    */
-  public ReplicatedLog openLog(String groupId, List<String> initialVoterIds, LogListener listener)
+  public ReplicatedLog openLog(String groupId, List<String> voterIds, LogListener listener)
       throws IOException {
-    return openReplica(groupId, initialVoterIds, listener, StartMode.CHECKED);
+    return openReplica(groupId, voterIds, listener, StartMode.CHECKED);
   }
 
   /**

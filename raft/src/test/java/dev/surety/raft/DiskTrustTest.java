@@ -1,23 +1,17 @@
 package dev.surety.raft;
 
-import static dev.surety.raft.TestCluster.GROUP_ID;
-import static dev.surety.raft.TestCluster.VOTER_IDS;
+import static dev.surety.raft.TestCluster.ELECTION_WINDOW;
+import static dev.surety.raft.TestCluster.SMALL_LOG;
 import static dev.surety.raft.TestCluster.holdsWithin;
 import static dev.surety.raft.TestCluster.waitUntil;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.surety.raft.replica.Replica.StartMode;
 import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,12 +22,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class DiskTrustTest {
-  /** Longer than JRaft's randomized election timeout. */
-  private static final Duration ELECTION_WINDOW = Duration.ofMillis(2500);
-
-  private static final SnapshotPolicy SMALL_LOG =
-      new SnapshotPolicy(16 << 10, Duration.ofHours(1), 64 << 10, 100 << 20);
-
   enum DiskFault {
     EMPTY,
     COPY_FROM_THE_LAST_RUN,
@@ -104,7 +92,7 @@ class DiskTrustTest {
     switch (fault) {
       case EMPTY -> cluster.wipeDisk("b");
       case COPY_FROM_THE_LAST_RUN -> cluster.copyDisk("copy", "b");
-      case CORRUPT -> corruptEntry("b", "wal", firstUnsharedEntry);
+      case CORRUPT -> cluster.corruptEntry("b", "wal", firstUnsharedEntry);
     }
   }
 
@@ -125,69 +113,47 @@ class DiskTrustTest {
   }
 
   @Test
-  void twoLostDisksNeedForcedRecovery() throws Exception {
-    cluster.startNodes("a", "b", "c");
-    cluster.verifyReplicas("a", "b", "c");
+  void copyFromWhenTheReplicaWasTheSoleVoterDoesNotLead() throws Exception {
+    growGroupFromSoleVoter();
     cluster.stopNodes("a", "b", "c");
+    cluster.copyDisk("copy", "a");
+
+    cluster.startNodes("a");
+
+    assertThat(cluster.getListener("a").log.getLeaderId()).isNull();
+    assertThat(cluster.getQuarantineReason("a")).contains("waiting for b, c");
+    cluster.startNodes("b", "c");
+    cluster.verifyReplicas("a", "b", "c");
+  }
+
+  @Test
+  void replicaThatHasCaughtUpOnlyToWhenItWasTheSoleVoterDoesNotLead() throws Exception {
+    growGroupFromSoleVoter();
+    // Whichever of them leads fails after it has sent the first entries.
+    cluster.corruptEntry("b", "wal", cluster.acknowledged.get(4));
+    cluster.corruptEntry("c", "wal", cluster.acknowledged.get(4));
+    cluster.crashNode("a");
     cluster.wipeDisk("a");
-    cluster.wipeDisk("b");
-    cluster.startNodes("a", "b", "c");
-    for (String nodeId : VOTER_IDS) {
-      waitUntil(
-          nodeId + " says why",
-          () -> cluster.getQuarantineReason(nodeId).contains("a, b is missing or damaged"));
-    }
-    assertThat(holdsWithin(ELECTION_WINDOW, () -> cluster.findLeaderId() != null)).isFalse();
-    for (String nodeId : VOTER_IDS) {
-      cluster.stopNodes(nodeId);
-      cluster.startNode(nodeId, VOTER_IDS, StartMode.FORCED);
-    }
-    cluster.verifyReplicas("a", "b", "c");
-    cluster.stopNodes("a", "b", "c");
-    cluster.startNodes("a", "b", "c");
-    cluster.verifyReplicas("a", "b", "c");
+
+    cluster.startNodes("a");
+
+    RecordingListener listener = cluster.getListener("a");
+    waitUntil("a has the first entries", () -> !listener.getEntries().isEmpty());
+    assertThat(holdsWithin(ELECTION_WINDOW, () -> listener.leaderTerm > 0)).isFalse();
+    assertThat(cluster.getQuarantineReason("a")).contains("catching up");
   }
 
-  @Test
-  void replicasThatMissedForcedRecoveryFailAndCanRejoinEmpty() throws Exception {
-    cluster.startNodes("a", "b", "c");
-    cluster.verifyReplicas("a", "b", "c");
-    cluster.stopNodes("a", "b", "c");
-    cluster.startNode("c", List.of("c"), StartMode.FORCED);
-    cluster.verifyReplicas("c");
-    cluster.startNodes("a", "b");
-    waitUntil("a fails", () -> cluster.getListener("a").failure instanceof CorruptLogException);
-    assertThat(cluster.getListener("a").failure).hasMessageContaining("forced recovery");
-    discardAndReopen("a");
-    waitUntil(
-        "a is a voter",
-        () ->
-            cluster
-                .getListener("c")
-                .log
-                .changeVoters(Set.of("a", "c"))
-                .handle((_, error) -> error == null)
-                .join());
-    cluster.verifyReplicas("a", "c");
-  }
-
-  @Test
-  void damagedSoleVoterRefusesToStartUntilForced() throws Exception {
+  /** Leaves a copy of a's disk from before b and c became voters in the directory "copy". */
+  private void growGroupFromSoleVoter() throws IOException {
+    cluster.policy = new SnapshotPolicy(4 << 20, Duration.ofHours(1), 8 << 20, 100 << 20);
     cluster.startNode("a", List.of("a"), StartMode.CHECKED);
-    for (int i = 0; i < 3; i++) {
-      cluster.commitEntries(1, 0);
-    }
-    cluster.stopNodes("a");
-    corruptEntry("a", "wal", cluster.acknowledged.get(1));
-    for (int i = 0; i < 2; i++) {
-      assertThatThrownBy(() -> cluster.startNode("a", List.of("a"), StartMode.CHECKED))
-          .hasMessageContaining("is damaged and has no other replica");
-      cluster.stopNodes("a");
-    }
-    cluster.startNode("a", List.of("a"), StartMode.FORCED);
-    cluster.acknowledged.subList(1, 3).clear();
-    cluster.verifyReplicas("a");
-    assertThat(cluster.getListener("a").getEntries()).isEqualTo(cluster.acknowledged);
+    cluster.commitEntries(5, 100_000);
+    cluster.copyDisk("a", "copy");
+    cluster.startNode("b", List.of(), StartMode.CHECKED);
+    cluster.startNode("c", List.of(), StartMode.CHECKED);
+    cluster.commitEntries(100, 0);
+    cluster.changeVoters("a", "b", "c");
+    cluster.verifyReplicas("a", "b", "c");
   }
 
   @Test
@@ -198,7 +164,7 @@ class DiskTrustTest {
     cluster.commitEntries(30, 1000);
     waitUntil("b has a snapshot", () -> cluster.hasSnapshot("b"));
     cluster.stopNodes("b");
-    corruptEntry("b", "snapshots", cluster.acknowledged.getFirst());
+    cluster.corruptEntry("b", "snapshots", cluster.acknowledged.getFirst());
     cluster.startNodes("b");
     cluster.verifyReplicas("a", "b", "c");
     assertThat(cluster.getDirectory("b").resolve("damaged/snapshots-group")).isNotEmptyDirectory();
@@ -211,10 +177,10 @@ class DiskTrustTest {
     cluster.moveLeadership("a");
     cluster.crashNode("c");
     cluster.commitEntries(200, 10);
-    corruptEntry("a", "wal", cluster.acknowledged.get(10));
+    cluster.corruptEntry("a", "wal", cluster.acknowledged.get(10));
     cluster.startNodes("c");
     waitUntil("a fails", () -> cluster.getListener("a").failure instanceof CorruptLogException);
-    discardAndReopen("a");
+    cluster.discardAndReopen("a");
     cluster.verifyReplicas("a", "b", "c");
   }
 
@@ -231,13 +197,13 @@ class DiskTrustTest {
     waitUntil(
         "the log is compacted",
         () ->
-            listFiles("a", "wal").size() <= 6
-                && listFiles("a", "snapshots").size() == 2
+            cluster.listFiles("a", "wal").size() <= 6
+                && cluster.listFiles("a", "snapshots").size() == 2
                 && cluster.getListener("a").savedEntryCount == cluster.acknowledged.size());
-    corruptEntry("a", "snapshots", cluster.acknowledged.getFirst());
+    cluster.corruptEntry("a", "snapshots", cluster.acknowledged.getFirst());
     cluster.startNodes("c");
     waitUntil("a fails", () -> cluster.getListener("a").failure instanceof CorruptLogException);
-    discardAndReopen("a");
+    cluster.discardAndReopen("a");
     cluster.verifyReplicas("a", "b", "c");
   }
 
@@ -266,36 +232,5 @@ class DiskTrustTest {
     Files.move(wal.resolveSibling("moved"), wal);
     cluster.startNodes("b", "c");
     cluster.verifyReplicas("a", "b", "c");
-  }
-
-  private void discardAndReopen(String nodeId) throws IOException {
-    cluster.getListener(nodeId).log.close();
-    cluster.getNode(nodeId).discardLog(GROUP_ID);
-    cluster.openLog(nodeId, VOTER_IDS, StartMode.CHECKED);
-  }
-
-  /** Returns no files if they change meanwhile. */
-  private List<Path> listFiles(String nodeId, String directory) {
-    try (Stream<Path> paths = Files.walk(cluster.getDirectory(nodeId).resolve(directory))) {
-      return paths.filter(Files::isRegularFile).toList();
-    } catch (IOException | UncheckedIOException e) {
-      return List.of();
-    }
-  }
-
-  /** Flips one bit of {@code entry} in every file that contains it. */
-  private void corruptEntry(String nodeId, String directory, String entry) throws IOException {
-    int fileCount = 0;
-    for (Path path : listFiles(nodeId, directory)) {
-      int offset = Files.readString(path, ISO_8859_1).indexOf(entry);
-      if (offset >= 0) {
-        fileCount++;
-        try (var file = new RandomAccessFile(path.toFile(), "rw")) {
-          file.seek(offset);
-          file.write(entry.charAt(0) ^ 1);
-        }
-      }
-    }
-    assertThat(fileCount).isPositive();
   }
 }

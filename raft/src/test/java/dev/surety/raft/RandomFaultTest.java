@@ -5,7 +5,6 @@ import static dev.surety.raft.TestCluster.waitUntil;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -31,7 +30,7 @@ class RandomFaultTest {
   @MethodSource("listSeeds")
   void noAcknowledgedEntryIsLost(long seed, @TempDir Path directory) throws Exception {
     try (var cluster = new TestCluster(directory)) {
-      cluster.policy = new SnapshotPolicy(16 << 10, Duration.ofHours(1), 64 << 10, 100 << 20);
+      cluster.policy = TestCluster.SMALL_LOG;
       cluster.startNodes("a", "b", "c");
       var isLoadRunning = new AtomicBoolean(true);
       CompletableFuture<Void> load =

@@ -1,13 +1,20 @@
 package dev.surety.raft;
 
+import static dev.surety.raft.TestCluster.SMALL_LOG;
 import static dev.surety.raft.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.alipay.sofa.jraft.FSMCaller;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import dev.surety.raft.replica.Replica;
 import dev.surety.raft.replica.Replica.StartMode;
 import dev.surety.raft.wal.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -20,12 +27,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ReplicationTest {
-  private static final SnapshotPolicy SMALL_LOG =
-      new SnapshotPolicy(16 << 10, Duration.ofHours(1), 64 << 10, 100 << 20);
-
   private TestCluster cluster;
 
   @BeforeEach
@@ -86,6 +92,24 @@ class ReplicationTest {
         .hasMessageContaining("group");
     assertThatThrownBy(() -> cluster.getListener("a").proposeEntry("alone").join())
         .hasRootCauseInstanceOf(IOException.class);
+  }
+
+  @Test
+  void readBarrierNeedsTheOldVotersDuringAChangeOfVoters() throws Exception {
+    cluster.electionTimeout = Duration.ofMinutes(10);
+    cluster.startNodes("a", "b", "c", "d");
+    cluster.verifyReplicas("a", "b", "c");
+    cluster.moveLeadership("a");
+    waitUntil("d passes the check", () -> !cluster.getQuarantineReason("d").contains("waiting"));
+    // As far as a can tell, b and c are cut off and may have elected a leader of their own.
+    cluster.crashNode("b");
+    cluster.crashNode("c");
+    ReplicatedLog log = cluster.getListener("a").log;
+
+    log.changeVoters(Set.of("a", "b", "d"));
+    waitUntil("the change has started", () -> log.getVoterIds().contains("d"));
+
+    assertThatThrownBy(() -> log.awaitReadBarrier().join()).hasMessageContaining("voters");
   }
 
   @Test
@@ -172,9 +196,9 @@ class ReplicationTest {
     cluster.moveLeadership("a");
     cluster.crashNode("c");
     cluster.startNode("d", List.of(), StartMode.CHECKED);
-    changeVoters("a", "b", "d");
+    cluster.changeVoters("a", "b", "d");
     cluster.moveLeadership("d");
-    changeVoters("a", "b");
+    cluster.changeVoters("a", "b");
     waitUntil("d hands over", () -> cluster.getListener("d").leaderTerm == 0);
     isLoadRunning.set(false);
     load.join();
@@ -187,8 +211,9 @@ class ReplicationTest {
     assertThat(cluster.getNode("d").getStoredGroupIds()).isEmpty();
   }
 
-  @Test
-  void failedTransferEndsTheTerm() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failedTransferEndsTheTerm(boolean isRoleRestoredLate) throws Exception {
     // Long enough that c still counts as current when the transfer starts.
     cluster.electionTimeout = Duration.ofSeconds(4);
     cluster.startNodes("a", "b", "c");
@@ -196,6 +221,9 @@ class ReplicationTest {
     cluster.moveLeadership("a");
     cluster.verifyReplicas("a", "b", "c");
     long term = cluster.getListener("a").leaderTerm;
+    if (isRoleRestoredLate) {
+      pauseAfterTransferTimeout(cluster.getListener("a").log);
+    }
     cluster.getListener("c").log.close();
     cluster.getListener("a").log.transferLeadership("c");
     waitUntil("a's term ends", () -> cluster.getListener("a").leaderTerm != term);
@@ -219,16 +247,29 @@ class ReplicationTest {
     cluster.verifyReplicas("a");
   }
 
-  private void changeVoters(String... nodeIds) {
-    waitUntil(
-        "the voters change",
-        () ->
-            cluster
-                .getListener(cluster.waitForLeader())
-                .log
-                .changeVoters(Set.of(nodeIds))
-                .handle((_, error) -> error == null)
-                .join());
+  /**
+   * When a transfer times out, JRaft queues {@code onLeaderStart} and then restores its role. This
+   * pauses it between the two, so that the handler always runs while the role is not the leader's.
+   */
+  private static void pauseAfterTransferTimeout(ReplicatedLog log) throws Exception {
+    Field nodeField = Replica.class.getDeclaredField("node");
+    Field callerField = NodeImpl.class.getDeclaredField("fsmCaller");
+    nodeField.setAccessible(true);
+    callerField.setAccessible(true);
+    Object node = nodeField.get(log);
+    Object caller = callerField.get(node);
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          Object result = method.invoke(caller, arguments);
+          if (method.getName().equals("onLeaderStart")) {
+            Thread.sleep(300);
+          }
+          return result;
+        };
+    callerField.set(
+        node,
+        Proxy.newProxyInstance(
+            FSMCaller.class.getClassLoader(), new Class<?>[] {FSMCaller.class}, handler));
   }
 
   private RecordingListener openSoleVoter(String groupId) throws IOException {

@@ -1,11 +1,13 @@
 package dev.surety.raft;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.raft.replica.Replica.StartMode;
 import dev.surety.raft.snapshot.SnapshotStore;
 import dev.surety.raft.wal.DurableFiles;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -32,6 +34,13 @@ import java.util.stream.Stream;
 final class TestCluster implements AutoCloseable {
   static final String GROUP_ID = "group";
   static final List<String> VOTER_IDS = List.of("a", "b", "c");
+
+  /** Longer than JRaft's randomized election timeout. */
+  static final Duration ELECTION_WINDOW = Duration.ofMillis(2500);
+
+  static final SnapshotPolicy SMALL_LOG =
+      new SnapshotPolicy(16 << 10, Duration.ofHours(1), 64 << 10, 100 << 20);
+
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final int FIRST_PORT = 12_000;
   private static final int PORT_COUNT = 2_000;
@@ -219,6 +228,48 @@ final class TestCluster implements AutoCloseable {
           }
           return acknowledged.size() == targetCount;
         });
+  }
+
+  void discardAndReopen(String nodeId) throws IOException {
+    getListener(nodeId).log.close();
+    getNode(nodeId).discardLog(GROUP_ID);
+    openLog(nodeId, VOTER_IDS, StartMode.CHECKED);
+  }
+
+  /** Returns no files if they change meanwhile. */
+  List<Path> listFiles(String nodeId, String directory) {
+    try (Stream<Path> paths = Files.walk(getDirectory(nodeId).resolve(directory))) {
+      return paths.filter(Files::isRegularFile).toList();
+    } catch (IOException | UncheckedIOException e) {
+      return List.of();
+    }
+  }
+
+  /** Flips one bit of {@code entry} in every file that contains it. */
+  void corruptEntry(String nodeId, String directory, String entry) throws IOException {
+    int fileCount = 0;
+    for (Path path : listFiles(nodeId, directory)) {
+      int offset = Files.readString(path, ISO_8859_1).indexOf(entry);
+      if (offset >= 0) {
+        fileCount++;
+        try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+          file.seek(offset);
+          file.write(entry.charAt(0) ^ 1);
+        }
+      }
+    }
+    assertThat(fileCount).isPositive();
+  }
+
+  void changeVoters(String... nodeIds) {
+    waitUntil(
+        "the voters change",
+        () ->
+            getListener(waitForLeader())
+                .log
+                .changeVoters(Set.of(nodeIds))
+                .handle((_, error) -> error == null)
+                .join());
   }
 
   /** Waits until the replicas are equal, out of quarantine and have every acknowledged entry. */

@@ -13,6 +13,9 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.NodeId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
+import com.alipay.sofa.jraft.rpc.RpcResponseClosure;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.util.ThreadId;
 import com.alipay.sofa.jraft.util.Utils;
@@ -105,6 +108,26 @@ public final class JRaftNode extends NodeImpl {
   @Override
   public NodeId getNodeId() {
     return registryId;
+  }
+
+  /**
+   * Refuses a read during a change of voters. JRaft confirms its leadership with the new voters
+   * only, and counts itself even if it is not one of them, so it can miss a newer leader.
+   */
+  @Override
+  public void handleReadIndexRequest(
+      ReadIndexRequest request, RpcResponseClosure<ReadIndexResponse> closure) {
+    readLock.lock();
+    try {
+      ConfigurationEntry voters = getConfigurationEntry();
+      if (isLeader(false) && !(voters.isStable() && voters.contains(getServerId()))) {
+        closure.run(new Status(RaftError.EBUSY, "the voters are changing"));
+      } else {
+        super.handleReadIndexRequest(request, closure);
+      }
+    } finally {
+      readLock.unlock();
+    }
   }
 
   /** Returns the lock that JRaft holds while it changes its role, term or log. */

@@ -10,18 +10,25 @@ import java.util.Objects;
 
 /** JRaft's term and vote, in the write-ahead log. Every change is durable when it returns. */
 public final class VoteStorageAdapter implements RaftMetaStorage {
-  /** Throws if the replica must not move to {@code newTerm}. */
+  /** Decides which terms and votes the replica may store. Called with JRaft's lock held. */
   public interface TermGuard {
+    /** Throws if the replica must not move to {@code newTerm}. */
     void checkTerm(long oldTerm, long newTerm) throws IOException;
+
+    /** Returns whether the replica may vote for itself in {@code term}. */
+    boolean approveCandidacy(long term);
   }
 
+  private final String nodeId;
   private final GroupLog log;
   private final long minTerm;
   private final TermGuard guard;
   private final FailureHandler failures;
 
   /** {@code minTerm} is the term of the last entry, which a damaged log may not have stored. */
-  public VoteStorageAdapter(GroupLog log, long minTerm, TermGuard guard, FailureHandler failures) {
+  public VoteStorageAdapter(
+      String nodeId, GroupLog log, long minTerm, TermGuard guard, FailureHandler failures) {
+    this.nodeId = nodeId;
     this.log = log;
     this.minTerm = minTerm;
     this.guard = guard;
@@ -47,8 +54,8 @@ public final class VoteStorageAdapter implements RaftMetaStorage {
 
   @Override
   public PeerId getVotedFor() {
-    String nodeId = getState().getVotedFor();
-    return nodeId.isEmpty() ? PeerId.emptyPeer() : JRaftTypes.toPeerId(nodeId);
+    String candidateId = getState().getVotedFor();
+    return candidateId.isEmpty() ? PeerId.emptyPeer() : JRaftTypes.toPeerId(candidateId);
   }
 
   @Override
@@ -61,13 +68,18 @@ public final class VoteStorageAdapter implements RaftMetaStorage {
     return setTermAndVotedFor(getTerm(), peerId);
   }
 
+  /** JRaft gives up a candidacy whose own vote is not stored, but stays in the new term. */
   @Override
   public boolean setTermAndVotedFor(long term, PeerId peerId) {
-    return failures.tryRun(
-        () -> {
-          guard.checkTerm(getTerm(), term);
-          log.updateState(
-              state -> state.setTerm(term).setVotedFor(peerId.isEmpty() ? "" : peerId.getIp()));
-        });
+    String candidateId = peerId.isEmpty() ? "" : peerId.getIp();
+    boolean isApproved = !candidateId.equals(nodeId) || guard.approveCandidacy(term);
+    boolean isStored =
+        failures.tryRun(
+            () -> {
+              guard.checkTerm(getTerm(), term);
+              log.updateState(
+                  state -> state.setTerm(term).setVotedFor(isApproved ? candidateId : ""));
+            });
+    return isApproved && isStored;
   }
 }

@@ -5,6 +5,7 @@ import dev.surety.raft.CorruptLogException;
 import dev.surety.raft.jraft.FailureHandler;
 import dev.surety.raft.jraft.JRaftNode;
 import dev.surety.raft.jraft.JRaftTypes;
+import dev.surety.raft.jraft.VoteStorageAdapter;
 import dev.surety.raft.proto.DiskCondition;
 import dev.surety.raft.proto.DiskReport;
 import dev.surety.raft.proto.DiskReportRequest;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * Keeps a replica out of Raft after every start, until the other replicas have shown what it may
  * have forgotten; then keeps it from voting against that. The rules are in {@link DiskVerdict}.
  */
-final class DiskCheck {
+final class DiskCheck implements VoteStorageAdapter.TermGuard {
   private static final Logger LOG = LoggerFactory.getLogger(DiskCheck.class);
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(10);
 
@@ -40,7 +41,10 @@ final class DiskCheck {
   private final Set<String> contactIds = ConcurrentHashMap.newKeySet();
   private final Set<String> pendingIds = ConcurrentHashMap.newKeySet();
   private final Map<String, DiskReport> reports = new HashMap<>();
-  private volatile List<String> survivorIds = List.of();
+
+  /** The voters according to the replica's owner; in a forced recovery, the survivors. */
+  private volatile List<String> expectedVoterIds = List.of();
+
   private volatile long recoveryTerm;
   private volatile String objection = "checking the disk";
   private volatile @Nullable DiskVerdict passedVerdict;
@@ -59,9 +63,12 @@ final class DiskCheck {
     this.onPassed = onPassed;
   }
 
+  void setExpectedVoters(List<String> nodeIds) {
+    expectedVoterIds = List.copyOf(nodeIds);
+  }
+
   /** Replaces the check with a forced recovery, before the replica starts in {@code term}. */
-  void forceRecovery(List<String> nodeIds, long term) {
-    survivorIds = List.copyOf(nodeIds);
+  void forceRecovery(long term) {
     recoveryTerm = (term / RECOVERY_TERM_STEP + 1) * RECOVERY_TERM_STEP;
   }
 
@@ -84,6 +91,25 @@ final class DiskCheck {
         && DiskVerdict.LOG_ORDER.compare(
                 JRaftTypes.toPosition(lastLogTerm, lastLogIndex), verdict.logFloor())
             >= 0;
+  }
+
+  /**
+   * An incomplete log may end where this replica was the sole voter. JRaft then elects it without a
+   * message that {@link MessageGate} could hold back.
+   */
+  @Override
+  public boolean approveCandidacy(long term) {
+    LogPosition last = node.getLastLogPosition();
+    if (allowsVote(term, last.getTerm(), last.getIndex())) {
+      return true;
+    }
+    // Otherwise it would raise its term at every timeout, and refuse the real voters' pre-votes.
+    DiskVerdict verdict = passedVerdict;
+    node.assumeVoters(
+        verdict != null
+            ? verdict.voters()
+            : Voters.newBuilder().addAllNodeIds(expectedVoterIds).build());
+    return false;
   }
 
   @Nullable String getQuarantineReason() {
@@ -111,10 +137,15 @@ final class DiskCheck {
   }
 
   /** Refuses a term from after a forced recovery that this replica's entries took no part in. */
-  void checkTerm(long oldTerm, long newTerm) throws CorruptLogException {
-    if (newTerm / RECOVERY_TERM_STEP > oldTerm / RECOVERY_TERM_STEP
-        && recoveryTerm == 0
-        && storage.hasEntries()) {
+  @Override
+  public void checkTerm(long oldTerm, long newTerm) throws CorruptLogException {
+    if (recoveryTerm == 0) {
+      checkNoMissedRecovery(oldTerm, newTerm);
+    }
+  }
+
+  private void checkNoMissedRecovery(long ownTerm, long otherTerm) throws CorruptLogException {
+    if (otherTerm / RECOVERY_TERM_STEP > ownTerm / RECOVERY_TERM_STEP && storage.hasEntries()) {
       throw new CorruptLogException(
           "group "
               + node.getGroupId()
@@ -197,7 +228,7 @@ final class DiskCheck {
     DiskVerdict verdict =
         recoveryTerm == 0
             ? DiskVerdict.decideOnRestart(context.getNodeId(), reports)
-            : DiskVerdict.decideOnForcedRecovery(survivorIds, reports);
+            : DiskVerdict.decideOnForcedRecovery(expectedVoterIds, reports);
     if (verdict.objection() != null) {
       objection = verdict.objection();
       DiskVerdict.listMembers(verdict.voters()).stream()
@@ -210,6 +241,8 @@ final class DiskCheck {
 
   private void applyVerdict(DiskVerdict verdict) throws IOException {
     checkTerm(node.peekTerm(), verdict.termFloor());
+    // A survivor of this recovery may have missed an earlier one.
+    checkNoMissedRecovery(node.peekTerm(), verdict.logFloor().getTerm());
     if (recoveryTerm != 0 || (!storage.hasEntries() && verdict.logFloor().getIndex() > 0)) {
       node.assumeVoters(verdict.voters());
     }

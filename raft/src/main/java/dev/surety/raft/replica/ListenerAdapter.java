@@ -109,8 +109,9 @@ final class ListenerAdapter extends StateMachineAdapter {
     try (reader) {
       boolean isLoaded =
           callListener(() -> listener.loadSnapshot(Path.of(reader.getPath()), index));
-      deliveredIndex = index;
+      // In this order, because Replica.releaseEntries reads them in the other.
       loadedIndex = index;
+      deliveredIndex = index;
       return isLoaded;
     } catch (IOException e) {
       failures.failReplica(e);

@@ -73,11 +73,18 @@ public final class Replica implements ReplicatedLog, FailureHandler {
   public void start(List<String> voterIds, StartMode mode) throws IOException {
     var votes =
         new VoteStorageAdapter(
-            storage.log(), storage.readLastPosition().getTerm(), diskCheck::checkTerm, this);
+            context.getNodeId(),
+            storage.log(),
+            storage.readLastPosition().getTerm(),
+            diskCheck,
+            this);
+    // The log alone cannot show that there is no other voter, because it may be an old copy.
     boolean isSoleVoter =
-        DiskVerdict.listMembers(storage.readVoters(voterIds)).equals(Set.of(context.getNodeId()));
+        DiskVerdict.listMembers(storage.readVoters(voterIds)).equals(Set.of(context.getNodeId()))
+            && voterIds.stream().allMatch(context.getNodeId()::equals);
+    diskCheck.setExpectedVoters(voterIds);
     if (mode == StartMode.FORCED) {
-      diskCheck.forceRecovery(voterIds, votes.getTerm());
+      diskCheck.forceRecovery(votes.getTerm());
     } else if (isSoleVoter && storage.getCondition() == DiskCondition.DAMAGED) {
       throw new IOException(
           "the data of group "

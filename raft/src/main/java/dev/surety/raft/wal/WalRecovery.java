@@ -89,27 +89,31 @@ final class WalRecovery {
           + " and "
           + file;
     }
+    int size = SegmentHeader.BYTES;
+    while (replayBatch(header, segment, size)) {
+      size += SegmentHeader.BATCH_HEADER_BYTES + segment.getInt(size);
+    }
+    String damage = file + " has an invalid record at offset " + size;
+    // The first batch is durable before the file gets its name, so it is never torn. The whole file
+    // is invalid then: its header alone would count as damage again at every later start.
+    if (size == SegmentHeader.BYTES) {
+      return damage;
+    }
     validFileCount++;
     lastSequence = header.sequence();
-    lastSize = SegmentHeader.BYTES;
-    while (replayBatch(header, segment)) {
-      lastSize += SegmentHeader.BATCH_HEADER_BYTES + segment.getInt(lastSize);
-    }
-    // The first batch is durable before the file gets its name, so it is never torn.
-    boolean isDamaged =
-        lastSize == SegmentHeader.BYTES
-            || (validFileCount == files.size() && hasLaterBatch(header, segment));
-    return isDamaged ? file + " has an invalid record at offset " + lastSize : null;
+    lastSize = size;
+    return validFileCount == files.size() && hasLaterBatch(header, segment) ? damage : null;
   }
 
-  /** Replays all records of the batch at {@code lastSize}, or none if any is invalid. */
-  private boolean replayBatch(SegmentHeader header, ByteBuffer segment) throws IOException {
-    int start = lastSize + SegmentHeader.BATCH_HEADER_BYTES;
-    if (!hasBatchMarker(header, segment, lastSize)
-        || segment.getInt(lastSize) > segment.limit() - start) {
+  /** Replays all records of the batch at {@code offset}, or none if any is invalid. */
+  private boolean replayBatch(SegmentHeader header, ByteBuffer segment, int offset)
+      throws IOException {
+    int start = offset + SegmentHeader.BATCH_HEADER_BYTES;
+    if (!hasBatchMarker(header, segment, offset)
+        || segment.getInt(offset) > segment.limit() - start) {
       return false;
     }
-    ByteBuffer batch = segment.slice(start, segment.getInt(lastSize));
+    ByteBuffer batch = segment.slice(start, segment.getInt(offset));
     List<LogRecord> records = new ArrayList<>();
     while (batch.hasRemaining()) {
       LogRecord record = LogRecord.decodeFrom(batch);

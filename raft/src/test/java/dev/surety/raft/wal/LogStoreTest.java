@@ -114,6 +114,28 @@ class LogStoreTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, SegmentHeader.BYTES, SEGMENT_BYTES / 2})
+  void entriesWrittenAfterDamageSurviveTheNextRestart(int damagedOffset) throws IOException {
+    Path file = List.copyOf(writeLog(40).keySet()).get(2);
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[damagedOffset] ^= 1;
+    Files.write(file, bytes);
+    long lastIndex;
+    String damageId;
+    try (var store = new LogStore(directory, SEGMENT_BYTES)) {
+      assertThat(store.hasEverBeenDamaged()).isTrue();
+      damageId = store.getDamageId();
+      lastIndex = store.getGroup("g").getLastIndex() + 1;
+      store.getGroup("g").appendEntries(List.of(createEntry("g", lastIndex, 1)));
+    }
+
+    try (var store = new LogStore(directory, SEGMENT_BYTES)) {
+      assertThat(store.getGroup("g").getLastIndex()).isEqualTo(lastIndex);
+      assertThat(store.getDamageId()).isEqualTo(damageId);
+    }
+  }
+
   @Test
   void missingSegmentIsDamage() throws IOException {
     Files.delete(List.copyOf(writeLog(40).keySet()).get(2));
