@@ -19,6 +19,9 @@ public interface Replica extends LogListener {
   /** Opens the stored state, before the log is opened. Returns whether it includes any entry. */
   boolean openState() throws IOException;
 
+  /** Reads all of the open state. Throws a {@code CorruptStateException} if a checksum fails. */
+  void verifyState();
+
   void attachLog(ReplicatedLog log);
 
   /** Returns the fields that the state machine knows. Thread-safe. */

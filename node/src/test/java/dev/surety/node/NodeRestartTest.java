@@ -105,6 +105,39 @@ class NodeRestartTest {
   }
 
   @Test
+  void catchesUpFromACopyOfWhenItRanAlone() throws IOException {
+    cluster.startCluster("a");
+    cluster.appendEvents("a", 12);
+    cluster.stopNode("a");
+    Path data = cluster.getDataDirectory("a");
+    Path copy = directory.resolve("copy");
+    try (Stream<Path> paths = Files.walk(data)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, copy.resolve(data.relativize(path)));
+      }
+    }
+    cluster.startCluster("a", "b");
+    cluster.waitUntilReplicated("a", 2);
+    cluster.appendEvents("a", 12);
+    cluster.stopAll();
+    StorageFiles.deleteDirectory(data);
+    Files.move(copy, data);
+
+    cluster.startNode("a");
+
+    StatusService status = cluster.getNode("a").status();
+    cluster.waitUntil(
+        "the node has tried to join",
+        () -> !"The node is starting".equals(status.getNotReadyReason()));
+    assertThat(status.getNotReadyReason()).contains("old copy", "'b'");
+    cluster.startNode("b");
+    cluster.waitUntilReady();
+    cluster.checkEvents("a");
+    cluster.appendEvents("a", 12);
+    cluster.checkEvents("b");
+  }
+
+  @Test
   void refusesTheDirectoryOfAnotherCluster() throws IOException {
     cluster.startNode("c");
     cluster.waitUntilReady();
@@ -153,11 +186,7 @@ class NodeRestartTest {
     for (String id : List.of("a", "b", "c")) {
       cluster.startNode(id, configOption);
     }
-    cluster.waitUntil(
-        "every partition has three replicas again",
-        () ->
-            cluster.getNode("a").metadata().getMetadata().getPartitionsList().stream()
-                .allMatch(placement -> placement.getReplicaIdsCount() == 3));
+    cluster.waitUntilReplicated("a", 3);
     cluster.waitUntilReady();
     cluster.stopNode("a");
     cluster.checkEvents("b");

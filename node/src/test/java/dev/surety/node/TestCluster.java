@@ -117,6 +117,14 @@ final class TestCluster implements AutoCloseable {
                 .allMatch(id -> getNode(id).status().getNotReadyReason() == null));
   }
 
+  void waitUntilReplicated(String nodeId, int replicaCount) {
+    waitUntil(
+        "every partition has " + replicaCount + " replicas",
+        () ->
+            getNode(nodeId).metadata().getMetadata().getPartitionsList().stream()
+                .allMatch(placement -> placement.getReplicaIdsCount() == replicaCount));
+  }
+
   void waitUntil(String description, BooleanSupplier condition) {
     long deadlineNs = System.nanoTime() + TIMEOUT.toNanos();
     while (!condition.getAsBoolean()) {

@@ -12,6 +12,7 @@ import dev.surety.raft.snapshot.Throttle;
 import dev.surety.raft.wal.DurableFiles;
 import dev.surety.raft.wal.GroupLog;
 import dev.surety.raft.wal.LogStore;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -56,6 +57,7 @@ public final class RaftNode implements AutoCloseable {
   }
 
   private final Map<String, Replica> replicas = new ConcurrentHashMap<>();
+  private volatile String clusterId = "";
   private final Path snapshotsDirectory;
   private final LogStore store;
   private final PeerTransport transport;
@@ -99,6 +101,7 @@ public final class RaftNode implements AutoCloseable {
     context =
         new ReplicaContext(
             options,
+            () -> clusterId,
             transport,
             timer,
             BLOCKING_EXECUTOR,
@@ -127,6 +130,11 @@ public final class RaftNode implements AutoCloseable {
     node.timer.scheduleWithFixedDelay(
         node::compactLog, COMPACTION_MILLIS, COMPACTION_MILLIS, TimeUnit.MILLISECONDS);
     return node;
+  }
+
+  /** Names the cluster that this node's data belongs to. Disk checks fail between clusters. */
+  public void setClusterId(String id) {
+    clusterId = id;
   }
 
   public PeerNetwork getNetwork() {
@@ -174,9 +182,7 @@ public final class RaftNode implements AutoCloseable {
     claimGroup(groupId);
     Replica replica = null;
     try {
-      ReplicaStorage storage =
-          ReplicaStorage.open(store, groupId, snapshotsDirectory.resolve(groupId));
-      replica = new Replica(context, storage, listener, () -> releaseGroup(groupId));
+      replica = new Replica(context, openStorage(groupId), listener, () -> releaseGroup(groupId));
       replicas.put(groupId, replica);
       replica.start(voterIds, mode);
       return replica;
@@ -221,13 +227,9 @@ public final class RaftNode implements AutoCloseable {
 
   /** Deletes the log and snapshots of a closed replica that is no longer a voter. */
   public void deleteLog(String groupId) throws IOException {
-    claimGroup(groupId);
-    try {
+    try (var _ = claimClosedGroup(groupId)) {
       store.getGroup(groupId).deleteData(null);
       DurableFiles.deleteRecursively(snapshotsDirectory.resolve(groupId));
-    } finally {
-      releaseGroup(groupId);
-      storageLock.readLock().unlock();
     }
   }
 
@@ -236,13 +238,40 @@ public final class RaftNode implements AutoCloseable {
    * an empty state machine, it catches up from the other replicas before it votes.
    */
   public void discardLog(String groupId) throws IOException {
-    claimGroup(groupId);
-    try {
+    try (var _ = claimClosedGroup(groupId)) {
       ReplicaStorage.discardData(store, groupId, snapshotsDirectory.resolve(groupId));
-    } finally {
+    }
+  }
+
+  /** Returns the last index that the snapshot and log of a closed replica can rebuild, or 0. */
+  public long readLastIndex(String groupId) throws IOException {
+    try (var _ = claimClosedGroup(groupId)) {
+      return openStorage(groupId).readLastPosition().getIndex();
+    }
+  }
+
+  /**
+   * Makes the state of {@code listener}, which includes the entries up to {@code index}, the
+   * snapshot of a closed replica. Only for the sole survivor of a forced recovery whose log ends
+   * earlier.
+   */
+  public void importSnapshot(String groupId, long index, LogListener listener) throws IOException {
+    try (var _ = claimClosedGroup(groupId)) {
+      openStorage(groupId).importSnapshot(context.options().nodeId(), index, listener);
+    }
+  }
+
+  private ReplicaStorage openStorage(String groupId) throws IOException {
+    return ReplicaStorage.open(store, groupId, snapshotsDirectory.resolve(groupId));
+  }
+
+  /** Claims a group until the result is closed. */
+  private Closeable claimClosedGroup(String groupId) throws IOException {
+    claimGroup(groupId);
+    return () -> {
       releaseGroup(groupId);
       storageLock.readLock().unlock();
-    }
+    };
   }
 
   private void runTick() {

@@ -2,6 +2,7 @@ package dev.surety.raft;
 
 import static dev.surety.raft.TestCluster.ELECTION_WINDOW;
 import static dev.surety.raft.TestCluster.SMALL_LOG;
+import static dev.surety.raft.TestCluster.VOTER_IDS;
 import static dev.surety.raft.TestCluster.holdsWithin;
 import static dev.surety.raft.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,32 +13,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class DiskTrustTest {
+class DiskTrustTest extends ClusterTestBase {
   enum DiskFault {
     EMPTY,
     COPY_FROM_THE_LAST_RUN,
     CORRUPT
-  }
-
-  private TestCluster cluster;
-
-  @BeforeEach
-  void createCluster(@TempDir Path directory) {
-    cluster = new TestCluster(directory);
-  }
-
-  @AfterEach
-  void closeCluster() {
-    cluster.close();
   }
 
   @ParameterizedTest
@@ -154,6 +138,33 @@ class DiskTrustTest {
     cluster.commitEntries(100, 0);
     cluster.changeVoters("a", "b", "c");
     cluster.verifyReplicas("a", "b", "c");
+  }
+
+  @Test
+  void diskOfAnotherClusterStaysInQuarantine() throws Exception {
+    cluster.startNodes("a", "b", "c");
+    for (String nodeId : List.of("c", "b", "a", "b", "c")) {
+      cluster.moveLeadership(nodeId);
+    }
+    cluster.verifyReplicas("a", "b", "c");
+    cluster.stopNodes("a", "b", "c");
+    cluster.copyDisk("c", "foreign");
+    for (String nodeId : VOTER_IDS) {
+      cluster.wipeDisk(nodeId);
+    }
+    cluster.acknowledged.clear();
+    cluster.clusterId = "second";
+    cluster.startNodes("a", "b", "c");
+    cluster.verifyReplicas("a", "b", "c");
+    cluster.stopNodes("c");
+    cluster.copyDisk("foreign", "c");
+    cluster.clusterId = "first";
+
+    cluster.startNodes("c");
+
+    waitUntil("c has a report", () -> !cluster.getQuarantineReason("c").endsWith("an old copy"));
+    assertThat(cluster.getQuarantineReason("c")).contains("belongs to cluster second");
+    cluster.verifyReplicas("a", "b");
   }
 
   @Test

@@ -16,31 +16,13 @@ import dev.surety.raft.wal.LogRecord;
 import dev.surety.raft.wal.LogStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class ForcedRecoveryTest {
+class ForcedRecoveryTest extends ClusterTestBase {
   private static final String UNCOMMITTED_ENTRY = "uncommitted";
-
-  private TestCluster cluster;
-
-  @BeforeEach
-  void createCluster(@TempDir Path directory) {
-    cluster = new TestCluster(directory);
-  }
-
-  @AfterEach
-  void closeCluster() {
-    cluster.close();
-  }
 
   @Test
   void twoLostDisksNeedForcedRecovery() throws Exception {

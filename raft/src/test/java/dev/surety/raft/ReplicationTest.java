@@ -1,6 +1,7 @@
 package dev.surety.raft;
 
 import static dev.surety.raft.TestCluster.SMALL_LOG;
+import static dev.surety.raft.TestCluster.holdsWithin;
 import static dev.surety.raft.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,34 +16,17 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class ReplicationTest {
-  private TestCluster cluster;
-
-  @BeforeEach
-  void createCluster(@TempDir Path directory) {
-    cluster = new TestCluster(directory);
-  }
-
-  @AfterEach
-  void closeCluster() {
-    cluster.close();
-  }
+class ReplicationTest extends ClusterTestBase {
 
   @Test
   void replicatesInOrderAndSurvivesFullRestart() throws Exception {
@@ -99,17 +83,43 @@ class ReplicationTest {
     cluster.electionTimeout = Duration.ofMinutes(10);
     cluster.startNodes("a", "b", "c", "d");
     cluster.verifyReplicas("a", "b", "c");
-    cluster.moveLeadership("a");
     waitUntil("d passes the check", () -> !cluster.getQuarantineReason("d").contains("waiting"));
-    // As far as a can tell, b and c are cut off and may have elected a leader of their own.
-    cluster.crashNode("b");
-    cluster.crashNode("c");
-    ReplicatedLog log = cluster.getListener("a").log;
+    String leaderId = cluster.waitForLeader();
+    List<String> followerIds = listFollowers(leaderId);
+    // As far as the leader can tell, they are cut off and may have elected one of themselves.
+    for (String followerId : followerIds) {
+      cluster.crashNode(followerId);
+    }
+    ReplicatedLog log = cluster.getListener(leaderId).log;
 
-    log.changeVoters(Set.of("a", "b", "d"));
+    log.changeVoters(Set.of(leaderId, followerIds.getFirst(), "d"));
     waitUntil("the change has started", () -> log.getVoterIds().contains("d"));
 
     assertThatThrownBy(() -> log.awaitReadBarrier().join()).hasMessageContaining("voters");
+  }
+
+  @Test
+  void followerTakesNoEntriesWhileItsListenerIsFarBehind() throws Exception {
+    cluster.electionTimeout = Duration.ofMinutes(10);
+    cluster.policy = new SnapshotPolicy(1 << 30, Duration.ofHours(1), 1 << 30, 100 << 20);
+    cluster.startNodes("a", "b", "c", "d");
+    cluster.verifyReplicas("a", "b", "c");
+    RecordingListener follower =
+        cluster.getListener(listFollowers(cluster.waitForLeader()).getFirst());
+
+    synchronized (follower) {
+      // More than the limit of 16 MiB plus the 33 messages that can be in flight.
+      for (int i = 0; i < 100; i++) {
+        cluster.commitEntries(1, 270_000);
+      }
+      // A replica uses new voters as soon as it has their entry.
+      cluster.changeVoters("a", "b", "c", "d");
+      assertThat(
+              holdsWithin(Duration.ofMillis(500), () -> follower.log.getVoterIds().contains("d")))
+          .isFalse();
+    }
+
+    cluster.verifyReplicas("a", "b", "c", "d");
   }
 
   @Test
@@ -270,6 +280,10 @@ class ReplicationTest {
         node,
         Proxy.newProxyInstance(
             FSMCaller.class.getClassLoader(), new Class<?>[] {FSMCaller.class}, handler));
+  }
+
+  private static List<String> listFollowers(String leaderId) {
+    return TestCluster.VOTER_IDS.stream().filter(nodeId -> !nodeId.equals(leaderId)).toList();
   }
 
   private RecordingListener openSoleVoter(String groupId) throws IOException {

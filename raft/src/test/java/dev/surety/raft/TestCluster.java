@@ -56,6 +56,7 @@ final class TestCluster implements AutoCloseable {
   SnapshotPolicy policy = new SnapshotPolicy(1 << 20, Duration.ofHours(1), 4 << 20, 100 << 20);
   Duration electionTimeout = RaftNodeOptions.DEFAULT_ELECTION_TIMEOUT;
   StartMode startMode = StartMode.CHECKED;
+  String clusterId = "first";
 
   TestCluster(Path directory) {
     this.directory = directory;
@@ -109,6 +110,7 @@ final class TestCluster implements AutoCloseable {
                     nodeId, getDirectory(nodeId), addresses.get(nodeId), addresses, secret)
                 .withSnapshots(policy)
                 .withElectionTimeout(electionTimeout)));
+    nodes.get(nodeId).setClusterId(clusterId);
     openLog(nodeId, voterIds, mode);
   }
 

@@ -96,7 +96,12 @@ public final class ClusterAgent implements AutoCloseable {
     this.failures = failures;
     String nodeId = options.getNodeId();
     view = new ClusterView(nodeId, raft.getNetwork()::isReachable);
-    copy = new MetadataCopy(directory.getMetadataFile(), options.isForcedRecovery(), failures);
+    copy =
+        new MetadataCopy(
+            directory.getMetadataFile(),
+            ForcedRecovery.createJoinCheck(options, directory.getRecoveryFile(), view),
+            failures);
+    copy.addListener(next -> raft.setClusterId(next.getConfiguration().getClusterId()));
     replicas = new ReplicaSet(nodeId, raft, this::createReplica, this::requestGossip, failures);
     metadata = new MetadataClient(raft.getNetwork(), view, copy, replicas);
     health = new NodeHealth(options, process.bootId(), view, copy, replicas);

@@ -34,7 +34,39 @@ record ClusterJoin(
           "The data directory is of a cluster of %d nodes, so --peers is required"
               .formatted(current.getMembersCount()));
     }
-    return checkMembership(current);
+    String conflict = checkMembership(current);
+    return conflict != null ? conflict : checkSoleReplicas(current);
+  }
+
+  /**
+   * A sole replica skips the disk check. The metadata that makes it one may be an old copy, from
+   * before its group grew, so every listed node has to show that it has none newer.
+   */
+  private @Nullable String checkSoleReplicas(ClusterMetadata current) {
+    boolean hasSoleReplica =
+        Groups.listGroups(current).stream()
+            .map(group -> Groups.getPlacement(current, group).getReplicaIdsList())
+            .anyMatch(List.of(options.getNodeId())::equals);
+    if (!hasSoleReplica) {
+      return null;
+    }
+    for (String id : options.listInitialIds()) {
+      if (view.getStatus(id) == null && !current.getRemovedMemberIdsList().contains(id)) {
+        return ("To rule out that this disk is an old copy, the node waits for node '%s'; if that"
+                + " node is lost for good, remove it from --peers")
+            .formatted(id);
+      }
+    }
+    return view.listReachable().stream()
+        .filter(node -> node.getClusterId().equals(current.getConfiguration().getClusterId()))
+        .filter(node -> node.getMetadataVersion() > current.getVersion())
+        .map(node -> describeFetch(node.getNodeId()))
+        .findAny()
+        .orElse(null);
+  }
+
+  private static String describeFetch(String nodeId) {
+    return "Fetching the cluster's metadata from node '" + nodeId + "'";
   }
 
   /** Throws if this node does not belong. Returns a doubt about it that is not decided, or null. */
@@ -79,7 +111,7 @@ record ClusterJoin(
             .formatted(id);
       }
       if (status.getMetadataVersion() > 0) {
-        return "Fetching the cluster's metadata from node '" + id + "'";
+        return describeFetch(id);
       }
       command.addMembers(status.getMember());
     }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +49,19 @@ record ForcedRecovery(
     if (finished) {
       Files.delete(markerFile);
     }
+  }
+
+  /**
+   * Returns whether a node with a given recovery count may adopt a higher one. A survivor may,
+   * unless another started with a higher count, from a recovery that this node never began.
+   */
+  static IntPredicate createJoinCheck(ClusterOptions options, Path markerFile, ClusterView view) {
+    boolean interrupted = Files.exists(markerFile);
+    return ownCount ->
+        options.isForcedRecovery()
+            && (interrupted
+                || view.listReachable().stream()
+                    .allMatch(node -> node.getRecoveringFromCount() <= ownCount));
   }
 
   /** Takes the next step. Returns what the node waits for, or null once the recovery is done. */

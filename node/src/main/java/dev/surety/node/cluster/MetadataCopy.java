@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +28,7 @@ final class MetadataCopy implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataCopy.class);
 
   private final Path file;
-  private final boolean forcedRecovery;
+  private final IntPredicate mayJoinRecovery;
   private final FailureHandler failures;
   private final List<Consumer<ClusterMetadata>> listeners = new ArrayList<>();
   private final ExecutorService publisher =
@@ -35,9 +36,11 @@ final class MetadataCopy implements AutoCloseable {
   private final AtomicReference<ClusterMetadata> newest;
   private volatile ClusterMetadata published;
 
-  MetadataCopy(Path file, boolean forcedRecovery, FailureHandler failures) throws IOException {
+  /** {@code mayJoinRecovery} takes this copy's recovery count, when a higher one is offered. */
+  MetadataCopy(Path file, IntPredicate mayJoinRecovery, FailureHandler failures)
+      throws IOException {
     this.file = file;
-    this.forcedRecovery = forcedRecovery;
+    this.mayJoinRecovery = mayJoinRecovery;
     this.failures = failures;
     published = readFile(file);
     newest = new AtomicReference<>(published);
@@ -96,8 +99,8 @@ final class MetadataCopy implements AutoCloseable {
   private void checkRecoveryCount(ClusterMetadata next) {
     int ownCount = published.getConfiguration().getRecoveryCount();
     if (published.getVersion() > 0
-        && !forcedRecovery
-        && next.getConfiguration().getRecoveryCount() > ownCount) {
+        && next.getConfiguration().getRecoveryCount() > ownCount
+        && !mayJoinRecovery.test(ownCount)) {
       throw new IllegalStateException(
           "The cluster went through a forced recovery without the data in "
               + file.getParent()

@@ -70,6 +70,9 @@ final class MetadataReplica implements Replica {
   }
 
   @Override
+  public void verifyState() {}
+
+  @Override
   public synchronized void attachLog(ReplicatedLog opened) {
     log = opened;
   }

@@ -83,10 +83,12 @@ final class ReplicaSet implements AutoCloseable {
       Entry entry = entries.get(group);
       boolean placedHere = Groups.includes(placement, nodeId);
       if (entry == null) {
-        if (placedHere || storedNames.contains(Groups.getName(group))) {
-          List<String> initialIds =
-              placement.getMoveCount() == 0 ? placement.getReplicaIdsList() : List.of();
-          openings.add(() -> openReplica(group, initialIds, /* forced= */ false));
+        boolean stored = storedNames.contains(Groups.getName(group));
+        if (placedHere || stored) {
+          // Empty replicas that knew the voters of a group that has moved could start it anew.
+          List<String> voterIds =
+              stored || placement.getMoveCount() == 0 ? placement.getReplicaIdsList() : List.of();
+          openings.add(() -> openReplica(group, voterIds, /* forced= */ false));
         }
       } else if (entry.corruption != null) {
         discardReplica(entry, entry.corruption, placement);
@@ -117,8 +119,7 @@ final class ReplicaSet implements AutoCloseable {
     var entry = new Entry(group);
     try {
       if (forced) {
-        // A state that is ahead of the recovered log would skip new entries. The log rebuilds it.
-        entry.replica.removeState(/* corrupt= */ !isStored(group));
+        removeStateForRecovery(new Entry(group), voterIds.size() == 1);
       }
       if (entry.replica.openState() && !isStored(group)) {
         throw new CorruptLogException("The state of " + entry.name + " has no Raft log");
@@ -139,6 +140,33 @@ final class ReplicaSet implements AutoCloseable {
   @Override
   public void close() {
     runInParallel(entries.values().stream().<Runnable>map(each -> each::closeReplica).toList());
+  }
+
+  /**
+   * A state that is ahead of the recovered log would skip new entries, so the log rebuilds it. Such
+   * a state may be the last copy of its entries: it becomes the snapshot of a sole survivor. Among
+   * several it is set aside, because without a term it cannot be compared with their logs.
+   */
+  private void removeStateForRecovery(Entry entry, boolean soleSurvivor) throws IOException {
+    boolean coveredByLog = false;
+    try {
+      entry.replica.openState();
+      long appliedIndex = entry.replica.getStatus().getAppliedIndex();
+      coveredByLog = appliedIndex <= raft.readLastIndex(entry.name);
+      if (!coveredByLog && soleSurvivor) {
+        entry.replica.verifyState();
+        raft.importSnapshot(entry.name, appliedIndex, entry.replica);
+        coveredByLog = true;
+      }
+    } catch (CorruptStateException e) {
+      LOG.atError()
+          .addKeyValue("group", entry.name)
+          .addKeyValue("cause", e.getMessage())
+          .log("Recovering from the log alone");
+    } finally {
+      entry.replica.closeState();
+    }
+    entry.replica.removeState(/* corrupt= */ !coveredByLog);
   }
 
   /** The local metadata may be old, so the group's leader has to agree. */

@@ -67,6 +67,11 @@ final class PartitionReplica implements Replica {
   }
 
   @Override
+  public void verifyState() {
+    Objects.requireNonNull(store).verifyChecksums();
+  }
+
+  @Override
   public void attachLog(ReplicatedLog opened) {
     runtime.postTask(
         partition -> {

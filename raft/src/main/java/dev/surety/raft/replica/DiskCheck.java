@@ -17,7 +17,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +43,9 @@ final class DiskCheck implements VoteStorageAdapter.TermGuard {
   private final Set<String> contactIds = ConcurrentHashMap.newKeySet();
   private final Set<String> pendingIds = ConcurrentHashMap.newKeySet();
   private final Map<String, DiskReport> reports = new HashMap<>();
+
+  /** By node id, the cluster of each report that was ignored because it is not of this one. */
+  private final Map<String, String> foreignClusterIds = new TreeMap<>();
 
   /** The voters according to the replica's owner; in a forced recovery, the survivors. */
   private volatile List<String> expectedVoterIds = List.of();
@@ -164,6 +169,7 @@ final class DiskCheck implements VoteStorageAdapter.TermGuard {
         .setVoters(node.peekVoters())
         .setLogFloor(storage.getStoredFloor())
         .setRecoveryTerm(recoveryTerm)
+        .setClusterId(context.clusterId().get())
         .build();
   }
 
@@ -215,7 +221,15 @@ final class DiskCheck implements VoteStorageAdapter.TermGuard {
 
   private synchronized void addReport(String nodeId, byte[] reply)
       throws InvalidProtocolBufferException {
-    reports.put(nodeId, DiskReport.parseFrom(reply));
+    DiskReport report = DiskReport.parseFrom(reply);
+    String ownId = context.clusterId().get();
+    String otherId = report.getClusterId();
+    if (!ownId.isEmpty() && !otherId.isEmpty() && !ownId.equals(otherId)) {
+      foreignClusterIds.put(nodeId, otherId);
+    } else {
+      foreignClusterIds.remove(nodeId);
+      reports.put(nodeId, report);
+    }
     evaluateReports();
   }
 
@@ -230,7 +244,11 @@ final class DiskCheck implements VoteStorageAdapter.TermGuard {
             ? DiskVerdict.decideOnRestart(context.getNodeId(), reports)
             : DiskVerdict.decideOnForcedRecovery(expectedVoterIds, reports);
     if (verdict.objection() != null) {
-      objection = verdict.objection();
+      objection =
+          verdict.objection()
+              + foreignClusterIds.entrySet().stream()
+                  .map(entry -> "; " + entry.getKey() + " belongs to cluster " + entry.getValue())
+                  .collect(Collectors.joining());
       DiskVerdict.listMembers(verdict.voters()).stream()
           .filter(contactIds::add)
           .forEach(this::requestReport);

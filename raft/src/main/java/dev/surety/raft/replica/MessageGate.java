@@ -18,6 +18,7 @@ import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
 import com.google.protobuf.Message;
 import dev.surety.raft.jraft.JRaftNode;
 import dev.surety.raft.jraft.PeerRpcFactory;
+import dev.surety.raft.wal.GroupLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -33,9 +34,15 @@ import org.jspecify.annotations.Nullable;
 final class MessageGate implements PeerRpcFactory.Sender {
   private static final int MAX_QUEUED_APPEND_COUNT = 256;
 
+  /**
+   * JRaft keeps undelivered entries on the heap, and its own limit must leave room for a leader.
+   */
+  private static final long MAX_UNDELIVERED_BYTES = 16L << 20;
+
   private final ReplicaContext context;
   private final JRaftNode node;
   private final DiskCheck diskCheck;
+  private final GroupLog log;
   private final LongSupplier deliveredIndex;
   private final AtomicInteger queuedAppendCount = new AtomicInteger();
   private final AtomicBoolean isInstalling = new AtomicBoolean();
@@ -43,10 +50,15 @@ final class MessageGate implements PeerRpcFactory.Sender {
   private volatile boolean isClosed;
 
   MessageGate(
-      ReplicaContext context, JRaftNode node, DiskCheck diskCheck, LongSupplier deliveredIndex) {
+      ReplicaContext context,
+      JRaftNode node,
+      DiskCheck diskCheck,
+      GroupLog log,
+      LongSupplier deliveredIndex) {
     this.context = context;
     this.node = node;
     this.diskCheck = diskCheck;
+    this.log = log;
     this.deliveredIndex = deliveredIndex;
   }
 
@@ -148,7 +160,7 @@ final class MessageGate implements PeerRpcFactory.Sender {
       var closure = new RpcRequestClosure(reply);
       Message response =
           switch (request) {
-            case AppendEntriesRequest append -> node.handleAppendEntriesRequest(append, closure);
+            case AppendEntriesRequest append -> handleAppend(append, closure);
             case RequestVoteRequest vote -> handleVote(vote);
             case InstallSnapshotRequest install -> handleInstall(install, closure);
             case TimeoutNowRequest transfer -> handleTransfer(transfer, closure);
@@ -161,6 +173,17 @@ final class MessageGate implements PeerRpcFactory.Sender {
     } catch (IOException | RuntimeException e) {
       reply.bytes.completeExceptionally(e);
     }
+  }
+
+  private @Nullable Message handleAppend(AppendEntriesRequest request, RpcRequestClosure closure)
+      throws IOException {
+    // Only committed entries count: the others may need this request before they can commit.
+    long committedIndex = Math.min(request.getCommittedIndex(), request.getPrevLogIndex());
+    if (request.getEntriesCount() > 0
+        && log.sumBytes(deliveredIndex.getAsLong() + 1, committedIndex) > MAX_UNDELIVERED_BYTES) {
+      throw new IOException("group " + node.getGroupId() + " has too many entries left to apply");
+    }
+    return node.handleAppendEntriesRequest(request, closure);
   }
 
   private Message handleVote(RequestVoteRequest request) {

@@ -65,7 +65,7 @@ public final class Replica implements ReplicatedLog, FailureHandler {
     election = new EarlyElection(context, node);
     listener = new ListenerAdapter(node, logListener, this, this::abandonTerm);
     diskCheck = new DiskCheck(context, node, storage, this, () -> election.startRound(null));
-    gate = new MessageGate(context, node, diskCheck, listener::getDeliveredIndex);
+    gate = new MessageGate(context, node, diskCheck, storage.log(), listener::getDeliveredIndex);
     snapshotTaker = new SnapshotTaker(context, node, storage, listener);
   }
 

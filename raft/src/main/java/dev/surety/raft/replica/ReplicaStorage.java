@@ -1,6 +1,7 @@
 package dev.surety.raft.replica;
 
 import dev.surety.raft.CorruptLogException;
+import dev.surety.raft.LogListener;
 import dev.surety.raft.jraft.JRaftTypes;
 import dev.surety.raft.proto.DiskCondition;
 import dev.surety.raft.proto.LogPosition;
@@ -85,12 +86,21 @@ public record ReplicaStorage(LogStore store, GroupLog log, SnapshotStore snapsho
     log.updateState(state -> state.setCheckedDamageId(store.getDamageId()).setLogFloor(floor));
   }
 
-  LogPosition readLastPosition() throws IOException {
+  public LogPosition readLastPosition() throws IOException {
     LogRecord last = log.readEntry(log.getLastIndex());
     LogPosition snapshot = snapshots.getNewestPosition();
     return last == null || last.index() <= snapshot.getIndex()
         ? snapshot
         : JRaftTypes.toPosition(last.term(), last.index());
+  }
+
+  /** The term of the entry at {@code index} is lost, so the snapshot gets the last one known. */
+  public void importSnapshot(String soleVoterId, long index, LogListener listener)
+      throws IOException {
+    long term = Math.max(1, readLastPosition().getTerm());
+    listener.saveSnapshot(snapshots.beginSave()).join();
+    snapshots.finishSave(
+        JRaftTypes.toPosition(term, index), Voters.newBuilder().addNodeIds(soleVoterId).build());
   }
 
   /** Returns the newest stored voters, or {@code initialVoterIds}. */

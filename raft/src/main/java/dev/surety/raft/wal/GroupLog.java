@@ -81,9 +81,15 @@ public final class GroupLog {
   }
 
   /** Returns the bytes of the entries after {@code index}. */
-  public synchronized long sumBytesAfter(long index) {
+  public long sumBytesAfter(long index) {
+    return sumBytes(index + 1, Long.MAX_VALUE);
+  }
+
+  /** Returns the bytes of the entries from {@code firstIndex} to {@code lastIndex}, inclusive. */
+  public synchronized long sumBytes(long firstIndex, long lastIndex) {
     long byteCount = 0;
-    for (long i = Math.max(index + 1, entries.getFirstIndex()); i <= entries.getLastIndex(); i++) {
+    long endIndex = Math.min(lastIndex, entries.getLastIndex());
+    for (long i = Math.max(firstIndex, entries.getFirstIndex()); i <= endIndex; i++) {
       byteCount += entries.getSize(i);
     }
     return byteCount;

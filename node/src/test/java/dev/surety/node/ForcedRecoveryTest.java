@@ -1,0 +1,107 @@
+package dev.surety.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.surety.node.storage.StorageFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Forced recoveries from survivors that lag, are damaged, or have another history. */
+class ForcedRecoveryTest {
+  private TestCluster cluster;
+
+  @BeforeEach
+  void createCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void keepsEveryEventIfOneOfTwoSurvivorsLags() throws IOException {
+    cluster.startCluster("a", "b", "c");
+    cluster.appendEvents("a", 12);
+    cluster.stopNode("a");
+    cluster.appendEvents("b", 60);
+    cluster.stopAll();
+
+    forceRecovery("a", "b");
+
+    cluster.waitUntilReady();
+    cluster.checkEvents("a");
+    cluster.appendEvents("a", 12);
+    cluster.stopAll();
+    cluster.startCluster("a", "b");
+    cluster.checkEvents("b");
+  }
+
+  @Test
+  void keepsTheDatabaseOfASoleSurvivorThatLostItsLog() throws IOException {
+    cluster.startCluster("a");
+    cluster.appendEvents("a", 60);
+    cluster.stopNode("a");
+    damageRaftFiles("a");
+
+    forceRecovery("a");
+
+    cluster.waitUntilReady();
+    cluster.appendEvents("a", 12);
+    cluster.stopNode("a");
+    cluster.startCluster("a");
+    cluster.checkEvents("a");
+  }
+
+  @Test
+  void refusesASurvivorThatMissedAnEarlierRecovery() throws IOException {
+    cluster.startCluster("a", "b");
+    cluster.appendEvents("a", 12);
+    cluster.stopAll();
+    forceRecovery("a");
+    cluster.waitUntilReady();
+    cluster.stopNode("a");
+    cluster.startNode("a");
+    cluster.stopNode("a");
+
+    forceRecovery("a", "b");
+
+    cluster.waitUntil("the node with the old history fails", () -> !cluster.failures.isEmpty());
+    cluster.stopNode("b");
+    assertThat(cluster.failures).allMatch(failure -> failure.contains("forced recovery without"));
+    cluster.failures.clear();
+    StorageFiles.deleteDirectory(cluster.getDataDirectory("b"));
+    cluster.startNode("b", "--force-recovery=a,b");
+    cluster.waitUntilReady();
+    cluster.checkEvents("b");
+  }
+
+  private void forceRecovery(String... survivorIds) throws IOException {
+    for (String id : survivorIds) {
+      cluster.startNode(id, "--force-recovery=" + String.join(",", survivorIds));
+    }
+  }
+
+  /** Overwrites every segment of the write-ahead log and every snapshot's manifest. */
+  private void damageRaftFiles(String id) throws IOException {
+    List<Path> files;
+    try (Stream<Path> paths = Files.walk(cluster.getDataDirectory(id).resolve("raft"))) {
+      files =
+          paths
+              .filter(path -> path.endsWith("manifest") || path.toString().endsWith(".wal"))
+              .toList();
+    }
+    assertThat(files).isNotEmpty();
+    for (Path file : files) {
+      Files.writeString(file, "garbage");
+    }
+  }
+}
