@@ -13,7 +13,7 @@ public final class Responses {
       createError(ErrorCode.ERROR_CODE_NOT_LEADER, "This node does not lead the partition");
 
   /** A page ends after the item that reaches this size. */
-  static final int MAX_PAGE_BYTES = 4 << 20;
+  public static final int MAX_PAGE_BYTES = 4 << 20;
 
   private Responses() {}
 

@@ -18,7 +18,7 @@ record ApiContext(
     Authenticator authenticator,
     ByteBudget requestBudget,
     ByteBudget responseBudget,
-    ReadLimiter readLimiter) {
+    PageReader pages) {
   private static final Logger AUDIT = LoggerFactory.getLogger("dev.surety.audit");
 
   ApiContext(ApiBackend backend, ApiOptions.Capacity capacity) {
@@ -28,22 +28,11 @@ record ApiContext(
         new Authenticator(System::currentTimeMillis),
         new ByteBudget(capacity.requestBytes()),
         new ByteBudget(capacity.responseBytes()),
-        new ReadLimiter());
+        new PageReader(backend.router()));
   }
 
   CompletableFuture<PartitionResponse> runRequest(PartitionRequest request) {
     return backend.router().routeRequest(request).thenApply(ApiContext::checkResponse);
-  }
-
-  /** Runs a request whose response may be large. */
-  CompletableFuture<PartitionResponse> readPage(PartitionRequest request) {
-    return readLimiter.runRead(() -> runRequest(request));
-  }
-
-  CompletableFuture<PartitionResponse> readPage(int partition, PartitionRequest request) {
-    return readLimiter
-        .runRead(() -> backend.router().routeRequest(partition, request))
-        .thenApply(ApiContext::checkResponse);
   }
 
   CompletableFuture<ClusterMetadata> submitCommand(
@@ -75,7 +64,7 @@ record ApiContext(
     return metadata;
   }
 
-  private static PartitionResponse checkResponse(PartitionResponse response) {
+  static PartitionResponse checkResponse(PartitionResponse response) {
     if (response.hasError()) {
       throw new ApiException(response.getError());
     }

@@ -111,13 +111,9 @@ final class EventRoutes {
       startTail(exchange, fromOffset, limit);
       return;
     }
-    PartitionRequest request =
-        PartitionRequest.newBuilder()
-            .setStream(exchange.getStream())
-            .setRead(ReadRequest.newBuilder().setFromOffset(fromOffset).setLimit(limit))
-            .build();
     exchange.whenComplete(
-        api.readPage(request), response -> sendRecords(exchange, response.getRead()));
+        api.pages().readRecords(exchange.getStream(), fromOffset, limit),
+        page -> sendRecords(exchange, page));
   }
 
   private static void sendRecords(Exchange exchange, ReadResponse page) {

@@ -83,7 +83,7 @@ final class Listing<T extends Message> {
     }
     PartitionRequest request =
         source.createRequest(position.key(), limit - items.size()).setStream(stream).build();
-    exchange.whenComplete(api.readPage(position.partition(), request), this::addItems);
+    exchange.whenComplete(api.pages().readPage(position.partition(), request), this::addItems);
   }
 
   private void addItems(PartitionResponse response) {

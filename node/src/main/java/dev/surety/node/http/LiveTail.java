@@ -46,6 +46,7 @@ final class LiveTail {
   private long nextOffset;
   private long endOffset;
   private long lastPageNs = System.nanoTime();
+  private int lastPageBytes;
   private boolean closed;
 
   /** The size of a page that the budget refused. It is read again only once it would fit. */
@@ -82,23 +83,29 @@ final class LiveTail {
       retryLater();
       return;
     }
-    boolean behind = nextOffset < endOffset;
+    Future.fromCompletionStage(requestPage(), exchange.getContext()).onComplete(this::handlePage);
+  }
+
+  private CompletableFuture<ReadResponse> requestPage() {
+    if (nextOffset < endOffset) {
+      return lastPageBytes > PageReader.SMALL_PAGE_BYTES
+          ? api.pages().readLargeRecords(stream, nextOffset, pageSize)
+          : api.pages().readRecords(stream, nextOffset, pageSize);
+    }
     PartitionRequest request =
         PartitionRequest.newBuilder()
             .setStream(stream)
             .setRead(
                 ReadRequest.newBuilder()
                     .setFromOffset(nextOffset)
-                    .setLimit(behind ? pageSize : Math.min(pageSize, POLL_PAGE_SIZE))
-                    .setWaitMs(behind ? 0 : POLL_WAIT_MS)
-                    .setMaxBytes(behind ? 0 : POLL_PAGE_BYTES))
+                    .setLimit(Math.min(pageSize, POLL_PAGE_SIZE))
+                    .setWaitMs(POLL_WAIT_MS)
+                    .setMaxBytes(POLL_PAGE_BYTES))
             .build();
-    Future.fromCompletionStage(
-            behind ? api.readPage(request) : api.runRequest(request), exchange.getContext())
-        .onComplete(this::handlePage);
+    return api.runRequest(request).thenApply(PartitionResponse::getRead);
   }
 
-  private void handlePage(AsyncResult<PartitionResponse> result) {
+  private void handlePage(AsyncResult<ReadResponse> result) {
     if (closed) {
       return;
     }
@@ -106,7 +113,8 @@ final class LiveTail {
       retryLater();
       return;
     }
-    ReadResponse page = result.result().getRead();
+    ReadResponse page = result.result();
+    lastPageBytes = page.getSerializedSize();
     endOffset = page.getEndOffset();
     if (page.getRecordsCount() == 0 && nextOffset < endOffset) {
       readNextPage();

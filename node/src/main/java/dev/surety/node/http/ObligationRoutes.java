@@ -108,7 +108,7 @@ final class ObligationRoutes {
             .setGetObligation(GetObligationRequest.newBuilder().setOffset(getOffset(exchange)))
             .build();
     exchange.whenComplete(
-        api.readPage(request),
+        api.pages().readItem(request),
         response ->
             exchange.sendPage(
                 response.getSerializedSize(),

@@ -1,46 +1,158 @@
 package dev.surety.node.http;
 
+import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
-/** Bounds the pages that are read at once, because their size is unknown until they are. */
+/**
+ * Bounds the bytes that are read at once: in all, for memory, and from each partition, because its
+ * appends wait for the same thread. Waiting reads start in round-robin order of partitions, and of
+ * streams within one. The last read to start may exceed a limit. Thread-safe.
+ */
 final class ReadLimiter {
-  private static final int MAX_RUNNING_COUNT = 96;
-  private static final int MAX_WAITING_COUNT = 32_768;
+  static final int MAX_WAITING_COUNT = 32_768;
 
-  private final Queue<CompletableFuture<Void>> waiting = new ArrayDeque<>();
-  private int runningCount;
+  private record Read(
+      long byteCount,
+      CompletableFuture<Void> permit,
+      CompletableFuture<PartitionResponse> response) {}
 
+  private static final class PartitionQueue {
+    final SequencedMap<String, SequencedMap<PartitionRequest, Read>> readsByStream =
+        new LinkedHashMap<>();
+    long runningBytes;
+
+    Read removeNextRead() {
+      var stream = readsByStream.pollFirstEntry();
+      Read read = stream.getValue().pollFirstEntry().getValue();
+      if (!stream.getValue().isEmpty()) {
+        readsByStream.put(stream.getKey(), stream.getValue());
+      }
+      return read;
+    }
+  }
+
+  private final long maxBytes;
+  private final long maxPartitionBytes;
+  private final Executor executor;
+  private final Map<Integer, PartitionQueue> queues = new HashMap<>();
+
+  /** The queues that have a waiting read and are below {@code maxPartitionBytes}. */
+  private final SequencedSet<PartitionQueue> readyQueues = new LinkedHashSet<>();
+
+  private long runningBytes;
+  private int waitingCount;
+
+  /**
+   * @param executor starts the reads that had to wait, so that immediate failures do not recurse
+   */
+  ReadLimiter(long maxBytes, long maxPartitionBytes, Executor executor) {
+    this.maxBytes = maxBytes;
+    this.maxPartitionBytes = maxPartitionBytes;
+    this.executor = executor;
+  }
+
+  /**
+   * Calls {@code send} once the limits allow it. Equal requests that wait together share one call,
+   * which is linearizable because it starts after each of them has arrived.
+   *
+   * @param byteCount what the read counts against the limits while it runs
+   */
   CompletableFuture<PartitionResponse> runRead(
-      Supplier<CompletableFuture<PartitionResponse>> read) {
-    return acquirePermit()
-        .thenCompose(ignored -> read.get().whenComplete((response, failure) -> releasePermit()));
+      int partition,
+      PartitionRequest request,
+      long byteCount,
+      Supplier<CompletableFuture<PartitionResponse>> send) {
+    Read read;
+    List<Read> admitted;
+    synchronized (this) {
+      if (waitingCount == MAX_WAITING_COUNT) {
+        return CompletableFuture.failedFuture(
+            new ApiException(429, "queued reads: the limit is " + MAX_WAITING_COUNT));
+      }
+      PartitionQueue queue = queues.computeIfAbsent(partition, ignored -> new PartitionQueue());
+      read =
+          queue
+              .readsByStream
+              .computeIfAbsent(request.getStream(), ignored -> new LinkedHashMap<>())
+              .computeIfAbsent(request, ignored -> createWaitingRead(queue, byteCount, send));
+      admitted = admitReads(queue);
+    }
+    admitted.forEach(next -> next.permit.complete(null));
+    return read.response;
   }
 
-  private synchronized CompletableFuture<Void> acquirePermit() {
-    if (runningCount < MAX_RUNNING_COUNT) {
-      runningCount++;
-      return CompletableFuture.completedFuture(null);
-    }
-    if (waiting.size() == MAX_WAITING_COUNT) {
-      return CompletableFuture.failedFuture(
-          new ApiException(429, "queued reads: the limit is " + MAX_WAITING_COUNT));
-    }
-    var permit = new CompletableFuture<Void>();
-    waiting.add(permit);
-    return permit;
+  private Read createWaitingRead(
+      PartitionQueue queue, long byteCount, Supplier<CompletableFuture<PartitionResponse>> send) {
+    waitingCount++;
+    var read = new Read(byteCount, new CompletableFuture<>(), new CompletableFuture<>());
+    read.permit
+        .thenCompose(ignored -> send.get())
+        .whenComplete(
+            (response, failure) -> {
+              if (failure != null) {
+                releaseBytes(queue, byteCount);
+                read.response.completeExceptionally(failure);
+                return;
+              }
+              if (response.getError().getCode() == ErrorCode.ERROR_CODE_UNAVAILABLE) {
+                // Each waiting read would otherwise take the router's whole timeout in its turn.
+                removeWaitingReads(queue).forEach(waiting -> waiting.response.complete(response));
+              }
+              releaseBytes(queue, byteCount);
+              read.response.complete(response);
+            });
+    return read;
   }
 
-  private synchronized void releasePermit() {
-    CompletableFuture<Void> next = waiting.poll();
-    if (next == null) {
-      runningCount--;
-    } else {
-      // Asynchronous, so that reads that fail at once do not recurse.
-      next.completeAsync(() -> null);
+  private synchronized List<Read> removeWaitingReads(PartitionQueue queue) {
+    List<Read> reads = new ArrayList<>();
+    queue.readsByStream.values().forEach(streamReads -> reads.addAll(streamReads.values()));
+    queue.readsByStream.clear();
+    readyQueues.remove(queue);
+    waitingCount -= reads.size();
+    return reads;
+  }
+
+  private void releaseBytes(PartitionQueue queue, long byteCount) {
+    List<Read> admitted;
+    synchronized (this) {
+      runningBytes -= byteCount;
+      queue.runningBytes -= byteCount;
+      admitted = admitReads(queue);
+    }
+    admitted.forEach(next -> executor.execute(() -> next.permit.complete(null)));
+  }
+
+  private List<Read> admitReads(PartitionQueue changedQueue) {
+    addIfReady(changedQueue);
+    List<Read> admitted = new ArrayList<>(1);
+    while (runningBytes < maxBytes && !readyQueues.isEmpty()) {
+      PartitionQueue queue = readyQueues.removeFirst();
+      Read read = queue.removeNextRead();
+      waitingCount--;
+      runningBytes += read.byteCount;
+      queue.runningBytes += read.byteCount;
+      addIfReady(queue);
+      admitted.add(read);
+    }
+    return admitted;
+  }
+
+  private void addIfReady(PartitionQueue queue) {
+    if (queue.runningBytes < maxPartitionBytes && !queue.readsByStream.isEmpty()) {
+      readyQueues.add(queue);
     }
   }
 }

@@ -99,19 +99,14 @@ final class StreamRoutes {
       throw new ApiException(
           404, "processor: " + Refusals.quoteValue(processorId) + " is not registered");
     }
-    PartitionRequest request =
-        PartitionRequest.newBuilder()
-            .setStream(exchange.getStream())
-            .setGetStream(GetStreamRequest.newBuilder().setStateProcessorId(processorId))
-            .build();
     exchange.whenComplete(
-        api.readPage(request),
-        response ->
+        api.pages().readState(exchange.getStream(), processorId),
+        entries ->
             exchange.sendPage(
-                response.getSerializedSize(),
+                entries.stream().mapToLong(StateEntry::getSerializedSize).sum(),
                 json -> {
                   json.writeObjectFieldStart("state");
-                  for (StateEntry entry : response.getStream().getStateList()) {
+                  for (StateEntry entry : entries) {
                     RecordWriter.writeJsonField(json, entry.getKey(), entry.getValueJson());
                   }
                   json.writeEndObject();

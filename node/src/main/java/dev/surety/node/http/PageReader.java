@@ -1,0 +1,128 @@
+package dev.surety.node.http;
+
+import dev.surety.core.query.Responses;
+import dev.surety.node.RequestRouter;
+import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.GetStreamRequest;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.ReadRequest;
+import dev.surety.protocol.ReadResponse;
+import dev.surety.protocol.StateEntry;
+import dev.surety.protocol.StreamHash;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Runs the reads whose response may be large. Small and large ones have separate limiters, so that
+ * a small one never waits in the queue of the large. Its futures fail with an ApiException.
+ */
+final class PageReader {
+  static final int SMALL_PAGE_BYTES = 32 << 10;
+
+  /** The heap that a parsed state entry takes beyond its serialized size. */
+  private static final long STATE_ENTRY_OVERHEAD_BYTES = 128;
+
+  /** Allows 96 full pages at once, and 2 from each partition. */
+  private final ReadLimiter largeReads =
+      new ReadLimiter(
+          96L * Responses.MAX_PAGE_BYTES, 2L * Responses.MAX_PAGE_BYTES, Exchange.BACKGROUND);
+
+  private final ReadLimiter smallReads =
+      new ReadLimiter(192L * SMALL_PAGE_BYTES, 32L * SMALL_PAGE_BYTES, Exchange.BACKGROUND);
+
+  private final RequestRouter router;
+
+  PageReader(RequestRouter router) {
+    this.router = router;
+  }
+
+  /** Reads a small page first, because a page's size is unknown until it is read. */
+  CompletableFuture<ReadResponse> readRecords(String stream, long fromOffset, int limit) {
+    return readItem(createRead(stream, fromOffset, limit, SMALL_PAGE_BYTES))
+        .thenApply(PartitionResponse::getRead)
+        .thenCompose(
+            page ->
+                page.getRecordsCount()
+                        >= Math.min(limit, page.getEndOffset() - page.getFirstOffset())
+                    ? CompletableFuture.completedFuture(page)
+                    : readLargeRecords(stream, fromOffset, limit));
+  }
+
+  /** Returns the same as {@link #readRecords}, for a caller that expects a large page. */
+  CompletableFuture<ReadResponse> readLargeRecords(String stream, long fromOffset, int limit) {
+    return readPage(getPartition(stream), createRead(stream, fromOffset, limit, 0))
+        .thenApply(PartitionResponse::getRead);
+  }
+
+  /** Reads the checkpoint first, which has a small state itself and the size of a large one. */
+  CompletableFuture<List<StateEntry>> readState(String stream, String processorId) {
+    return readItem(createGetStream(stream, ""))
+        .thenCompose(
+            response ->
+                response.getStream().getHead().getCheckpointsList().stream()
+                    .filter(checkpoint -> checkpoint.getProcessorId().equals(processorId))
+                    .findAny()
+                    .map(checkpoint -> readCheckpointState(stream, checkpoint))
+                    .orElse(CompletableFuture.completedFuture(List.of())));
+  }
+
+  /** Runs a request that reads a few keys. */
+  CompletableFuture<PartitionResponse> readItem(PartitionRequest request) {
+    return runRead(smallReads, getPartition(request.getStream()), request, SMALL_PAGE_BYTES);
+  }
+
+  CompletableFuture<PartitionResponse> readPage(int partition, PartitionRequest request) {
+    return runRead(largeReads, partition, request, Responses.MAX_PAGE_BYTES);
+  }
+
+  private CompletableFuture<List<StateEntry>> readCheckpointState(
+      String stream, Checkpoint checkpoint) {
+    if (checkpoint.getSpilledEntryCount() == 0) {
+      return CompletableFuture.completedFuture(checkpoint.getInlineStateList());
+    }
+    PartitionRequest request = createGetStream(stream, checkpoint.getProcessorId());
+    long heapBytes =
+        checkpoint.getStateBytes() + STATE_ENTRY_OVERHEAD_BYTES * checkpoint.getSpilledEntryCount();
+    return runRead(largeReads, getPartition(stream), request, heapBytes)
+        .thenApply(response -> response.getStream().getStateList());
+  }
+
+  private CompletableFuture<PartitionResponse> runRead(
+      ReadLimiter limiter, int partition, PartitionRequest request, long byteCount) {
+    return limiter
+        .runRead(
+            partition,
+            request,
+            byteCount,
+            () ->
+                request.getStream().isEmpty()
+                    ? router.routeRequest(partition, request)
+                    : router.routeRequest(request))
+        .thenApply(ApiContext::checkResponse);
+  }
+
+  /** Selects only the queue: it is 0 until this node knows the partition count. */
+  private int getPartition(String stream) {
+    return StreamHash.getPartition(stream, router.getPartitionCount());
+  }
+
+  private static PartitionRequest createRead(
+      String stream, long fromOffset, int limit, int maxBytes) {
+    return PartitionRequest.newBuilder()
+        .setStream(stream)
+        .setRead(
+            ReadRequest.newBuilder()
+                .setFromOffset(fromOffset)
+                .setLimit(limit)
+                .setMaxBytes(maxBytes))
+        .build();
+  }
+
+  private static PartitionRequest createGetStream(String stream, String stateProcessorId) {
+    return PartitionRequest.newBuilder()
+        .setStream(stream)
+        .setGetStream(GetStreamRequest.newBuilder().setStateProcessorId(stateProcessorId))
+        .build();
+  }
+}
