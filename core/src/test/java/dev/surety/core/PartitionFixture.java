@@ -37,6 +37,7 @@ import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.Sender;
 import dev.surety.protocol.StartPosition;
+import dev.surety.protocol.TimerChange;
 import dev.surety.protocol.WaitReason;
 import dev.surety.protocol.WorkerHello;
 import java.time.Duration;
@@ -67,6 +68,8 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
   Function<Event, List<ObligationRequest>> processor =
       event -> List.of(createObligation(event.getType()).build());
 
+  Function<Event, List<TimerChange>> timerChanges = event -> List.of();
+
   /** The handle or page cursor of the provider's reply. */
   Function<ProviderCall, String> replyHandle = call -> "";
 
@@ -79,6 +82,9 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
   boolean permitsAvailable = true;
   boolean workerResponds = true;
   int entryCount;
+
+  /** Entries that scans of the base store have returned. */
+  int scannedEntryCount;
 
   /** Permits that were handed out and have not ended. */
   int heldPermitCount;
@@ -334,11 +340,13 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
               .setProcessedCount(delivery.getEventsCount());
       for (DeliveredEvent event : delivery.getEventsList()) {
         List<ObligationRequest> obligations = processor.apply(event.getEvent());
-        if (!obligations.isEmpty()) {
+        List<TimerChange> timers = timerChanges.apply(event.getEvent());
+        if (!obligations.isEmpty() || !timers.isEmpty()) {
           result.addOutputs(
               EventOutput.newBuilder()
                   .setSourceOffset(event.getOffset())
-                  .addAllObligations(obligations));
+                  .addAllObligations(obligations)
+                  .addAllTimerChanges(timers));
         }
       }
       tasks.add(() -> partition.handleDeliveryResult(this, result.build()));
@@ -356,7 +364,9 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
 
     @Override
     public List<Entry> scan(byte[] from, byte[] to, int limit, long maxBytes) {
-      return store.scan(from, to, limit, maxBytes);
+      List<Entry> entries = store.scan(from, to, limit, maxBytes);
+      scannedEntryCount += entries.size();
+      return entries;
     }
 
     @Override

@@ -13,11 +13,18 @@ import java.util.Arrays;
 /** Fires due timers from the index that is ordered by time. A waiting timer costs no memory. */
 public final class TimerRunner {
   private static final int PAGE_SIZE = 128;
+  private static final byte[] NO_KEY = {};
 
   private final LeaderContext context;
 
-  /** No timer is due earlier. Scans start here, behind the tombstones of fired timers. */
+  /** No timer is due earlier. */
   private long earliestDueMs;
+
+  /**
+   * No timer that is due at {@code earliestDueMs} has a smaller key. Scans start here, behind the
+   * tombstones of fired timers, of which any number can have the same due time.
+   */
+  private byte[] earliestTimerKey = NO_KEY;
 
   private int inFlightCount;
 
@@ -27,7 +34,10 @@ public final class TimerRunner {
   }
 
   public void markTimer(long dueAtMs) {
-    earliestDueMs = Math.min(earliestDueMs, dueAtMs);
+    if (dueAtMs <= earliestDueMs) {
+      earliestDueMs = dueAtMs;
+      earliestTimerKey = NO_KEY;
+    }
   }
 
   /** Returns the wall time at which there is more to do. */
@@ -39,7 +49,7 @@ public final class TimerRunner {
   }
 
   private void firePage(long nowMs) {
-    Key from = Table.DUE_TIMERS.createKey(earliestDueMs, new byte[0]);
+    Key from = Table.DUE_TIMERS.createKey(earliestDueMs, earliestTimerKey);
     BufferedStore.Page<OffsetValue> page;
     do {
       page =
@@ -50,11 +60,15 @@ public final class TimerRunner {
     for (BufferedStore.Entry<OffsetValue> entry : page.entries()) {
       byte[] key = entry.key().getBytes();
       long dueAtMs = ByteBuffer.wrap(key).getLong(1);
-      markTimer(dueAtMs);
+      Key timerKey = new Key(Arrays.copyOfRange(key, 1 + Long.BYTES, key.length));
+      // The next scan starts at this page's first timer, because its command may be rejected.
+      if (dueAtMs < earliestDueMs) {
+        earliestDueMs = dueAtMs;
+        earliestTimerKey = timerKey.getBytes();
+      }
       if (dueAtMs > nowMs) {
         return;
       }
-      Key timerKey = new Key(Arrays.copyOfRange(key, 1 + Long.BYTES, key.length));
       FireTimer.Builder fire =
           FireTimer.newBuilder()
               .setProcessorId(StreamKeys.parseScope(timerKey))
