@@ -122,6 +122,8 @@ public final class ClientBuilder {
     HttpClient.Builder http =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
+            // The default pool wakes a platform thread for each step of each request.
+            .executor(Thread::startVirtualThread)
             .connectTimeout(CONNECT_TIMEOUT);
     if (sslContext != null) {
       http.sslContext(sslContext);
