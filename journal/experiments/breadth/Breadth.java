@@ -76,15 +76,16 @@ public class Breadth {
       case "flood" -> { String body = IntStream.range(0, 15).mapToObj(k -> createEvent("e" + k, 1 << 20)).collect(Collectors.joining(",", "[", "]")); byte[] bytes = body.getBytes();
         measure("100 parallel 15 MiB batches", () -> runParallel(100, i -> () -> http.send(createRequest("/v1/streams/" + prefix + "-f" + i + "/events").POST(HttpRequest.BodyPublishers.ofByteArray(bytes)).build(), HttpResponse.BodyHandlers.discarding()).statusCode()));
         postBody(prefix + "-f", body);
-        measure("1000 parallel 4 MiB reads", () -> runParallel(1000, i -> () -> http.send(createRequest("/v1/streams/" + prefix + "-f/events").build(), HttpResponse.BodyHandlers.discarding()).statusCode()));
-        for (String accept : List.of("application/json", "text/event-stream")) measure("2000 stalled readers " + accept, () -> { var sockets = new ArrayList<Socket>(); for (int i = 0; i < 2000; i++) sockets.add(openSocket(i, "/v1/streams/" + prefix + "-f/events", accept)); measureSmallReads(accept.length()); for (var socket : sockets) socket.close(); return null; });
+        measure("1000 parallel 4 MiB reads", () -> runParallel(1000, i -> () -> http.send(createRequest("/v1/streams/" + prefix + "-f/events?limit=" + (1000 + i)).build(), HttpResponse.BodyHandlers.discarding()).statusCode()));
+        for (int i = 0; i < 100; i++) { int first = i; postBody(prefix + "-large" + i, IntStream.range(0, 4).mapToObj(k -> createEvent("e" + k, 1 << 20)).collect(Collectors.joining(",", "[", "]"))); }
+        for (int streamCount : new int[] {1, 100}) for (String accept : List.of("application/json", "text/event-stream")) measure("2000 stalled readers, each with another limit, of " + streamCount + " streams " + accept, () -> { var sockets = new ArrayList<Socket>(); for (int i = 0; i < 2000; i++) sockets.add(openSocket(i, "/v1/streams/" + prefix + "-large" + i % streamCount + "/events?limit=" + (1000 + i), accept)); measureSmallReads(streamCount + accept.length()); for (var socket : sockets) socket.close(); Thread.sleep(8000); return null; });
       }
       case "effects" -> { long fulfilledCount = Features.getProvider().path("fulfilled_count").asLong();
         measure("100 parallel batches of 10,000 with effects: stored", () -> runParallel(100, i -> () -> client.appendBatch(prefix + "-g" + i, IntStream.range(0, 10000).mapToObj(k -> createEffect("e" + k, k % 64)).toList()).size()));
         measure("  then processed", () -> { for (int i = 0; i < 100; i++) waitForCursor(prefix + "-g" + i); return null; });
         measure("  then settled", () -> { Features.waitUntil(() -> Features.getProvider().path("open_count").asLong() == 0); return Features.checkEqual(fulfilledCount + 1000000, Features.getProvider().path("fulfilled_count")); }); }
       case "fill" -> { int count = Integer.getInteger("mebibytes"); String data = createData(1 << 20); measure("fill " + count + " MiB", () -> { CompletableFuture<Long> last = null; for (int i = 0; i < count; i++) last = client.appendAsync("big", NewEvent.ofJson("e" + i, "note", data)); return last.get(); }); }
-      case "singles" -> { for (int round = 0; round < 8; round++) { int r = round; measure("one append to each of 10000 streams, no tails", () -> { IntStream.range(0, 10000).mapToObj(i -> client.appendAsync(prefix + "-n" + i, NewEvent.ofJson("e" + r, "note", createData(100)))).toList().forEach(offset -> Features.checkEqual(r, offset.join())); return null; }); } }
+      case "singles" -> { for (int round = 0; round < 16; round++) { int r = round; measure("one append to each of 10000 streams, no tails", () -> { IntStream.range(0, 10000).mapToObj(i -> client.appendAsync(prefix + "-n" + i, NewEvent.ofJson("e" + r, "note", createData(100)))).toList().forEach(offset -> Features.checkEqual(r, offset.join())); return null; }); } }
       default -> throw new IllegalArgumentException(name);
     } }
     System.out.println("END"); System.exit(0);

@@ -19,7 +19,7 @@ for cases in "$@"; do
   "$JAVA_HOME/bin/java" -Xmx4g ${TOOL_OPTIONS:-} -cp "$classes:$distribution/lib/*" "-Dsurety=$distribution/bin/surety" "-Dprocessors=$classes" \
     Breadth "$cluster" ${cases//,/ }
   echo "peak resident MiB:" $(for pid in $(pgrep -P $cluster_pid); do awk '/VmHWM/ {print int($2 / 1024)}' "/proc/$pid/status"; done)
-  grep -rhE 'WARN|ERROR|OutOfMemory' --include='*.log' "$cluster" | cut -c1-200 | tail -n 3
+  grep -rhE 'WARN|ERROR|OutOfMemory' --include='*.log' "$cluster" | grep -v onnect | cut -c1-200 | tail -n 3
   kill $cluster_pid
   wait $cluster_pid
 done

@@ -64,7 +64,7 @@ public final class AdminClient {
 
   /** Lists the processors whose last event failed, parked or not. */
   public Stream<JsonNode> listFailures() {
-    return Listings.streamItems(transport, Request.create("GET", "failures"), "failures");
+    return Pages.streamItems(transport, Request.create("GET", "failures"), "failures");
   }
 
   public JsonNode retryEvent(String stream, String processorId, long offset, String comment) {

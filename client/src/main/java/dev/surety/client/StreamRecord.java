@@ -4,6 +4,8 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.IOException;
 import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +64,7 @@ public record StreamRecord(
       parser.nextToken();
       switch (field) {
         case "offset" -> offset = parser.getLongValue();
-        case "committed_at" -> committedAt = Instant.parse(parser.getText());
+        case "committed_at" -> committedAt = parseTime(parser.getText());
         case "event" -> readEvent(parser, document, attributes);
         default -> parser.skipChildren();
       }
@@ -70,6 +72,24 @@ public record StreamRecord(
     String dataJson = attributes.remove("data");
     String json = document.substring(start, (int) parser.currentLocation().getCharOffset());
     return new StreamRecord(offset, committedAt, Map.copyOf(attributes), dataJson, json);
+  }
+
+  /**
+   * Parses 2027-01-31T09:30:00.123Z by position, since Instant.parse is a third of a record's cost.
+   */
+  private static Instant parseTime(String text) {
+    if (text.length() != 24) {
+      return Instant.parse(text);
+    }
+    return LocalDateTime.of(
+            Integer.parseInt(text, 0, 4, 10),
+            Integer.parseInt(text, 5, 7, 10),
+            Integer.parseInt(text, 8, 10, 10),
+            Integer.parseInt(text, 11, 13, 10),
+            Integer.parseInt(text, 14, 16, 10),
+            Integer.parseInt(text, 17, 19, 10),
+            Integer.parseInt(text, 20, 23, 10) * 1_000_000)
+        .toInstant(ZoneOffset.UTC);
   }
 
   private static void readEvent(JsonParser parser, String document, Map<String, String> fields)

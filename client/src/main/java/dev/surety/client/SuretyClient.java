@@ -1,11 +1,11 @@
 package dev.surety.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.surety.protocol.Limits;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,12 +52,13 @@ public final class SuretyClient implements AutoCloseable {
 
   /** Stores all of {@code events} or none, and returns their offsets. */
   public List<Long> appendBatch(String stream, List<NewEvent> events) {
-    return waitForOffsets(appendBatchAsync(stream, events));
+    return SuretyException.waitForResult(appendBatchAsync(stream, events), true);
   }
 
   /** Fails with status 409 unless the stream's next offset is {@code expectedOffset}. */
   public List<Long> appendBatch(String stream, List<NewEvent> events, long expectedOffset) {
-    return waitForOffsets(batcher.submitEvents(stream, events, expectedOffset));
+    return SuretyException.waitForResult(
+        batcher.submitEvents(stream, events, expectedOffset), true);
   }
 
   public CompletableFuture<List<Long>> appendBatchAsync(String stream, List<NewEvent> events) {
@@ -71,6 +72,23 @@ public final class SuretyClient implements AutoCloseable {
             Request.createForStream("GET", stream, "events")
                 .withQuery("from", fromOffset)
                 .withQuery("limit", limit)));
+  }
+
+  /**
+   * Reads up to {@code limit} records lazily, in as many pages as that takes. It ends at the length
+   * that the stream has now. A negative {@code fromOffset} counts from the end.
+   */
+  public Stream<StreamRecord> listRecords(String stream, long fromOffset, long limit) {
+    RecordPage first = readPage(stream, fromOffset, limit);
+    long firstOffset = first.nextOffset() - first.records().size();
+    long endOffset = firstOffset + Math.min(limit, first.endOffset() - firstOffset);
+    return Pages.streamPages(
+            first,
+            page ->
+                page.nextOffset() < endOffset
+                    ? readPage(stream, page.nextOffset(), endOffset - page.nextOffset())
+                    : null)
+        .flatMap(page -> page.records().stream());
   }
 
   /** Follows the stream. A negative {@code fromOffset} counts from the end. */
@@ -104,7 +122,7 @@ public final class SuretyClient implements AutoCloseable {
                 : Request.createForStream("GET", stream, "obligations"))
             .withQuery("state", filter.name().toLowerCase(Locale.ROOT))
             .withQuery("provider", provider);
-    return Listings.streamItems(transport, request, "obligations").map(ObligationStatus::new);
+    return Pages.streamItems(transport, request, "obligations").map(ObligationStatus::new);
   }
 
   /** Returns the operator's calls, most of which need the admin scope. */
@@ -125,16 +143,9 @@ public final class SuretyClient implements AutoCloseable {
     }
   }
 
-  private static List<Long> waitForOffsets(CompletableFuture<List<Long>> offsets) {
-    try {
-      return offsets.get();
-    } catch (InterruptedException e) {
-      throw SuretyException.createInterrupted(e, true);
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof RuntimeException failure
-          ? failure
-          : new IllegalStateException(e);
-    }
+  private RecordPage readPage(String stream, long fromOffset, long remainingCount) {
+    return read(
+        stream, fromOffset, Math.clamp(remainingCount, Integer.MIN_VALUE, Limits.MAX_PAGE_SIZE));
   }
 
   private static void refreshLeaders(Transport transport, NodeDirectory nodes) {

@@ -1,5 +1,7 @@
 package dev.surety.client;
 
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** A request that was refused, or that no node answered before the retry timeout. */
@@ -31,6 +33,23 @@ public final class SuretyException extends RuntimeException {
   /** The content of the request was refused, so repeating it cannot help. */
   static boolean isContentRefused(int status) {
     return status == 400 || status == 409 || status == 413;
+  }
+
+  /**
+   * Returns the value of {@code result}, or throws its failure.
+   *
+   * @param isWrite whether the request may take effect although the caller is interrupted
+   */
+  static <T extends @Nullable Object> T waitForResult(Future<T> result, boolean isWrite) {
+    try {
+      return result.get();
+    } catch (InterruptedException e) {
+      throw createInterrupted(e, isWrite);
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException failure
+          ? failure
+          : new IllegalStateException(e);
+    }
   }
 
   static SuretyException createInterrupted(InterruptedException cause, boolean sent) {

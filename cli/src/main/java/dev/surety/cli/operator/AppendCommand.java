@@ -10,9 +10,12 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -26,6 +29,8 @@ import picocli.CommandLine.Parameters;
           + " Running the command again stores nothing twice."
     })
 public final class AppendCommand implements Callable<Integer> {
+  private record Batch(List<NewEvent> events, IntSummaryStatistics lines) {}
+
   private static final int BATCH_EVENT_COUNT = 2000;
   private static final int BATCH_BYTES = 2 << 20;
 
@@ -74,9 +79,13 @@ public final class AppendCommand implements Callable<Integer> {
     var progress = new ProgressReporter(output);
     long eventCount = checkFile(progress, path, name);
     try (var file = new EventFile(path, name)) {
-      for (var batch = readBatch(file); !batch.isEmpty(); batch = readBatch(file)) {
+      for (Batch next = readBatch(file); !next.events.isEmpty(); ) {
+        Batch batch = next;
+        CompletableFuture<List<Long>> result = client.appendBatchAsync(stream, batch.events);
+        // The next batch is read meanwhile, but not sent: it must not be stored if this one fails.
+        next = readBatch(file);
+        waitForBatch(name, batch, result);
         progress.reportProgress("Appended " + offsets.getCount() + " of " + eventCount + " events");
-        sendBatch(client, name, batch);
       }
     }
     output.printLine(
@@ -102,34 +111,37 @@ public final class AppendCommand implements Callable<Integer> {
     return eventCount;
   }
 
-  private static List<EventFile.Entry> readBatch(EventFile file) throws IOException {
-    List<EventFile.Entry> batch = new ArrayList<>();
+  private static Batch readBatch(EventFile file) throws IOException {
+    var batch = new Batch(new ArrayList<>(), new IntSummaryStatistics());
     long byteCount = 0;
-    while (batch.size() < BATCH_EVENT_COUNT && byteCount < BATCH_BYTES) {
+    while (batch.events.size() < BATCH_EVENT_COUNT && byteCount < BATCH_BYTES) {
       EventFile.Entry entry = file.readEntry();
       if (entry == null) {
         break;
       }
-      batch.add(entry);
+      batch.events.add(entry.toEvent());
+      batch.lines.accept(entry.line);
       byteCount += entry.json.length;
     }
     return batch;
   }
 
-  private void sendBatch(SuretyClient client, String name, List<EventFile.Entry> batch)
+  private void waitForBatch(String name, Batch batch, CompletableFuture<List<Long>> result)
       throws IOException {
-    List<NewEvent> events = batch.stream().map(EventFile.Entry::toEvent).toList();
     try {
-      client.appendBatch(stream, events).forEach(offsets::accept);
-    } catch (SuretyException e) {
+      result.join().forEach(offsets::accept);
+    } catch (CompletionException e) {
+      if (!(e.getCause() instanceof SuretyException failure)) {
+        throw e;
+      }
       throw new IOException(
           Output.neutralizeText(
               "%s, lines %d to %d: %s. Events stored before these: %d. Running the command again stores nothing twice"
                   .formatted(
                       name,
-                      batch.getFirst().line,
-                      batch.getLast().line,
-                      Connection.describeFailure(e),
+                      batch.lines.getMin(),
+                      batch.lines.getMax(),
+                      Connection.describeFailure(failure),
                       offsets.getCount())),
           e);
     }

@@ -14,9 +14,11 @@ import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.Limits;
 import io.vertx.core.MultiMap;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -45,14 +47,18 @@ final class EventFile implements AutoCloseable {
       Pattern.compile("(\"\\d{4}-\\d\\d-\\d\\d)[ T]([\\d:.]+) ?(?:Z|UTC|([+-]\\d\\d):?(\\d\\d))\"");
 
   private final String name;
-  private final RandomAccessFile file;
+
+  /** Follows the parser, to copy the exact bytes of each event. */
+  private final DataInputStream file;
+
   private final JsonParser parser;
+  private long filePosition;
   private int eventLine;
 
   /** {@code name} is how errors refer to the file. */
   EventFile(Path path, String name) throws IOException {
     this.name = name;
-    file = new RandomAccessFile(path.toFile(), "r");
+    file = new DataInputStream(new BufferedInputStream(Files.newInputStream(path)));
     parser = new JsonFactory().createParser(path.toFile());
   }
 
@@ -121,9 +127,11 @@ final class EventFile implements AutoCloseable {
           eventLine, "event: the limit of its data is " + Limits.MAX_DATA_BYTES + " bytes");
     }
     byte[] json = new byte[(int) byteCount];
-    file.seek(start);
+    file.skipNBytes(start - filePosition);
     file.readFully(json);
-    return new Entry(eventLine, normalizeTime(json, (int) timeStart, (int) timeEnd));
+    filePosition = start + byteCount;
+    return new Entry(
+        eventLine, timeEnd == 0 ? json : normalizeTime(json, (int) timeStart, (int) timeEnd));
   }
 
   /** Respells a time with a zone as RFC 3339. Any other is ambiguous, and is refused later. */

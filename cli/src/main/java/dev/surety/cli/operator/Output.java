@@ -21,6 +21,9 @@ final class Output {
   /** A table is printed in blocks, so that a long one needs no memory and starts at once. */
   private static final int BLOCK_ROW_COUNT = 1000;
 
+  private static final int MAX_BUFFERED_LENGTH = 64 << 10;
+
+  private final StringBuilder bufferedLines = new StringBuilder();
   private final PrintWriter out;
   private final PrintWriter err;
   private final boolean json;
@@ -55,7 +58,7 @@ final class Output {
 
   /** Replaces control, format and separator characters with their JSON escapes. */
   static String neutralizeText(String text) {
-    if (text.chars().allMatch(unit -> unit >= ' ' && unit <= '~')) {
+    if (isPrintableAscii(text)) {
       return text;
     }
     var result = new StringBuilder(text.length());
@@ -84,8 +87,24 @@ final class Output {
 
   /** Inside a JSON string an escape has the same value, so this is also right for JSON. */
   void printLine(String line) {
-    out.print(neutralizeText(line) + '\n');
-    checkOpen();
+    bufferLine(line);
+    flushLines();
+  }
+
+  /** Like {@link #printLine}, but the line may wait for {@link #flushLines}. */
+  void bufferLine(String line) {
+    bufferedLines.append(neutralizeText(line)).append('\n');
+    if (bufferedLines.length() >= MAX_BUFFERED_LENGTH) {
+      flushLines();
+    }
+  }
+
+  void flushLines() {
+    out.print(bufferedLines);
+    bufferedLines.setLength(0);
+    if (out.checkError()) {
+      throw new ClosedException();
+    }
   }
 
   /** Prints to standard error, which is not part of a command's result. */
@@ -96,7 +115,17 @@ final class Output {
 
   /** With --json, prints each row's toString() on a line. */
   <T> void printTable(Iterator<T> rows, List<Column<T>> columns, String emptyNotice) {
-    if (!rows.hasNext() && !json) {
+    if (json) {
+      try {
+        while (rows.hasNext()) {
+          bufferLine(rows.next().toString());
+        }
+      } finally {
+        flushLines();
+      }
+      return;
+    }
+    if (!rows.hasNext()) {
       printNotice(emptyNotice);
       return;
     }
@@ -105,10 +134,6 @@ final class Output {
     block.add(columns.stream().map(Column::heading).toList());
     while (rows.hasNext()) {
       T row = rows.next();
-      if (json) {
-        printLine(row.toString());
-        continue;
-      }
       block.add(columns.stream().map(c -> neutralizeText(c.formatCell().apply(row))).toList());
       if (block.size() == BLOCK_ROW_COUNT || !rows.hasNext()) {
         printBlock(block, widths);
@@ -143,21 +168,24 @@ final class Output {
         widths[index] = Math.max(widths[index], cells.get(index).length());
       }
     }
-    var text = new StringBuilder();
     for (List<String> cells : lines) {
       for (int index = 0; index < widths.length - 1; index++) {
-        text.append(cells.get(index)).repeat(' ', widths[index] - cells.get(index).length() + 2);
+        bufferedLines
+            .append(cells.get(index))
+            .repeat(' ', widths[index] - cells.get(index).length() + 2);
       }
-      text.append(cells.getLast()).append('\n');
+      bufferedLines.append(cells.getLast()).append('\n');
     }
-    out.print(text);
-    checkOpen();
+    flushLines();
   }
 
-  private void checkOpen() {
-    if (out.checkError()) {
-      throw new ClosedException();
+  private static boolean isPrintableAscii(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (text.charAt(index) < ' ' || text.charAt(index) > '~') {
+        return false;
+      }
     }
+    return true;
   }
 
   private static boolean isUnsafe(int codePoint) {

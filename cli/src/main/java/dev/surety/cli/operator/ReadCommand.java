@@ -1,13 +1,7 @@
 package dev.surety.cli.operator;
 
-import dev.surety.client.RecordPage;
-import dev.surety.client.StreamRecord;
-import dev.surety.client.SuretyClient;
-import dev.surety.protocol.Limits;
 import java.io.IOException;
-import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -37,25 +31,9 @@ public final class ReadCommand implements Callable<Integer> {
     connection.runCommand(
         (client, output) ->
             output.printTable(
-                streamRecords(client).iterator(), RecordColumns.COLUMNS, "No records"));
+                client.listRecords(stream, fromOffset, limit).iterator(),
+                RecordColumns.COLUMNS,
+                "No records"));
     return 0;
-  }
-
-  private Stream<StreamRecord> streamRecords(SuretyClient client) {
-    int pageSize = (int) Math.max(Integer.MIN_VALUE, Math.min(limit, Limits.MAX_PAGE_SIZE));
-    RecordPage first = client.read(stream, fromOffset, pageSize);
-    long firstOffset = first.nextOffset() - first.records().size();
-    long endOffset = firstOffset + Math.min(limit, first.endOffset() - firstOffset);
-    return Stream.iterate(
-            first,
-            Objects::nonNull,
-            page ->
-                page.nextOffset() < endOffset
-                    ? client.read(
-                        stream,
-                        page.nextOffset(),
-                        (int) Math.min(pageSize, endOffset - page.nextOffset()))
-                    : null)
-        .flatMap(page -> page.records().stream());
   }
 }

@@ -108,13 +108,18 @@ class OperatorCommandsIT {
 
   @Test
   void storesNothingOfAFileWithABadLine() throws Exception {
-    String valid =
-        IntStream.range(0, 5000)
-            .mapToObj(i -> "{\"id\":\"" + i + "\",\"type\":\"t\"}\n")
-            .collect(Collectors.joining());
-    writeFile("bad.jsonl", valid + "{\"id\":\"x\"}\n");
+    writeFile("bad.jsonl", createLines(5000) + "{\"id\":\"x\"}\n");
     assertFailure("append bad bad.jsonl", "bad.jsonl, line 5001: type: is required");
     assertThat(runCommand("read bad")).isEmpty();
+  }
+
+  @Test
+  void sendsNoBatchAfterARefusedOne() throws Exception {
+    writeFile(
+        "conflict.jsonl",
+        createLines(5000).replace("\"3000\",\"type\":\"t\"", "\"0\",\"type\":\"u\""));
+    assertFailure("append conflict conflict.jsonl", "conflict.jsonl, lines 2001 to 4000: ");
+    assertThat(runCommand("read conflict --json")).hasLineCount(2000);
   }
 
   @Test
@@ -190,6 +195,12 @@ class OperatorCommandsIT {
             + "--listen 127.0.0.1:%d --peers x=0.0.0.0:%d"
                 .formatted(ports.getSparePort(0), ports.getSparePort(1)),
         "--peer-listen: 0.0.0.0 is not a loopback address");
+  }
+
+  private static String createLines(int eventCount) {
+    return IntStream.range(0, eventCount)
+        .mapToObj(index -> "{\"id\":\"" + index + "\",\"type\":\"t\"}\n")
+        .collect(Collectors.joining());
   }
 
   private void writeFile(String name, String content) throws IOException {

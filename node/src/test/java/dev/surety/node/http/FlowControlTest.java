@@ -9,6 +9,7 @@ import dev.surety.protocol.RequestError;
 import io.vertx.core.internal.ContextInternal;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -151,6 +152,40 @@ class FlowControlTest extends NodeTestBase {
 
         slow.close();
         assertThat(ApiCaller.readUntil(large, "}\n\n")).contains("id: 0\n");
+      }
+    }
+  }
+
+  @Test
+  void answersASmallReadWhileLargeReadsOfItsStreamWait() throws Exception {
+    api.append("queued", createEvent("a", '"' + "x".repeat(100_000) + '"')).json();
+    api.append("queued", createEvent("b", "0")).json();
+    var resumed = new CompletableFuture<Void>();
+    var largeReadCount = new AtomicInteger();
+    String read = "GET /v1/streams/queued/events";
+    try (ApiServer server =
+            node.startServer(
+                ApiOptions.Capacity.DEFAULT,
+                (request, real) -> {
+                  if (!request.hasRead() || request.getRead().getMaxBytes() > 0) {
+                    return real.get();
+                  }
+                  largeReadCount.incrementAndGet();
+                  return resumed.thenCompose(ignored -> real.get());
+                });
+        Socket first = connect(server).openSocket(read);
+        Socket second = connect(server).openSocket(read);
+        Socket third = connect(server).openSocket(read)) {
+      TestNode.waitUntil("two large reads run", () -> largeReadCount.get() >= 2);
+
+      assertThat(
+              connect(server).get("/v1/streams/queued/events?from=1").json().findValuesAsText("id"))
+          .containsExactly("b");
+      assertThat(largeReadCount).hasValue(2);
+
+      resumed.complete(null);
+      for (Socket socket : List.of(first, second, third)) {
+        assertThat(ApiCaller.readUntil(socket, "xxx")).startsWith("HTTP/1.1 200");
       }
     }
   }

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** The Java client against a real node. */
@@ -163,6 +164,54 @@ class JavaClientTest extends NodeTestBase {
             client.append("leader", createEvent(eventIndex.getAndIncrement()));
             return forwardedCount.get() == countBefore;
           });
+    }
+  }
+
+  @Test
+  void listsRecordsAcrossPagesUpToTheInitialLength() {
+    String data = "x".repeat(1_000_000);
+    try (SuretyClient client = createBuilder(api.port()).build()) {
+      for (int index = 0; index < 17; index++) {
+        client.append("pages", NewEvent.of("e" + index, "t", data));
+      }
+      var records = client.listRecords("pages", 0, Long.MAX_VALUE);
+      client.append("pages", createEvent(17));
+
+      assertThat(records.map(StreamRecord::offset))
+          .isEqualTo(LongStream.range(0, 17).boxed().toList());
+      assertThat(client.listRecords("pages", -14, 12).map(StreamRecord::offset))
+          .isEqualTo(LongStream.range(4, 16).boxed().toList());
+      assertThat(client.listRecords("pages", 100, 1)).isEmpty();
+      StreamRecord last = client.read("pages", -1, 1).records().getFirst();
+      assertThat(last.json()).contains("\"committed_at\":\"" + last.committedAt() + '"');
+    }
+  }
+
+  @Test
+  void throwsTheFailureOfAPrefetchedPageAfterTheEarlierRecords() throws Exception {
+    String data = "x".repeat(1_000_000);
+    try (ApiServer server =
+            node.startServer(
+                ApiOptions.Capacity.DEFAULT,
+                (request, real) ->
+                    request.getRead().getFromOffset() == 10
+                        ? FlowControlTest.UNAVAILABLE
+                        : real.get());
+        SuretyClient client =
+            createBuilder(server.getPort()).retryTimeout(Duration.ofMillis(1)).build()) {
+      for (int index = 0; index < 11; index++) {
+        client.append("prefetch", NewEvent.of("e" + index, "t", data));
+      }
+      List<Long> offsets = new ArrayList<>();
+
+      assertThatThrownBy(
+              () ->
+                  client
+                      .listRecords("prefetch", 0, 11)
+                      .forEach(record -> offsets.add(record.offset())))
+          .isInstanceOf(SuretyException.class)
+          .hasMessage("No leader");
+      assertThat(offsets).isEqualTo(LongStream.range(0, 10).boxed().toList());
     }
   }
 
