@@ -1,7 +1,7 @@
 # Breadth: large and unusual inputs
 
 The benchmarks use events of 256 bytes to 4 KB, one to a request. These runs looked for crashes, hangs and costs that grow faster than the job, on
-other inputs. The tool is [Breadth.java](experiments/scale/Breadth.java). Each run had `surety cluster up` (3 nodes, 2 workers, the mocks) and the tool
+other inputs. The tool is [Breadth.java](experiments/breadth/Breadth.java). Each run had `surety cluster up` (3 nodes, 2 workers, the mocks) and the tool
 on one 8-core virtual machine, about half as fast as the reference machine. Each figure is one run, and the machines differed by up to 2 times: 1,000 serial
 appends took 4.4 to 9.5 s when warm, with no relevant change. The current figures are in [the sizing guide](../docs/sizing.md), and the bugs in [bugs/scale.md](bugs/scale.md).
 
