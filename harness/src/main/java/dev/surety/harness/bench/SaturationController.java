@@ -1,34 +1,34 @@
 package dev.surety.harness.bench;
 
 import java.util.ArrayDeque;
-import java.util.Collections;
 
 /**
- * Chooses the events of each second so that the cluster keeps a backlog of about half a second of
- * load. Below the cluster's capacity, the rate grows by half each second.
+ * Chooses the events of each second so that two seconds of load are outstanding, at the highest
+ * rate so far. The limit never falls: the backlog collects on the slowest node, and a limit that
+ * followed the current rate would oscillate. See journal/scale.md.
  */
 final class SaturationController {
-  private static final double OUTSTANDING_SECONDS = 1.5;
-  private static final long MIN_RATE = 500;
-
-  /** The highest rate of this many seconds counts, so that a short stall does not lower it. */
-  private static final int RATE_WINDOW_SECONDS = 5;
+  private static final int OUTSTANDING_SECONDS = 2;
+  private static final int RATE_WINDOW_SECONDS = 10;
+  private static final long INITIAL_RATE = 500;
 
   private final ArrayDeque<Long> recentRates = new ArrayDeque<>();
+  private long highestRate = INITIAL_RATE;
   private long previousCompletedCount;
 
   /** Call this once a second, with the totals since the first call. */
   int chooseEventCount(long sentCount, long completedCount) {
-    recentRates.add(Math.max(MIN_RATE, completedCount - previousCompletedCount));
+    recentRates.add(completedCount - previousCompletedCount);
     previousCompletedCount = completedCount;
     if (recentRates.size() > RATE_WINDOW_SECONDS) {
       recentRates.remove();
     }
-    double maxOutstandingCount = OUTSTANDING_SECONDS * Collections.max(recentRates);
-    return (int) Math.max(0, maxOutstandingCount - (sentCount - completedCount));
+    long meanRate = recentRates.stream().mapToLong(Long::longValue).sum() / RATE_WINDOW_SECONDS;
+    highestRate = Math.max(highestRate, meanRate);
+    return (int) Math.max(0, OUTSTANDING_SECONDS * highestRate - (sentCount - completedCount));
   }
 
-  /** Keeps the recent rates, for load whose totals start from zero again. */
+  /** Keeps the highest rate, for load whose totals start from zero again. */
   void resetCounts() {
     previousCompletedCount = 0;
   }

@@ -23,17 +23,21 @@ class ScaleTest {
   private static final Verdict NO_VIOLATION = new Verdict(Map.of(), List.of(), Map.of());
 
   @Test
-  void controllerUsesTheWholeCapacityWithABoundedBacklog() {
+  void controllerKeepsTheSlowestOfTwelveNodesBusyWithABoundedBacklog() {
     var controller = new SaturationController();
     long sentCount = 0;
-    long completedCount = 0;
-    for (int second = 0; second < 60; second++) {
-      long capacity = second == 30 || second == 31 ? 0 : 20_000;
-      sentCount += controller.chooseEventCount(sentCount, completedCount);
-      if (second >= 15) {
-        assertThat(sentCount - completedCount).isEqualTo(30_000);
+    long slowNodeBacklog = 0;
+    long otherBacklog = 0;
+    for (int second = 0; second < 200; second++) {
+      long slowNodeCapacity = second == 100 || second == 101 ? 0 : 2000;
+      int eventCount =
+          controller.chooseEventCount(sentCount, sentCount - slowNodeBacklog - otherBacklog);
+      sentCount += eventCount;
+      slowNodeBacklog = Math.max(0, slowNodeBacklog + eventCount / 12 - slowNodeCapacity);
+      otherBacklog = Math.max(0, otherBacklog + 11L * (eventCount / 12 - 2500));
+      if (second >= 40) {
+        assertThat(slowNodeBacklog).isBetween(1L, 2 * 12 * 2500L);
       }
-      completedCount = Math.min(sentCount, completedCount + capacity);
     }
   }
 
