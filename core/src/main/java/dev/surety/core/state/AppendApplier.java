@@ -20,10 +20,17 @@ final class AppendApplier {
     long firstOffset = stream.getNextOffset();
     Map<Key, NewEvent> newEvents = new LinkedHashMap<>();
     List<Long> offsets = new ArrayList<>(request.getEventsCount());
+    List<Key> keys = new ArrayList<>(request.getEventsCount());
     for (Event event : request.getEventsList()) {
-      Key key = stream.keys.createKey(Table.EVENT_IDS, event.getSource(), event.getId());
+      keys.add(stream.keys.createKey(Table.EVENT_IDS, event.getSource(), event.getId()));
+    }
+    Map<Key, OffsetValue> storedOffsets =
+        firstOffset == 0 ? Map.of() : stream.store.getAll(keys, OffsetValue.parser());
+    for (int index = 0; index < keys.size(); index++) {
+      Event event = request.getEvents(index);
+      Key key = keys.get(index);
       NewEvent original = newEvents.get(key);
-      OffsetValue stored = firstOffset == 0 ? null : stream.store.get(key, OffsetValue.parser());
+      OffsetValue stored = storedOffsets.get(key);
       if (stored != null) {
         long offset = stored.getOffset();
         original = new NewEvent(offset, stream.state.getRecord(stream.keys, offset).getEvent());

@@ -1,6 +1,8 @@
 package dev.surety.core.store;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A partition's key-value storage, ordered by unsigned bytes. Called on the partition's thread. */
@@ -10,6 +12,18 @@ public interface BaseStore {
   record Entry(byte[] key, byte[] value) {}
 
   byte @Nullable [] get(byte[] key);
+
+  /** Returns the values of those {@code keys} that exist. */
+  default Map<Key, byte[]> getAll(List<Key> keys) {
+    Map<Key, byte[]> values = new HashMap<>();
+    for (Key key : keys) {
+      byte[] value = get(key.getBytes());
+      if (value != null) {
+        values.put(key, value);
+      }
+    }
+    return values;
+  }
 
   /** Returns, in order, the first {@code limit} entries with {@code from <= key < to}. */
   default List<Entry> scan(byte[] from, byte[] to, int limit) {

@@ -7,6 +7,7 @@ import dev.surety.core.store.ChangeSet.Change;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -116,6 +117,24 @@ public final class BufferedStore {
         values.add(decodeValue(value, parser));
       }
     }
+    return values;
+  }
+
+  /** Returns the values of those {@code keys} that exist, with one call to the base store. */
+  public <T extends MessageLite> Map<Key, T> getAll(List<Key> keys, Parser<T> parser) {
+    Map<Key, T> values = new HashMap<>();
+    List<Key> unbufferedKeys = new ArrayList<>(keys.size());
+    for (Key key : keys) {
+      Change change = findChange(key);
+      if (change == null) {
+        unbufferedKeys.add(key);
+      } else if (change.value() != null) {
+        values.put(key, decodeValue(change.value(), parser));
+      }
+    }
+    baseReadCount += unbufferedKeys.size();
+    base.getAll(unbufferedKeys)
+        .forEach((key, bytes) -> values.put(key, decodeValue(bytes, parser)));
     return values;
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.surety.core.store.BaseStore;
 import dev.surety.core.store.ChangeSet;
+import dev.surety.core.store.Key;
 import dev.surety.raft.wal.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,13 +12,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -37,6 +42,9 @@ import org.rocksdb.WriteBatch;
  */
 public final class RocksStore implements BaseStore, AutoCloseable {
   private static final int MAX_QUEUED_WRITE_COUNT = 3;
+
+  /** The lookups of this many keys repay the hand-off to another thread. */
+  private static final int KEYS_PER_READ_TASK = 128;
 
   /** What is not flushed is replayed from the log after a crash, by a JVM that is still cold. */
   private static final long MAX_UNFLUSHED_SECONDS = 5;
@@ -92,6 +100,41 @@ public final class RocksStore implements BaseStore, AutoCloseable {
     } catch (RocksDBException e) {
       throw translateException(e);
     }
+  }
+
+  /**
+   * Shares a large batch with the common pool, in ranges of keys that probe the same filter blocks.
+   * RocksDB's multiGetAsList is no alternative: it has no status for each key.
+   */
+  @Override
+  public Map<Key, byte[]> getAll(List<Key> keys) {
+    int taskCount = keys.size() / KEYS_PER_READ_TASK;
+    if (taskCount < 2) {
+      return BaseStore.super.getAll(keys);
+    }
+    List<Key> sortedKeys = keys.stream().sorted().toList();
+    Map<Key, byte[]> values = new ConcurrentHashMap<>();
+    // A parallel stream would throw while other tasks still read a database that then closes.
+    var failure = new AtomicReference<@Nullable RuntimeException>();
+    IntStream.range(0, taskCount)
+        .parallel()
+        .forEach(
+            task -> {
+              List<Key> range =
+                  sortedKeys.subList(
+                      task * KEYS_PER_READ_TASK,
+                      task == taskCount - 1 ? keys.size() : (task + 1) * KEYS_PER_READ_TASK);
+              try {
+                values.putAll(BaseStore.super.getAll(range));
+              } catch (RuntimeException e) {
+                failure.set(e);
+              }
+            });
+    RuntimeException error = failure.get();
+    if (error != null) {
+      throw error;
+    }
+    return values;
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +45,20 @@ class RocksStoreTest {
       assertThat(store.scan(new byte[] {'R'}, new byte[] {'T'}, 10, /* maxBytes= */ 3)).hasSize(2);
     }
     assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void findsExactlyTheStoredKeysOfABatchOfAnySize() {
+    try (RocksStore store = openStore("live")) {
+      writeKeys(
+          store, IntStream.range(0, 700).mapToObj(index -> "R" + index).toArray(String[]::new));
+    }
+    try (RocksStore store = openStore("live")) {
+      for (int keyCount : List.of(0, 1, 255, 256, 257, 383, 700, 2000)) {
+        assertThat(store.getAll(createRecordKeys(keyCount)).keySet())
+            .containsExactlyInAnyOrderElementsOf(createRecordKeys(Math.min(keyCount, 700)));
+      }
+    }
   }
 
   @Test
@@ -84,6 +99,8 @@ class RocksStoreTest {
     try (RocksStore store = openStore("live")) {
       assertThatThrownBy(() -> store.get(createKey("R1").getBytes()))
           .isInstanceOf(CorruptStateException.class);
+      assertThatThrownBy(() -> store.getAll(createRecordKeys(2000)))
+          .isInstanceOf(CorruptStateException.class);
       assertThatThrownBy(store::verifyChecksums).isInstanceOf(CorruptStateException.class);
     }
     Files.delete(file);
@@ -120,6 +137,10 @@ class RocksStoreTest {
     return store.scan(from.getBytes(UTF_8), to.getBytes(UTF_8), limit).stream()
         .map(entry -> new String(entry.key(), UTF_8))
         .toList();
+  }
+
+  private static List<Key> createRecordKeys(int keyCount) {
+    return IntStream.range(0, keyCount).mapToObj(index -> createKey("R" + index)).toList();
   }
 
   private static Key createKey(String text) {
