@@ -384,6 +384,27 @@ class ObligationTest {
     assertThat(isSend(fixture.calls.getLast())).isTrue();
   }
 
+  @Test
+  void servesANewEventBeforeItHasReadTheBacklogOfObligations() {
+    var fixture = new PartitionFixture(KEYS_ONLY);
+    fixture.permitsAvailable = false;
+    fixture.append(
+        "backlog",
+        IntStream.range(0, 600)
+            .mapToObj(index -> createEvent("e" + index, "t" + index))
+            .toArray(Event[]::new));
+    fixture.permitsAvailable = true;
+    fixture.restart();
+    fixture.append("s", createEvent("new", "z"));
+
+    assertThat(listTargets(fixture)).contains("z");
+    assertThat(fixture.getStatistics().getRecovered()).isFalse();
+
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(fixture.getStatistics().getRecovered()).isTrue();
+    assertThat(listTargets(fixture)).hasSize(601);
+  }
+
   private static long countTakeoverReads(int eventCount) {
     var fixture = new PartitionFixture(KEYS_ONLY);
     fixture.provider =

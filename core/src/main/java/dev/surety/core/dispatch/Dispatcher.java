@@ -73,6 +73,7 @@ public final class Dispatcher {
             context,
             Table.BEHIND_STREAMS,
             OffsetValue.parser(),
+            /* initialIntervalMs= */ 0,
             entry -> addHosts(StreamKeys.parseStream(entry.key())));
   }
 

@@ -65,6 +65,11 @@ public final class CommandBatcher {
     return queuedBytes >= MAX_BATCH_BYTES || queue.size() >= MAX_BATCH_COMMAND_COUNT;
   }
 
+  /** Whether this term has had any command. */
+  boolean hasProposed() {
+    return meanCommandCount > 0;
+  }
+
   public void proposeBatches() {
     while (!queue.isEmpty() && inFlight.size() < getInFlightLimit()) {
       CommandBatch.Builder batch = CommandBatch.newBuilder().setTimeMs(clock.getWallMs());

@@ -10,18 +10,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one index in pages, again and again. The first pass is a new leader's recovery, and later
- * passes repair lost marks. Only the first pages run at full speed, so that a large index does not
- * delay the requests that have waited for the election.
+ * passes repair lost marks. Pages are paced, so that a large index does not delay requests.
  */
 public final class IndexScanner<T extends MessageLite> {
   private static final int PAGE_SIZE = 256;
-  private static final int UNPACED_PAGE_COUNT = 16;
+  private static final int INITIAL_PAGE_COUNT = 16;
   private static final long PAGE_INTERVAL_MS = 5;
   private static final long EARLY_PASS_DELAY_MS = 1_000;
 
   private final LeaderContext context;
   private final Table table;
   private final Parser<T> parser;
+  private final long initialIntervalMs;
   private final Consumer<BufferedStore.Entry<T>> visitor;
   private @Nullable Key nextKey;
   private WakeQueue.@Nullable Wake nextPass;
@@ -30,14 +30,20 @@ public final class IndexScanner<T extends MessageLite> {
   private long firstPassReadCount;
   private long pageCount;
 
+  /**
+   * @param initialIntervalMs the pause after each of the first pages of the first pass, unless the
+   *     leader is idle
+   */
   public IndexScanner(
       LeaderContext context,
       Table table,
       Parser<T> parser,
+      long initialIntervalMs,
       Consumer<BufferedStore.Entry<T>> visitor) {
     this.context = context;
     this.table = table;
     this.parser = parser;
+    this.initialIntervalMs = initialIntervalMs;
     this.visitor = visitor;
     context.scheduleAfter(0, this::scanPage);
   }
@@ -78,8 +84,9 @@ public final class IndexScanner<T extends MessageLite> {
       firstPassReadCount += context.state().getBaseReadCount() - readCountBefore;
     }
     if (nextKey != null) {
-      boolean paced = firstPassComplete || ++pageCount > UNPACED_PAGE_COUNT;
-      context.scheduleAfter(paced ? PAGE_INTERVAL_MS : 0, this::scanPage);
+      boolean initial = !firstPassComplete && ++pageCount <= INITIAL_PAGE_COUNT;
+      long initialDelayMs = context.batcher().hasProposed() ? initialIntervalMs : 0;
+      context.scheduleAfter(initial ? initialDelayMs : PAGE_INTERVAL_MS, this::scanPage);
       return;
     }
     firstPassComplete = true;

@@ -34,6 +34,9 @@ public final class Reconciler {
   /** Lanes that one call looks at, before other work gets a turn. */
   private static final int LANE_BUDGET = 512;
 
+  /** Serves the requests that have waited for the election before a backlog of obligations. */
+  private static final long TAKEOVER_PAGE_INTERVAL_MS = 50;
+
   private final LeaderContext context;
   private final PartitionState state;
   private final LaneTable lanes;
@@ -51,7 +54,11 @@ public final class Reconciler {
     deadlines = new DeadlineQueue(context);
     scanner =
         new IndexScanner<>(
-            context, Table.OPEN_OBLIGATIONS, OpenObligation.parser(), this::rescanObligation);
+            context,
+            Table.OPEN_OBLIGATIONS,
+            OpenObligation.parser(),
+            TAKEOVER_PAGE_INTERVAL_MS,
+            this::rescanObligation);
   }
 
   public IndexScanner<?> getScanner() {
