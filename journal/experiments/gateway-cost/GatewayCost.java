@@ -47,7 +47,7 @@ public class GatewayCost implements Clock {
             CallKind.CALL_KIND_SEND, ProviderConfiguration.parse(yaml.formatted(port), registry).getFirst(),
             new ObligationId("stream", 0),
             ObligationRecorded.newBuilder().setIdempotencyKey("0".repeat(32)).setRequest(request).build(),
-            0, "", "", OptionalLong.empty(), Long.MAX_VALUE);
+            0, "", "", OptionalLong.empty(), Long.MAX_VALUE, () -> true);
     Context context = Vertx.vertx().getOrCreateContext();
     gateway = new HttpProviderGateway(context, registry, this);
     for (int round = 0; round < 6; round++) {

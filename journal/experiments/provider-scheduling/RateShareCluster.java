@@ -47,7 +47,9 @@ final class RateShareCluster {
     }
 
     @Override
-    public void start() {}
+    public boolean tryStart() {
+      return true;
+    }
 
     @Override
     public void cancel() {

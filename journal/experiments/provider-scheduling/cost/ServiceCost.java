@@ -46,7 +46,7 @@ final class ServiceCost {
               thread -> {
                 for (int index = 0; index < COUNT; index++) {
                   Permit permit = source.tryAcquire(createRequest("open", "s"));
-                  permit.start();
+                  permit.tryStart();
                   permit.complete(applied);
                 }
               });

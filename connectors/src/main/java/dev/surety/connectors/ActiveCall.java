@@ -111,14 +111,16 @@ final class ActiveCall implements ConnectionPool.Waiter {
       boolean bodyless = source.getBody().isEmpty() && source.getMethod().equals("GET");
       Buffer body = bodyless ? null : Buffer.buffer(source.getBody());
 
-      long nowNs = clock.getMonotonicNs();
+      long waitedMs = (clock.getMonotonicNs() - startNs) / 1_000_000;
       if (!acquired.isOpen()) {
         failCall("the connection closed");
-      } else if (nowNs >= call.leaseEndNs()) {
-        failCall("the send lease ended");
-      } else if ((nowNs - startNs) / 1_000_000 > call.provider().getCallTimeoutMs() / 2) {
+      } else if (waitedMs > call.provider().getCallTimeoutMs() / 2) {
         // A request without time for its response would only create a doubt.
         failCall("no connection was available within half of call_timeout");
+      } else if (!call.tryStartPermit().getAsBoolean()) {
+        failCall("the rate-limit permit was revoked");
+      } else if (clock.getMonotonicNs() >= call.leaseEndNs()) {
+        failCall("the send lease ended");
       } else {
         writeStarted = true;
         requestWritten = body == null ? request.end() : request.end(body);

@@ -17,6 +17,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 
 /** A gateway on its own event loop, and a scripted provider. The fields describe the next call. */
 final class GatewayFixture implements Clock, AutoCloseable {
@@ -35,6 +36,7 @@ final class GatewayFixture implements Clock, AutoCloseable {
   String pageCursor = "";
   OptionalLong notAfterMs = OptionalLong.empty();
   long leaseNs = TimeUnit.MINUTES.toNanos(1);
+  BooleanSupplier tryStartPermit = () -> true;
   Runnable afterStart = () -> {};
   ProviderDefinition provider;
   volatile long clockOffsetNs;
@@ -76,7 +78,8 @@ final class GatewayFixture implements Clock, AutoCloseable {
             handle,
             pageCursor,
             notAfterMs,
-            getMonotonicNs() + leaseNs);
+            getMonotonicNs() + leaseNs,
+            tryStartPermit);
     var result = new CompletableFuture<Evidence>();
     context.runOnContext(
         ignored -> {

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -133,12 +134,23 @@ class HttpProviderGatewayTest {
   }
 
   @Test
-  void reportsARefusedConnectionAsNotSent() throws IOException {
+  void writesNothingWithAVoidPermit() {
+    fixture.tryStartPermit = () -> false;
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 200, "{}"))).isEqualTo("NOT_SENT");
+    assertThat(fixture.server.requests).isEmpty();
+  }
+
+  @Test
+  void reportsARefusedConnectionAsNotSentAndStartsNoPermit() throws IOException {
+    var permitStarted = new AtomicBoolean();
+    fixture.tryStartPermit = () -> !permitStarted.getAndSet(true);
     try (var boundSocket = new Socket()) {
       boundSocket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
       fixture.configure(HTTP + "url: 'http://127.0.0.1:" + boundSocket.getLocalPort() + "'");
 
       assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("NOT_SENT");
+      assertThat(permitStarted).isFalse();
     }
   }
 

@@ -281,7 +281,9 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
         ? null
         : new Permit() {
           @Override
-          public void start() {}
+          public boolean tryStart() {
+            return true;
+          }
 
           @Override
           public void cancel() {

@@ -18,7 +18,9 @@ final class PausablePermits implements PermitSource {
   private static final Permit PERMIT =
       new Permit() {
         @Override
-        public void start() {}
+        public boolean tryStart() {
+          return true;
+        }
 
         @Override
         public void cancel() {}

@@ -4,12 +4,15 @@ import dev.surety.protocol.Evidence;
 
 /** The right to make one call. Its holder ends it with exactly one of cancel and complete. */
 public interface Permit {
-  /** The call starts now. A log commit may have passed since the grant. */
-  void start();
+  /**
+   * Counts the call against its limits, just before its request is written. Returns false if the
+   * permit has become void since its grant; the call then ends as NOT_SENT.
+   */
+  boolean tryStart();
 
   /** No call was or will be made. */
   void cancel();
 
-  /** The started call ended with {@code evidence}. */
+  /** The call ended with {@code evidence}, whether or not it had started. */
   void complete(Evidence evidence);
 }

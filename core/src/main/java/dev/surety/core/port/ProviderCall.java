@@ -5,6 +5,7 @@ import dev.surety.protocol.ObligationId;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ProviderDefinition;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 
 /**
  * One request to a provider.
@@ -15,6 +16,8 @@ import java.util.OptionalLong;
  * @param pageCursor for a lookup or prepare, the cursor that the previous call returned, or empty
  * @param notAfterMs for a send, the attempt's not-after time if the contract has request_lifetime
  * @param leaseEndNs no byte may be written once {@link Clock#getMonotonicNs} has reached this
+ * @param tryStartPermit {@link Permit#tryStart}: called at most once, on an open connection and
+ *     before the lease check
  */
 public record ProviderCall(
     CallKind kind,
@@ -25,4 +28,5 @@ public record ProviderCall(
     String handle,
     String pageCursor,
     OptionalLong notAfterMs,
-    long leaseEndNs) {}
+    long leaseEndNs,
+    BooleanSupplier tryStartPermit) {}

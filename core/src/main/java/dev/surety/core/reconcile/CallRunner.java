@@ -185,10 +185,10 @@ final class CallRunner {
             attempt != null && attempt.hasNotAfterMs()
                 ? OptionalLong.of(attempt.getNotAfterMs())
                 : OptionalLong.empty(),
-            leaseStartNs + MILLISECONDS.toNanos(leaseMs));
+            leaseStartNs + MILLISECONDS.toNanos(leaseMs),
+            call.permit()::tryStart);
     call.lane().pendingCount++;
     call.lane().group.inFlightCount++;
-    call.permit().start();
     context.ports().providers().startCall(request, reply -> handleReply(call, reply));
   }
 

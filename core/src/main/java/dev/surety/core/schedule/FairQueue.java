@@ -16,6 +16,14 @@ import org.jspecify.annotations.Nullable;
  * within a stream, the earliest deadline first.
  */
 final class FairQueue {
+  enum Mode {
+    NORMAL,
+    /** Other classes are served only if no doubt waits. */
+    DOUBTS_FIRST,
+    /** Each quantum is 1. */
+    ALTERNATING
+  }
+
   private enum TrafficClass {
     DOUBT(6),
     /** Waiters that already hold the tokens of their inner scopes. */
@@ -108,16 +116,15 @@ final class FairQueue {
     }
   }
 
-  /**
-   * Removes the next waiter.
-   *
-   * @param probing makes each quantum 1, so that probes are not all spent on the same doubts
-   */
-  @Nullable Waiter poll(long nowNs, boolean probing) {
+  /** Removes the next waiter. */
+  @Nullable Waiter poll(long nowNs, Mode mode) {
+    if (mode == Mode.DOUBTS_FIRST) {
+      servedCounts[0] = 0; // DOUBT is the first class.
+    }
     while (size > 0) {
       for (int index = 0; index < CLASSES.length; index++) {
         Waiter waiter =
-            servedCounts[index] < (probing ? 1 : CLASSES[index].quantum)
+            servedCounts[index] < (mode == Mode.NORMAL ? CLASSES[index].quantum : 1)
                 ? findFirst(CLASSES[index], nowNs)
                 : null;
         if (waiter != null) {

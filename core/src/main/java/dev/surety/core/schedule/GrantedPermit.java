@@ -1,108 +1,179 @@
 package dev.surety.core.schedule;
 
 import dev.surety.core.port.Permit;
+import dev.surety.core.port.PermitRequest;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.ScopeFault;
+import java.util.EnumSet;
+import java.util.Set;
 
 /** Holds a token of each scope from its innermost one up to the provider. */
 final class GrantedPermit implements Permit {
   private enum State {
     GRANTED,
     STARTED,
+    /** Refused by {@link #tryStart}, which has released its tokens. */
+    VOID,
     ENDED
   }
 
   /** Bounds the damage of a wrong header. A provider that means it will say so again. */
   private static final long MAX_RETRY_AFTER_MS = 3_600_000;
 
+  private static final Set<EvidenceKind> FAILURE_KINDS =
+      EnumSet.of(
+          EvidenceKind.EVIDENCE_KIND_UNKNOWN,
+          EvidenceKind.EVIDENCE_KIND_NOT_SENT,
+          EvidenceKind.EVIDENCE_KIND_NOT_APPLIED);
+  private static final Set<EvidenceKind> REFUSAL_KINDS =
+      EnumSet.of(EvidenceKind.EVIDENCE_KIND_THROTTLED, EvidenceKind.EVIDENCE_KIND_MISCONFIGURED);
+
   private final PermitScheduler scheduler;
   private final Scope innermostScope;
   private final String account;
   private final String target;
+
+  /** Whether the call is not for an existing doubt or a poll, and so can create a doubt. */
+  private final boolean firstSend;
+
+  private final int tokenGeneration;
   private State state = State.GRANTED;
+
+  /** The time of the grant, until the call starts. */
   private long startNs;
 
-  /** Whether the stall detector counts this call. It ignores targets that are known to fail. */
+  /** Whether the call can stall its whole account: not if its target is known to fail. */
   private boolean monitored;
 
-  GrantedPermit(PermitScheduler scheduler, Scope innermostScope, String account, String target) {
+  GrantedPermit(
+      PermitScheduler scheduler, Scope innermostScope, PermitRequest request, long nowNs) {
     this.scheduler = scheduler;
     this.innermostScope = innermostScope;
-    this.account = account;
-    this.target = target;
+    account = request.account();
+    target = request.target();
+    firstSend = request.purpose() == PermitRequest.Purpose.SEND;
+    tokenGeneration = sumTokenGenerations();
+    startNs = nowNs;
   }
 
   @Override
-  public void start() {
+  public boolean tryStart() {
+    long nowNs = scheduler.getNowNs();
+    if (isVoid(nowNs)) {
+      cancel();
+      state = State.VOID;
+      return false;
+    }
     changeState(State.GRANTED, State.STARTED);
-    startNs = scheduler.getNowNs();
+    startNs = nowNs;
     for (Scope scope = innermostScope; scope != null; scope = scope.parent) {
-      scope.recordStart(startNs);
+      scope.recordStart(nowNs);
+      if (firstSend) {
+        scope.health.recordFirstSend(nowNs);
+      }
     }
     monitored = !innermostScope.id.hasTarget() || innermostScope.health.isHealthy();
-    if (monitored) {
-      getAccountOrProvider(startNs).stallDetector.recordStart(target, startNs);
+    if (getAccountOrProvider(nowNs).stallDetector.recordStart(target, monitored, nowNs)) {
+      getOrCreateTargetScope(nowNs); // Only a target with a scope can be suspended.
     }
     scheduler.recordChanges(innermostScope);
+    return true;
   }
 
   @Override
   public void cancel() {
-    changeState(State.GRANTED, State.ENDED);
-    for (Scope scope = innermostScope; scope != null; scope = scope.parent) {
-      scope.releaseToken();
-    }
+    releaseTokens();
     scheduler.handlePermitEnd(innermostScope, scheduler.getNowNs());
   }
 
   @Override
   public void complete(Evidence evidence) {
-    changeState(State.STARTED, State.ENDED);
-    long nowNs = scheduler.getNowNs();
-    for (Scope scope = innermostScope; scope != null; scope = scope.parent) {
-      scope.recordEnd(nowNs);
+    if (state == State.VOID) {
+      state = State.ENDED;
+      return;
     }
-    switch (evidence.getKind()) {
-      case EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_NOT_SENT, EVIDENCE_KIND_NOT_APPLIED ->
-          recordFailure(nowNs);
-      case EVIDENCE_KIND_THROTTLED, EVIDENCE_KIND_MISCONFIGURED -> {
-        recordReply(false, nowNs);
-        recordRefusal(evidence, nowNs);
-      }
-      default -> recordReply(true, nowNs);
+    long nowNs = scheduler.getNowNs();
+    EvidenceKind kind = evidence.getKind();
+    boolean failed = FAILURE_KINDS.contains(kind);
+    boolean refused = REFUSAL_KINDS.contains(kind);
+    if (state == State.GRANTED) {
+      releaseTokens(); // No request was written, so the evidence is no reply from the provider.
+    } else {
+      endCall(failed, refused, nowNs);
+    }
+    if (failed) {
+      recordFailure(firstSend && kind == EvidenceKind.EVIDENCE_KIND_UNKNOWN, nowNs);
+    } else if (refused) {
+      recordRefusal(evidence, nowNs);
     }
     // The target may have a scope now that it did not have at the grant.
     scheduler.handlePermitEnd(innermostScope.root.resolveScope(account, target, nowNs), nowNs);
   }
 
+  /**
+   * After a pause or a lost session, the issuer has given these tokens to others. A scope's last
+   * unstarted permit stays valid, so that a node whose lease keeps ending still makes progress.
+   */
+  private boolean isVoid(long nowNs) {
+    for (Scope scope = innermostScope; scope != null; scope = scope.parent) {
+      if (scope.needsTokens() && scope.getUnstartedCount() > 1) {
+        return !scheduler.hasLease(nowNs) || tokenGeneration != sumTokenGenerations();
+      }
+    }
+    return false;
+  }
+
+  private int sumTokenGenerations() {
+    int sum = 0;
+    for (Scope scope = innermostScope; scope != null; scope = scope.parent) {
+      sum += scope.tokenGeneration;
+    }
+    return sum;
+  }
+
+  private void releaseTokens() {
+    changeState(State.GRANTED, State.ENDED);
+    for (Scope scope = innermostScope; scope != null; scope = scope.parent) {
+      scope.releaseToken();
+    }
+  }
+
+  private void endCall(boolean failed, boolean refused, long nowNs) {
+    changeState(State.STARTED, State.ENDED);
+    for (Scope scope = innermostScope; scope != null; scope = scope.parent) {
+      scope.recordEnd(nowNs);
+    }
+    if (failed) {
+      getAccountOrProvider(nowNs).stallDetector.recordFailure(target, monitored, startNs);
+    } else {
+      recordReply(!refused, nowNs);
+    }
+  }
+
   private void recordReply(boolean authorized, long nowNs) {
-    getAccountOrProvider(nowNs).stallDetector.recordReply(nowNs - startNs);
+    getAccountOrProvider(nowNs).stallDetector.recordReply(target, nowNs - startNs);
     Scope first = innermostScope.root.resolveScope(account, target, nowNs);
     for (Scope scope = first; scope != null; scope = scope.parent) {
       scope.health.recordReply(startNs, authorized, nowNs);
     }
   }
 
-  private void recordFailure(long nowNs) {
-    if (monitored) {
-      getAccountOrProvider(nowNs).stallDetector.recordFailure(startNs);
-    }
+  private void recordFailure(boolean newDoubt, long nowNs) {
     Scope accountScope = innermostScope.root.getOrCreateChild(account, nowNs);
     if (innermostScope.root.health.hasFault() || accountScope.health.hasFault()) {
       return; // A failed probe says nothing about its target.
     }
-    Scope targetScope = accountScope.getOrCreateChild(target, nowNs);
-    targetScope.recordUse(nowNs);
-    if (recordFailure(targetScope, nowNs)
-        && (account.isEmpty() || recordFailure(accountScope, nowNs))) {
-      recordFailure(innermostScope.root, nowNs);
+    // Different obligations say more about a target than the retries of one do.
+    if (recordScopeFailure(getOrCreateTargetScope(nowNs), newDoubt ? 2 : 1, nowNs)
+        && (account.isEmpty() || recordScopeFailure(accountScope, 1, nowNs))) {
+      recordScopeFailure(innermostScope.root, 1, nowNs);
     }
   }
 
   /** Returns whether the failure also counts for the enclosing scope. */
-  private boolean recordFailure(Scope scope, long nowNs) {
-    boolean propagates = scope.health.recordFailure(startNs, nowNs);
+  private boolean recordScopeFailure(Scope scope, int weight, long nowNs) {
+    boolean propagates = scope.health.recordFailure(startNs, weight, nowNs);
     if (scope.health.hasFault()) {
       scope.dropTokens();
     }
@@ -110,10 +181,9 @@ final class GrantedPermit implements Permit {
   }
 
   private void recordRefusal(Evidence evidence, long nowNs) {
-    Scope accountScope = innermostScope.root.getOrCreateChild(account, nowNs);
     Scope scope =
         switch (evidence.getScope()) {
-          case REFUSAL_SCOPE_TARGET -> accountScope.getOrCreateChild(target, nowNs);
+          case REFUSAL_SCOPE_TARGET -> getOrCreateTargetScope(nowNs);
           case REFUSAL_SCOPE_PROVIDER -> innermostScope.root;
           default -> getAccountOrProvider(nowNs);
         };
@@ -124,6 +194,13 @@ final class GrantedPermit implements Permit {
       scope.health.setFault(ScopeFault.SCOPE_FAULT_MISCONFIGURED, nowNs);
     }
     scope.dropTokens();
+  }
+
+  private Scope getOrCreateTargetScope(long nowNs) {
+    Scope scope =
+        innermostScope.root.getOrCreateChild(account, nowNs).getOrCreateChild(target, nowNs);
+    scope.recordUse(nowNs);
+    return scope;
   }
 
   /** The account of an obligation that names none is the whole provider. */

@@ -71,11 +71,15 @@ final class PermitScheduler {
 
   /** Tokens are usable until {@code endNs}. */
   void setLeaseEndNs(long endNs, long nowNs) {
-    boolean resumes = nowNs >= leaseEndNs && nowNs < endNs;
+    boolean resumes = !hasLease(nowNs) && nowNs < endNs;
     leaseEndNs = endNs;
     if (resumes) {
       providers.values().forEach(root -> root.visitTree(scope -> dispatchWaiters(scope, nowNs)));
     }
+  }
+
+  boolean hasLease(long nowNs) {
+    return nowNs < leaseEndNs;
   }
 
   @Nullable Permit tryAcquire(PermitRequest request) {
@@ -89,7 +93,7 @@ final class PermitScheduler {
       return null;
     }
     takeTokens(innermost, null, nowNs);
-    return new GrantedPermit(this, innermost, request.account(), request.target());
+    return new GrantedPermit(this, innermost, request, nowNs);
   }
 
   /** May call {@code onGrant} before it returns. */
@@ -196,13 +200,13 @@ final class PermitScheduler {
   /** Moves the next waiter of {@code scope} inwards or outwards. Returns false if none can move. */
   private boolean moveWaiter(Scope scope, long nowNs) {
     FairQueue queue = Objects.requireNonNull(scope.queue);
-    int availableCount = scope.getAvailableCount(nowNs, nowNs < leaseEndNs);
+    int availableCount = scope.getAvailableCount(nowNs, hasLease(nowNs));
     if (availableCount == 0) {
       return false;
     }
     Waiter waiter =
         availableCount > scope.awaitedCount
-            ? queue.poll(nowNs, scope.health.hasFault())
+            ? queue.poll(nowNs, scope.health.getQueueMode(nowNs))
             : queue.pollAdmitted(nowNs);
     if (waiter == null) {
       return false;
@@ -252,8 +256,7 @@ final class PermitScheduler {
     }
     waiter.queueScope = null;
     scope.totalWaiterCount--;
-    waiter.onGrant.accept(
-        new GrantedPermit(this, innermost, waiter.request.account(), waiter.request.target()));
+    waiter.onGrant.accept(new GrantedPermit(this, innermost, waiter.request, nowNs));
   }
 
   /** Returns the outermost scope inside {@code outer} that a new arrival cannot pass, or null. */
@@ -268,7 +271,7 @@ final class PermitScheduler {
   }
 
   private boolean canBypassQueue(Scope scope, long nowNs) {
-    return scope.getAvailableCount(nowNs, nowNs < leaseEndNs) > scope.awaitedCount
+    return scope.getAvailableCount(nowNs, hasLease(nowNs)) > scope.awaitedCount
         && scope.getWaiterCount() == 0;
   }
 
@@ -285,7 +288,7 @@ final class PermitScheduler {
     for (Scope scope = waiter.innermostScope;
         scope != null && !scope.equals(outer);
         scope = scope.parent) {
-      if (scope.isSuspended(nowNs) || (scope.needsTokens() && nowNs >= leaseEndNs)) {
+      if (scope.isSuspended(nowNs) || (scope.needsTokens() && !hasLease(nowNs))) {
         return true;
       }
       generation += scope.tokenGeneration;

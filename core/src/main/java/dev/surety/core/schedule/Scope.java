@@ -126,7 +126,7 @@ final class Scope extends TimerQueue.Element {
 
   /** Returns whether an operator's pause, a Retry-After or a stall forbids every call. */
   boolean isSuspended(long nowNs) {
-    return limit.paused() || nowNs < health.getRetryNs() || stallDetector.isStalled(nowNs);
+    return limit.paused() || nowNs < health.getRetryNs() || isStalled(nowNs);
   }
 
   boolean isUnrestricted(long nowNs) {
@@ -135,6 +135,10 @@ final class Scope extends TimerQueue.Element {
 
   int getWaiterCount() {
     return queue == null ? 0 : queue.size();
+  }
+
+  int getUnstartedCount() {
+    return unstartedCount;
   }
 
   int getPermitCount() {
@@ -272,6 +276,7 @@ final class Scope extends TimerQueue.Element {
         && !dirty
         && !awaited
         && !prefetching
+        && !isStalled(nowNs)
         && getWaiterCount() + getPermitCount() + getTokenCount() + requestedCount == 0
         && nowNs >= health.getRetryNs()
         && nowNs - lastUseNs >= (health.isHealthy() ? Timing.SECOND_NS : HEALTH_RETENTION_NS);
@@ -282,7 +287,7 @@ final class Scope extends TimerQueue.Element {
     if (limit.paused()) {
       return WaitReason.WAIT_REASON_PAUSED;
     }
-    if (stallDetector.isStalled(nowNs)) {
+    if (isStalled(nowNs)) {
       return WaitReason.WAIT_REASON_CIRCUIT_OPEN;
     }
     return switch (health.getFault()) {
@@ -300,6 +305,14 @@ final class Scope extends TimerQueue.Element {
     return limit.hasRate() && getHeadroom() > 0 && getPermitCount() < limit.concurrency()
         ? WaitReason.WAIT_REASON_RATE_LIMIT
         : WaitReason.WAIT_REASON_CONCURRENCY_LIMIT;
+  }
+
+  private boolean isStalled(long nowNs) {
+    if (parent == null || !id.hasTarget()) {
+      return stallDetector.isStalled(nowNs);
+    }
+    Scope owner = id.getAccount().isEmpty() ? root : parent;
+    return owner.stallDetector.isTargetStalled(id.getTarget(), nowNs);
   }
 
   private int getTokenCount() {

@@ -12,12 +12,20 @@ final class ScopeHealth {
   /** So an outer breaker opens only if at least four of its inner scopes fail. */
   private static final int PROPAGATED_FAILURE_COUNT = 2;
 
+  /**
+   * Bound the time between the probes that are first sends, which is three times the fault's age.
+   */
+  private static final long MIN_SEND_PROBE_INTERVAL_NS = 2 * Timing.SECOND_NS;
+
+  private static final long MAX_SEND_PROBE_INTERVAL_NS = 60 * Timing.SECOND_NS;
+
   private ScopeFault fault = ScopeFault.SCOPE_FAULT_NONE;
   private long faultStartNs;
   private boolean faultUnreported;
   private boolean throttled;
   private long unreportedThrottledStartNs = Timing.DISTANT_PAST;
   private long retryNs = Timing.DISTANT_PAST;
+  private long lastFirstSendNs = Timing.DISTANT_PAST;
   private long failureCount;
   private long consecutiveFailureCount;
 
@@ -57,6 +65,25 @@ final class ScopeHealth {
   }
 
   /**
+   * An open breaker probes with doubts, because a first send that fails is one more. A rare first
+   * send keeps doubts that always fail from holding the breaker open.
+   */
+  FairQueue.Mode getQueueMode(long nowNs) {
+    if (fault != ScopeFault.SCOPE_FAULT_CIRCUIT_OPEN) {
+      return hasFault() ? FairQueue.Mode.ALTERNATING : FairQueue.Mode.NORMAL;
+    }
+    long sendNs = Math.max(faultStartNs, lastFirstSendNs);
+    long intervalNs =
+        Math.clamp(
+            3 * (sendNs - faultStartNs), MIN_SEND_PROBE_INTERVAL_NS, MAX_SEND_PROBE_INTERVAL_NS);
+    return nowNs < sendNs + intervalNs ? FairQueue.Mode.DOUBTS_FIRST : FairQueue.Mode.ALTERNATING;
+  }
+
+  void recordFirstSend(long nowNs) {
+    lastFirstSendNs = nowNs;
+  }
+
+  /**
    * Records any definite reply.
    *
    * @param authorized whether the reply also shows that the route and the credentials work
@@ -71,11 +98,12 @@ final class ScopeHealth {
   }
 
   /** Returns whether the failure also counts for the enclosing scope. */
-  boolean recordFailure(long startNs, long nowNs) {
-    if (startNs >= lastSuccessStartNs
-        && ++consecutiveFailureCount >= TRIP_FAILURE_COUNT
-        && !hasFault()) {
-      setFault(ScopeFault.SCOPE_FAULT_CIRCUIT_OPEN, nowNs);
+  boolean recordFailure(long startNs, int weight, long nowNs) {
+    if (startNs >= lastSuccessStartNs) {
+      consecutiveFailureCount += weight;
+      if (consecutiveFailureCount >= TRIP_FAILURE_COUNT && !hasFault()) {
+        setFault(ScopeFault.SCOPE_FAULT_CIRCUIT_OPEN, nowNs);
+      }
     }
     return ++failureCount <= PROPAGATED_FAILURE_COUNT;
   }

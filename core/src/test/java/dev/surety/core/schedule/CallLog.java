@@ -26,6 +26,15 @@ record CallLog(List<Call> calls) {
     return filterCalls(call -> call.kind() == kind).countCalls();
   }
 
+  /** Returns how many streams had a call with an unknown result. */
+  long countStreamsInDoubt() {
+    return calls.stream()
+        .filter(call -> call.kind() == EvidenceKind.EVIDENCE_KIND_UNKNOWN)
+        .map(call -> call.request().stream())
+        .distinct()
+        .count();
+  }
+
   /** Returns the most calls in any half-open window of {@code windowSeconds}. */
   int getPeakCount(double windowSeconds) {
     int peakCount = 0;

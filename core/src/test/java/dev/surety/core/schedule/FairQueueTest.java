@@ -39,7 +39,7 @@ class FairQueueTest {
     Waiter other = addWaiter("b", Purpose.SEND, NO_DEADLINE, 0);
 
     assertThat(pollWaiters(4)).containsExactly(soon, other, late, never);
-    assertThat(queue.poll(0, false)).isNull();
+    assertThat(queue.poll(0, FairQueue.Mode.NORMAL)).isNull();
   }
 
   @Test
@@ -76,6 +76,6 @@ class FairQueueTest {
   }
 
   private List<Waiter> pollWaiters(int count) {
-    return Stream.generate(() -> queue.poll(0, false)).limit(count).toList();
+    return Stream.generate(() -> queue.poll(0, FairQueue.Mode.NORMAL)).limit(count).toList();
   }
 }

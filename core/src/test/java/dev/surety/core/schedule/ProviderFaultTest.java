@@ -1,17 +1,21 @@
 package dev.surety.core.schedule;
 
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_APPLIED;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_INVALID;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_MISCONFIGURED;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_THROTTLED;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.core.port.PermitRequest;
+import dev.surety.core.port.PermitRequest.Purpose;
 import dev.surety.core.schedule.ProviderStatus.BreakerState;
 import dev.surety.core.schedule.SimulatedLanes.Lane;
 import dev.surety.core.schedule.SimulatedLanes.Reply;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.RefusalScope;
 import dev.surety.protocol.WaitReason;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,10 +50,66 @@ class ProviderFaultTest extends SchedulingFixture {
     assertThat(lanes.log.getPeakCount(1)).isLessThanOrEqualTo(200);
   }
 
-  @Test
-  void providerThatHangsGetsFewCallsBeforeTheFirstTimeout() {
+  @ParameterizedTest
+  @CsvSource({"1, 30, 30", "1, 3600, 200", "20000, 30, 30"})
+  void outagePutsFewObligationsInDoubt(int targetCount, int seconds, long maxCount) {
     startCluster(3, createProvider(200));
-    lanes.addBacklog(20_000, 3);
+    lanes.maxBackoffSeconds = 5;
+    lanes.addBacklog(5_000, 3).forEach(lane -> lane.target = "t" + random.nextInt(targetCount));
+    time.runFor(2);
+    lanes.provider = request -> SERVER_ERROR;
+
+    assertThat(runFor(seconds).countStreamsInDoubt()).isLessThanOrEqualTo(maxCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20_000})
+  void doubtsThatAlwaysFailDoNotKeepTheBreakerOpen(int targetCount) {
+    startCluster(3, createProvider(200));
+    lanes.provider = request -> SERVER_ERROR;
+    lanes.addBacklog(2_000, 3).forEach(lane -> lane.target = "t" + random.nextInt(targetCount));
+    time.runFor(30);
+    lanes.provider = request -> request.purpose() == Purpose.DOUBT ? SERVER_ERROR : APPLIED;
+
+    assertThat(runFor(90).countCalls(EVIDENCE_KIND_APPLIED)).isGreaterThan(1_900);
+  }
+
+  @Test
+  void obligationThatIsInvalidWithoutARequestDoesNotCloseTheBreaker() {
+    startCluster(1, createProvider(200));
+    lanes.provider = request -> SERVER_ERROR;
+    lanes.addBacklog(10, 1);
+    time.runFor(1);
+    var request = new PermitRequest("p", "", "s", "t", Purpose.SEND, Long.MAX_VALUE, 0, 1);
+    List<BreakerState> states = new ArrayList<>();
+    cluster
+        .getNode(0)
+        .getPermits()
+        .enqueue(
+            request,
+            permit -> {
+              permit.complete(Evidence.newBuilder().setKind(EVIDENCE_KIND_INVALID).build());
+              states.add(getStatus(0).breakerState());
+            });
+    time.runFor(10);
+
+    assertThat(states).containsExactly(BreakerState.OPEN);
+  }
+
+  @Test
+  void providerThatHasNeverAnsweredGetsCallsForOneSecond() {
+    startCluster(3, createProvider(200));
+    lanes.provider = request -> new Reply(EVIDENCE_KIND_UNKNOWN, 10);
+    lanes.addBacklog(5_000, 3);
+
+    assertThat(runFor(10).countCalls()).isLessThan(250);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20_000})
+  void providerThatHangsGetsFewCallsBeforeTheFirstTimeout(int targetCount) {
+    startCluster(3, createProvider(200));
+    lanes.addBacklog(20_000, 3).forEach(lane -> lane.target = "t" + random.nextInt(targetCount));
     time.runFor(2);
     lanes.provider = request -> new Reply(EVIDENCE_KIND_UNKNOWN, 10);
 

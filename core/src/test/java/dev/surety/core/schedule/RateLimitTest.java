@@ -51,6 +51,21 @@ class RateLimitTest extends SchedulingFixture {
     assertThat(lanes.log.selectPeriod(6, 9).countCalls()).isGreaterThan(3 * 160);
   }
 
+  @Test
+  void nodesThatWakeWithGrantedPermitsAddOneCallEach() {
+    startCluster(3, createProvider(200));
+    lanes.addBacklog(5000, 3);
+    time.runFor(2);
+    lanes.commitSeconds = nodeIndex -> nodeIndex == 0 ? 0.002 : 1;
+    time.runFor(0.8);
+    List.of(1, 2).forEach(index -> cluster.getNode(index).setPaused(true));
+    time.runFor(3);
+    List.of(1, 2).forEach(index -> cluster.getNode(index).setPaused(false));
+    time.runFor(3);
+
+    assertThat(lanes.log.getPeakCount(1)).isLessThanOrEqualTo(202);
+  }
+
   @ParameterizedTest
   @CsvSource({"3,200,100", "12,200,50", "3,20000,12000"})
   void permitsAreOnHandBelowTheLimit(int nodeCount, int rate, int load) {

@@ -72,7 +72,11 @@ final class SimulatedLanes {
     }
 
     private void startCall(PermitRequest request, Permit permit) {
-      permit.start();
+      if (!permit.tryStart()) {
+        permit.complete(Evidence.newBuilder().setKind(EvidenceKind.EVIDENCE_KIND_NOT_SENT).build());
+        process.schedule(0.025, this::acquirePermit);
+        return;
+      }
       Reply reply = provider.apply(request);
       double start = time.getSeconds();
       EvidenceKind kind = reply.evidence().getKind();

@@ -140,8 +140,8 @@ public final class PermitService implements AutoCloseable {
     }
 
     @Override
-    public void start() {
-      runLocked(permit::start);
+    public boolean tryStart() {
+      return callLocked(permit::tryStart);
     }
 
     @Override

@@ -157,7 +157,7 @@ class PermitServiceTest {
   }
 
   private void makeCall(Permit permit) {
-    permit.start();
+    permit.tryStart();
     permit.complete(APPLIED);
     finishedCalls.release();
   }

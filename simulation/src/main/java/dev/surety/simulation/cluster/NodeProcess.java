@@ -190,7 +190,6 @@ final class NodeProcess implements Clock {
 
   /** Checks the send lease and then writes the request, with a possible pause in between. */
   private void startCall(ProviderCall call, Consumer<Evidence> onEvidence) {
-    cluster.checker.checkRate(call, timeline.getNowNs());
     Runnable write =
         () -> {
           cluster.checker.checkRequest(call);
@@ -205,7 +204,11 @@ final class NodeProcess implements Clock {
     post(
         timeline.drawLatencyNs(),
         () -> {
-          if (getMonotonicNs() >= call.leaseEndNs() || cluster.drawFault(0.02)) {
+          boolean permitted = call.tryStartPermit().getAsBoolean();
+          if (permitted) {
+            cluster.checker.checkRate(call, timeline.getNowNs());
+          }
+          if (!permitted || getMonotonicNs() >= call.leaseEndNs() || cluster.drawFault(0.02)) {
             onEvidence.accept(
                 Evidence.newBuilder().setKind(EvidenceKind.EVIDENCE_KIND_NOT_SENT).build());
           } else if (cluster.drawMachineReplacement()) {
