@@ -31,7 +31,11 @@ import java.util.stream.Stream;
  * files.
  */
 public final class Checker {
-  private static final int READER_COUNT = 96;
+  private static final int MIN_READER_COUNT = 96;
+  private static final int MAX_READER_COUNT = 384;
+
+  /** Millions of streams are on other machines, where the round trips of a read limit a reader. */
+  private static final int STREAMS_PER_READER = 2000;
 
   /** The providers' side of a run. */
   public interface Providers {
@@ -91,13 +95,15 @@ public final class Checker {
 
   /** Returns false if a stream could not be read, which leaves the other checks without data. */
   private static boolean checkStreams(StreamCheck.Context context, List<String> streams) {
+    int readerCount =
+        Math.clamp(streams.size() / STREAMS_PER_READER, MIN_READER_COUNT, MAX_READER_COUNT);
     AtomicInteger nextIndex = new AtomicInteger();
-    try (ExecutorService executor = Executors.newFixedThreadPool(READER_COUNT)) {
+    try (ExecutorService executor = Executors.newFixedThreadPool(readerCount)) {
       return Stream.generate(
               () ->
                   CompletableFuture.supplyAsync(
                       () -> checkRemainingStreams(context, streams, nextIndex), executor))
-          .limit(READER_COUNT)
+          .limit(readerCount)
           .toList()
           .stream()
           .allMatch(CompletableFuture::join);

@@ -31,7 +31,7 @@ public final class ClusterClient {
 
   static {
     // The default of 5 idle connections a node is too few for the checker's readers.
-    System.setProperty("http.maxConnections", "128");
+    System.setProperty("http.maxConnections", "384");
   }
 
   private final List<URI> nodeUrls;
