@@ -1,5 +1,7 @@
 package dev.surety.core;
 
+import com.google.protobuf.ByteString;
+import dev.surety.core.follower.DeferredEntries;
 import dev.surety.core.leader.CommandBatcher;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.leader.WakeQueue;
@@ -17,6 +19,7 @@ import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.DeliveryResult;
+import dev.surety.protocol.FlushedChanges;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.Sender;
@@ -44,6 +47,7 @@ public final class Partition {
   private final Map<Long, Reconciler> pastReconcilers = new HashMap<>();
 
   private StateMachine machine;
+  private DeferredEntries deferred;
   private @Nullable PartitionLeader leader;
   private ClusterConfiguration offeredConfiguration = ClusterConfiguration.getDefaultInstance();
   private boolean configuring;
@@ -57,7 +61,8 @@ public final class Partition {
     this.index = index;
     this.ports = ports;
     this.settings = settings;
-    machine = new StateMachine(store);
+    machine = new StateMachine(store, ports.process().bootId());
+    deferred = createDeferredEntries(machine, settings);
     nextFlushNs = ports.clock().getMonotonicNs() + settings.flushInterval().toNanos();
   }
 
@@ -74,8 +79,31 @@ public final class Partition {
     return getState().getConfiguration();
   }
 
+  /** Returns the index of the last committed entry that was applied or deferred. */
+  public long getReceivedIndex() {
+    return deferred.getLastIndex();
+  }
+
+  /** Takes an encoded CommandBatch that was committed in another leader's term. */
+  public void deferBatch(long logIndex, ByteString batch) {
+    if (logIndex > getReceivedIndex()) {
+      stopLeading();
+      deferred.addEntry(logIndex, batch, ports.clock().getMonotonicNs());
+    }
+  }
+
+  /** Takes the changes of a leader, which a follower installs instead of deferred entries. */
+  public void offerChanges(FlushedChanges changes) {
+    deferred.addChanges(changes);
+  }
+
+  public void applyDeferredBatches() {
+    deferred.applyEntries();
+  }
+
   /** Applies a committed entry, unless the state already includes {@code logIndex}. */
   public void applyBatch(long logIndex, CommandBatch batch, @Nullable Object attachment) {
+    applyDeferredBatches();
     if (logIndex <= getAppliedIndex()) {
       return;
     }
@@ -95,12 +123,18 @@ public final class Partition {
   /** Continues from an installed snapshot, and discards the changes that were not flushed. */
   public void replaceStore(BaseStore store) {
     stopLeading();
-    machine = new StateMachine(store);
+    machine = new StateMachine(store, ports.process().bootId());
+    deferred = createDeferredEntries(machine, settings);
   }
 
-  /** Requires every entry of earlier terms to be applied. */
+  /** Requires every entry of earlier terms to be received. */
   public void startLeading(long term, LeaderLog log) {
     stopLeading();
+    applyDeferredBatches();
+    machine.flushChanges();
+    machine.setFlushListener(log::sendChanges);
+    // Brings the followers to the index at which this term's first changes start.
+    log.sendChanges(FlushedChanges.newBuilder().setAppliedIndex(getAppliedIndex()).build());
     var batcher = new CommandBatcher(log, ports.clock());
     var context =
         new LeaderContext(index, term, getState(), batcher, new WakeQueue(), ports, settings);
@@ -120,6 +154,7 @@ public final class Partition {
     PartitionLeader stopped = leader;
     leader = null;
     if (stopped != null) {
+      machine.setFlushListener(null);
       stopped.close();
       pastReconcilers.put(stopped.context.term(), stopped.reconciler);
     }
@@ -203,7 +238,7 @@ public final class Partition {
     }
     PartitionLeader current = leader;
     if (current == null) {
-      return nextFlushNs;
+      return Math.min(nextFlushNs, deferred.runPending(nowNs));
     }
     if (!configuring && machine.isNewer(offeredConfiguration)) {
       configuring = true;
@@ -219,6 +254,11 @@ public final class Partition {
       return nextFlushNs;
     }
     return Math.min(nextFlushNs, current.runPending());
+  }
+
+  private static DeferredEntries createDeferredEntries(
+      StateMachine machine, PartitionSettings settings) {
+    return new DeferredEntries(machine, settings.flushInterval().plusSeconds(1));
   }
 
   /** A leader does nothing before it knows the cluster id and every forced recovery. */

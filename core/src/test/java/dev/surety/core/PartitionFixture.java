@@ -25,6 +25,7 @@ import dev.surety.protocol.Event;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.FlushedChanges;
 import dev.surety.protocol.GetObligationRequest;
 import dev.surety.protocol.GetStatisticsRequest;
 import dev.surety.protocol.ObligationRequest;
@@ -61,6 +62,8 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
   record QueuedRequest(PermitRequest request, Consumer<Permit> onGrant) {}
 
   final List<ProviderCall> calls = new ArrayList<>();
+  final List<CommandBatch> entries = new ArrayList<>();
+  final List<FlushedChanges> sentChanges = new ArrayList<>();
   final List<Delivery> deliveries = new ArrayList<>();
   Function<ProviderCall, EvidenceKind> provider = call -> EvidenceKind.EVIDENCE_KIND_APPLIED;
 
@@ -266,7 +269,13 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
   @Override
   public void propose(CommandBatch batch, Object attachment) {
     entryCount++;
+    entries.add(batch);
     tasks.add(() -> partition.applyBatch(partition.getAppliedIndex() + 1, batch, attachment));
+  }
+
+  @Override
+  public void sendChanges(FlushedChanges changes) {
+    sentChanges.add(changes);
   }
 
   @Override

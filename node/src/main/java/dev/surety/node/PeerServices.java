@@ -6,6 +6,7 @@ public final class PeerServices {
   public static final int SUBMIT_METADATA_COMMAND = 18;
   public static final int EXCHANGE_GOSSIP = 19;
   public static final int PROBE_SENDER = 21;
+  public static final int INSTALL_CHANGES = 22;
   public static final int PERMITS = 32;
 
   private PeerServices() {}

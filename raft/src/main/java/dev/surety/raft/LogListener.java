@@ -27,10 +27,11 @@ public interface LogListener {
   void onLeaderStop();
 
   /**
-   * Writes durable files that include every entry delivered so far, and no later one, into the new
-   * flat {@code directory}. The log is truncated only behind a completed snapshot.
+   * Writes durable files into the new flat {@code directory}, and completes with the index up to
+   * which they include every entry. That is {@code deliveredIndex}, unless the listener has
+   * deferred entries. The log is truncated only behind a completed snapshot.
    */
-  CompletableFuture<Void> saveSnapshot(Path directory);
+  CompletableFuture<Long> saveSnapshot(Path directory, long deliveredIndex);
 
   /**
    * Makes the state include every entry up to {@code index}, from the files in {@code directory}.

@@ -61,11 +61,11 @@ final class RecordingListener implements LogListener {
   }
 
   @Override
-  public synchronized CompletableFuture<Void> saveSnapshot(Path directory) {
+  public synchronized CompletableFuture<Long> saveSnapshot(Path directory, long deliveredIndex) {
     try {
       Files.write(directory.resolve("entries"), entries);
       savedEntryCount = entries.size();
-      return CompletableFuture.completedFuture(null);
+      return CompletableFuture.completedFuture(deliveredIndex);
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }

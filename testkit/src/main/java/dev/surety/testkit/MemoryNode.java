@@ -13,6 +13,7 @@ import dev.surety.core.store.MemoryStore;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.Delivery;
+import dev.surety.protocol.FlushedChanges;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.Sender;
@@ -79,6 +80,11 @@ final class MemoryNode implements LeaderLog, PeerGateway {
   @Override
   public void propose(CommandBatch batch, Object attachment) {
     runSoon(() -> partition.applyBatch(partition.getAppliedIndex() + 1, batch, attachment));
+  }
+
+  @Override
+  public void sendChanges(FlushedChanges changes) {
+    // There is no follower.
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.surety.core.port;
 
 import dev.surety.protocol.CommandBatch;
+import dev.surety.protocol.FlushedChanges;
 
 /** A partition's replicated log as one leader sees it during one term. */
 public interface LeaderLog {
@@ -15,4 +16,7 @@ public interface LeaderLog {
    * every entry that committed before this call is applied. Otherwise runs {@code onFailed}.
    */
   void confirmLeadership(Runnable onConfirmed, Runnable onFailed);
+
+  /** Sends {@code changes} to {@code Partition.offerChanges} of each follower. They may be lost. */
+  void sendChanges(FlushedChanges changes);
 }

@@ -1,40 +1,122 @@
 package dev.surety.core.state;
 
-import dev.surety.protocol.Checkpoint;
+import dev.surety.core.store.BufferedStore;
 import dev.surety.protocol.StreamHead;
+import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The heads of recently used streams, which nearly every command reads. Bounded by heap size. */
+/**
+ * A write-back cache of stream heads, which nearly every command reads and changes. Only the heads
+ * in active use are parsed. A parsed head is about ten objects, which the garbage collector would
+ * copy and promote, so the others are one array each.
+ */
 final class HeadCache {
-  private static final int MAX_BYTES = 8 << 20;
-  private static final int OBJECT_OVERHEAD_BYTES = 128;
+  private static final int MAX_PARSED_BYTES = 512 << 10;
+  private static final int PARSED_OVERHEAD_BYTES = 1024;
+  private static final int MAX_ENCODED_BYTES = 8 << 20;
+  private static final int ENCODED_OVERHEAD_BYTES = 96;
 
-  private final LinkedHashMap<String, StreamHead> heads = new LinkedHashMap<>(1024, 0.75f, true);
-  private long byteCount;
+  private static final class ParsedHead {
+    final StreamKeys keys;
+    StreamHead head = StreamHead.getDefaultInstance();
 
-  @Nullable StreamHead getHead(String stream) {
-    return heads.get(stream);
-  }
+    /** The store and the encoded heads have an older value. */
+    boolean dirty;
 
-  void putHead(String stream, StreamHead head) {
-    StreamHead old = heads.put(stream, head);
-    byteCount += estimateBytes(stream, head) - (old == null ? 0 : estimateBytes(stream, old));
-    while (byteCount > MAX_BYTES) {
-      var eldest = heads.pollFirstEntry();
-      byteCount -= estimateBytes(eldest.getKey(), eldest.getValue());
+    ParsedHead(StreamKeys keys) {
+      this.keys = keys;
     }
   }
 
-  private static long estimateBytes(String stream, StreamHead head) {
-    long bytes = OBJECT_OVERHEAD_BYTES + (long) stream.length();
-    for (int index = 0; index < head.getCheckpointsCount(); index++) {
-      Checkpoint checkpoint = head.getCheckpoints(index);
-      bytes +=
-          OBJECT_OVERHEAD_BYTES * (1L + checkpoint.getInlineStateCount())
-              + Math.min(checkpoint.getStateBytes(), StateChanges.MAX_INLINE_BYTES)
-              + (checkpoint.hasFailure() ? checkpoint.getFailure().getSerializedSize() : 0);
+  private final BufferedStore store;
+  private final LinkedHashMap<String, ParsedHead> parsedHeads =
+      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+
+  /** In insertion order, so that a hit writes no reference in the old generation. */
+  private final LinkedHashMap<String, byte[]> encodedHeads = new LinkedHashMap<>();
+
+  private long parsedBytes;
+  private long encodedBytes;
+
+  HeadCache(BufferedStore store) {
+    this.store = store;
+  }
+
+  /** Returns an empty head for a stream that has no record. */
+  StreamHead getHead(StreamKeys keys) {
+    ParsedHead parsed = parsedHeads.get(keys.getStream());
+    if (parsed != null) {
+      return parsed.head;
     }
-    return bytes;
+    StreamHead head = loadHead(keys);
+    if (head == null) {
+      return StreamHead.getDefaultInstance();
+    }
+    setParsedHead(keys, head, /* dirty= */ false);
+    return head;
+  }
+
+  void putHead(StreamKeys keys, StreamHead head) {
+    setParsedHead(keys, head, /* dirty= */ true);
+  }
+
+  /** Brings the store up to date, as a flush or a scan of the heads requires. */
+  void writeDirtyHeads() {
+    parsedHeads.values().forEach(this::writeIfDirty);
+  }
+
+  /** Discards every head, dirty or not. */
+  void clear() {
+    parsedHeads.clear();
+    encodedHeads.clear();
+    parsedBytes = 0;
+    encodedBytes = 0;
+  }
+
+  private @Nullable StreamHead loadHead(StreamKeys keys) {
+    byte[] encoded = encodedHeads.get(keys.getStream());
+    return encoded == null
+        ? store.get(keys.createKey(Table.STREAMS), StreamHead.parser())
+        : BufferedStore.decodeValue(encoded, StreamHead.parser());
+  }
+
+  private void setParsedHead(StreamKeys keys, StreamHead head, boolean dirty) {
+    ParsedHead parsed =
+        parsedHeads.computeIfAbsent(keys.getStream(), unused -> new ParsedHead(keys));
+    parsedBytes += head.getSerializedSize() - parsed.head.getSerializedSize();
+    parsed.head = head;
+    parsed.dirty = dirty;
+    while (parsedBytes + (long) parsedHeads.size() * PARSED_OVERHEAD_BYTES > MAX_PARSED_BYTES) {
+      ParsedHead eldest = parsedHeads.pollFirstEntry().getValue();
+      parsedBytes -= eldest.head.getSerializedSize();
+      writeIfDirty(eldest);
+    }
+  }
+
+  private void writeIfDirty(ParsedHead parsed) {
+    if (parsed.dirty) {
+      parsed.dirty = false;
+      store.put(parsed.keys.createKey(Table.STREAMS), parsed.head);
+      setEncodedHead(parsed.keys.getStream(), parsed.head.toByteArray());
+    }
+  }
+
+  private void setEncodedHead(String stream, byte[] encoded) {
+    byte[] old = encodedHeads.get(stream);
+    if (old != null && old.length == encoded.length) {
+      ByteBuffer.wrap(old).put(encoded);
+      return;
+    }
+    encodedHeads.put(stream, encoded);
+    encodedBytes += old == null ? estimateBytes(stream, encoded) : encoded.length - old.length;
+    while (encodedBytes > MAX_ENCODED_BYTES) {
+      var eldest = encodedHeads.pollFirstEntry();
+      encodedBytes -= estimateBytes(eldest.getKey(), eldest.getValue());
+    }
+  }
+
+  private static int estimateBytes(String stream, byte[] encoded) {
+    return ENCODED_OVERHEAD_BYTES + stream.length() + encoded.length;
   }
 }

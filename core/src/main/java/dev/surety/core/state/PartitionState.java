@@ -2,6 +2,7 @@ package dev.surety.core.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.surety.core.effect.Attempts;
@@ -26,7 +27,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -40,20 +40,14 @@ public final class PartitionState {
   private final Map<String, ProviderDefinition> providers = new HashMap<>();
   private final Map<String, ProcessorDefinition> processors = new HashMap<>();
   private final Map<String, ProviderCounts.Builder> counts = new HashMap<>();
-  private final HeadCache heads = new HeadCache();
-  private PartitionHeader header;
+  private final HeadCache heads;
+  private PartitionHeader header = PartitionHeader.getDefaultInstance();
   private long appliedIndex;
-  private long bufferedBytes;
 
-  PartitionState(BaseStore base) {
-    store = new BufferedStore(base);
-    OffsetValue index = store.get(Table.APPLIED_INDEX.createKey(), OffsetValue.parser());
-    appliedIndex = index == null ? 0 : index.getOffset();
-    header =
-        Objects.requireNonNullElse(
-            store.get(Table.HEADER.createKey(), PartitionHeader.parser()),
-            PartitionHeader.getDefaultInstance());
-    indexConfiguration();
+  PartitionState(BaseStore base, long hashSeed) {
+    store = new BufferedStore(base, hashSeed);
+    heads = new HeadCache(store);
+    loadCachedValues();
   }
 
   public long getAppliedIndex() {
@@ -96,15 +90,7 @@ public final class PartitionState {
 
   /** Returns an empty head for a stream that has no record. */
   public StreamHead getHead(StreamKeys keys) {
-    StreamHead head = heads.getHead(keys.getStream());
-    if (head == null) {
-      head = store.get(keys.createKey(Table.STREAMS), StreamHead.parser());
-      if (head == null) {
-        return StreamHead.getDefaultInstance();
-      }
-      heads.putHead(keys.getStream(), head);
-    }
-    return head;
+    return heads.getHead(keys);
   }
 
   public @Nullable Checkpoint findCheckpoint(StreamKeys keys, String processorId) {
@@ -198,6 +184,9 @@ public final class PartitionState {
   /** Scans the keys with {@code prefix}, starting at {@code from} unless that is null. */
   public <T extends MessageLite> BufferedStore.Page<T> scan(
       Key prefix, @Nullable Key from, int limit, Parser<T> parser) {
+    if (prefix.getBytes()[0] == Table.STREAMS.getTag()) {
+      heads.writeDirtyHeads();
+    }
     Key end = prefix.getPrefixEnd();
     Key start = from == null || from.compareTo(prefix) < 0 ? prefix : from;
     return start.compareTo(end) >= 0
@@ -211,8 +200,7 @@ public final class PartitionState {
   }
 
   void putHead(StreamKeys keys, StreamHead head) {
-    store.put(keys.createKey(Table.STREAMS), head);
-    heads.putHead(keys.getStream(), head);
+    heads.putHead(keys, head);
   }
 
   PartitionHeader getHeader() {
@@ -233,23 +221,33 @@ public final class PartitionState {
     appliedIndex = index;
   }
 
-  /** Counts a value that can be large towards the size of the write-back buffer. */
-  void countBufferedBytes(MessageLite value) {
-    bufferedBytes += value.getSerializedSize();
-  }
-
-  long getBufferedBytes() {
-    return bufferedBytes;
-  }
-
   /** Must be called between log entries, so that the stored index matches the stored state. */
-  void flush() {
+  void writeCachedValues() {
+    heads.writeDirtyHeads();
     counts.forEach(
         (name, value) -> store.put(Table.PROVIDER_COUNTS.createKey(name), value.build()));
     store.put(
         Table.APPLIED_INDEX.createKey(), OffsetValue.newBuilder().setOffset(appliedIndex).build());
+  }
+
+  /** Stores what another replica flushed next. Requires that no change is buffered. */
+  void installChanges(ByteString changes) {
+    store.addEncodedChanges(changes);
     store.flush();
-    bufferedBytes = 0;
+    loadCachedValues();
+  }
+
+  /** Every field that caches a stored value must be reset here. */
+  private void loadCachedValues() {
+    OffsetValue index = store.get(Table.APPLIED_INDEX.createKey(), OffsetValue.parser());
+    appliedIndex = index == null ? 0 : index.getOffset();
+    PartitionHeader stored = store.get(Table.HEADER.createKey(), PartitionHeader.parser());
+    if (stored != null && !stored.equals(header)) {
+      header = stored;
+    }
+    heads.clear();
+    counts.clear();
+    indexConfiguration();
   }
 
   private void indexConfiguration() {

@@ -57,7 +57,6 @@ final class StateChanges {
         stream.store.delete(change.key());
       } else {
         stream.store.insert(change.key(), change.entry());
-        stream.state.countBufferedBytes(change.entry());
       }
     }
     checkpoint

@@ -1,25 +1,35 @@
 package dev.surety.core.state;
 
+import com.google.protobuf.ByteString;
 import dev.surety.core.store.BaseStore;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
+import dev.surety.protocol.FlushedChanges;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The deterministic state machine of one partition. Time arrives in the batch, and every command
  * rechecks its preconditions, so a stale proposer is harmless.
  */
 public final class StateMachine {
-  private static final int MAX_BUFFERED_CHANGE_COUNT = 32_768;
+  private static final int MAX_BUFFERED_KEY_COUNT = 32_768;
   private static final int MAX_BUFFERED_BYTES = 8 << 20;
+
+  /** Larger values cost more to send a second time than to apply. */
+  private static final int MAX_SENT_BYTES_PER_KEY = 1024;
 
   private final PartitionState state;
   private long flushedIndex;
+  private CommandBatch lastBatch = CommandBatch.getDefaultInstance();
+  private @Nullable Consumer<FlushedChanges> flushListener;
 
-  public StateMachine(BaseStore store) {
-    state = new PartitionState(store);
+  public StateMachine(BaseStore store, long hashSeed) {
+    state = new PartitionState(store, hashSeed);
     flushedIndex = state.getAppliedIndex();
   }
 
@@ -43,9 +53,10 @@ public final class StateMachine {
       results.add(applyCommand(command, observer, batch.getTimeMs()));
     }
     state.setAppliedIndex(index);
+    lastBatch = batch;
     state.store.releaseWrittenChanges();
-    if (state.store.getBufferedChangeCount() >= MAX_BUFFERED_CHANGE_COUNT
-        || state.getBufferedBytes() >= MAX_BUFFERED_BYTES) {
+    if (state.store.getBufferedKeyCount() >= MAX_BUFFERED_KEY_COUNT
+        || state.store.getBufferedBytes() >= MAX_BUFFERED_BYTES) {
       flushChanges();
     }
     return results;
@@ -54,10 +65,55 @@ public final class StateMachine {
   /** Hands the changes of all applied entries, with the applied index, to the base store. */
   public void flushChanges() {
     state.store.releaseWrittenChanges();
-    if (flushedIndex != state.getAppliedIndex()) {
-      flushedIndex = state.getAppliedIndex();
-      state.flush();
+    if (flushedIndex == state.getAppliedIndex()) {
+      return;
     }
+    state.writeCachedValues();
+    if (flushListener != null) {
+      flushListener.accept(describeChanges());
+    }
+    state.store.flush();
+    flushedIndex = state.getAppliedIndex();
+    lastBatch = CommandBatch.getDefaultInstance();
+  }
+
+  /** Tells {@code listener} the changes of each later flush. */
+  public void setFlushListener(@Nullable Consumer<FlushedChanges> listener) {
+    flushListener = listener;
+  }
+
+  /** Advances to {@code index} by changes that another replica made from the applied index on. */
+  public void installChanges(ByteString changes, long index) {
+    flushChanges();
+    state.installChanges(changes);
+    if (state.getAppliedIndex() != index) {
+      throw new IllegalStateException(
+          "Installed changes: expected index " + index + ", actual " + state.getAppliedIndex());
+    }
+    flushedIndex = index;
+  }
+
+  public static int computeChecksum(ByteString batch) {
+    var checksum = new CRC32C();
+    checksum.update(batch.asReadOnlyByteBuffer());
+    return (int) checksum.getValue();
+  }
+
+  private FlushedChanges describeChanges() {
+    FlushedChanges.Builder changes =
+        FlushedChanges.newBuilder()
+            .setBaseIndex(flushedIndex)
+            .setAppliedIndex(state.getAppliedIndex());
+    long maxBytes =
+        Math.min(
+            2L * MAX_BUFFERED_BYTES,
+            (long) MAX_SENT_BYTES_PER_KEY * state.store.getBufferedKeyCount());
+    if (state.store.getBufferedBytes() <= maxBytes) {
+      changes
+          .setChanges(state.store.encodeChanges())
+          .setEntryChecksum(computeChecksum(lastBatch.toByteString()));
+    }
+    return changes.build();
   }
 
   private CommandResult applyCommand(Command command, StateObserver observer, long nowMs) {

@@ -67,7 +67,6 @@ final class StreamWriter {
     getHead().setNextOffset(offset + 1);
     changed = true;
     store.insert(keys.createKey(Table.RECORDS, offset), record);
-    state.countBufferedBytes(record);
     for (ProcessorDefinition processor : state.getConfiguration().getProcessorsList()) {
       if (EventFilter.matches(processor, record)) {
         markPending(processor, offset);
@@ -80,7 +79,6 @@ final class StreamWriter {
   void replaceRecord(long offset, StreamRecord.Builder builder) {
     StreamRecord record = builder.build();
     store.put(keys.createKey(Table.RECORDS, offset), record);
-    state.countBufferedBytes(record);
   }
 
   @Nullable Checkpoint findCheckpoint(String processorId) {

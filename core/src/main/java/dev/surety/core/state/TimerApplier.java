@@ -31,7 +31,6 @@ final class TimerApplier {
               .build();
       stream.store.insert(key, timer);
       stream.store.insert(createDueKey(key, timer), StreamWriter.EMPTY_VALUE);
-      stream.state.countBufferedBytes(timer);
       stream.observer.onTimerSet(timer.getDueAtMs());
     }
   }

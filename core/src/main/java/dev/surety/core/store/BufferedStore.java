@@ -1,9 +1,11 @@
 package dev.surety.core.store;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.surety.core.store.ChangeSet.Change;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -12,13 +14,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A write-back buffer of parsed messages over a base store. The Raft log is the write-ahead log, so
- * changes can wait here: a key that is rewritten is stored once, and an index entry that is
- * inserted and deleted between two flushes is never stored and leaves no tombstone.
+ * A write-back buffer over a base store. The Raft log is the write-ahead log, so changes can wait
+ * here: a key that is rewritten is stored once, and an index entry that is inserted and deleted
+ * between two flushes is never stored and leaves no tombstone.
  */
 public final class BufferedStore {
   /** A key and its parsed value. */
@@ -32,22 +33,29 @@ public final class BufferedStore {
   public record Page<T>(List<Entry<T>> entries, @Nullable Key nextKey) {}
 
   private final BaseStore base;
+  private final long hashSeed;
 
   /** The open change set, then the flushed ones that the base store may lack, newest first. */
   private final Deque<ChangeSet> layers = new ArrayDeque<>();
 
-  private ChangeSet current = new ChangeSet();
+  private ChangeSet current;
+  private @Nullable ChangeSet spare;
   private long baseReadCount;
 
-  public BufferedStore(BaseStore base) {
+  /**
+   * @param hashSeed keeps clients from choosing keys that collide; no result depends on it
+   */
+  public BufferedStore(BaseStore base, long hashSeed) {
     this.base = base;
+    this.hashSeed = hashSeed;
+    current = new ChangeSet(hashSeed);
     layers.addFirst(current);
   }
 
   public <T extends MessageLite> @Nullable T get(Key key, Parser<T> parser) {
     Change change = findChange(key);
     if (change != null) {
-      MessageLite value = change.value();
+      Object value = change.value();
       return value == null ? null : decodeValue(value, parser);
     }
     baseReadCount++;
@@ -57,27 +65,16 @@ public final class BufferedStore {
 
   /** Stores a key that may exist. */
   public void put(Key key, MessageLite value) {
-    current
-        .getChanges(key)
-        .merge(
-            key,
-            new Change(value, false),
-            (old, next) -> old.inserted() ? new Change(value, true) : next);
+    current.setChange(key, value, /* keyIsNew= */ false);
   }
 
   /** Stores a key that does not exist. */
   public void insert(Key key, MessageLite value) {
-    current
-        .getChanges(key)
-        .merge(key, new Change(value, true), (old, next) -> new Change(value, old.inserted()));
+    current.setChange(key, value, /* keyIsNew= */ true);
   }
 
   public void delete(Key key) {
-    Map<Key, Change> changes = current.getChanges(key);
-    Change old = changes.remove(key);
-    if (old == null || !old.inserted()) {
-      changes.put(key, new Change(null, false));
-    }
+    current.setChange(key, null, /* keyIsNew= */ false);
   }
 
   /** Returns at most {@code limit} entries of one table with {@code from <= key < to}, in order. */
@@ -88,7 +85,7 @@ public final class BufferedStore {
     baseReadCount += stored.size();
     stored.forEach(entry -> merged.put(new Key(entry.key()), entry.value()));
     for (ChangeSet layer : layers.reversed()) {
-      visitRange(layer, from, to, limit, (key, change) -> merged.put(key, change.value()));
+      layer.visitRange(from, to, limit, (key, change) -> merged.put(key, change.value()));
     }
     List<Entry<T>> entries = new ArrayList<>();
     int keyCount = 0;
@@ -149,10 +146,20 @@ public final class BufferedStore {
     return entries;
   }
 
+  /** Returns the changes since the last flush, for {@link #addEncodedChanges} of another store. */
+  public ByteString encodeChanges() {
+    return current.encodeChanges();
+  }
+
+  public void addEncodedChanges(ByteString encoded) {
+    current.addEncodedChanges(encoded);
+  }
+
   /** Hands the buffered changes to the base store as one atomic write. */
   public void flush() {
     ChangeSet flushed = current;
-    current = new ChangeSet();
+    current = spare == null ? new ChangeSet(hashSeed) : spare;
+    spare = null;
     layers.addFirst(current);
     base.write(flushed);
     releaseWrittenChanges();
@@ -161,12 +168,17 @@ public final class BufferedStore {
   /** Frees the change sets that the base store now has. */
   public void releaseWrittenChanges() {
     while (layers.getLast().isWritten()) {
-      layers.removeLast();
+      spare = layers.removeLast();
+      spare.clear();
     }
   }
 
-  public int getBufferedChangeCount() {
-    return current.getChangeCount();
+  public int getBufferedKeyCount() {
+    return current.getKeyCount();
+  }
+
+  public long getBufferedBytes() {
+    return current.getByteCount();
   }
 
   /** Returns how many keys were read from the base store so far. */
@@ -176,7 +188,7 @@ public final class BufferedStore {
 
   private @Nullable Change findChange(Key key) {
     for (ChangeSet layer : layers) {
-      Change change = layer.getChanges(key).get(key);
+      Change change = layer.getChange(key);
       if (change != null) {
         return change;
       }
@@ -184,30 +196,15 @@ public final class BufferedStore {
     return null;
   }
 
-  private static void visitRange(
-      ChangeSet layer, Key from, Key to, int limit, BiConsumer<Key, Change> visitor) {
-    if (from.isInSortedTable()) {
-      int remainingCount = limit;
-      for (Map.Entry<Key, Change> entry : layer.sortedChanges.subMap(from, to).entrySet()) {
-        if (remainingCount-- == 0) {
-          return;
-        }
-        visitor.accept(entry.getKey(), entry.getValue());
-      }
-    } else {
-      layer.hashedChanges.forEach(
-          (key, change) -> {
-            if (key.compareTo(from) >= 0 && key.compareTo(to) < 0) {
-              visitor.accept(key, change);
-            }
-          });
-    }
-  }
-
+  /** Parses {@code value} unless it is a message already. */
   @SuppressWarnings("unchecked") // Each table holds one message type.
-  private static <T> T decodeValue(Object value, Parser<T> parser) {
+  public static <T> T decodeValue(Object value, Parser<T> parser) {
     try {
-      return value instanceof byte[] bytes ? parser.parseFrom(bytes) : (T) value;
+      return switch (value) {
+        case byte[] bytes -> parser.parseFrom(bytes);
+        case ByteBuffer bytes -> parser.parseFrom(bytes);
+        default -> (T) value;
+      };
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("A stored value is not a valid message", e);
     }

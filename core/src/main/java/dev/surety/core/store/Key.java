@@ -6,7 +6,6 @@ import java.util.Arrays;
 /** An immutable store key, ordered by unsigned bytes. */
 public final class Key implements Comparable<Key> {
   private final byte[] bytes;
-  private final int hash;
 
   /** The first 8 bytes, which hold the table and the stream's hash and decide most comparisons. */
   private final long leadingBytes;
@@ -14,7 +13,7 @@ public final class Key implements Comparable<Key> {
   /** Takes ownership of {@code bytes}. */
   public Key(byte[] bytes) {
     this.bytes = bytes;
-    this.hash = Arrays.hashCode(bytes);
+
     leadingBytes =
         ByteBuffer.wrap(bytes.length < Long.BYTES ? Arrays.copyOf(bytes, Long.BYTES) : bytes)
             .getLong();
@@ -58,11 +57,11 @@ public final class Key implements Comparable<Key> {
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof Key key && hash == key.hash && Arrays.equals(bytes, key.bytes);
+    return other instanceof Key key && Arrays.equals(bytes, key.bytes);
   }
 
   @Override
   public int hashCode() {
-    return hash;
+    return Arrays.hashCode(bytes);
   }
 }

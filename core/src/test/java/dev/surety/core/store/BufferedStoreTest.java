@@ -2,6 +2,8 @@ package dev.surety.core.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
 import dev.surety.protocol.OffsetValue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,7 +13,6 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
-import org.junit.jupiter.api.Test;
 
 class BufferedStoreTest {
   /** Applies each write only when asked to. */
@@ -39,7 +40,7 @@ class BufferedStoreTest {
   void behavesLikeASortedMap(@ForAll long seed, @ForAll boolean sortedTable) {
     var random = new SplittableRandom(seed);
     var base = new DelayedStore();
-    var store = new BufferedStore(base);
+    var store = new BufferedStore(base, 1);
     var expected = new TreeMap<Key, OffsetValue>();
     byte table = (byte) (sortedTable ? 'o' : 'S');
     for (int step = 0; step < 300; step++) {
@@ -66,17 +67,45 @@ class BufferedStoreTest {
     }
   }
 
-  @Test
-  void neverWritesAKeyThatIsInsertedAndDeletedBetweenFlushes() {
+  @Property
+  void neverWritesAKeyThatIsInsertedAndDeletedBetweenFlushes(@ForAll boolean sortedTable) {
     var base = new DelayedStore();
-    var store = new BufferedStore(base);
-    var key = new Key(new byte[] {'o', 1});
+    var store = new BufferedStore(base, 1);
+    var key = new Key(new byte[] {(byte) (sortedTable ? 'o' : 'L'), 1});
     store.insert(key, OffsetValue.getDefaultInstance());
     store.put(key, OffsetValue.getDefaultInstance());
     store.delete(key);
     store.flush();
 
-    assertThat(base.pending.getFirst().getChangeCount()).isZero();
+    List<byte[]> writtenKeys = new ArrayList<>();
+    base.pending.getFirst().visitChanges((written, value) -> writtenKeys.add(written));
+    assertThat(writtenKeys).isEmpty();
+  }
+
+  @Property(tries = 10)
+  void keepsValuesIntactWhileItsArraysGrowShrinkAndAreReused(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    var store = new BufferedStore(new MemoryStore(), seed);
+    var expected = new TreeMap<Key, BytesValue>();
+    var readBeforeFlush = new TreeMap<Key, BytesValue>();
+    for (int keyCount : new int[] {3_000, 3_000, 2, 1, 3_000, 0, 500}) {
+      for (int index = 0; index < keyCount; index++) {
+        byte[] keyBytes = new byte[1 + random.nextInt(20)];
+        random.nextBytes(keyBytes);
+        keyBytes[0] = 'R';
+        byte[] valueBytes = new byte[random.nextInt(200)];
+        random.nextBytes(valueBytes);
+        var key = new Key(keyBytes);
+        expected.put(key, BytesValue.of(ByteString.copyFrom(valueBytes)));
+        store.put(key, expected.get(key));
+        readBeforeFlush.put(key, store.get(key, BytesValue.parser()));
+      }
+      store.flush();
+    }
+
+    assertThat(readBeforeFlush).isEqualTo(expected);
+    expected.forEach(
+        (key, value) -> assertThat(store.get(key, BytesValue.parser())).isEqualTo(value));
   }
 
   private static List<OffsetValue> scanTable(BufferedStore store, byte table, int pageSize) {

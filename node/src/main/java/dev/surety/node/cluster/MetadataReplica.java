@@ -130,7 +130,7 @@ final class MetadataReplica implements Replica {
   }
 
   @Override
-  public CompletableFuture<Void> saveSnapshot(Path directory) {
+  public CompletableFuture<Long> saveSnapshot(Path directory, long deliveredIndex) {
     MetadataResponse snapshot;
     synchronized (this) {
       snapshot = MetadataResponse.newBuilder().setMetadata(state).build();
@@ -138,7 +138,7 @@ final class MetadataReplica implements Replica {
     try {
       Files.createDirectories(directory);
       StorageFiles.writeMessage(directory.resolve(SNAPSHOT_FILE), snapshot);
-      return CompletableFuture.completedFuture(null);
+      return CompletableFuture.completedFuture(deliveredIndex);
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -18,6 +18,7 @@ import dev.surety.node.routing.LocalLeaders;
 import dev.surety.node.storage.RocksResources;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.DeliveryResult;
+import dev.surety.protocol.FlushedChanges;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.SenderProbe;
@@ -57,6 +58,7 @@ public final class LocalPartitions implements LocalLeaders {
   public LocalPartitions(Dependencies dependencies) {
     this.dependencies = dependencies;
     dependencies.network().registerHandler(PeerServices.PROBE_SENDER, this::answerProbe);
+    dependencies.network().registerHandler(PeerServices.INSTALL_CHANGES, this::receiveChanges);
   }
 
   /** Creates the partitions at the first call, and offers them the configuration. */
@@ -76,7 +78,11 @@ public final class LocalPartitions implements LocalLeaders {
 
   public Replica createReplica(int index, Path stateDirectory, Replica.Observer observer) {
     return new PartitionReplica(
-        runtimes.get(index), stateDirectory, dependencies.storage(), observer);
+        runtimes.get(index),
+        stateDirectory,
+        dependencies.storage(),
+        new ChangeSender(index, dependencies.nodeId(), dependencies.network()),
+        observer);
   }
 
   @Override
@@ -184,6 +190,19 @@ public final class LocalPartitions implements LocalLeaders {
                     }
                   }));
     };
+  }
+
+  /** Replies from the partition's thread, so that a leader has one large message queued there. */
+  private CompletableFuture<byte[]> receiveChanges(String senderId, byte[] request) {
+    FlushedChanges changes = Messages.parseMessage(FlushedChanges.parser(), request);
+    var reply = new CompletableFuture<byte[]>();
+    postTask(
+        changes.getPartition(),
+        partition -> {
+          partition.offerChanges(changes);
+          reply.complete(new byte[0]);
+        });
+    return reply;
   }
 
   private CompletableFuture<byte[]> answerProbe(String senderId, byte[] request) {

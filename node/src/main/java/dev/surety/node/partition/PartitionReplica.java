@@ -1,8 +1,8 @@
 package dev.surety.node.partition;
 
+import com.google.protobuf.UnsafeByteOperations;
 import dev.surety.core.Partition;
 import dev.surety.core.port.LeaderLog;
-import dev.surety.node.Messages;
 import dev.surety.node.Replica;
 import dev.surety.node.storage.CorruptStateException;
 import dev.surety.node.storage.RocksResources;
@@ -10,6 +10,7 @@ import dev.surety.node.storage.RocksStore;
 import dev.surety.node.storage.SnapshotFiles;
 import dev.surety.node.storage.StorageFiles;
 import dev.surety.protocol.CommandBatch;
+import dev.surety.protocol.FlushedChanges;
 import dev.surety.protocol.ReplicaStatus;
 import dev.surety.raft.ReplicatedLog;
 import java.io.IOException;
@@ -41,10 +42,11 @@ final class PartitionReplica implements Replica {
   private final PartitionRuntime runtime;
   private final Path directory;
   private final RocksResources resources;
+  private final ChangeSender changeSender;
   private final Observer observer;
   private final Semaphore queuedBytes = new Semaphore(MAX_QUEUED_BYTES);
   private volatile @Nullable RocksStore store;
-  private volatile long appliedIndex;
+  private volatile long receivedIndex;
   private volatile long configurationVersion;
   private volatile long leadingTerm;
 
@@ -53,7 +55,12 @@ final class PartitionReplica implements Replica {
   private long electedTerm;
 
   PartitionReplica(
-      PartitionRuntime runtime, Path directory, RocksResources resources, Observer observer) {
+      PartitionRuntime runtime,
+      Path directory,
+      RocksResources resources,
+      ChangeSender changeSender,
+      Observer observer) {
+    this.changeSender = changeSender;
     this.runtime = runtime;
     this.directory = directory;
     this.resources = resources;
@@ -63,7 +70,7 @@ final class PartitionReplica implements Replica {
   @Override
   public boolean openState() {
     attachStore(openStore());
-    return appliedIndex > 0;
+    return receivedIndex > 0;
   }
 
   @Override
@@ -87,7 +94,7 @@ final class PartitionReplica implements Replica {
     return ReplicaStatus.newBuilder()
         .setLeading(term > 0)
         .setTerm(term)
-        .setAppliedIndex(appliedIndex)
+        .setAppliedIndex(receivedIndex)
         .setConfigurationVersion(configurationVersion)
         .setStoredBytes(current == null ? 0 : current.getStoredBytes());
   }
@@ -120,19 +127,18 @@ final class PartitionReplica implements Replica {
 
   @Override
   public void onCommitted(long index, ByteBuffer data, @Nullable Object attachment) {
-    if (index <= appliedIndex) {
+    if (index <= receivedIndex) {
       if (attachment != null) {
         onFailure(
             new IllegalStateException(
                 "A new entry has index %d, but %s has applied %d"
-                    .formatted(index, directory, appliedIndex)));
+                    .formatted(index, directory, receivedIndex)));
       }
       return;
     }
     int size = Math.min(data.remaining() + ENTRY_OVERHEAD_BYTES, MAX_QUEUED_BYTES);
     Proposal proposal = (Proposal) attachment;
-    CommandBatch batch =
-        proposal == null ? Messages.parseMessage(CommandBatch.parser(), data) : proposal.batch();
+
     RocksStore current = store;
     if (current != null) {
       current.awaitCapacity();
@@ -141,8 +147,13 @@ final class PartitionReplica implements Replica {
     runtime.postTask(
         partition -> {
           queuedBytes.release(size);
-          if (runtime.isAttached(this)) {
-            partition.applyBatch(index, batch, proposal == null ? null : proposal.attachment());
+          if (!runtime.isAttached(this)) {
+            return;
+          }
+          if (proposal == null) {
+            partition.deferBatch(index, UnsafeByteOperations.unsafeWrap(data));
+          } else {
+            partition.applyBatch(index, proposal.batch(), proposal.attachment());
           }
         });
   }
@@ -170,7 +181,7 @@ final class PartitionReplica implements Replica {
   }
 
   @Override
-  public CompletableFuture<Void> saveSnapshot(Path snapshotDirectory) {
+  public CompletableFuture<Long> saveSnapshot(Path snapshotDirectory, long deliveredIndex) {
     return runtime
         .callTask(
             partition -> {
@@ -178,8 +189,11 @@ final class PartitionReplica implements Replica {
                 throw new IllegalStateException("The replica in " + directory + " has stopped");
               }
               partition.flushChanges();
+              long appliedIndex = partition.getAppliedIndex();
+              boolean hasDeferredEntries = partition.getReceivedIndex() > appliedIndex;
               return Objects.requireNonNull(store)
-                  .saveSnapshot(snapshotDirectory, partition.getAppliedIndex());
+                  .saveSnapshot(snapshotDirectory, appliedIndex)
+                  .thenApply(_ -> hasDeferredEntries ? appliedIndex : deliveredIndex);
             })
         .thenCompose(Function.identity());
   }
@@ -187,8 +201,8 @@ final class PartitionReplica implements Replica {
   @Override
   public void loadSnapshot(Path snapshotDirectory, long index) throws IOException {
     try {
-      awaitTask(partition -> {}); // Applies the queued entries.
-      if (SnapshotFiles.readAppliedIndex(snapshotDirectory) > appliedIndex) {
+      awaitTask(partition -> {}); // Hands over the queued entries.
+      if (SnapshotFiles.readAppliedIndex(snapshotDirectory) > receivedIndex) {
         closeState();
         SnapshotFiles.installSnapshot(snapshotDirectory, directory);
         RocksStore installed = openStore();
@@ -208,7 +222,7 @@ final class PartitionReplica implements Replica {
 
   /** Called on the partition's thread after each burst of tasks. */
   void recordProgress(Partition partition) {
-    appliedIndex = partition.getAppliedIndex();
+    receivedIndex = partition.getReceivedIndex();
     long version = partition.getConfiguration().getVersion();
     if (version != configurationVersion) {
       configurationVersion = version;
@@ -265,6 +279,11 @@ final class PartitionReplica implements Replica {
     @Override
     public void propose(CommandBatch batch, Object attachment) {
       replicatedLog.propose(term, batch.toByteArray(), new Proposal(batch, attachment));
+    }
+
+    @Override
+    public void sendChanges(FlushedChanges changes) {
+      changeSender.sendChanges(changes, replicatedLog.getVoterIds());
     }
 
     /** The entries before the barrier are already in the task queue when it completes. */

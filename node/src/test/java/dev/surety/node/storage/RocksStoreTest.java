@@ -32,7 +32,7 @@ class RocksStoreTest {
   void readsAndScansBothKindsOfTableAfterAReopen() {
     try (RocksStore store = openStore("live")) {
       writeKeys(store, "R2", "R1", "S1", "o1", "o2", "o3", "s1");
-      var buffer = new BufferedStore(store);
+      var buffer = new BufferedStore(store, 1);
       buffer.delete(createKey("o2"));
       buffer.flush();
     }
@@ -126,7 +126,7 @@ class RocksStoreTest {
   }
 
   private static void writeKeys(RocksStore store, String... keys) {
-    var buffer = new BufferedStore(store);
+    var buffer = new BufferedStore(store, 1);
     for (String key : keys) {
       buffer.put(createKey(key), OffsetValue.newBuilder().setOffset(1).build());
     }

@@ -22,9 +22,6 @@ import org.slf4j.LoggerFactory;
 final class ListenerAdapter extends StateMachineAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(ListenerAdapter.class);
 
-  /** The listener is writing the state up to {@code index}. */
-  record PendingSnapshot(long index, CompletableFuture<Void> completion) {}
-
   private final JRaftNode node;
   private final LogListener listener;
   private final FailureHandler failures;
@@ -120,10 +117,8 @@ final class ListenerAdapter extends StateMachineAdapter {
   }
 
   /** Returns null if the listener gets no more calls. */
-  synchronized @Nullable PendingSnapshot startSnapshot(Path directory) {
-    return isStopped
-        ? null
-        : new PendingSnapshot(getDeliveredIndex(), listener.saveSnapshot(directory));
+  synchronized @Nullable CompletableFuture<Long> startSnapshot(Path directory) {
+    return isStopped ? null : listener.saveSnapshot(directory, getDeliveredIndex());
   }
 
   @Override

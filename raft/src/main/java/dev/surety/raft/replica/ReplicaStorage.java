@@ -98,7 +98,7 @@ public record ReplicaStorage(LogStore store, GroupLog log, SnapshotStore snapsho
   public void importSnapshot(String soleVoterId, long index, LogListener listener)
       throws IOException {
     long term = Math.max(1, readLastPosition().getTerm());
-    listener.saveSnapshot(snapshots.beginSave()).join();
+    listener.saveSnapshot(snapshots.beginSave(), index).join();
     snapshots.finishSave(
         JRaftTypes.toPosition(term, index), Voters.newBuilder().addNodeIds(soleVoterId).build());
   }

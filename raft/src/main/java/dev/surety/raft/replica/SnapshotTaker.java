@@ -3,7 +3,6 @@ package dev.surety.raft.replica;
 import dev.surety.raft.SnapshotPolicy;
 import dev.surety.raft.jraft.JRaftNode;
 import dev.surety.raft.proto.LogPosition;
-import dev.surety.raft.proto.Voters;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +14,9 @@ import org.slf4j.LoggerFactory;
 final class SnapshotTaker {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotTaker.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
+
+  /** The wait after a listener has deferred every entry since the newest snapshot. */
+  private static final Duration DEFERRAL_DELAY = Duration.ofSeconds(1);
 
   private final ReplicaContext context;
   private final JRaftNode node;
@@ -59,20 +61,23 @@ final class SnapshotTaker {
 
   private void takeSnapshot() {
     try {
-      ListenerAdapter.PendingSnapshot snapshot =
-          listener.startSnapshot(storage.snapshots().beginSave());
+      CompletableFuture<Long> snapshot = listener.startSnapshot(storage.snapshots().beginSave());
       if (snapshot == null) {
         return;
       }
-      LogPosition position = node.getPositionAt(snapshot.index());
-      Voters voters = node.getVotersAt(snapshot.index());
-      CompletableFuture.anyOf(snapshot.completion(), closed).join();
+      CompletableFuture.anyOf(snapshot, closed).join();
+      if (closed.isDone()) {
+        return;
+      }
+      long index = snapshot.join();
+      LogPosition position = node.getPositionAt(index);
       // The term is 0 if a snapshot from the leader has replaced the log meanwhile.
-      if (!closed.isDone() && position.getTerm() > 0) {
-        storage.snapshots().finishSave(position, voters);
+      if (position.getTerm() > 0 && index > storage.snapshots().getNewestPosition().getIndex()) {
+        storage.snapshots().finishSave(position, node.getVotersAt(index));
         storage.snapshots().deleteUnusedSnapshots();
-        planSnapshot(
-            storage.log().getAppendedBytes() - storage.log().sumBytesAfter(snapshot.index()));
+        planSnapshot(storage.log().getAppendedBytes() - storage.log().sumBytesAfter(index));
+      } else {
+        earliestNanos = System.nanoTime() + DEFERRAL_DELAY.toNanos();
       }
     } catch (IOException | RuntimeException e) {
       LOG.warn("Cannot take a snapshot of group {}: {}", node.getGroupId(), e.toString());

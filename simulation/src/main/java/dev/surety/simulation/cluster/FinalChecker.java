@@ -97,6 +97,7 @@ final class FinalChecker {
       List<String> expected = dumpStore(checker.stores.get(index));
       hash = hash * 31 + expected.hashCode();
       for (SimulatedNode node : cluster.nodes) {
+        node.getProcess().getPartition(index).applyDeferredBatches();
         node.getProcess().getPartition(index).flushChanges();
         node.disks.get(index).completeWrites();
         require(dumpStore(node.disks.get(index)).equals(expected), "replica differs", node.id);

@@ -65,7 +65,7 @@ final class PromiseChecker {
     this.scenario = scenario;
     for (int index = 0; index < Scenario.PARTITION_COUNT; index++) {
       stores.add(new MemoryStore());
-      machines.add(new StateMachine(stores.getLast()));
+      machines.add(new StateMachine(stores.getLast(), /* hashSeed= */ 0));
     }
   }
 

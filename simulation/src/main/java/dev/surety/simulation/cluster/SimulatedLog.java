@@ -3,6 +3,7 @@ package dev.surety.simulation.cluster;
 import dev.surety.core.Partition;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.protocol.CommandBatch;
+import dev.surety.protocol.FlushedChanges;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -101,7 +102,7 @@ final class SimulatedLog {
     for (SimulatedNode node : nodes) {
       NodeProcess process = node.getProcess();
       boolean upToDate =
-          process.getPartition(partitionIndex).getAppliedIndex() == committed.size()
+          process.getPartition(partitionIndex).getReceivedIndex() == committed.size()
               && process.leadingTerms[partitionIndex] == (process.equals(leader) ? term : 0);
       if (!upToDate) {
         process.post(timeline.drawLatencyNs(), () -> replicateTo(process));
@@ -115,14 +116,18 @@ final class SimulatedLog {
     }
     Partition partition = process.getPartition(partitionIndex);
     long[] leadingTerms = process.leadingTerms;
-    for (int index = (int) partition.getAppliedIndex(); index < committed.size(); index++) {
+    for (int index = (int) partition.getReceivedIndex(); index < committed.size(); index++) {
       Entry entry = committed.get(index);
       boolean ownEntry = entry.term() == leadingTerms[partitionIndex];
       if (!ownEntry || (entry.term() != term && timeline.drawChance(0.3))) {
         stopLeading(process);
         ownEntry = false;
       }
-      partition.applyBatch(index + 1, entry.batch(), ownEntry ? entry.attachment() : null);
+      if (ownEntry) {
+        partition.applyBatch(index + 1, entry.batch(), entry.attachment());
+      } else {
+        partition.deferBatch(index + 1, entry.batch().toByteString());
+      }
       if (timeline.drawChance(0.05)) {
         partition.flushChanges();
       }
@@ -156,6 +161,21 @@ final class SimulatedLog {
       if (leaderTerm == term) {
         uncommitted.addLast(new Entry(term, batch, attachment));
         timeline.schedule(timeline.drawLatencyNs(), () -> commitProposals(leaderTerm));
+      }
+    }
+
+    /** Loses, repeats and reorders the changes. */
+    @Override
+    public void sendChanges(FlushedChanges changes) {
+      for (SimulatedNode node : nodes) {
+        NodeProcess follower = node.getProcess();
+        for (double chance : new double[] {0.9, 0.1}) {
+          if (!follower.equals(process) && timeline.drawChance(chance)) {
+            follower.post(
+                timeline.drawLatencyNs(),
+                () -> follower.getPartition(partitionIndex).offerChanges(changes));
+          }
+        }
       }
     }
 

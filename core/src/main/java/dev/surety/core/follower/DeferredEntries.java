@@ -1,0 +1,136 @@
+package dev.surety.core.follower;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.surety.core.state.StateMachine;
+import dev.surety.core.state.StateObserver;
+import dev.surety.protocol.CommandBatch;
+import dev.surety.protocol.FlushedChanges;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * The committed entries that a follower has not applied, because installing the leader's changes
+ * for them costs far less. The state machine is deterministic, so both give the same state, and an
+ * entry is applied after all whenever its changes are late, lost or start from another index.
+ */
+public final class DeferredEntries {
+  private static final int MAX_DEFERRED_BYTES = 12 << 20;
+  private static final int ENTRY_OVERHEAD_BYTES = 128;
+  private static final int MAX_WAITING_CHANGES_COUNT = 2;
+
+  /** Applying more in one step would hold up the leaders that share the thread. */
+  private static final int STEP_BYTES = 64 << 10;
+
+  private record Entry(long index, ByteString batch, long deadlineNs) {}
+
+  private final StateMachine machine;
+  private final long timeoutNs;
+  private final Deque<Entry> entries = new ArrayDeque<>();
+
+  /** Changes can arrive before this replica learns that their last entry is committed. */
+  private final Deque<FlushedChanges> waitingChanges = new ArrayDeque<>();
+
+  private long deferredBytes;
+
+  /** False until a leader has sent changes, so that a replay after a restart does not wait. */
+  private boolean expectsChanges;
+
+  /**
+   * @param timeout how long an entry waits for the leader's changes
+   */
+  public DeferredEntries(StateMachine machine, Duration timeout) {
+    this.machine = machine;
+    timeoutNs = timeout.toNanos();
+  }
+
+  /** Returns the index of the last entry that is applied or deferred. */
+  public long getLastIndex() {
+    return entries.isEmpty() ? getAppliedIndex() : entries.getLast().index();
+  }
+
+  public void addEntry(long index, ByteString batch, long nowNs) {
+    entries.addLast(new Entry(index, batch, nowNs + timeoutNs));
+    deferredBytes += batch.size() + ENTRY_OVERHEAD_BYTES;
+    while (deferredBytes > MAX_DEFERRED_BYTES) {
+      applyFirstEntry();
+    }
+  }
+
+  public void addChanges(FlushedChanges changes) {
+    expectsChanges = true;
+    waitingChanges.addLast(changes);
+    if (waitingChanges.size() > MAX_WAITING_CHANGES_COUNT) {
+      waitingChanges.removeFirst();
+    }
+  }
+
+  public void applyEntries() {
+    while (!entries.isEmpty()) {
+      applyFirstEntry();
+    }
+    waitingChanges.clear();
+  }
+
+  /** Installs changes or applies entries, and returns the monotonic time of the next step. */
+  public long runPending(long nowNs) {
+    long stopBytes = deferredBytes - STEP_BYTES;
+    while (true) {
+      waitingChanges.removeIf(changes -> changes.getAppliedIndex() <= getAppliedIndex());
+      if (entries.isEmpty()) {
+        return Long.MAX_VALUE;
+      } else if (deferredBytes <= stopBytes) {
+        return nowNs;
+      }
+      expectsChanges &= nowNs < entries.getFirst().deadlineNs();
+      FlushedChanges changes = waitingChanges.peekFirst();
+      if (!expectsChanges || (changes != null && !startsAtAppliedIndex(changes))) {
+        applyFirstEntry();
+      } else if (changes == null || changes.getAppliedIndex() > getLastIndex()) {
+        return entries.getFirst().deadlineNs();
+      } else {
+        installChanges(waitingChanges.removeFirst());
+      }
+    }
+  }
+
+  private boolean startsAtAppliedIndex(FlushedChanges changes) {
+    return changes.getBaseIndex() == getAppliedIndex() && !changes.getChanges().isEmpty();
+  }
+
+  private void installChanges(FlushedChanges changes) {
+    if (entries.stream().noneMatch(entry -> isLastEntryOf(entry, changes))) {
+      expectsChanges = false;
+      return;
+    }
+    machine.installChanges(changes.getChanges(), changes.getAppliedIndex());
+    while (!entries.isEmpty() && entries.getFirst().index() <= changes.getAppliedIndex()) {
+      removeFirstEntry();
+    }
+  }
+
+  private static boolean isLastEntryOf(Entry entry, FlushedChanges changes) {
+    return entry.index() == changes.getAppliedIndex()
+        && StateMachine.computeChecksum(entry.batch()) == changes.getEntryChecksum();
+  }
+
+  private void applyFirstEntry() {
+    Entry entry = removeFirstEntry();
+    try {
+      machine.applyBatch(entry.index(), CommandBatch.parseFrom(entry.batch()), StateObserver.NONE);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("The entry at index " + entry.index() + " is invalid", e);
+    }
+  }
+
+  private Entry removeFirstEntry() {
+    Entry entry = entries.removeFirst();
+    deferredBytes -= entry.batch().size() + ENTRY_OVERHEAD_BYTES;
+    return entry;
+  }
+
+  private long getAppliedIndex() {
+    return machine.getState().getAppliedIndex();
+  }
+}
