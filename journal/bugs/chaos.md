@@ -8,7 +8,7 @@
 - **Cause.** When a transfer times out, JRaft queues `onLeaderStart` and only then sets its role back to leader. Our handler steps down
   to get a fresh term, but first tested the role without the lock. On a loaded machine it won that race, saw a transfer, and did nothing.
   JRaft kept sending heartbeats, so nobody called an election.
-- **Fix.** `Replica.abandonTerm` tests the role under the lock.
+- **Fix.** `Replica.abandonTerm` tests the role under the lock. `ReplicationTest.failedTransferEndsTheTerm` forces the race.
 
 ## A corrupt identity file kept a node down until an operator came
 - **Found by** `surety chaos --seed 11 --faults corrupt_file,pause_node`: three random bytes in `node.properties`, and the node exited at

@@ -47,7 +47,7 @@ class ForcedRecoveryTest {
 
   @Test
   void keepsTheDatabaseOfASoleSurvivorThatLostItsLog() throws IOException {
-    cluster.startCluster("a");
+    cluster.startNode("a");
     cluster.appendEvents("a", 60);
     cluster.stopNode("a");
     damageRaftFiles("a");
@@ -57,7 +57,7 @@ class ForcedRecoveryTest {
     cluster.waitUntilReady();
     cluster.appendEvents("a", 12);
     cluster.stopNode("a");
-    cluster.startCluster("a");
+    cluster.startNode("a");
     cluster.checkEvents("a");
   }
 

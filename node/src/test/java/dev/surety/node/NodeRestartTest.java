@@ -11,6 +11,7 @@ import dev.surety.protocol.SetProviderPaused;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -106,22 +107,8 @@ class NodeRestartTest {
 
   @Test
   void catchesUpFromACopyOfWhenItRanAlone() throws IOException {
-    cluster.startCluster("a");
-    cluster.appendEvents("a", 12);
-    cluster.stopNode("a");
-    Path data = cluster.getDataDirectory("a");
-    Path copy = directory.resolve("copy");
-    try (Stream<Path> paths = Files.walk(data)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, copy.resolve(data.relativize(path)));
-      }
-    }
-    cluster.startCluster("a", "b");
-    cluster.waitUntilReplicated("a", 2);
-    cluster.appendEvents("a", 12);
-    cluster.stopAll();
-    StorageFiles.deleteDirectory(data);
-    Files.move(copy, data);
+    growClusterAndRestoreOldCopy();
+    cluster.stopNode("b");
 
     cluster.startNode("a");
 
@@ -135,6 +122,67 @@ class NodeRestartTest {
     cluster.checkEvents("a");
     cluster.appendEvents("a", 12);
     cluster.checkEvents("b");
+  }
+
+  @Test
+  void discardsSuchACopyOnceAnUnlistedPeerReturns() throws IOException {
+    growClusterAndRestoreOldCopy();
+    cluster.selfListingIds.add("a");
+
+    cluster.stopNode("b");
+    long startNs = System.nanoTime();
+    cluster.startNode("a");
+    cluster.waitUntilReady();
+    assertThat(Duration.ofNanos(System.nanoTime() - startNs))
+        .as("the time that running peers have to dial the node")
+        .isGreaterThanOrEqualTo(Duration.ofSeconds(2));
+
+    cluster.startNode("b");
+
+    cluster.waitUntilReplicated("a", 2);
+    cluster.waitUntil(
+        "every replica knows both voters",
+        () ->
+            cluster.getNode("a").status().getLocalStatus().getReplicasList().stream()
+                    .filter(replica -> replica.getVoterIdsCount() == 2)
+                    .count()
+                == TestCluster.PARTITION_COUNT);
+    assertThat(cluster.getDataDirectory("a").resolve("state/partition-0.corrupt")).exists();
+    cluster.checkEvents("a");
+    cluster.appendEvents("a", 12);
+    cluster.checkEvents("b");
+  }
+
+  @Test
+  void doesNotStartAPartitionAgainAfterAllItsDisksAreLost() throws IOException {
+    List<String> ids = List.of("a", "b", "c", "d");
+    cluster.startCluster(ids.toArray(String[]::new));
+    cluster.appendEvents("a", 12);
+    cluster.waitUntil(
+        "every node knows that the partitions have started",
+        () ->
+            ids.stream()
+                .allMatch(
+                    id -> cluster.getNode(id).metadata().getMetadata().getPartitionsStarted()));
+    List<String> lostIds =
+        cluster.getNode("a").metadata().getMetadata().getPartitions(0).getReplicaIdsList();
+    cluster.stopAll();
+    for (String id : lostIds) {
+      StorageFiles.deleteDirectory(cluster.getDataDirectory(id));
+    }
+
+    for (String id : ids) {
+      cluster.startNode(id);
+    }
+
+    cluster.waitUntil(
+        "partition 0 reports the loss",
+        () ->
+            cluster.getNode(lostIds.getFirst()).status().getLocalStatus().getReplicasList().stream()
+                .anyMatch(
+                    replica ->
+                        replica.getPartition() == 0
+                            && replica.getQuarantineReason().contains("is missing or damaged")));
   }
 
   @Test
@@ -190,6 +238,26 @@ class NodeRestartTest {
     cluster.waitUntilReady();
     cluster.stopNode("a");
     cluster.checkEvents("b");
+  }
+
+  /** Leaves b running, and a stopped with its disk from before b joined. */
+  private void growClusterAndRestoreOldCopy() throws IOException {
+    cluster.startNode("a");
+    cluster.appendEvents("a", 12);
+    cluster.stopNode("a");
+    Path data = cluster.getDataDirectory("a");
+    Path copy = directory.resolve("copy");
+    try (Stream<Path> paths = Files.walk(data)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, copy.resolve(data.relativize(path)));
+      }
+    }
+    cluster.startCluster("a", "b");
+    cluster.waitUntilReplicated("a", 2);
+    cluster.appendEvents("a", 12);
+    cluster.stopNode("a");
+    StorageFiles.deleteDirectory(data);
+    Files.move(copy, data);
   }
 
   private ClusterConfiguration getConfiguration(String id) {

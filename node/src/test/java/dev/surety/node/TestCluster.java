@@ -16,8 +16,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -34,6 +36,9 @@ final class TestCluster implements AutoCloseable {
 
   /** Applies to each node that starts later. */
   long snapshotBytesPerSecond = 100L << 20;
+
+  /** The nodes whose --peers lists only themselves. */
+  final Set<String> selfListingIds = new HashSet<>();
 
   /** The failures that would have ended a node's process, as "reason: cause". */
   final List<String> failures = new CopyOnWriteArrayList<>();
@@ -74,6 +79,7 @@ final class TestCluster implements AutoCloseable {
     if (!peerPorts.isEmpty()) {
       arguments.add(
           peerPorts.entrySet().stream()
+              .filter(peer -> !selfListingIds.contains(id) || peer.getKey().equals(id))
               .map(peer -> peer.getKey() + "=127.0.0.1:" + peer.getValue())
               .collect(Collectors.joining(",", "--peers=", "")));
     }

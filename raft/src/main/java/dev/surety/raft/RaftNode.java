@@ -243,6 +243,13 @@ public final class RaftNode implements AutoCloseable {
     }
   }
 
+  /** Makes a closed replica that has no data count as one that lost it, not as a new one. */
+  public void markLostIfEmpty(String groupId) throws IOException {
+    try (var _ = claimClosedGroup(groupId)) {
+      openStorage(groupId).markLostIfEmpty();
+    }
+  }
+
   /** Returns the last index that the snapshot and log of a closed replica can rebuild, or 0. */
   public long readLastIndex(String groupId) throws IOException {
     try (var _ = claimClosedGroup(groupId)) {

@@ -49,6 +49,7 @@ public final class MetadataRules {
     ClusterMetadata.Builder next = state.toBuilder();
     switch (command.getCommandCase()) {
       case CREATE_CLUSTER -> createCluster(next, command.getCreateCluster());
+      case RECORD_PARTITIONS_STARTED -> next.setPartitionsStarted(true);
       case RECORD_RECOVERY -> recordRecovery(next, command.getRecordRecovery());
       case APPLY_CONFIGURATION_FILE ->
           ProviderRules.applyFile(next, command.getApplyConfigurationFile());

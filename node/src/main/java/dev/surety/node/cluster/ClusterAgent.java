@@ -76,6 +76,7 @@ public final class ClusterAgent implements AutoCloseable {
   private boolean joined;
   private CompletableFuture<Boolean> announcement = CompletableFuture.completedFuture(false);
   private @Nullable String loggedReason = "";
+  private long startNs;
   private long nextReadinessLogNs;
 
   /** Starts nothing yet. */
@@ -143,7 +144,8 @@ public final class ClusterAgent implements AutoCloseable {
   /** Starts to join in the background. */
   public void start(Supplier<List<WorkerStatus>> workers) {
     health.setWorkers(workers);
-    nextReadinessLogNs = clock.getMonotonicNs() + SLOW_START_NS;
+    startNs = clock.getMonotonicNs();
+    nextReadinessLogNs = startNs + SLOW_START_NS;
     copy.addListener(_ -> requestGossip());
     repeatTask(gossipThread, GOSSIP_INTERVAL, this::sendGossip);
     repeatTask(gossipThread, RETRY_INTERVAL, router::retryRequests);
@@ -199,7 +201,7 @@ public final class ClusterAgent implements AutoCloseable {
             ? new ForcedRecovery(
                     options, directory.getRecoveryFile(), view, copy, metadata, replicas)
                 .advanceRecovery()
-            : join.advanceJoin();
+            : join.advanceJoin(Duration.ofNanos(clock.getMonotonicNs() - startNs));
     joined = step == null;
     health.setStartupStep(joined ? "Committing this node's addresses and configuration" : step);
   }

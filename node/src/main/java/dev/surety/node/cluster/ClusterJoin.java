@@ -6,6 +6,7 @@ import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.CreateCluster;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.NodeStatus;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -17,8 +18,11 @@ record ClusterJoin(
   private static final int MIN_DEFAULT_PARTITION_COUNT = 12;
   private static final int DEFAULT_PARTITIONS_PER_NODE = 4;
 
+  /** A running member dials a restarted node and sends its status within this time. */
+  private static final Duration DIAL_IN_TIMEOUT = Duration.ofSeconds(2);
+
   /** Takes the next step. Returns what the node waits for, or null if it may open its replicas. */
-  @Nullable String advanceJoin() {
+  @Nullable String advanceJoin(Duration uptime) {
     ClusterMetadata current = metadata.getMetadata();
     if (current.getVersion() == 0) {
       return createCluster();
@@ -35,20 +39,23 @@ record ClusterJoin(
               .formatted(current.getMembersCount()));
     }
     String conflict = checkMembership(current);
-    return conflict != null ? conflict : checkSoleReplicas(current);
+    return conflict != null ? conflict : checkSoleReplicas(current, uptime);
   }
 
   /**
    * A sole replica skips the disk check. The metadata that makes it one may be an old copy, from
    * before its group grew, so every listed node has to show that it has none newer.
    */
-  private @Nullable String checkSoleReplicas(ClusterMetadata current) {
+  private @Nullable String checkSoleReplicas(ClusterMetadata current, Duration uptime) {
     boolean hasSoleReplica =
         Groups.listGroups(current).stream()
             .map(group -> Groups.getPlacement(current, group).getReplicaIdsList())
             .anyMatch(List.of(options.getNodeId())::equals);
     if (!hasSoleReplica) {
       return null;
+    }
+    if (options.peerAddresses().size() == 1 && uptime.compareTo(DIAL_IN_TIMEOUT) < 0) {
+      return "To rule out that this disk is an old copy, the node waits for unlisted peers";
     }
     for (String id : options.listInitialIds()) {
       if (view.getStatus(id) == null && !current.getRemovedMemberIdsList().contains(id)) {

@@ -75,6 +75,10 @@ final class Gossiper {
     ClusterMetadata metadata = copy.get();
     if (metadata.getVersion() > sender.getMetadataVersion()) {
       reply.setMetadata(metadata);
+    } else if (metadata.getVersion() < sender.getMetadataVersion()
+        && sender.getClusterId().equals(metadata.getConfiguration().getClusterId())) {
+      // An old copy of the metadata may name no node that has a newer one.
+      peerIds.add(senderId);
     }
     return CompletableFuture.completedFuture(reply.build().toByteArray());
   }

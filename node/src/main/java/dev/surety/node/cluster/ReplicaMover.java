@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,6 +84,9 @@ final class ReplicaMover {
     }
     if (metadata.getLeaderTerm() > 0 && planning.isDone()) {
       MetadataCommand command = planStateChange(current, nowNs);
+      if (command == null) {
+        command = planStartRecord(current);
+      }
       if (command == null) {
         command = planMove(current, nodes);
       }
@@ -164,6 +168,15 @@ final class ReplicaMover {
           .build();
     }
     return null;
+  }
+
+  /** Ends the initial placement, the only one under which empty replicas may start a group. */
+  private @Nullable MetadataCommand planStartRecord(ClusterMetadata current) {
+    boolean due =
+        !current.getPartitionsStarted()
+            && IntStream.range(0, current.getPartitionsCount())
+                .allMatch(partition -> view.getConfigurationVersion(partition) > 0);
+    return due ? MetadataCommand.newBuilder().setRecordPartitionsStarted(true).build() : null;
   }
 
   private @Nullable MetadataCommand planMove(ClusterMetadata current, List<NodeStatus> nodes) {

@@ -83,15 +83,16 @@ final class ReplicaSet implements AutoCloseable {
       Entry entry = entries.get(group);
       boolean placedHere = Groups.includes(placement, nodeId);
       if (entry == null) {
-        boolean stored = storedNames.contains(Groups.getName(group));
-        if (placedHere || stored) {
-          // Empty replicas that knew the voters of a group that has moved could start it anew.
-          List<String> voterIds =
-              stored || placement.getMoveCount() == 0 ? placement.getReplicaIdsList() : List.of();
-          openings.add(() -> openReplica(group, voterIds, /* forced= */ false));
+        if (placedHere || storedNames.contains(Groups.getName(group))) {
+          openings.add(() -> openPlacedReplica(group, placement, metadata.getPartitionsStarted()));
         }
       } else if (entry.corruption != null) {
         discardReplica(entry, entry.corruption, placement);
+      } else if (isOutdatedSoleVoter(entry, placement)) {
+        String message =
+            "It ran alone from an old copy, but its group has the replicas "
+                + placement.getReplicaIdsList();
+        discardReplica(entry, new CorruptLogException(message), placement);
       } else if (!placedHere && hasLeftGroup(group, placement, view)) {
         deleteReplica(entry);
       }
@@ -140,6 +141,31 @@ final class ReplicaSet implements AutoCloseable {
   @Override
   public void close() {
     runInParallel(entries.values().stream().<Runnable>map(each -> each::closeReplica).toList());
+  }
+
+  private void openPlacedReplica(int group, Placement placement, boolean groupHasStarted) {
+    boolean stored = isStored(group);
+    boolean moved = placement.getMoveCount() > 0;
+    // Empty replicas that know their voters start a new group, unless they are marked as lost.
+    if (!stored && !moved && groupHasStarted) {
+      try {
+        raft.markLostIfEmpty(Groups.getName(group));
+      } catch (IOException e) {
+        failures.failNode("Cannot open the replica of " + Groups.getName(group), e);
+        return;
+      }
+    }
+    openReplica(
+        group, stored || !moved ? placement.getReplicaIdsList() : List.of(), /* forced= */ false);
+  }
+
+  /** Such a replica has entries of its own, with terms and indexes that its group has used too. */
+  private boolean isOutdatedSoleVoter(Entry entry, Placement placement) {
+    ReplicatedLog log = entry.log;
+    return log != null
+        && !placement.getReplicaIdsList().equals(List.of(nodeId))
+        && log.getQuarantineReason() == null
+        && log.getVoterIds().equals(Set.of(nodeId));
   }
 
   /**

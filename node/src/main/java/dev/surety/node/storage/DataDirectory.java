@@ -64,10 +64,6 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
-  public Path getRoot() {
-    return root;
-  }
-
   public Path getRaftDirectory() {
     return root.resolve("raft");
   }

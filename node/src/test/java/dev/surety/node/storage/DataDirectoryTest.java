@@ -16,9 +16,8 @@ class DataDirectoryTest {
 
   @Test
   void refusesASecondUserUntilTheFirstCloses() throws IOException {
-    try (DataDirectory first = DataDirectory.open(root, "a")) {
-      assertThatThrownBy(() -> DataDirectory.open(first.getRoot(), "a"))
-          .hasMessageContaining("in use");
+    try (var _ = DataDirectory.open(root, "a")) {
+      assertThatThrownBy(() -> DataDirectory.open(root, "a")).hasMessageContaining("in use");
     }
     DataDirectory.open(root, "a").close();
   }

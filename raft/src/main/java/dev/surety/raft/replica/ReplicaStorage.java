@@ -82,6 +82,12 @@ public record ReplicaStorage(LogStore store, GroupLog log, SnapshotStore snapsho
     return state == null ? LogPosition.getDefaultInstance() : state.getLogFloor();
   }
 
+  public void markLostIfEmpty() throws IOException {
+    if (getCondition() == DiskCondition.EMPTY) {
+      log.updateState(state -> state.setCheckedDamageId(DISCARDED));
+    }
+  }
+
   void markChecked(LogPosition floor) throws IOException {
     log.updateState(state -> state.setCheckedDamageId(store.getDamageId()).setLogFloor(floor));
   }
