@@ -115,6 +115,20 @@ test('a doubt is released as unknown, listed for attention, and resolved', async
   });
 });
 
+test('resubmitting warns of a duplicate after a finding that settled nothing', async () => {
+  await appendEvent('undecided', 'charge.requested', '{"target":"other","amount_cents":100,"currency":"usd"}');
+  await usePage(async (page) => {
+    await openStream(page, 'undecided');
+    await page.getByRole('link', { name: 'payments → other' }).click();
+    await page.getByText('It waits for proof').waitFor();
+    await confirmAction(page, 'Resolve', 4);
+    await page.getByText('Outcome, decided by root').waitFor();
+    await confirmAction(page, 'Resolve', 4);
+    await page.getByText('Later finding, decided by root').waitFor();
+    assert.match((await page.getByRole('button', { name: 'Resubmit' }).getAttribute('title')) ?? '', /can duplicate/);
+  });
+});
+
 test('a parked event is listed with its error, and skipped', async () => {
   await appendEvent('parked', 'charge.requested', '{"target":"customer","currency":"usd"}');
   await usePage(async (page) => {

@@ -22,7 +22,9 @@ export function createObligationActions(obligation) {
   const toPath = (action) => ['obligations', obligation.obligation_id, action];
   const open = obligation.outcome === null;
   const unresolved = obligation.reason === 'outcome_unknown' && obligation.notes.length === 0;
-  const tookEffect = [obligation, ...obligation.notes].some((item) => item.outcome === 'fulfilled');
+  const findings = [obligation, ...obligation.notes];
+  const unknown = findings.every((item) => item.reason === 'outcome_unknown');
+  const tookEffect = findings.some((item) => item.outcome === 'fulfilled');
   const buttons = [];
   if (obligation.in_doubt || obligation.accepted || (unresolved && !obligation.resubmitted_as)) {
     const detail = `Look up the key ${obligation.idempotency_key} at the provider, and record what you found.`;
@@ -32,7 +34,7 @@ export function createObligationActions(obligation) {
     buttons.push(createAction('Cancel obligation', 'It expires unless it has already taken effect.', toPath('cancel')));
   }
   if (!open && !tookEffect && !obligation.resubmitted_as) {
-    const risk = unresolved ? ' The first request may have taken effect, so this can duplicate it.' : '';
+    const risk = unknown ? ' The first request may have taken effect, so this can duplicate it.' : '';
     buttons.push(createAction('Resubmit', `It is recorded again under a new key.${risk}`, toPath('resubmit')));
   }
   return buttons;
