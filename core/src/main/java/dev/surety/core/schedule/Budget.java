@@ -207,9 +207,8 @@ final class Budget extends TimerQueue.Element {
 
   /** Returns when the next token can be assigned, or NEVER if that depends on a report. */
   private long serveDemand(long nowNs) {
-    int maxReservedCount = Math.max(2, window.getCapacity() / NODE_RESERVATION_DIVISOR);
     for (Holder holder;
-        (holder = selector.selectHolder(holders.values(), maxReservedCount)) != null; ) {
+        (holder = selector.selectHolder(holders.values(), getMaxReservedCount())) != null; ) {
       long dueNs = getNextTokenNs(nowNs);
       if (dueNs > nowNs + Timing.LOOKAHEAD_NS) {
         if (dueNs == Timing.NEVER || window.isFull(reservedCount)) {
@@ -242,12 +241,16 @@ final class Budget extends TimerQueue.Element {
       if (holder.report.getPrefetch()
           && holder.demandCount == 0
           && holder.getSpareCount() < spareTarget
-          && holder.reservedCount < Math.max(2, window.getCapacity() / NODE_RESERVATION_DIVISOR)
+          && holder.reservedCount < getMaxReservedCount()
           && (emptiest == null || holder.getSpareCount() < emptiest.getSpareCount())) {
         emptiest = holder;
       }
     }
     return emptiest;
+  }
+
+  private int getMaxReservedCount() {
+    return Math.max(2, window.getCapacity() / NODE_RESERVATION_DIVISOR);
   }
 
   private void recallSpares(long nowNs) {

@@ -53,7 +53,7 @@ final class GrantedPermit implements Permit {
     account = request.account();
     target = request.target();
     firstSend = request.purpose() == PermitRequest.Purpose.SEND;
-    tokenGeneration = sumTokenGenerations();
+    tokenGeneration = innermostScope.sumTokenGenerations(null);
     startNs = nowNs;
   }
 
@@ -118,18 +118,11 @@ final class GrantedPermit implements Permit {
   private boolean isVoid(long nowNs) {
     for (Scope scope = innermostScope; scope != null; scope = scope.parent) {
       if (scope.needsTokens() && scope.getUnstartedCount() > 1) {
-        return !scheduler.hasLease(nowNs) || tokenGeneration != sumTokenGenerations();
+        return !scheduler.hasLease(nowNs)
+            || tokenGeneration != innermostScope.sumTokenGenerations(null);
       }
     }
     return false;
-  }
-
-  private int sumTokenGenerations() {
-    int sum = 0;
-    for (Scope scope = innermostScope; scope != null; scope = scope.parent) {
-      sum += scope.tokenGeneration;
-    }
-    return sum;
   }
 
   private void releaseTokens() {

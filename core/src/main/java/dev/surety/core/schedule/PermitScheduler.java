@@ -248,9 +248,7 @@ final class PermitScheduler {
   private void admitWaiter(Waiter waiter, Scope innermost, Scope scope, long nowNs) {
     if (scope.parent != null) {
       waiter.innermostScope = innermost;
-      // A target's queue admits to its account's, which admits to the provider's.
-      waiter.tokenGeneration =
-          scope.tokenGeneration + (innermost.equals(scope) ? 0 : innermost.tokenGeneration);
+      waiter.tokenGeneration = innermost.sumTokenGenerations(scope.parent);
       addWaiter(scope.parent, waiter, nowNs);
       return;
     }
@@ -284,16 +282,15 @@ final class PermitScheduler {
 
   /** A waiter may hold inner tokens for long, through a pause or the end of a session. */
   private boolean holdsVoidToken(Waiter waiter, Scope outer, long nowNs) {
-    int generation = 0;
     for (Scope scope = waiter.innermostScope;
         scope != null && !scope.equals(outer);
         scope = scope.parent) {
       if (scope.isSuspended(nowNs) || (scope.needsTokens() && !hasLease(nowNs))) {
         return true;
       }
-      generation += scope.tokenGeneration;
     }
-    return generation != waiter.tokenGeneration;
+    return waiter.innermostScope != null
+        && waiter.innermostScope.sumTokenGenerations(outer) != waiter.tokenGeneration;
   }
 
   private void releaseInnerTokens(Waiter waiter, Scope outer) {

@@ -204,6 +204,15 @@ final class Scope extends TimerQueue.Element {
     lastUseNs = nowNs;
   }
 
+  /** Sums from this scope up to, but without, {@code end}. The sum grows when a token is voided. */
+  int sumTokenGenerations(@Nullable Scope end) {
+    int sum = 0;
+    for (Scope scope = this; scope != null && !scope.equals(end); scope = scope.parent) {
+      sum += scope.tokenGeneration;
+    }
+    return sum;
+  }
+
   void dropTokens() {
     tokenGeneration++;
     dueTokenCount = 0;
