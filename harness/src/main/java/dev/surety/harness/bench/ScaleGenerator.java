@@ -166,10 +166,13 @@ final class ScaleGenerator {
     List<Double> backlogSeconds = new ArrayList<>();
     for (int second = 1; second <= run.holdSeconds(); second++) {
       waitForSecond(loadRun.getScheduledMicros(0), second, Math.round(second * rate));
-      backlogSeconds.add(second - countOutcomes() / rate);
-      if (backlogSeconds.getLast() >= RateTrial.ABORT_BACKLOG_SECONDS) {
-        progress.printLine(
-            "  the backlog is %.1f s of load, which ends the hold", backlogSeconds.getLast());
+      double unacknowledgedCount = Math.max(0, second * rate - loadRun.getAcknowledgedCount());
+      double openCount = (double) outcomes.getSample().openCount() / run.generatorCount();
+      backlogSeconds.add((unacknowledgedCount + openCount) / rate);
+      // This includes unprocessed events, but also the age of the sample, so it is only for aborts.
+      double lagSeconds = second - countOutcomes() / rate;
+      if (lagSeconds >= RateTrial.ABORT_BACKLOG_SECONDS) {
+        progress.printLine("  the backlog is %.1f s of load, which ends the hold", lagSeconds);
         loadRun.stop();
         break;
       }
