@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  * while it consumes the current one.
  */
 final class Pages<P> {
-  private static final int LISTING_PAGE_SIZE = 500;
+  private static final int FIRST_LISTING_PAGE_SIZE = 500;
+
+  /** A larger page would delay the appends of its partition by more than about 20 ms. */
+  private static final int LISTING_PAGE_SIZE = 2000;
 
   private final Function<P, @Nullable P> fetchNext;
   private @Nullable CompletableFuture<@Nullable P> prefetched;
@@ -32,7 +35,7 @@ final class Pages<P> {
   /** Fetches the first page of {@code listing} now, and follows its page tokens lazily. */
   static Stream<JsonNode> streamItems(Transport transport, Request listing, String field) {
     return streamPages(
-            transport.fetchJson(listing.withQuery("limit", LISTING_PAGE_SIZE)),
+            transport.fetchJson(listing.withQuery("limit", FIRST_LISTING_PAGE_SIZE)),
             page -> fetchNextItems(transport, listing, page))
         .flatMap(page -> StreamSupport.stream(page.path(field).spliterator(), false));
   }

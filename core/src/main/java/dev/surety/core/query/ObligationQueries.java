@@ -22,7 +22,10 @@ import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.WaitReason;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Describes obligations, with the reason why each open one is waiting. */
@@ -30,8 +33,19 @@ final class ObligationQueries {
   /** Entries that one filtered request reads, so that it cannot stall the partition. */
   private static final int FILTERED_SCAN_COUNT = 4096;
 
-  /** The keys that may match, each ending in an offset, and where the listing continues. */
-  private record Candidates(List<Key> keys, @Nullable Key nextKey) {}
+  /**
+   * The keys that may match, each ending in an offset, and where the listing continues.
+   *
+   * @param scanned the open obligations that the scan has already read, by key
+   */
+  private record Candidates(
+      List<Key> keys, @Nullable Key nextKey, Map<Key, OpenObligation> scanned) {
+    Candidates(List<Key> keys, @Nullable Key nextKey) {
+      this(keys, nextKey, Map.of());
+    }
+  }
+
+  private record LaneId(String stream, String provider, String target) {}
 
   private final PartitionState state;
   private final Reconciler reconciler;
@@ -47,7 +61,9 @@ final class ObligationQueries {
       return Responses.createError(
           ErrorCode.ERROR_CODE_NOT_FOUND, "No obligation is recorded at offset " + offset);
     }
-    return PartitionResponse.newBuilder().setObligation(createView(keys, offset, record)).build();
+    return PartitionResponse.newBuilder()
+        .setObligation(createView(keys, offset, record, null, new HashMap<>()))
+        .build();
   }
 
   PartitionResponse listObligations(StreamKeys keys, ListObligationsRequest request) {
@@ -69,6 +85,7 @@ final class ObligationQueries {
         readsHistory ? listRecords(keys, from) : scanIndex(keys, request, from, limit);
     ObligationPage.Builder page = ObligationPage.newBuilder();
     Key nextKey = candidates.nextKey();
+    Map<LaneId, LaneEnds> lanes = new HashMap<>();
     long readBytes = 0;
     for (Key key : candidates.keys()) {
       if (page.getObligationsCount() == limit || readBytes >= Responses.MAX_PAGE_BYTES) {
@@ -81,7 +98,8 @@ final class ObligationQueries {
       readBytes += record.getSerializedSize();
       if (record.hasObligationRecorded()
           && matchesProvider(request, record.getObligationRecorded().getRequest().getProvider())) {
-        ObligationView view = createView(streamKeys, offset, record);
+        ObligationView view =
+            createView(streamKeys, offset, record, candidates.scanned().get(key), lanes);
         if (matchesFilter(filter, view)) {
           page.addObligations(view);
         }
@@ -104,16 +122,15 @@ final class ObligationQueries {
     }
     Key prefix = createPrefix(keys, Table.OPEN_OBLIGATIONS);
     var page = state.scan(prefix, from, scanCount, OpenObligation.parser());
-    List<Key> matches =
-        page.entries().stream()
-            .filter(entry -> matchesProvider(request, entry.value().getProvider()))
-            .filter(
-                entry ->
-                    !doubtsOnly
-                        || EffectRules.mayHaveEffect(state.accountForRecovery(entry.value())))
-            .map(BufferedStore.Entry::key)
-            .toList();
-    return new Candidates(matches, page.nextKey());
+    Map<Key, OpenObligation> matches = new LinkedHashMap<>();
+    for (var entry : page.entries()) {
+      OpenObligation open = state.accountForRecovery(entry.value());
+      if (matchesProvider(request, open.getProvider())
+          && (!doubtsOnly || EffectRules.mayHaveEffect(open))) {
+        matches.put(entry.key(), open);
+      }
+    }
+    return new Candidates(List.copyOf(matches.keySet()), page.nextKey(), matches);
   }
 
   private Candidates listRecords(StreamKeys keys, @Nullable Key from) {
@@ -127,7 +144,16 @@ final class ObligationQueries {
         recordKeys, offset < endOffset ? keys.createKey(Table.RECORDS, offset) : null);
   }
 
-  private ObligationView createView(StreamKeys keys, long offset, StreamRecord record) {
+  /**
+   * @param scanned the open obligation at {@code offset}, or null if the caller has not read it
+   * @param lanes the lanes that this request has already read
+   */
+  private ObligationView createView(
+      StreamKeys keys,
+      long offset,
+      StreamRecord record,
+      @Nullable OpenObligation scanned,
+      Map<LaneId, LaneEnds> lanes) {
     ObligationRecorded recorded = record.getObligationRecorded();
     ObligationView.Builder view =
         ObligationView.newBuilder()
@@ -142,9 +168,12 @@ final class ObligationQueries {
           .setSettledAtMs(settled.getTimeMs())
           .build();
     }
-    OpenObligation open = state.getOpenObligation(keys, offset);
+    OpenObligation open = scanned == null ? state.getOpenObligation(keys, offset) : scanned;
     WaitReason reason = reconciler.getWaitReason(keys.getStream(), open);
-    LaneEnds lane = state.findLane(keys, open.getProvider(), open.getTarget());
+    LaneEnds lane =
+        lanes.computeIfAbsent(
+            new LaneId(keys.getStream(), open.getProvider(), open.getTarget()),
+            id -> state.findLane(keys, id.provider(), id.target()));
     if (lane != null && lane.getHeadOffset() != offset) {
       view.setBlockedByOffset(lane.getHeadOffset());
     }
