@@ -117,7 +117,14 @@ class LogStoreTest {
   @ParameterizedTest
   @ValueSource(ints = {0, SegmentHeader.BYTES, SEGMENT_BYTES / 2})
   void entriesWrittenAfterDamageSurviveTheNextRestart(int damagedOffset) throws IOException {
-    Path file = List.copyOf(writeLog(40).keySet()).get(2);
+    // A segment ends early when the preallocated file becomes ready, so not every segment is full.
+    Path file =
+        writeLog(40).entrySet().stream()
+            .skip(2)
+            .filter(segment -> segment.getValue().length >= SEGMENT_BYTES)
+            .findFirst()
+            .orElseThrow()
+            .getKey();
     byte[] bytes = Files.readAllBytes(file);
     bytes[damagedOffset] ^= 1;
     Files.write(file, bytes);
