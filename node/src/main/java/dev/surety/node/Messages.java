@@ -1,7 +1,9 @@
 package dev.surety.node;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 
@@ -14,6 +16,10 @@ public final class Messages {
   }
 
   public static <T> T parseMessage(Parser<T> parser, ByteBuffer bytes) {
+    return parseMessage(parser, UnsafeByteOperations.unsafeWrap(bytes));
+  }
+
+  public static <T> T parseMessage(Parser<T> parser, ByteString bytes) {
     try {
       return parser.parseFrom(bytes);
     } catch (InvalidProtocolBufferException e) {

@@ -1,15 +1,22 @@
 package dev.surety.node.partition;
 
+import com.google.protobuf.ByteString;
 import dev.surety.node.PeerServices;
 import dev.surety.protocol.FlushedChanges;
+import dev.surety.protocol.FlushedChangesPart;
 import dev.surety.raft.PeerNetwork;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Sends one partition's flushed changes to its followers, without retries. */
 final class ChangeSender {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  /** Heartbeats share the connection, and on a slow link must not wait behind megabytes. */
+  private static final int MAX_PART_BYTES = 256 << 10;
 
   private final int partitionIndex;
   private final String nodeId;
@@ -25,20 +32,36 @@ final class ChangeSender {
   }
 
   void sendChanges(FlushedChanges changes, Set<String> voterIds) {
-    FlushedChanges.Builder message = changes.toBuilder().setPartition(partitionIndex);
-    byte[] withChanges = message.build().toByteArray();
-    byte[] withoutChanges = message.clearChanges().build().toByteArray();
+    ByteString message = changes.toByteString();
+    long messageId = ThreadLocalRandom.current().nextLong();
     for (String voterId : voterIds) {
       if (voterId.equals(nodeId)) {
         continue;
       }
       if (busyFollowerIds.add(voterId)) {
-        network
-            .sendRequest(voterId, PeerServices.INSTALL_CHANGES, withChanges, TIMEOUT)
+        sendParts(voterId, messageId, message, 0)
             .whenComplete((_, _) -> busyFollowerIds.remove(voterId));
       } else {
-        network.sendRequest(voterId, PeerServices.INSTALL_CHANGES, withoutChanges, TIMEOUT);
+        sendParts(voterId, messageId, changes.toBuilder().clearChanges().build().toByteString(), 0);
       }
     }
+  }
+
+  private CompletableFuture<byte[]> sendParts(
+      String followerId, long messageId, ByteString message, int offset) {
+    int endOffset = Math.min(message.size(), offset + MAX_PART_BYTES);
+    FlushedChangesPart part =
+        FlushedChangesPart.newBuilder()
+            .setPartition(partitionIndex)
+            .setMessageId(messageId)
+            .setOffset(offset)
+            .setMessageSize(message.size())
+            .setData(message.substring(offset, endOffset))
+            .build();
+    CompletableFuture<byte[]> reply =
+        network.sendRequest(followerId, PeerServices.INSTALL_CHANGES, part.toByteArray(), TIMEOUT);
+    return endOffset == message.size()
+        ? reply
+        : reply.thenCompose(_ -> sendParts(followerId, messageId, message, endOffset));
   }
 }

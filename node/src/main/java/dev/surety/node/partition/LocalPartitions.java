@@ -19,6 +19,7 @@ import dev.surety.node.storage.RocksResources;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.FlushedChanges;
+import dev.surety.protocol.FlushedChangesPart;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.SenderProbe;
@@ -52,6 +53,7 @@ public final class LocalPartitions implements LocalLeaders {
       FailureHandler failures) {}
 
   private final Dependencies dependencies;
+  private final ChangeAssembler changeAssembler = new ChangeAssembler();
   private final LongAdder openCallCount = new LongAdder();
   private volatile List<PartitionRuntime> runtimes = List.of();
 
@@ -194,10 +196,14 @@ public final class LocalPartitions implements LocalLeaders {
 
   /** Replies from the partition's thread, so that a leader has one large message queued there. */
   private CompletableFuture<byte[]> receiveChanges(String senderId, byte[] request) {
-    FlushedChanges changes = Messages.parseMessage(FlushedChanges.parser(), request);
+    FlushedChangesPart part = Messages.parseMessage(FlushedChangesPart.parser(), request);
+    FlushedChanges changes = changeAssembler.addPart(part);
+    if (changes == null) {
+      return CompletableFuture.completedFuture(new byte[0]);
+    }
     var reply = new CompletableFuture<byte[]>();
     postTask(
-        changes.getPartition(),
+        part.getPartition(),
         partition -> {
           partition.offerChanges(changes);
           reply.complete(new byte[0]);
