@@ -19,7 +19,8 @@ stored the term. So the highest term and the newest log among all the others bou
 in later ones, and only for a log at least that new, its own candidacy included. An empty disk is just the oldest copy. So is a
 corrupt log: it is cut at the first invalid record and the snapshots stay, so tens of GB need not be copied again.
 
-The decision is a pure function, `DiskVerdict`. `MessageGate` enforces it on every message in and out, so JRaft is unchanged.
+The decision is a pure function, `DiskVerdict`. `MessageGate` enforces it on every message in and out, and the vote storage on
+the replica's own vote (`audit-replication.md`), so JRaft is unchanged.
 
 ## Holes in the first sketch, found by reasoning before the code was written
 - **Which last entry to report.** A leader sends an entry before its own write finishes, and counts a follower's acknowledgement
