@@ -64,12 +64,13 @@ public class Breadth {
     client = SuretyClient.builder(urls.toArray(String[]::new)).token(token).build();
     Thread.ofPlatform().daemon().start(Breadth::runProbe);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> Features.workers.forEach(Process::destroyForcibly)));
-    for (String name : List.of(args).subList(1, args.length)) { switch (name) {
+    for (String name : List.of(args).subList(1, args.length)) { prefix += "x"; switch (name) {
       case "small" -> { measureSize(100, 1000, 100000); measureSize(100, 1000, 1000000); }
       case "large" -> { measureSize(1 << 20, 30, 30); measureSize(1 << 20, 30, 300); }
       case "tails" -> { measureTails(1000, 1000, 100, 3); measureTails(10000, 10000, 100, 3); measureTails(10000, 1, 100, 3); measureTails(1000, 1, 1 << 20, 2); measureTails(10000, 1, 1 << 20, 1); }
       case "history" -> Features.measureHistory();
       case "processors" -> Features.measureProcessors();
+      case "state-readers" -> Features.measureStateReaders();
       case "timers" -> Features.measureTimers();
       case "obligations" -> Features.measureObligations();
       case "state" -> Features.measureState();
@@ -77,7 +78,7 @@ public class Breadth {
         measure("100 parallel 15 MiB batches", () -> runParallel(100, i -> () -> http.send(createRequest("/v1/streams/" + prefix + "-f" + i + "/events").POST(HttpRequest.BodyPublishers.ofByteArray(bytes)).build(), HttpResponse.BodyHandlers.discarding()).statusCode()));
         postBody(prefix + "-f", body);
         measure("1000 parallel 4 MiB reads", () -> runParallel(1000, i -> () -> http.send(createRequest("/v1/streams/" + prefix + "-f/events?limit=" + (1000 + i)).build(), HttpResponse.BodyHandlers.discarding()).statusCode()));
-        for (int i = 0; i < 100; i++) { int first = i; postBody(prefix + "-large" + i, IntStream.range(0, 4).mapToObj(k -> createEvent("e" + k, 1 << 20)).collect(Collectors.joining(",", "[", "]"))); }
+        for (int i = 0; i < 100; i++) { postBody(prefix + "-large" + i, IntStream.range(0, 4).mapToObj(k -> createEvent("e" + k, 1 << 20)).collect(Collectors.joining(",", "[", "]"))); }
         for (int streamCount : new int[] {1, 100}) for (String accept : List.of("application/json", "text/event-stream")) measure("2000 stalled readers, each with another limit, of " + streamCount + " streams " + accept, () -> { var sockets = new ArrayList<Socket>(); for (int i = 0; i < 2000; i++) sockets.add(openSocket(i, "/v1/streams/" + prefix + "-large" + i % streamCount + "/events?limit=" + (1000 + i), accept)); measureSmallReads(streamCount + accept.length()); for (var socket : sockets) socket.close(); Thread.sleep(8000); return null; });
       }
       case "effects" -> { long fulfilledCount = Features.getProvider().path("fulfilled_count").asLong();

@@ -134,6 +134,13 @@ final class Features extends Breadth {
     }
   }
 
+  static void measureStateReaders() throws Exception {
+    restartWorkers(1);
+    for (int index = 0; index < 24; index++) writeKeys(prefix + "-r" + index, new int[314], 0, 314, 1, 100_000);
+    measure("240 parallel reads of 24 states of 30 MiB", () -> runParallel(240, index -> () ->
+        http.send(createRequest("/v1/streams/" + prefix + "-r" + index % 24 + "/processors/store/state").build(), HttpResponse.BodyHandlers.discarding()).statusCode()));
+  }
+
   static void measureTimers() throws Exception {
     restartWorkers(1);
     for (int[] shape : new int[][] {{100_000, 1000}, {1_000_000, 1000}, {10_000, 1}, {100_000, 1}}) {
