@@ -86,6 +86,9 @@ public class Breadth {
         measure("  then processed", () -> { for (int i = 0; i < 100; i++) waitForCursor(prefix + "-g" + i); return null; });
         measure("  then settled", () -> { Features.waitUntil(() -> Features.getProvider().path("open_count").asLong() == 0); return Features.checkEqual(fulfilledCount + 1000000, Features.getProvider().path("fulfilled_count")); }); }
       case "fill" -> { int count = Integer.getInteger("mebibytes"); String data = createData(1 << 20); measure("fill " + count + " MiB", () -> { CompletableFuture<Long> last = null; for (int i = 0; i < count; i++) last = client.appendAsync("big", NewEvent.ofJson("e" + i, "note", data)); return last.get(); }); }
+      case "bulk" -> { for (int[] shape : new int[][] {{100, 10000, 1}, {100, 10000, 1}, {1 << 20, 1, 6}}) { String s = prefix += "x"; measure("100 streams, " + shape[2] + " batches of " + shape[1] + " events of " + shape[0] + " B each", () -> runParallel(100, i -> () -> { int count = 0; for (int round = 0; round < shape[2]; round++) count += client.appendBatch(s + i, IntStream.range(count, count + shape[1]).mapToObj(k -> NewEvent.ofJson("e" + k, "note", createData(shape[0]))).toList()).size(); return count; })); } }
+      // For a second process, since a job's CPU-bound virtual threads delay the probe of its own.
+      case "probe" -> { for (int i = 0; i < Integer.getInteger("seconds"); i++) { Thread.sleep(1000); System.out.print(worstProbeNs.getAndSet(0) / 1000000 + " "); } }
       case "singles" -> { for (int round = 0; round < 16; round++) { int r = round; measure("one append to each of 10000 streams, no tails", () -> { IntStream.range(0, 10000).mapToObj(i -> client.appendAsync(prefix + "-n" + i, NewEvent.ofJson("e" + r, "note", createData(100)))).toList().forEach(offset -> Features.checkEqual(r, offset.join())); return null; }); } }
       default -> throw new IllegalArgumentException(name);
     } }

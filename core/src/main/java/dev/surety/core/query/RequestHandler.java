@@ -41,6 +41,7 @@ public final class RequestHandler {
   private final Reconciler reconciler;
   private final RecordReader records;
   private final ObligationQueries obligations;
+  private final BulkAppendQueue bulkAppends;
   private boolean closed;
 
   public RequestHandler(
@@ -50,6 +51,7 @@ public final class RequestHandler {
     this.log = log;
     this.dispatcher = dispatcher;
     this.reconciler = reconciler;
+    bulkAppends = new BulkAppendQueue(context.batcher());
     records = new RecordReader(context);
     obligations = new ObligationQueries(state, reconciler);
   }
@@ -95,29 +97,33 @@ public final class RequestHandler {
   public void close() {
     closed = true;
     records.close();
+    bulkAppends.close();
   }
 
   private void submitCommand(
       Command.Builder command,
       Function<List<Long>, PartitionResponse> createResponse,
       Consumer<PartitionResponse> onResponse) {
-    if (context.batcher().isOverloaded()) {
+    boolean isBulk = BulkAppendQueue.isBulk(command.getAppend());
+    if (context.batcher().isOverloaded() || (isBulk && bulkAppends.isFull())) {
       onResponse.accept(OVERLOADED);
       return;
     }
-    context
-        .batcher()
-        .submit(
-            command,
-            result ->
-                onResponse.accept(
-                    switch (result) {
-                      case CommandResult.Applied applied -> createResponse.apply(applied.offsets());
-                      case CommandResult.Rejected rejected ->
-                          Responses.createError(rejected.code(), rejected.message());
-                      case CommandResult.AttemptStarted started ->
-                          throw new IllegalStateException("A request caused " + started);
-                    }));
+    Consumer<CommandResult> onResult =
+        result ->
+            onResponse.accept(
+                switch (result) {
+                  case CommandResult.Applied applied -> createResponse.apply(applied.offsets());
+                  case CommandResult.Rejected rejected ->
+                      Responses.createError(rejected.code(), rejected.message());
+                  case CommandResult.AttemptStarted started ->
+                      throw new IllegalStateException("A request caused " + started);
+                });
+    if (isBulk) {
+      bulkAppends.submitAppend(command, onResult);
+    } else {
+      context.batcher().submit(command, onResult);
+    }
   }
 
   private void answerRead(PartitionRequest request, Consumer<PartitionResponse> onResponse) {
