@@ -43,6 +43,8 @@ final class TestCluster implements AutoCloseable {
   /** The failures that would have ended a node's process, as "reason: cause". */
   final List<String> failures = new CopyOnWriteArrayList<>();
 
+  final Map<String, Integer> apiPorts = new ConcurrentHashMap<>();
+
   private final Path directory;
   private final Map<String, Integer> peerPorts = new TreeMap<>();
   private final Map<String, Node> nodes = new ConcurrentHashMap<>();
@@ -73,7 +75,8 @@ final class TestCluster implements AutoCloseable {
     List<String> arguments = new ArrayList<>(List.of(extraArguments));
     arguments.add("--id=" + id);
     arguments.add("--data=" + getDataDirectory(id));
-    arguments.add("--listen=127.0.0.1:" + TestPorts.findFreePort());
+    apiPorts.put(id, TestPorts.findFreePort());
+    arguments.add("--listen=127.0.0.1:" + apiPorts.get(id));
     arguments.add("--token-file=" + directory.resolve("token"));
     arguments.addAll(List.of("--partitions=" + PARTITION_COUNT, "--threads=1"));
     if (!peerPorts.isEmpty()) {

@@ -47,12 +47,24 @@ record ApiContext(
     String operator = exchange.getPrincipal().name();
     return change.thenApply(
         response -> {
-          if (response.hasError()) {
-            throw new ApiException(response.getError());
-          }
+          ClusterMetadata metadata = requireMetadata(response);
           AUDIT.info("Operator {}: {} {}", operator, request.method(), request.path());
-          return response.getMetadata();
+          return metadata;
         });
+  }
+
+  /** Returns metadata with every change that was committed before the call. */
+  CompletableFuture<ClusterMetadata> readCurrentMetadata() {
+    // No token has an empty id, so this command changes nothing.
+    var barrier = MetadataCommand.newBuilder().setRevokeTokenId("").build();
+    return backend.metadata().submitCommand(barrier).thenApply(ApiContext::requireMetadata);
+  }
+
+  private static ClusterMetadata requireMetadata(MetadataResponse response) {
+    if (response.hasError()) {
+      throw new ApiException(response.getError());
+    }
+    return response.getMetadata();
   }
 
   /** Throws an ApiException until this node has the cluster's metadata. */

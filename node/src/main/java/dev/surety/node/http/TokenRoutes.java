@@ -121,12 +121,16 @@ final class TokenRoutes {
   private void revokeToken(Exchange exchange) {
     String name = getName(exchange);
     // The command ignores an unknown id, and a misspelled name must not look like a revocation.
-    if (api.getMetadata().getTokensList().stream().noneMatch(t -> t.getId().equals(name))) {
-      throw new ApiException(404, "name: no token is named " + Refusals.quoteValue(name));
-    }
-    exchange.sendJson(
-        api.submitCommand(exchange, MetadataCommand.newBuilder().setRevokeTokenId(name)),
-        TokenRoutes::writeTokens);
+    exchange.whenComplete(
+        api.readCurrentMetadata(),
+        metadata -> {
+          if (metadata.getTokensList().stream().noneMatch(token -> token.getId().equals(name))) {
+            throw new ApiException(404, "name: no token is named " + Refusals.quoteValue(name));
+          }
+          exchange.sendJson(
+              api.submitCommand(exchange, MetadataCommand.newBuilder().setRevokeTokenId(name)),
+              TokenRoutes::writeTokens);
+        });
   }
 
   private static String getName(Exchange exchange) {
