@@ -3,10 +3,12 @@ import { isDeepStrictEqual } from 'node:util';
 import type { Report } from './check-streams.ts';
 import {
   type ClientEvent,
+  EMITTED_TYPE,
   type FinalStream,
   groupBy,
   type Obligation,
   OPERATOR_TYPE,
+  type OperatorAction,
   type ProviderDecision,
   type ProviderRequest,
   RECORDED_TYPE,
@@ -14,8 +16,11 @@ import {
   SETTLED_TYPE,
   type Settlement,
   type StreamRecord,
+  TIMER_TYPE,
 } from './history.ts';
 import { KEY_ONLY_PROVIDER } from './providers.ts';
+
+const EXPECTED_TYPES = [REQUESTED_TYPE, EMITTED_TYPE, TIMER_TYPE, RECORDED_TYPE, SETTLED_TYPE, OPERATOR_TYPE];
 
 /** `decisions` are the providers' decisions about requests that named this stream. */
 export function checkEffects(
@@ -26,12 +31,14 @@ export function checkEffects(
 ): void {
   const recordsByType = groupBy(final.records, (record) => record.event.type);
   for (const type of recordsByType.keys()) {
-    if (![REQUESTED_TYPE, RECORDED_TYPE, SETTLED_TYPE, OPERATOR_TYPE].includes(type)) report('unexpected_record', type);
+    if (!EXPECTED_TYPES.includes(type)) report('unexpected_record', type);
   }
   const resolvedCount = (recordsByType.get(SETTLED_TYPE) ?? []).filter(
     (record) => getSettlement(record).operator,
   ).length;
-  const actionCount = recordsByType.get(OPERATOR_TYPE)?.length ?? 0;
+  const actionCount = (recordsByType.get(OPERATOR_TYPE) ?? []).filter(
+    (record) => (record.event.data as OperatorAction).action !== 'cancel',
+  ).length;
   if (actionCount !== resolvedCount)
     report('unexpected_record', `${actionCount} operator actions for ${resolvedCount} outcomes`);
   const obligations = (recordsByType.get(RECORDED_TYPE) ?? []).map((record) => record.event.data as Obligation);
@@ -50,10 +57,7 @@ export function checkEffects(
     if (ownSettlements.length > 1) report('duplicate_outcome', id);
     for (const record of ownSettlements) {
       checkOutcome(obligation, getSettlement(record), ownDecisions, report);
-      if (
-        getSettlement(record).outcome === 'expired' &&
-        !isOverdue(final, obligation, record, requestsByKey.get(key))
-      ) {
+      if (getSettlement(record).cause === 'deadline' && !isOverdue(final, obligation, record, requestsByKey.get(key))) {
         report('early_expiry', `${id} expires at ${obligation.expires_at}, and settled at ${record.committed_at}`);
       }
     }
@@ -77,22 +81,24 @@ export function getSettlement(record: StreamRecord): Settlement {
   return record.event.data as Settlement;
 }
 
-/** `relay` records each event's effects in order, and numbers the events from its state. */
+/** `audit-relay` records each event's effects in order, and numbers the events from its state. */
 function checkProcessor(final: FinalStream, sources: StreamRecord[], obligations: Obligation[], report: Report): void {
   if (final.eventCount !== sources.length) {
     report('wrong_state', `expected event_count ${sources.length}, actual ${final.eventCount}`);
   }
   const expected = sources.flatMap(({ offset, committed_at, event }, index) =>
-    (event as ClientEvent).data.effects.map(({ provider, target, payload, ttl_ms }) => [
+    (event as ClientEvent).data.effects.map(({ provider, target, payload, ttl_ms, supersede_key }) => [
       offset,
+      supersede_key,
       provider,
       target,
       { event_id: event.id, event_count: index + 1, payload },
       ttl_ms === null ? null : Date.parse(committed_at) + ttl_ms,
     ]),
   );
-  const actual = obligations.map(({ source_offset, provider, target, payload, expires_at }) => [
+  const actual = obligations.map(({ source_offset, provider, target, payload, expires_at, supersede_key }) => [
     source_offset,
+    supersede_key,
     provider,
     target,
     payload,

@@ -2,7 +2,9 @@
 import {
   type Append,
   type ClientEntry,
+  computeDigest,
   digestRecord,
+  EMITTED_TYPE,
   type FinalStream,
   type Interval,
   REQUESTED_TYPE,
@@ -36,6 +38,11 @@ export function checkStream(final: FinalStream, entries: ClientEntry[], report: 
   const counts = stateReads.map((read) => ({ ...read, before: read.eventCount, after: read.eventCount }));
   checkRealTimeOrder(counts, 'state_regressed', report);
 
+  const rereads = entries.filter((entry) => entry.kind === 'reread');
+  rereads.forEach(({ digest }, index) => {
+    if (digest !== computeDigest(final)) report('diverged_replica', `reread ${index} differs from the final read`);
+  });
+
   const tail = entries.filter((entry) => entry.kind === 'tail');
   tail.forEach((record, index) => {
     const expectedOffset = index === 0 ? 0 : tail[index - 1].offset + 1;
@@ -51,7 +58,7 @@ export function checkStream(final: FinalStream, entries: ClientEntry[], report: 
 function checkAppends(final: FinalStream, appends: Append[], report: Report): Observation[] {
   const storedOffsets = new Map<string, number>();
   for (const { offset, event } of final.records) {
-    if (event.type.startsWith('surety.')) continue;
+    if (event.type.startsWith('surety.') || event.type === EMITTED_TYPE) continue;
     if (storedOffsets.has(event.id)) report('duplicate_event', `${event.id} is stored again at ${offset}`);
     else storedOffsets.set(event.id, offset);
   }
@@ -70,6 +77,9 @@ function checkAppends(final: FinalStream, appends: Append[], report: Report): Ob
     if (firstOffset === undefined || offsets.some((offset, index) => offset !== firstOffset + index)) {
       report('split_batch', `the batch of ${firstId} is stored at [${offsets}]`);
       continue;
+    }
+    if ((append.expectedOffset ?? firstOffset) !== firstOffset) {
+      report('ignored_condition', `${firstId} has expected_offset ${append.expectedOffset}, and is at ${firstOffset}`);
     }
     if (append.status === 'refused') report('refused_event_stored', `${firstId} is stored at ${firstOffset}`);
     append.events.forEach((event, index) => {

@@ -1,11 +1,14 @@
 /** Checks a history against every promise, and counts what the history covers. */
 import { checkEffects, getSettlement } from './check-effects.ts';
+import { checkProcessors } from './check-processors.ts';
 import { checkStream } from './check-streams.ts';
+import { checkWithdrawals } from './check-withdrawals.ts';
 import { groupBy, type History, type Obligation, RECORDED_TYPE, SETTLED_TYPE } from './history.ts';
 import { RATE_LIMIT_PER_SECOND } from './providers.ts';
 
-/** docs/scheduling.md allows each of three paused nodes a sixth of the limit on top of it. */
-const MAX_REQUESTS_PER_SECOND = RATE_LIMIT_PER_SECOND * 1.5;
+/** The limit is on writes. Delays in the network and a change of the issuer can add arrivals to a window. */
+const MAX_EXCESS_REQUEST_COUNT = RATE_LIMIT_PER_SECOND / 2;
+const FLOOD_WINDOWS_SECONDS = [1, 10];
 
 export type Violation = { kind: string; subject: string; detail: string };
 
@@ -24,6 +27,9 @@ export function checkHistory(history: History): Violation[] {
     const report = createReport(stream);
     const entries = entriesByStream.get(stream) ?? [];
     for (const entry of entries) if (entry.kind === 'unexpected') report('unexpected_reply', entry.detail);
+    for (const { restriction, status } of entries.filter((entry) => entry.kind === 'forbidden')) {
+      if (![0, 401, 403, 408, 429, 503].includes(status)) report('accepted_token', `${restriction}: status ${status}`);
+    }
     const final = entries.find((entry) => entry.kind === 'final');
     if (!final) {
       report('unread_stream', 'the history has no final read');
@@ -31,27 +37,33 @@ export function checkHistory(history: History): Violation[] {
     }
     checkStream(final, entries, report);
     checkEffects(final, decisionsByStream.get(stream) ?? [], requestsByKey, report);
+    checkProcessors(final, report);
+    checkWithdrawals(final, entries, (key) => requestsByKey.has(key), report);
     for (const { event } of final.records.filter((record) => record.event.type === RECORDED_TYPE)) {
       const key = (event.data as Obligation).idempotency_key;
       if (keys.has(key)) report('reused_key', key);
       keys.add(key);
     }
   }
-  for (const [provider, requestCount] of Object.entries(getPeakRequestCounts(history))) {
-    if (requestCount > MAX_REQUESTS_PER_SECOND) createReport(provider)('flood', `${requestCount} requests in 1 s`);
+  for (const seconds of FLOOD_WINDOWS_SECONDS) {
+    for (const [provider, requestCount] of Object.entries(getPeakRequestCounts(history, seconds))) {
+      if (requestCount > RATE_LIMIT_PER_SECOND * seconds + MAX_EXCESS_REQUEST_COUNT) {
+        createReport(provider)('flood', `${requestCount} requests in ${seconds} s`);
+      }
+    }
   }
   if (keys.size === 0) createReport('history')('empty_history', 'no obligation was recorded');
   return violations;
 }
 
-/** Returns each provider's largest request count in any window of one second. */
-function getPeakRequestCounts(history: History): Record<string, number> {
+/** Returns each provider's largest request count in any window of `windowSeconds`. */
+function getPeakRequestCounts(history: History, windowSeconds: number): Record<string, number> {
   const requests = history.provider.filter((entry) => entry.kind === 'request');
   const peaks: Record<string, number> = {};
   for (const [provider, arrivals] of groupBy(requests, (request) => request.provider)) {
     let firstIndex = 0;
     arrivals.forEach(({ timeMs }, index) => {
-      while (arrivals[firstIndex].timeMs <= timeMs - 1000) firstIndex++;
+      while (arrivals[firstIndex].timeMs <= timeMs - windowSeconds * 1000) firstIndex++;
       peaks[provider] = Math.max(peaks[provider] ?? 0, index - firstIndex + 1);
     });
   }
@@ -69,10 +81,19 @@ export function summarizeHistory(history: History): object {
   return {
     client_entries: countBy(history.client, (entry) => entry.kind),
     appends: countBy(appends, (append) => (append.requestCount > 1 ? `${append.status}_after_retry` : append.status)),
+    conditional_appends: countBy(
+      appends.filter((append) => append.expectedOffset !== undefined),
+      (append) => append.status,
+    ),
+    forbidden_appends: countBy(
+      history.client.filter((entry) => entry.kind === 'forbidden'),
+      (entry) => `${entry.restriction}_${entry.status}`,
+    ),
     records: countBy(records, (record) => record.event.type),
-    outcomes: countBy(settlements, (settlement) => settlement.reason ?? settlement.outcome),
+    outcomes: countBy(settlements, (settlement) => settlement.reason ?? settlement.cause ?? settlement.outcome),
     resolved_by_operator: settlements.filter((settlement) => settlement.operator).length,
     provider_entries: countBy(history.provider, (entry) => (entry.kind === 'request' ? entry.method : entry.kind)),
-    peak_requests_per_second: getPeakRequestCounts(history),
+    peak_requests_per_second: getPeakRequestCounts(history, 1),
+    peak_requests_per_10_seconds: getPeakRequestCounts(history, 10),
   };
 }

@@ -4,6 +4,7 @@ import https from 'node:https';
 import { text } from 'node:stream/consumers';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { createSecureContext } from 'node:tls';
+import type { StreamRecord } from './history.ts';
 
 const REQUEST_TIMEOUT_MS = 10_000;
 /** More connections would saturate this process with TLS handshakes after an outage. */
@@ -11,6 +12,8 @@ const MAX_REQUESTS_PER_NODE = 96;
 
 /** `status` is 0 if there was no complete reply. */
 export type Reply = { status: number; body: string };
+export type Page = { records: StreamRecord[]; next_offset: number; end_offset: number };
+export type State = { state: Partial<Record<string, number>> };
 type NodeState = { url: string; requestCount: number };
 
 export class Client {
@@ -29,10 +32,15 @@ export class Client {
   }
 
   /** Resolves with the response's head. The exchange is cut after `REQUEST_TIMEOUT_MS`. */
-  async openRequest(path: string, headers: http.OutgoingHttpHeaders, body?: string): Promise<http.IncomingMessage> {
+  async openRequest(
+    path: string,
+    headers: http.OutgoingHttpHeaders,
+    body?: string,
+    method = body === undefined ? 'GET' : 'POST',
+  ): Promise<http.IncomingMessage> {
     const node = await this.#acquireNode();
     const options = {
-      method: body === undefined ? 'GET' : 'POST',
+      method,
       headers: { authorization: `Bearer ${this.#token}`, ...headers },
       agent: this.#agent,
       signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
@@ -60,26 +68,34 @@ export class Client {
     else node.requestCount--;
   }
 
-  async sendRequest(path: string, body?: object): Promise<Reply> {
+  async sendRequest(
+    path: string,
+    body?: object,
+    { token = this.#token, method }: { token?: string; method?: string } = {},
+  ): Promise<Reply> {
     try {
-      const headers = body ? { 'content-type': 'application/json' } : {};
-      const response = await this.openRequest(path, headers, body && JSON.stringify(body));
+      const headers = { authorization: `Bearer ${token}`, ...(body && { 'content-type': 'application/json' }) };
+      const response = await this.openRequest(path, headers, body && JSON.stringify(body), method);
       return { status: response.statusCode ?? 0, body: await text(response) };
     } catch (error) {
       return { status: 0, body: String(error) };
     }
   }
 
-  /** Repeats a GET of `path` until it gets status 200, for at most `timeoutMs`. */
-  async getDocument<Document>(path: string, timeoutMs = 120_000): Promise<Document> {
+  /** Repeats a GET of `path`, or a POST of `body`, until it gets status 200, for at most `timeoutMs`. */
+  async getDocument<Document>(path: string, body?: object, timeoutMs = 120_000): Promise<Document> {
     const deadlineMs = performance.now() + timeoutMs;
     for (;;) {
-      const reply = await this.sendRequest(path);
+      const reply = await this.sendRequest(path, body);
       if (reply.status === 200) return JSON.parse(reply.body);
-      if (performance.now() > deadlineMs) throw new Error(`GET ${path}: status ${reply.status}: ${reply.body}`);
+      if (performance.now() > deadlineMs) throw new Error(`${path}: status ${reply.status}: ${reply.body}`);
       await sleep(500);
     }
   }
+}
+
+export function getStatePath(stream: string, processorId: string): string {
+  return `${getStreamPath(stream)}/processors/${processorId}/state`;
 }
 
 export function getStreamPath(stream: string): string {

@@ -4,8 +4,17 @@ import { createReadStream, openSync, writeSync } from 'node:fs';
 import { createInterface } from 'node:readline';
 
 export type EffectPayload = { effect_id: string; refusal?: 'declined' | 'invalid' };
-export type Effect = { provider: string; target: string; payload: EffectPayload; ttl_ms: number | null };
-export type ClientEvent = { id: string; type: string; data: { effects: Effect[] } };
+export type Effect = {
+  provider: string;
+  target: string;
+  payload: EffectPayload;
+  ttl_ms: number | null;
+  supersede_key?: string;
+};
+/** A `delay_ms` of null cancels the timer. */
+export type TimerChange = { name: string; delay_ms: number | null };
+export type EventData = { effects: Effect[]; cancel_key?: string; emits?: boolean; timer?: TimerChange };
+export type ClientEvent = { id: string; type: string; data: EventData };
 export type RelayPayload = { event_id: string; event_count: number; payload: EffectPayload };
 
 export type Obligation = {
@@ -16,14 +25,18 @@ export type Obligation = {
   target: string;
   payload: RelayPayload;
   expires_at: string | null;
+  supersede_key?: string;
 };
 export type Settlement = {
   obligation_id: string;
   outcome: string;
+  cause?: string;
   reason?: string;
   operator?: string;
   result?: { receipt?: number };
 };
+export type OperatorAction = { action: string; obligation_id: string };
+export type FiredTimer = { name: string; data: string; due_at: string };
 export type StreamRecord = { offset: number; committed_at: string; event: { id: string; type: string; data: unknown } };
 export type RecordDigest = { offset: number; digest: string };
 
@@ -38,13 +51,35 @@ export type Append = Interval & {
   status: 'acknowledged' | 'refused' | 'unknown';
   offsets: number[];
   requestCount: number;
+  expectedOffset?: number;
 };
 export type Read = Interval & { kind: 'read'; stream: string; endOffset: number; records: RecordDigest[] };
 export type StateRead = Interval & { kind: 'state'; stream: string; eventCount: number };
 export type TailRecord = RecordDigest & { kind: 'tail'; stream: string };
 export type UnexpectedReply = { kind: 'unexpected'; stream: string; detail: string };
-export type FinalStream = { kind: 'final'; stream: string; records: StreamRecord[]; eventCount: number };
-export type ClientEntry = Append | Read | StateRead | TailRecord | UnexpectedReply | FinalStream;
+export type FinalStream = {
+  kind: 'final';
+  stream: string;
+  records: StreamRecord[];
+  eventCount: number;
+  timerCount: number;
+  observerState: Partial<Record<string, number>>;
+};
+/** `digest` covers a whole `FinalStream`. */
+export type Reread = { kind: 'reread'; stream: string; digest: string };
+export type AcknowledgedCancel = { kind: 'cancel'; stream: string; obligationId: string };
+/** A request with a token that does not allow it. */
+export type ForbiddenRequest = { kind: 'forbidden'; stream: string; restriction: string; status: number };
+export type ClientEntry =
+  | Append
+  | Read
+  | StateRead
+  | TailRecord
+  | UnexpectedReply
+  | FinalStream
+  | Reread
+  | AcknowledgedCancel
+  | ForbiddenRequest;
 
 export type ProviderRequest = { kind: 'request'; provider: string; method: string; key: string; timeMs: number };
 export type ProviderBody = { stream: string; target: string; payload: RelayPayload };
@@ -63,17 +98,36 @@ export type ProviderEntry = ProviderRequest | ProviderDecision;
 export type History = { client: ClientEntry[]; provider: ProviderEntry[] };
 
 export const REQUESTED_TYPE = 'effect.requested';
+export const EMITTED_TYPE = 'audit.emitted';
+export const TIMER_TYPE = 'surety.timer.fired';
 export const RECORDED_TYPE = 'surety.obligation.recorded';
 export const OPERATOR_TYPE = 'surety.operator.action';
 export const SETTLED_TYPE = 'surety.obligation.settled';
 
-export function digestRecord(record: StreamRecord): RecordDigest {
-  return { offset: record.offset, digest: createHash('sha256').update(JSON.stringify(record)).digest('base64url') };
+/** A processed event. `offset` is that of its first obligation, and so orders its commit among the records. */
+export type Commit = { offset: number; event: ClientEvent; eventTimeMs: number };
+
+export function getCommits({ records }: FinalStream): Commit[] {
+  const commits = new Map<StreamRecord, Commit>();
+  for (const { offset, event } of records) {
+    const source = event.type === RECORDED_TYPE && records[(event.data as Obligation).source_offset];
+    if (!source || commits.has(source)) continue;
+    commits.set(source, { offset, event: source.event as ClientEvent, eventTimeMs: Date.parse(source.committed_at) });
+  }
+  return [...commits.values()];
 }
 
-/** Creates `path`, and returns a function that writes one entry to it. An existing file is an error. */
-export function createLog<Entry>(path: string): (entry: Entry) => void {
-  const descriptor = openSync(path, 'wx');
+export function computeDigest(value: object): string {
+  return createHash('sha256').update(JSON.stringify(value)).digest('base64url');
+}
+
+export function digestRecord(record: StreamRecord): RecordDigest {
+  return { offset: record.offset, digest: computeDigest(record) };
+}
+
+/** Returns a function that writes one entry to `path`. With the default `flags`, an existing file is an error. */
+export function openLog<Entry>(path: string, flags: 'wx' | 'a' = 'wx'): (entry: Entry) => void {
+  const descriptor = openSync(path, flags);
   return (entry) => void writeSync(descriptor, `${JSON.stringify(entry)}\n`);
 }
 

@@ -2,7 +2,8 @@ import { readFileSync } from 'node:fs';
 import { parseArgs } from 'node:util';
 import { checkHistory, countBy, summarizeHistory } from './check.ts';
 import { Client } from './client.ts';
-import { type ClientEntry, createLog, groupBy, type ProviderEntry, readLog } from './history.ts';
+import { rereadStreams } from './final-reader.ts';
+import { type ClientEntry, groupBy, openLog, type ProviderEntry, readLog } from './history.ts';
 import { createProviderServer, formatConfiguration } from './providers.ts';
 import { Recorder } from './recorder.ts';
 import { Workload } from './workload.ts';
@@ -11,6 +12,7 @@ const USAGE = `usage:
   config    --provider-url URL
   providers --provider-url URL --provider-log FILE
   record    --nodes URL,URL --token-file FILE [--ca-file FILE] --client-log FILE --seconds N [--settle-seconds 300]
+  reread    --nodes URL,URL --token-file FILE [--ca-file FILE] --client-log FILE
   check     --client-log FILE --provider-log FILE`;
 const EXAMPLES_PER_KIND = 5;
 
@@ -42,13 +44,21 @@ function getDurationMs(name: keyof typeof values): number {
   return seconds > 0 ? seconds * 1000 : exitWithUsage(`--${name}: expected a positive number, actual ${values[name]}`);
 }
 
-async function recordClients(): Promise<void> {
+function createClient(): Client {
   const token = readFileSync(getOption('token-file'), 'utf8').trim();
   const certificateAuthority = values['ca-file'] && readFileSync(values['ca-file'], 'utf8');
-  const client = new Client(getOption('nodes').split(','), token, certificateAuthority);
+  return new Client(getOption('nodes').split(','), token, certificateAuthority);
+}
+
+async function recordClients(): Promise<void> {
   const workload = new Workload(`audit-${Date.now()}/`);
-  const recorder = new Recorder(client, workload, createLog(getOption('client-log')));
+  const recorder = new Recorder(createClient(), workload, openLog(getOption('client-log')));
   await recorder.recordRun(getDurationMs('seconds'), getDurationMs('settle-seconds'));
+}
+
+async function recordRereads(): Promise<void> {
+  const finals = (await readLog<ClientEntry>(getOption('client-log'))).filter((entry) => entry.kind === 'final');
+  await rereadStreams(createClient(), finals, openLog(getOption('client-log'), 'a'));
 }
 
 async function checkLogs(): Promise<void> {
@@ -73,9 +83,11 @@ if (command === 'config') {
   console.log(formatConfiguration(getOption('provider-url')));
 } else if (command === 'providers') {
   const { port, hostname } = new URL(getOption('provider-url'));
-  createProviderServer(createLog(getOption('provider-log'))).listen(Number(port), hostname);
+  createProviderServer(openLog(getOption('provider-log'))).listen(Number(port), hostname);
 } else if (command === 'record') {
   await recordClients();
+} else if (command === 'reread') {
+  await recordRereads();
 } else if (command === 'check') {
   await checkLogs();
 } else {

@@ -8,6 +8,8 @@ export const RATE_LIMIT_PER_SECOND = 200;
 export const KEY_ONLY_PROVIDER = 'reviews';
 const CALL_TIMEOUT_MS = 2000;
 const REQUEST_LIFETIME_MS = 5000;
+/** No run may pause a node for this long. The default of 10 minutes would outlast a run. */
+const MAX_SENDER_PAUSE = '45s';
 const AMBIGUOUS_SHARE = 0.01;
 
 type Contract = {
@@ -36,6 +38,7 @@ export function formatConfiguration(baseUrl: string): string {
       url: `${baseUrl}/${name}`,
       rate_limit: `${RATE_LIMIT_PER_SECOND}/s`,
       call_timeout: `${CALL_TIMEOUT_MS}ms`,
+      max_sender_pause: MAX_SENDER_PAUSE,
       contract: {
         key_retention: contract.hasKeys && '24h',
         abort: contract.hasAbort,

@@ -1,30 +1,38 @@
 /** Sends the workload without waiting for replies, and records every operation and then every stream. */
 import { createInterface } from 'node:readline';
 import { setTimeout as sleep } from 'node:timers/promises';
-import { type Client, getStreamPath, type Reply } from './client.ts';
-import { type Append, type ClientEntry, type ClientEvent, digestRecord, type StreamRecord } from './history.ts';
+import { type Client, getStatePath, getStreamPath, type Page, type Reply, type State } from './client.ts';
+import { readFinalStreams } from './final-reader.ts';
+import {
+  type Append,
+  type ClientEntry,
+  type ClientEvent,
+  digestRecord,
+  type Obligation,
+  RECORDED_TYPE,
+  type StreamRecord,
+} from './history.ts';
 import { KEY_ONLY_PROVIDER } from './providers.ts';
-import { drawChance, EVENTS_PER_SECOND, type Workload } from './workload.ts';
+import { createRestrictedTokens, type RestrictedToken } from './tokens.ts';
+import { drawChance, drawInteger, EVENTS_PER_SECOND, type Workload } from './workload.ts';
 
 const TAIL_COUNT = 8;
-const FINAL_READ_CONCURRENCY = 32;
-/** Longer than a provider delays a request, so that an effect after its outcome is in the log. */
+/** Longer than any timer or delayed request, so that an effect after its outcome is in the log. */
 const LATE_EFFECT_WAIT_MS = 16_000;
 const RETRYABLE_STATUSES = [0, 408, 429, 503];
 
-type Page = { records: StreamRecord[]; next_offset: number; end_offset: number };
 type Listing = {
   obligations: { obligation_id: string; evidence: { kind: string }[] }[];
   next_page_token: string | null;
 };
-type State = { state: { event_count?: number } };
 
 export class Recorder {
   readonly #client: Client;
   readonly #workload: Workload;
   readonly #log: (entry: ClientEntry) => void;
   readonly #streams = new Set<string>();
-  readonly #operations = new Set<Promise<void>>();
+  readonly #operations = new Set<Promise<unknown>>();
+  readonly #acknowledgedBatches: { stream: string; events: ClientEvent[] }[] = [];
   #acknowledgedCount = 0;
   #isStopped = false;
 
@@ -36,23 +44,21 @@ export class Recorder {
 
   async recordRun(durationMs: number, settleTimeoutMs: number): Promise<void> {
     await this.#client.getDocument('/health/ready');
+    const tokens = await createRestrictedTokens(this.#client);
     const tails = Array.from({ length: TAIL_COUNT }, (_, rank) => this.#followTail(this.#workload.getStream(rank)));
     const progressTimer = setInterval(() => {
       printProgress(`acknowledged=${this.#acknowledgedCount} in_flight=${this.#operations.size}`);
     }, 5000);
-    await this.#sendLoad(durationMs);
+    await this.#sendLoad(durationMs, tokens);
     await this.#waitUntilSettled(performance.now() + settleTimeoutMs);
     clearInterval(progressTimer);
+    await sleep(LATE_EFFECT_WAIT_MS);
     this.#isStopped = true;
-    await Promise.all([...this.#operations, ...tails, sleep(LATE_EFFECT_WAIT_MS)]);
-    const streams = this.#streams.values();
-    const readStreams = async () => {
-      for (const stream of streams) await this.#readFinalStream(stream);
-    };
-    await Promise.all(Array.from({ length: FINAL_READ_CONCURRENCY }, readStreams));
+    await Promise.all([...this.#operations, ...tails]);
+    await readFinalStreams(this.#client, this.#streams, this.#log);
   }
 
-  async #sendLoad(durationMs: number): Promise<void> {
+  async #sendLoad(durationMs: number, tokens: RestrictedToken[]): Promise<void> {
     const startMs = performance.now();
     for (let eventCount = 0; performance.now() - startMs < durationMs; await sleep(2)) {
       while (eventCount < ((performance.now() - startMs) * EVENTS_PER_SECOND) / 1000) {
@@ -61,11 +67,15 @@ export class Recorder {
         this.#startOperation(this.#appendAndVerify(this.#workload.drawStream(), events));
         if (drawChance(0.2)) this.#startOperation(this.#readEnd(this.#workload.drawStream()));
         if (drawChance(0.05)) this.#startOperation(this.#readState(this.#workload.drawStream()));
+        if (drawChance(0.02)) this.#startOperation(this.#repeatEarlierAppend());
+        if (drawChance(0.01)) this.#startOperation(this.#appendConditionally(this.#workload.drawStream()));
+        if (drawChance(0.03)) this.#startOperation(this.#cancelLatestObligation(this.#workload.drawStream()));
+        if (drawChance(0.01)) this.#startOperation(this.#sendForbiddenAppend(tokens[drawInteger(tokens.length)]));
       }
     }
   }
 
-  #startOperation(operation: Promise<void>): void {
+  #startOperation(operation: Promise<unknown>): void {
     this.#operations.add(operation);
     operation.finally(() => this.#operations.delete(operation));
   }
@@ -74,6 +84,7 @@ export class Recorder {
     const isAcknowledged = await this.#append(stream, events, drawChance(0.05) ? 1 : Number.POSITIVE_INFINITY);
     if (!isAcknowledged) return;
     this.#acknowledgedCount += events.length;
+    this.#acknowledgedBatches.push({ stream, events });
     if (drawChance(0.2)) await this.#readEnd(stream);
     if (drawChance(0.02)) await this.#append(stream, events, 1);
     if (drawChance(0.01)) {
@@ -83,15 +94,50 @@ export class Recorder {
     }
   }
 
-  async #append(stream: string, events: ClientEvent[], maxRequestCount: number): Promise<boolean> {
+  /** Most of these reach another leader than the original did. */
+  async #repeatEarlierAppend(): Promise<void> {
+    const batch = this.#acknowledgedBatches[drawInteger(this.#acknowledgedBatches.length)];
+    if (batch) await this.#append(batch.stream, batch.events, 1);
+  }
+
+  async #appendConditionally(stream: string): Promise<void> {
+    const page = await this.#readEnd(stream);
+    if (page) await this.#append(stream, this.#workload.drawBatch(), 1, page.end_offset);
+  }
+
+  async #cancelLatestObligation(stream: string): Promise<void> {
+    const record = (await this.#readEnd(stream))?.records.findLast(({ event }) => event.type === RECORDED_TYPE);
+    if (!record) return;
+    const obligationId = (record.event.data as Obligation).obligation_id;
+    const reply = await this.#client.sendRequest(`/v1/obligations/${obligationId}/cancel`, {});
+    if (reply.status === 409) return;
+    if (this.#expectStatus(stream, reply, 200)) this.#log({ kind: 'cancel', stream, obligationId });
+  }
+
+  async #sendForbiddenAppend({ restriction, token }: RestrictedToken): Promise<void> {
+    const stream = this.#workload.drawStream();
+    this.#streams.add(stream);
+    const path = `${getStreamPath(stream)}/events`;
+    const { status } = await this.#client.sendRequest(path, this.#workload.drawBatch(), { token });
+    this.#log({ kind: 'forbidden', stream, restriction, status });
+  }
+
+  async #append(
+    stream: string,
+    events: ClientEvent[],
+    maxRequestCount: number,
+    expectedOffset?: number,
+  ): Promise<boolean> {
     this.#streams.add(stream);
     const startMs = performance.now();
     let status: Append['status'] = 'refused';
     let offsets: number[] = [];
     let requestCount = 0;
+    const query = expectedOffset === undefined ? '' : `?expected_offset=${expectedOffset}`;
     for (;;) {
-      const reply = await this.#client.sendRequest(`${getStreamPath(stream)}/events`, events);
+      const reply = await this.#client.sendRequest(`${getStreamPath(stream)}/events${query}`, events);
       requestCount++;
+      if (query && reply.status === 409) break;
       if (this.#expectStatus(stream, reply, 200)) {
         status = 'acknowledged';
         offsets = JSON.parse(reply.body).offsets;
@@ -101,11 +147,21 @@ export class Recorder {
       if (requestCount >= maxRequestCount || this.#isStopped) break;
       await sleep(Math.random() * Math.min(8000, 250 * 2 ** requestCount));
     }
-    this.#log({ kind: 'append', stream, events, status, offsets, requestCount, startMs, endMs: performance.now() });
+    this.#log({
+      kind: 'append',
+      stream,
+      events,
+      status,
+      offsets,
+      requestCount,
+      expectedOffset,
+      startMs,
+      endMs: performance.now(),
+    });
     return status === 'acknowledged';
   }
 
-  async #readEnd(stream: string): Promise<void> {
+  async #readEnd(stream: string): Promise<Page | undefined> {
     this.#streams.add(stream);
     const startMs = performance.now();
     const reply = await this.#client.sendRequest(`${getStreamPath(stream)}/events?from=-5`);
@@ -113,12 +169,13 @@ export class Recorder {
     const page: Page = JSON.parse(reply.body);
     const records = page.records.map(digestRecord);
     this.#log({ kind: 'read', stream, endOffset: page.end_offset, records, startMs, endMs: performance.now() });
+    return page;
   }
 
   async #readState(stream: string): Promise<void> {
     this.#streams.add(stream);
     const startMs = performance.now();
-    const reply = await this.#client.sendRequest(`${getStreamPath(stream)}/processors/relay/state`);
+    const reply = await this.#client.sendRequest(getStatePath(stream, 'audit-relay'));
     if (!this.#expectStatus(stream, reply, 200)) return;
     const eventCount = (JSON.parse(reply.body) as State).state.event_count ?? 0;
     this.#log({ kind: 'state', stream, eventCount, startMs, endMs: performance.now() });
@@ -180,19 +237,6 @@ export class Recorder {
       }
       query = listing.next_page_token && `&page_token=${listing.next_page_token}`;
     }
-  }
-
-  async #readFinalStream(stream: string): Promise<void> {
-    const path = getStreamPath(stream);
-    const records: StreamRecord[] = [];
-    for (let from = 0, endOffset = 1; from < endOffset;) {
-      const page = await this.#client.getDocument<Page>(`${path}/events?from=${from}&limit=1000`);
-      records.push(...page.records);
-      from = page.next_offset;
-      endOffset = page.end_offset;
-    }
-    const { state } = await this.#client.getDocument<State>(`${path}/processors/relay/state`);
-    this.#log({ kind: 'final', stream, records, eventCount: state.event_count ?? 0 });
   }
 }
 

@@ -1,5 +1,5 @@
-/** Balsa's peak: a Zipf distribution over 60,000 streams, for the `relay` processor. */
-import { type ClientEvent, type Effect, REQUESTED_TYPE } from './history.ts';
+/** Balsa's peak: a Zipf distribution over 60,000 streams, for the `audit-relay` processor. */
+import { type ClientEvent, type Effect, type EventData, REQUESTED_TYPE } from './history.ts';
 
 export const EVENTS_PER_SECOND = 417;
 const STREAM_COUNT = 60_000;
@@ -11,7 +11,7 @@ export function drawChance(probability: number): boolean {
   return Math.random() < probability;
 }
 
-function drawInteger(bound: number): number {
+export function drawInteger(bound: number): number {
   return Math.floor(Math.random() * bound);
 }
 
@@ -41,10 +41,20 @@ export class Workload {
   drawBatch(): ClientEvent[] {
     return Array.from({ length: drawChance(0.05) ? 3 : 1 }, () => {
       const id = `event-${this.#nextEventNumber++}`;
-      const effects = Array.from({ length: drawChance(0.05) ? 2 : 1 }, (_, index) => drawEffect(`${id}/${index}`));
-      return { id, type: REQUESTED_TYPE, data: { effects } };
+      return { id, type: REQUESTED_TYPE, data: drawEventData(id) };
     });
   }
+}
+
+function drawEventData(eventId: string): EventData {
+  const drawKey = () => `key-${drawInteger(2)}`;
+  const effects = Array.from({ length: drawChance(0.05) ? 2 : 1 }, (_, index) => drawEffect(`${eventId}/${index}`));
+  const data: EventData = { effects };
+  if (drawChance(0.1)) effects[0].supersede_key = drawKey();
+  else if (drawChance(0.03)) data.cancel_key = drawKey();
+  if (drawChance(0.05)) data.emits = true;
+  if (drawChance(0.1)) data.timer = { name: drawKey(), delay_ms: drawChance(0.2) ? null : drawInteger(10_000) };
+  return data;
 }
 
 function drawEffect(effectId: string): Effect {

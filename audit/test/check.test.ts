@@ -4,6 +4,7 @@ import { checkHistory } from '../src/check.ts';
 import {
   type Append,
   type ClientEvent,
+  computeDigest,
   digestRecord,
   type FinalStream,
   type History,
@@ -42,7 +43,7 @@ function createValidRun() {
   const settlements: Settlement[] = [
     { obligation_id: 'obligation-0', outcome: 'fulfilled', result: { receipt: 0 } },
     { obligation_id: 'obligation-1', outcome: 'fulfilled', result: { receipt: 1 } },
-    { obligation_id: 'obligation-2', outcome: 'expired' },
+    { obligation_id: 'obligation-2', outcome: 'expired', cause: 'deadline' },
     { obligation_id: 'obligation-3', outcome: 'failed', reason: 'declined' },
   ];
   const records = [
@@ -50,7 +51,9 @@ function createValidRun() {
     ...obligations.map((data) => ({ id: data.obligation_id, type: RECORDED_TYPE, data })),
     ...settlements.map((data) => ({ id: data.obligation_id, type: SETTLED_TYPE, data })),
   ].map((event, offset) => ({ offset, committed_at: offset < 8 ? START_TIME : EXPIRY_TIME, event }));
-  const final: FinalStream = { kind: 'final', stream, records, eventCount: 4 };
+  const hash = [0, 1, 2, 3, 8, 9, 10, 11].reduce((hash, offset) => (hash * 31 + offset + 1) % 1_000_000_007, 0);
+  const observerState = { hash, 'hash/0': hash };
+  const final: FinalStream = { kind: 'final', stream, records, eventCount: 4, timerCount: 0, observerState };
   const appends: Append[] = [[0, 1], [2], [3]].map((offsets, index) => ({
     kind: 'append',
     stream,
@@ -80,7 +83,14 @@ function createValidRun() {
     timeMs: 0,
   }));
   const history: History = {
-    client: [final, ...appends, read, stateRead, ...tail],
+    client: [
+      final,
+      ...appends,
+      read,
+      stateRead,
+      ...tail,
+      { kind: 'forbidden', stream, restriction: 'scope', status: 403 },
+    ],
     provider: [decisions[0], decisions[1], decisions[3]],
   };
   return { history, final, records, appends, read, stateRead, tail, obligations, settlements, decisions };
@@ -149,7 +159,11 @@ const CORRUPTIONS: [kind: string, description: string, corrupt: (run: Run) => un
   ['unjustified_failure', 'no decline', (run) => run.history.provider.pop()],
   ['early_expiry', 'before the deadline', (run) => Object.assign(run.records[10], { committed_at: START_TIME })],
   ['early_expiry', 'an abort within the TTL', (run) => stepClockBack(run, 999)],
-  ['early_expiry', 'no deadline', (run) => Object.assign(run.settlements[3], { outcome: 'expired' })],
+  [
+    'early_expiry',
+    'no deadline',
+    (run) => Object.assign(run.settlements[3], { outcome: 'expired', cause: 'deadline' }),
+  ],
   ['missing_effect', 'fulfilled without effect', (run) => run.history.provider.shift()],
   ['wrong_result', 'another receipt', (run) => Object.assign(run.settlements[0], { result: { receipt: 1 } })],
   ['duplicate_effect', 'applied twice', (run) => run.history.provider.push({ ...run.decisions[1], receipt: 4 })],
@@ -158,6 +172,29 @@ const CORRUPTIONS: [kind: string, description: string, corrupt: (run: Run) => un
   ['effect_without_fulfillment', 'expired but applied', (run) => run.history.provider.push(run.decisions[2])],
   ['effect_without_fulfillment', 'failed but applied', (run) => Object.assign(run.decisions[3], { kind: 'applied' })],
   ['reordered_effect', 'swapped effects', (run) => Object.assign(run.decisions[0], { receipt: 2 })],
+  ['diverged_replica', 'another reread', (run) => run.history.client.push({ kind: 'reread', stream, digest: 'other' })],
+  ['ignored_condition', 'another offset', (run) => Object.assign(run.appends[1], { expectedOffset: 1 })],
+  [
+    'accepted_token',
+    'a revoked token',
+    (run) => run.history.client.push({ kind: 'forbidden', stream, restriction: 'revoked', status: 200 }),
+  ],
+  ['wrong_observed_order', 'another hash', (run) => Object.assign(run.final.observerState, { hash: 1 })],
+  ['wrong_observed_order', 'a lost state key', (run) => delete run.final.observerState['hash/0']],
+  [
+    'lost_cancel',
+    'no record',
+    (run) => run.history.client.push({ kind: 'cancel', stream, obligationId: 'obligation-2' }),
+  ],
+  [
+    'flood',
+    '250 requests a second for 10 s',
+    (run) => {
+      for (let timeMs = 0; timeMs < 10_000; timeMs += 4) {
+        run.history.provider.push({ kind: 'request', provider: 'chat', method: 'send', key: 'key-0', timeMs });
+      }
+    },
+  ],
   [
     'flood',
     '301 requests in one second',
@@ -171,6 +208,12 @@ const CORRUPTIONS: [kind: string, description: string, corrupt: (run: Run) => un
 
 test('accepts a valid history', () => {
   assert.deepEqual(checkHistory(createValidRun().history), []);
+});
+
+test('accepts a reread that equals the final read', () => {
+  const run = createValidRun();
+  run.history.client.push({ kind: 'reread', stream, digest: computeDigest(run.final) });
+  assert.deepEqual(checkHistory(run.history), []);
 });
 
 test('accepts an unanswered append, whether it was stored late or never', () => {
