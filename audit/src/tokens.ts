@@ -18,7 +18,6 @@ export async function createRestrictedTokens(client: Client): Promise<Restricted
     await createToken('prefix', { scopes: ['append'], stream_prefix: 'other/' }),
     await createToken('revoked', { scopes: ['append'] }),
   ];
-  await sleep(REPLICATION_WAIT_MS);
   const reply = await client.sendRequest(`/v1/tokens/${namePrefix}revoked`, undefined, { method: 'DELETE' });
   if (reply.status < 200 || reply.status > 299) throw new Error(`revocation: status ${reply.status}: ${reply.body}`);
   await sleep(REPLICATION_WAIT_MS);
