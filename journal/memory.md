@@ -1,0 +1,31 @@
+# A node's resident memory
+
+## Problem
+With the parallel collector and a heap of 1 to 2 GiB, a node under the Balsa workload grew from 930 to 1,360 MiB in 33 minutes and did not level off. The first guess was that the
+old generation would be collected once the initial heap was full. The log showed otherwise: the collector expands it up to the limit first. The live heap is about 110 MiB.
+
+## Options
+`bench soak` on 8-core virtual machines, one run each, stopped after 4 to 14 minutes. RSS is in MiB, lowest to highest of three nodes. All but the first two G1 rows have `GCTimeRatio=3`.
+
+| Collector | Initial heap, young generation | After 75 s | At the end | Observation |
+|---|---|---|---|---|
+| Parallel, fixed sizes | 512, 300 | 892 to 909 | 953 to 967 | Still growing |
+| Serial | 512, 300 | 884 to 899 | 888 to 908 | Young pauses of 17 to 57 ms, against 4 to 12 |
+| G1 | 256, up to 600 | 1,239 to 1,485 | 1,304 to 1,492 | The burst that activates the hosts expands the heap for good |
+| G1 | 512, 300 | 1,207 to 1,214 | 1,218 to 1,240 | The same |
+| G1 | 512, 256 | 997 to 1,094 | 1,020 to 1,236 | One node jumped by 235 MiB, at a pause caused by a humongous allocation |
+| G1, shrinks above 50% free | 384, 160 | 771 to 994 | 745 to 777 | Flat once a marking cycle had run |
+| G1, shrinks above 40% free | 384, 160 to 512 | 672 to 1,040 | 707 to 1,238 | One node expanded, and never shrank |
+| G1, marking from 30% | 416, 224 | 736 to 807 | 978 to 1,016 | After an expansion, 30% is above the live heap, so no cycle follows |
+| G1, marking from 15%, 4 MiB regions | 448, 256 | 786 to 926 | 806 to 824 | Flat |
+| The same, trimming glibc's heap | 448, 256 | 746 to 753 | 775 to 793 | 30 MiB less |
+
+G1 shrinks the heap only at the end of a marking cycle, so the threshold has to be below the live heap. Those cycles take 1 to 2% of a saturated node's CPU.
+
+## What it costs
+With the encoded write-back buffer (throughput.md), warm bursts ran at 26,500 and 27,000 events/s with the parallel collector, 25,400 to 27,300 with G1 and 25,200 with the serial one,
+on a busy host. `deploy-storm` took 2,693 and 2,776 ms with G1 and 256 MiB of young generation, against 2,529 and 2,661. `full-restart` did not differ.
+
+That young generation stopped saturated nodes on slow machines for 8 to 27% of the time. So the choice is the last row with an initial heap of 768 MiB, a young generation of 512
+and marking from 10%. In one run each, that took the pauses of 22 bursts from 198 and 3.9 s to 113 and 3.2 s. It gives up the footprint goal of 768 MiB, which the last row about meets:
+`SURETY_JAVA_OPTS="-Xms448m -Xmn256m"` returns to it.
