@@ -5,7 +5,7 @@ At the baseline, `deploy-storm` took 3,535 to 4,449 ms at p99 on a quiet machine
 goal of 1,500.
 
 ## The timeline
-Now, in the median of three runs (p99 2,410 ms):
+After the changes below, in the median of three runs (p99 2,410 ms):
 
 | From the kill | What happens |
 |---|---|
@@ -48,7 +48,7 @@ Single runs vary by about 15%, so smaller differences are noise. Rows in one gro
 | 4 | 2 compiler threads. Kept, because it shortens a full restart by far more (recovery-tuning.md) | 3,467, 3,055, 2,969 | 11.0, 9.8, 9.6 |
 | 5 | 2 or 4 event loops, 6 or 12 partitions | 3,333 to 8,969 | discarded: the host withheld the CPUs for 1,075 s in all |
 | 6 | Baseline, alternately with the next row | 4,449, 3,535, 3,587 | 15.4, 11.7, 11.7 |
-| 6 | Now | 2,495, 2,410, 2,379 | 8.7, 7.7, 8.3 |
+| 6 | With all kept changes | 2,495, 2,410, 2,379 | 8.7, 7.7, 8.3 |
 
 The head cache, the larger buffer and less inlining are clear gains in CPU. The choice of collector and the trap limits are within the noise, and were kept on
 the strength of the best combination only.
@@ -57,11 +57,11 @@ the strength of the best combination only.
 - Steady throughput did not gain: 2,183 events per CPU second at the baseline and 2,171 now. Buffered changes live for seconds, so at full load about
   57 MB/s is promoted, and a full collection of about 200 ms follows every 30 s.
 - The parallel collector fills the old generation before it collects it. At 417 events/s a node's resident memory grew from 930 to 1,360 MiB in 30 minutes,
-  and was still growing when that run was stopped. The heap limit of 2 GiB bounds it. Whether it levels off below the footprint floor is not known.
+  and was still growing when that run was stopped. The heap limit of 2 GiB bounds it. [memory.md](memory.md) replaced that collector.
 
 ## Between here and 1,500 ms
-The goal needs 18 CPU seconds in all, or 360 µs an event, against 540 now and 460 in the steady state. Workers take 500 ms to start, which appends can fill.
+The goal needs 18 CPU seconds in all, or 360 µs an event, against 540 then and 460 in the steady state. Workers take 500 ms to start, which appends can fill.
 The steady profile of a node is flat: applying commands 23% (a quarter of it the deduplication lookup), the Raft threads 17%, writing change sets 10%,
 garbage collection 9%, provider calls 6%, HTTP 6%, flush and compaction 5%. Every replica applies every command, so the largest single step would be to
-replicate the leader's change sets instead of commands. It was not tried. 6 partitions instead of 12 gave 2,643 against 2,083 events per CPU second in one
+replicate the leader's change sets instead of commands, which [throughput.md](throughput.md) then did. 6 partitions instead of 12 gave 2,643 against 2,083 events per CPU second in one
 short run, but would stop a cluster from growing past 6 busy nodes.
