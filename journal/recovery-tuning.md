@@ -55,6 +55,71 @@ Training the cache on a whole restart at full load (`experiments/recovery-tuning
 give the hot methods their profiles in advance. It never won, and it took 49 s instead of 29. The likely cause, not
 confirmed, is that more trained methods mean more compilations during the very seconds that count.
 
+## `full-restart` again: the interpreter
+
+Everything in this section ran two clusters side by side on one 32-vCPU VM, 12 + 4 cores each
+(`experiments/recovery-tuning/run_variants.py`). Repeats of one variant differ by up to 15%.
+
+The suspect had been contended counters in profiled code. That was a wrong guess: turning the profiling off gained nothing.
+A profile for each second, on a slower 8-core machine, showed the event loops **in the interpreter for about 45% of their
+samples** through the first half of the restart. The only C1 thread got a third of a core, and its queue was the critical path.
+
+| From the kill, with one C1 and one C2 thread | |
+|---|---|
+| 0.2 s | New JVMs start |
+| 2.1 s | The first append is acknowledged |
+| 4.3 s | 7 to 11% of the appends are acknowledged |
+| 9.5 to 10.5 s | 99% of the streams have resumed. The nodes used 101 to 110 CPU seconds: event loops 50, C2 20, C1 10 |
+
+HotSpot gives C1 a third of its compiler threads, so more C1 threads bring more C2 threads, which spend the gain. With
+an AOT cache, a trained method starts in tier 2 and is considered for C2 only when its counter notifies the JVM. Raising that
+interval from 2^11 to 2^18 calls (`Tier2InvokeNotifyFreqLog`, "late C2") cuts C2 from 20 to 5 CPU seconds.
+
+| Build | Compiler threads | Other change | `resume_p99_ms`, each run |
+|---|---|---|---|
+| Every replica applies commands | 2 | none | 9,462, 10,535, 10,382, 11,222, 9,966 |
+| | 2 | C1 only; the same with one thread | 7,430; 8,140 |
+| | 2 | Tier 2 only | 8,951 |
+| | 2 | No profile updates; no branch profiles | 10,067; 9,944 |
+| | 2 | `Tier2ProfileDelayFactor=5000`; tier-3 thresholds about 10 times higher | 10,802; 9,350 |
+| | 2 | Two event loops | 8,810 |
+| | 6 | none | 9,265, 9,586, 9,143, 9,675 |
+| | 12 | none | 10,833 |
+| | 6 to 24 | Notification at 2^14 or 2^16 | 12,520, 10,679, 10,248, 9,736, 11,510 |
+| | 12 | 2^16 with less C2 inlining; less C1 inlining; `AOTCompileEagerly` | 8,978; 11,341; 10,581 |
+| | 12 | 2^20, and tier-4 thresholds 10 times higher | 10,095 |
+| | 6; 12 | Late C2 | 8,498, 8,944; 8,877 |
+| | 6 | Late C2 with default inlining and traps; with 4 collector threads | 9,645; 7,200 |
+| Followers install changes | 2; 6 | none | 9,409; 10,670, 10,674 |
+| | 2; 6 | Threads wait for C1 instead of interpreting | 11,216; 10,262 |
+| | 6; 12 | The same, with late C2 | 9,776; 8,517 |
+| | 6 | Late C2; with 4 collector threads | 9,278, 8,867; 8,984 |
+| | 12 | Late C2 | 7,922 |
+| `5ff1131` | **12** | **Late C2**, the parallel collector | 9,089, 9,270, 8,604 |
+| | **12** | **Late C2**, G1 with a young generation of 256 MiB | **8,892, 9,248, 8,373** |
+
+The first build's 6-thread runs with late C2, its last two without a change, and all runs of
+the second build include the flush described below. The kept flags gain about 1.3 s against the median of the first row, but the
+builds differ too, and the one run with the old flags on the second build took 9,409 ms. The 7,200 ms did not repeat.
+
+What it costs elsewhere, as `deploy-storm`'s p99:
+
+| Node's AOT cache | 2 threads | 6 threads | 6 threads, late C2 | The JVM's default, 4 |
+|---|---|---|---|---|
+| Used | 4,154, 3,708 | 4,508, 3,070 | 3,746, 3,280 | |
+| Not used | 2,739, 2,764 | 2,518, 2,594 | | 2,529, 2,661 |
+
+The first runs with 2 and with 6 threads in the upper row shared a minute in which the host withheld 58 CPU seconds. The surprise is
+that **the cache itself slows a storm half a minute after the start**, by 0.5 to 1 s, with the old flags too. The likely
+cause is that trained methods stay longer in tier 2. So the new flags apply only with the cache, and without it the JVM sizes
+its compiler pool again. Steady throughput and latency with the cache and late C2 were not measured.
+
+### Less replay: not kept
+
+`experiments/recovery-tuning/flush-after-burst.patch` flushes a replica to disk within 2 s of the end of a burst. In five
+pairs, the first append came 160 to 390 ms sooner each time, but the p99 did not move: 11,354, 10,839, 10,045, 9,278 and 8,867 ms
+with it, against 10,382, 11,222, 9,966, 9,427 and 9,559. Presumably the replay warms up code that the storm needs anyway.
+
 ## Catching up with a long stream
 
 A processor that was far behind got 256 events for each commit, each read by its own key: 46,000 events/s, or 18 minutes
@@ -70,25 +135,48 @@ for the 50M events of `long-history`. Two changes, measured together:
 In `hot-stream`, the catch-up of 2M events went from 43 s to 17 s, and the hot stream's p99 from 15 to 73 ms. That is one run
 each, with every other change since `baseline` included.
 
+## Loading a long stream
+
+Each event id probes the filter of every sorted run, which took about three quarters of the partition's thread. Now an append of
+256 events or more sorts its ids and shares the lookups with the common pool. On an 8-core VM that ran the whole cluster,
+the last 6M of 12M events loaded at 53,000 events/s against 34,000, in one run each. The faster run also had filter
+partitions of 16 KiB instead of 4. Those were not kept, because a cache miss would read four times as much and their own gain is unknown.
+On 12 cores, the fifth to seventh million load at about 90,000 events/s.
+
+The plan had been one `MultiGet`. RocksDB's Java `multiGetAsList` has no status for each key, and a failed read that
+looked like an absent id would store a duplicate, so it was not tried. The partition's thread is now idle half of the time.
+The loader waits for the processor, which takes one delivery of at most 512 KiB at a time.
+
 ## A takeover with 1M open obligations
 
-A new leader read its whole index of open obligations at full speed, between the requests that had waited for the
-election. Now only the first 16 pages (4,096 entries) run so, and the rest at one page in 5 ms. This is reasoned: there
-was no time for a run without it, so its own gain is unknown. Its cost is that the last of a partition's 83,000
-obligations is seen about 1.5 s later.
+At first a new leader read its whole index of open obligations at full speed, between the requests that had waited for the
+election. Then only the first 16 pages (4,096 entries) ran so, and the rest at one page in 5 ms. But a lane's head costs three more
+reads, so those 16 pages still fell into every step of the waiting requests. Now a leader that has had any command pauses
+for 50 ms after each of them. The cost is that later obligations are seen up to 0.8 s later.
+
+The node kill's p99 in `long-history`, in ms, with 50,000 / with 1M open obligations. Each run had its own 8-core VM, and
+the last row's build paused even when the leader was idle.
+
+| First pass | 12M events | 1M events | 1M events |
+|---|---|---|---|
+| Full speed | | 264 / 277 | 688 / 425 |
+| 16 pages at full speed, then 5 ms a page | 812 / 610 | 500 / 608 | 381 / 437 |
+| **16 pages at 50 ms, then 5 ms a page** | 462 / 472 | 406 / 424 | 374 / 309 |
+
+The first column was taken for a gain of 140 to 350 ms. The others do not confirm it: the fastest run had no pacing at all, and
+the VMs differ by more than the rows do (their storms without a history took 4.9 to 11.0 s). So **the pacing's own gain is not shown**.
+All eight ratios are between 0.62 and 1.22.
 
 ## What stands between each result and its goal
 
-[Performance](../docs/performance.md#recovery-results) has the figures.
+[Performance](../docs/performance.md) has the figures.
 
-- **`full-restart`, 10.9 s at worst, misses even its floor.** The first append takes 2.5 to 3.1 s, and cold code the other
-  6 to 8 s, against 3.6 s on warm JVMs. Four event loops made it slower than two; the suspect, not confirmed, is contention
-  on the profile counters of code that waits for C2. C1 alone shows that about 3 s is the compiler's. Not tried: flushing
-  the state when a burst ends (a restart can replay 10 s of log on every replica), and AOT-compiled code, which JDK 25 lacks.
+- **`full-restart`, 8.9 s against 5 s.** The nodes use about 87 CPU seconds, against 25 in a warm storm: event loops 46, C1 10
+  and C2 5. The first append takes 2 to 3 s, and the profile of the main thread is flat. C1 alone reaches only 7.4 s, so no compiler
+  flag closes the gap. It needs compiled code in the AOT cache, which JDK 25 lacks, or half the work for each event.
 - **`backlog`, 0.976 against 0.98.** The provider gets 199 to 200 requests a second. It declines 0.5% of calls and leaves
   1% ambiguous, and resolving those and the outage's doubts takes requests that apply nothing. The scheduler has at most 0.3% left.
 - **`deploy-quiet`, 429 against 300 ms.** The events sent just after the kill wait for the start of a worker's JVM.
-- **`long-history`, 1.41 against 1.1, in one run.** The storm's ratio is 1.23. The node kill's 1.41 is 164 ms, of which
-  117 ms passed before the first acknowledged append. Keys read grow with the open obligations (335,238 against 17,779),
-  and the run does not separate their cost from the stream's length. Loading is bound by the duplicate check: each event
-  id probes the filter of every sorted run, 40% of a node's CPU at 16M events. One `MultiGet` for a batch is the next step.
+- **`long-history`, 1.29 and 1.23 against 1.1**, with 8M events at `5ff1131`, on G1 and on the parallel collector. The storms' ratios
+  are 1.07 and 1.23, with 11 and 27% more CPU on the nodes. In profiles of such storms, RocksDB reads take 11 to 14% and compaction 5 to 7%.
+  The node kills' ratios are 1.29 and 0.80: each divides two times of about 400 ms, so 100 ms of noise moves it by 0.25.
