@@ -5,9 +5,16 @@ import dev.surety.harness.cluster.Commands;
 import dev.surety.harness.cluster.LocalCluster;
 import dev.surety.harness.cluster.ManagedProcess;
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -32,7 +39,7 @@ record ResourceSample(
         measureHeapMib(cluster.getNodes()),
         measureHeapMib(cluster.getWorkers()),
         IntStream.range(0, cluster.getNodes().size())
-            .mapToObj(index -> sumFileBytes(cluster.getDataDirectory(index).toFile()) >> 20)
+            .mapToObj(index -> sumFileBytes(cluster.getDataDirectory(index)) >> 20)
             .toList());
   }
 
@@ -72,11 +79,27 @@ record ResourceSample(
     }
   }
 
-  /** Unlike Files.walk, tolerates files that a compaction deletes during the traversal. */
-  private static long sumFileBytes(File file) {
+  /** Counts a file with several hard links once: a snapshot shares its files with the database. */
+  static long sumFileBytes(Path directory) {
+    Map<Object, Long> sizesByFileKey = new HashMap<>();
+    collectFileSizes(directory.toFile(), sizesByFileKey);
+    return sizesByFileKey.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  private static void collectFileSizes(File file, Map<Object, Long> sizesByFileKey) {
     File[] children = file.listFiles();
-    return children == null
-        ? file.length()
-        : Arrays.stream(children).mapToLong(ResourceSample::sumFileBytes).sum();
+    if (children != null) {
+      Arrays.stream(children).forEach(child -> collectFileSizes(child, sizesByFileKey));
+      return;
+    }
+    try {
+      BasicFileAttributes attributes =
+          Files.readAttributes(file.toPath(), BasicFileAttributes.class);
+      sizesByFileKey.put(Objects.requireNonNullElse(attributes.fileKey(), file), attributes.size());
+    } catch (NoSuchFileException e) {
+      // A compaction deleted the file during the traversal.
+    } catch (IOException e) {
+      throw new ClusterException("Cannot read the size of " + file + ": " + e, e);
+    }
   }
 }

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.surety.harness.bench.SoakReport.Timing;
 import dev.surety.harness.load.LoadRun;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class SoakReportTest {
   @Test
@@ -48,6 +52,16 @@ class SoakReportTest {
         """;
 
     assertThat(ResourceSample.parseHeapMib(output)).isEqualTo(12);
+  }
+
+  @Test
+  void diskUseCountsHardLinksOnce(@TempDir Path directory) throws IOException {
+    Path table = Files.write(directory.resolve("1.sst"), new byte[100]);
+    Path snapshot = Files.createDirectory(directory.resolve("snapshot"));
+    Files.createLink(snapshot.resolve("1.sst"), table);
+    Files.write(snapshot.resolve("2.sst"), new byte[100]);
+
+    assertThat(ResourceSample.sumFileBytes(directory)).isEqualTo(200);
   }
 
   /** Has 8 windows of 1,000 events. The second node leaks, and the worker only warms up. */
