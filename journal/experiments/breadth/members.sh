@@ -1,5 +1,7 @@
 # Functions for the membership runs, which source this file on each machine.
 # Variables: DISTRIBUTION, WORK_DIRECTORY, and HOSTS, the five server hosts, of which the first three create the cluster.
+# Members: run_load 60000 5000x50 5000x170 check. The fourth node starts at 90 s and the fifth at 120 s; the first is drained at 150 s, the second killed at 185 s.
+# Large replica: start_node HOST --partitions 1 on three hosts, fill_stream 9600, start a fourth, run_load 60000 417x380 check, and kill a follower after 40 s.
 read -r -a hosts <<<"$HOSTS"
 surety=$DISTRIBUTION/bin/surety
 source_directory=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Arguments: DISTRIBUTION WORK_DIRECTORY CASE[,CASE...]...  Each argument's cases share one new local cluster.
+# The sizing guide has: small,large state history obligations processors singles,tails flood state-readers effects timers
 set -u
 distribution=$1 work_directory=$2
 shift 2
