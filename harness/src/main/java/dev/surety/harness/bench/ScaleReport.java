@@ -69,10 +69,13 @@ final class ScaleReport {
   /** Compares each run's rate for a node with the median of the smallest cluster. */
   private static void addEfficiencies(NavigableMap<Integer, List<ObjectNode>> runsByNodeCount) {
     int baseNodeCount = runsByNodeCount.firstKey();
-    double baseRate =
-        Reports.combineRuns(List.of(SATURATED_RATE), runsByNodeCount.firstEntry().getValue())
-            .path(SATURATED_RATE.field())
-            .asDouble();
+    double[] baseRates =
+        runsByNodeCount.firstEntry().getValue().stream()
+            .mapToDouble(run -> run.path(SATURATED_RATE.field()).asDouble())
+            .sorted()
+            .toArray();
+    // Of two middle values, the higher one gives the worse efficiency.
+    double baseRate = baseRates[baseRates.length / 2];
     runsByNodeCount
         .tailMap(baseNodeCount, false)
         .forEach(

@@ -61,6 +61,7 @@ class ScaleTest {
         mergeRuns(
             Stream.of(
                 createRun("a", 3, createSaturatingHold(30_000, 0)),
+                createRun("slower", 3, createSaturatingHold(20_000, 0)),
                 createRun("b", 6, createSaturatingHold(60_000, 0)),
                 createRun("c", 12, createSaturatingHold(2000, 1), createSaturatingHold(108_000, 0)),
                 createRun("d", 12, createSaturatingHold(84_000, 0)),
