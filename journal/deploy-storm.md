@@ -65,3 +65,15 @@ The steady profile of a node is flat: applying commands 23% (a quarter of it the
 garbage collection 9%, provider calls 6%, HTTP 6%, flush and compaction 5%. Every replica applies every command, so the largest single step would be to
 replicate the leader's change sets instead of commands, which [throughput.md](throughput.md) then did. 6 partitions instead of 12 gave 2,643 against 2,083 events per CPU second in one
 short run, but would stop a cluster from growing past 6 busy nodes.
+
+## After followers stopped applying commands
+Alternately on an idle machine of another host, where `baseline` is slower than above.
+
+| Build | p99, ms | CPU s of three nodes | `latency` p50, ms | `latency` p99, ms |
+|---|---|---|---|---|
+| `baseline` | 4,945, 4,882, 3,993 | 51.0, 50.3, 39.7 | 2.91, 2.69, 3.34 | 5.09, 5.81, 5.80 |
+| `05edb89` | 2,483, 2,434, 2,866 | 24.2, 24.2, 28.0 | 3.17, 2.89, 3.76 | 5.58, 5.17, 6.78 |
+| The same with the node's AOT cache | 3,116, 3,131, 3,200 | 31.9, 31.8, 32.9 | | |
+
+The followers' change with the encoded buffer took the storm from 4,395 to 3,413 ms, in one pair on a busy host. Warm nodes carry 50,000 events in about 1.3 s, so what is
+left above the goal is code that has run for only 20 s, and the workers' start. The median latency was 0.2 to 0.4 ms worse than `baseline` in each pair. The cause was not looked for.

@@ -29,3 +29,10 @@ on a busy host. `deploy-storm` took 2,693 and 2,776 ms with G1 and 256 MiB of yo
 That young generation stopped saturated nodes on slow machines for 8 to 27% of the time. So the choice is the last row with an initial heap of 768 MiB, a young generation of 512
 and marking from 10%. In one run each, that took the pauses of 22 bursts from 198 and 3.9 s to 113 and 3.2 s. It gives up the footprint goal of 768 MiB, which the last row about meets:
 `SURETY_JAVA_OPTS="-Xms448m -Xmn256m"` returns to it.
+
+## The full hour
+The short runs hid a second source. In three hour-long runs with those flags, the live heap stayed at 100 to 120 MiB after the first minutes, but RSS rose by 3.6 MiB a minute, from 1,070 to 1,280 MiB,
+and slowed only in the last five minutes. `smaps` put the growth in glibc's arenas. To tell RocksDB's cache from a leak, a fourth run had `--storage-memory-mib 48`:
+it levelled off at 1,100 MiB within ten minutes.
+
+The default stays at 256 MiB, because the throughput and long-history figures were measured with it and a smaller cache was not.

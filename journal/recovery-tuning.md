@@ -176,7 +176,9 @@ All eight ratios are between 0.62 and 1.22.
   flag closes the gap. It needs compiled code in the AOT cache, which JDK 25 lacks, or half the work for each event.
 - **`backlog`, 0.976 against 0.98.** The provider gets 199 to 200 requests a second. It declines 0.5% of calls and leaves
   1% ambiguous, and resolving those and the outage's doubts takes requests that apply nothing. The scheduler has at most 0.3% left.
-- **`deploy-quiet`, 429 against 300 ms.** The events sent just after the kill wait for the start of a worker's JVM.
+- **`deploy-quiet`, 275, 338 and 925 against 300 ms.** The events sent just after the kill wait for the start of a worker's JVM.
+  In the third run the p99 was 1,405 ms before the kill too. Waits behind ambiguous calls are the likely cause, which was not examined.
 - **`long-history`, 1.29 and 1.23 against 1.1**, with 8M events at `5ff1131`, on G1 and on the parallel collector. The storms' ratios
   are 1.07 and 1.23, with 11 and 27% more CPU on the nodes. In profiles of such storms, RocksDB reads take 11 to 14% and compaction 5 to 7%.
   The node kills' ratios are 1.29 and 0.80: each divides two times of about 400 ms, so 100 ms of noise moves it by 0.25.
+  With the full 50M events at `05edb89`, the storms' ratios were 1.35, 0.96 and 1.05, and the node kills' 0.92, 0.97 and 0.94.

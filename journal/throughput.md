@@ -84,6 +84,14 @@ Two things were missed in the first design:
 
 On three separate machines with slow tunnels between them, the extra bytes did not cancel the gain: 20,300 against 23,100 events/s, one run each.
 
+## Against `baseline`
+`bench throughput --keys uniform`, alternately on an idle machine. Two runs of `baseline` failed their first hold and stepped down by 18%, so the ratio of the rates (1.61) may overstate the gain.
+
+| Build | Events/s | Events for each CPU second |
+|---|---|---|
+| `baseline` | 24,327, 20,114, 19,536 | 2,382, 1,966, 1,946 |
+| `05edb89` | 32,366, 36,290, 31,449 | 2,889, 3,213, 2,867 |
+
 ## What stands between the results and the goals
 - **Uniform keys.** HTTP is now the largest part. Netty's native transport for the API, and reusing log segments instead of filling new ones with zeros, were not tried.
 - **Calls in flight.** A provider without `concurrency` gets 1,024 permits a node, each held through the attempt's commit. On three separate machines, 4,096 gave 30,300 and
