@@ -33,6 +33,6 @@ and marking from 10%. In one run each, that took the pauses of 22 bursts from 19
 ## The full hour
 The short runs hid a second source. In three hour-long runs with those flags, the live heap stayed at 100 to 120 MiB after the first minutes, but RSS rose by 3.6 MiB a minute, from 1,070 to 1,280 MiB,
 and slowed only in the last five minutes. `smaps` put the growth in glibc's arenas. To tell RocksDB's cache from a leak, a fourth run had `--storage-memory-mib 48`:
-it levelled off at 1,100 MiB within ten minutes.
+all three nodes stayed between 1,082 and 1,108 MiB from the 10th minute to the 56th, when the run was stopped without its check.
 
 The default stays at 256 MiB, because the throughput and long-history figures were measured with it and a smaller cache was not.
