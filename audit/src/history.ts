@@ -81,7 +81,14 @@ export type ClientEntry =
   | AcknowledgedCancel
   | ForbiddenRequest;
 
-export type ProviderRequest = { kind: 'request'; provider: string; method: string; key: string; timeMs: number };
+export type ProviderRequest = {
+  kind: 'request';
+  provider: string;
+  method: string;
+  key: string;
+  sender?: string;
+  timeMs: number;
+};
 export type ProviderBody = { stream: string; target: string; payload: RelayPayload };
 
 /** A provider's decision about one request. `receipt` numbers the decisions in the order in which they were made. */

@@ -9,9 +9,10 @@ import { Recorder } from './recorder.ts';
 import { Workload } from './workload.ts';
 
 const USAGE = `usage:
-  config    --provider-url URL
+  config    --provider-url URL [--burst-provider-url URL]
   providers --provider-url URL --provider-log FILE
   record    --nodes URL,URL --token-file FILE [--ca-file FILE] --client-log FILE --seconds N [--settle-seconds 300]
+            [--bursts]
   reread    --nodes URL,URL --token-file FILE [--ca-file FILE] --client-log FILE
   check     --client-log FILE --provider-log FILE`;
 const EXAMPLES_PER_KIND = 5;
@@ -20,6 +21,7 @@ const { values, positionals } = parseArgs({
   allowPositionals: true,
   options: {
     'provider-url': { type: 'string' },
+    'burst-provider-url': { type: 'string' },
     'provider-log': { type: 'string' },
     'client-log': { type: 'string' },
     nodes: { type: 'string' },
@@ -27,19 +29,22 @@ const { values, positionals } = parseArgs({
     'ca-file': { type: 'string' },
     seconds: { type: 'string' },
     'settle-seconds': { type: 'string', default: '300' },
+    bursts: { type: 'boolean', default: false },
   },
 });
+
+type TextOption = Exclude<keyof typeof values, 'bursts'>;
 
 function exitWithUsage(message: string): never {
   console.error(`${message}\n${USAGE}`);
   process.exit(2);
 }
 
-function getOption(name: keyof typeof values): string {
+function getOption(name: TextOption): string {
   return values[name] ?? exitWithUsage(`--${name} is required`);
 }
 
-function getDurationMs(name: keyof typeof values): number {
+function getDurationMs(name: TextOption): number {
   const seconds = Number(getOption(name));
   return seconds > 0 ? seconds * 1000 : exitWithUsage(`--${name}: expected a positive number, actual ${values[name]}`);
 }
@@ -53,7 +58,7 @@ function createClient(): Client {
 async function recordClients(): Promise<void> {
   const workload = new Workload(`audit-${Date.now()}/`);
   const recorder = new Recorder(createClient(), workload, openLog(getOption('client-log')));
-  await recorder.recordRun(getDurationMs('seconds'), getDurationMs('settle-seconds'));
+  await recorder.recordRun(getDurationMs('seconds'), getDurationMs('settle-seconds'), values.bursts);
 }
 
 async function recordRereads(): Promise<void> {
@@ -80,7 +85,7 @@ async function checkLogs(): Promise<void> {
 
 const [command] = positionals;
 if (command === 'config') {
-  console.log(formatConfiguration(getOption('provider-url')));
+  console.log(formatConfiguration(getOption('provider-url'), values['burst-provider-url']));
 } else if (command === 'providers') {
   const { port, hostname } = new URL(getOption('provider-url'));
   createProviderServer(openLog(getOption('provider-log'))).listen(Number(port), hostname);

@@ -1,4 +1,4 @@
-/** Five providers of the `http` connector's protocol. Each gives what its contract states and nothing more. */
+/** Six providers of the `http` connector's protocol. Each gives what its contract states and nothing more. */
 import { createServer, type IncomingMessage, type Server } from 'node:http';
 import { text } from 'node:stream/consumers';
 import { setTimeout as sleep } from 'node:timers/promises';
@@ -6,6 +6,8 @@ import type { ProviderBody, ProviderDecision, ProviderEntry } from './history.ts
 
 export const RATE_LIMIT_PER_SECOND = 200;
 export const KEY_ONLY_PROVIDER = 'reviews';
+/** Has no limit and no added latency. It has no keys either, so a wrong resend is a duplicate effect. */
+export const BURST_PROVIDER = 'webhooks';
 const CALL_TIMEOUT_MS = 2000;
 const REQUEST_LIFETIME_MS = 5000;
 /** No run may pause a node for this long. The default of 10 minutes would outlast a run. */
@@ -27,16 +29,17 @@ const CONTRACTS: Record<string, Contract> = {
   [KEY_ONLY_PROVIDER]: { hasKeys: true },
   chat: { hasLifetime: true, enforcesDeadline: true, lookupLagMs: 500 },
   mail: { hasLifetime: true, lookupLagMs: 500 },
+  [BURST_PROVIDER]: { hasLifetime: true, lookupLagMs: 500 },
 };
 
 /** Returns the nodes' `--config` file. JSON is a subset of YAML. */
-export function formatConfiguration(baseUrl: string): string {
+export function formatConfiguration(baseUrl: string, burstBaseUrl = baseUrl): string {
   const providers = Object.entries(CONTRACTS).map(([name, contract]) => [
     name,
     {
       connector: 'http',
-      url: `${baseUrl}/${name}`,
-      rate_limit: `${RATE_LIMIT_PER_SECOND}/s`,
+      url: `${name === BURST_PROVIDER ? burstBaseUrl : baseUrl}/${name}`,
+      rate_limit: name === BURST_PROVIDER ? undefined : `${RATE_LIMIT_PER_SECOND}/s`,
       call_timeout: `${CALL_TIMEOUT_MS}ms`,
       max_sender_pause: MAX_SENDER_PAUSE,
       contract: {
@@ -76,14 +79,16 @@ class Provider {
     const bodyText = await text(request);
     const key = pathKey ?? JSON.parse(String(request.headers['idempotency-key']));
     const method = pathKey === undefined ? 'send' : request.method === 'GET' ? 'lookup' : 'abort';
-    this.#log({ kind: 'request', provider: this.#name, method, key, timeMs: Date.now() });
-    if (!this.#takeToken()) return { status: 429, body: {} };
+    const sender = request.socket.remoteAddress;
+    this.#log({ kind: 'request', provider: this.#name, method, key, sender, timeMs: Date.now() });
+    const isLimited = this.#name !== BURST_PROVIDER;
+    if (isLimited && !this.#takeToken()) return { status: 429, body: {} };
     const execute = () => {
       if (method === 'lookup') return this.#lookUp(key);
       if (method === 'abort') return this.#abort(key);
       return this.#send(key, JSON.parse(bodyText), Number(request.headers['surety-not-after']));
     };
-    await sleep(Math.random() * 20);
+    if (isLimited) await sleep(Math.random() * 20);
     if (Math.random() >= AMBIGUOUS_SHARE) return execute();
     const fault = ['drop', 'lose_reply', 'fail_after_effect', 'apply_late'][Math.floor(Math.random() * 4)];
     // A provider without a request lifetime may apply a request long after the next attempt.

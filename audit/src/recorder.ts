@@ -14,7 +14,7 @@ import {
 } from './history.ts';
 import { KEY_ONLY_PROVIDER } from './providers.ts';
 import { createRestrictedTokens, type RestrictedToken } from './tokens.ts';
-import { drawChance, drawInteger, EVENTS_PER_SECOND, type Workload } from './workload.ts';
+import { BURST_INTERVAL_MS, drawChance, drawInteger, EVENTS_PER_SECOND, type Workload } from './workload.ts';
 
 const TAIL_COUNT = 8;
 /** Longer than any timer or delayed request, so that an effect after its outcome is in the log. */
@@ -42,14 +42,16 @@ export class Recorder {
     this.#log = log;
   }
 
-  async recordRun(durationMs: number, settleTimeoutMs: number): Promise<void> {
+  async recordRun(durationMs: number, settleTimeoutMs: number, sendsBursts: boolean): Promise<void> {
     await this.#client.getDocument('/health/ready');
     const tokens = await createRestrictedTokens(this.#client);
     const tails = Array.from({ length: TAIL_COUNT }, (_, rank) => this.#followTail(this.#workload.getStream(rank)));
     const progressTimer = setInterval(() => {
       printProgress(`acknowledged=${this.#acknowledgedCount} in_flight=${this.#operations.size}`);
     }, 5000);
+    const burstTimer = sendsBursts ? setInterval(() => this.#sendBurst(), BURST_INTERVAL_MS) : undefined;
     await this.#sendLoad(durationMs, tokens);
+    clearInterval(burstTimer);
     await this.#waitUntilSettled(performance.now() + settleTimeoutMs);
     clearInterval(progressTimer);
     await sleep(LATE_EFFECT_WAIT_MS);
@@ -72,6 +74,12 @@ export class Recorder {
         if (drawChance(0.03)) this.#startOperation(this.#cancelLatestObligation(this.#workload.drawStream()));
         if (drawChance(0.01)) this.#startOperation(this.#sendForbiddenAppend(tokens[drawInteger(tokens.length)]));
       }
+    }
+  }
+
+  #sendBurst(): void {
+    for (const { stream, event } of this.#workload.drawBurst()) {
+      this.#startOperation(this.#appendAndVerify(stream, [event]));
     }
   }
 

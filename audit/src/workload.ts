@@ -1,7 +1,12 @@
 /** Balsa's peak: a Zipf distribution over 60,000 streams, for the `audit-relay` processor. */
 import { type ClientEvent, type Effect, type EventData, REQUESTED_TYPE } from './history.ts';
+import { BURST_PROVIDER } from './providers.ts';
 
 export const EVENTS_PER_SECOND = 417;
+export const BURST_INTERVAL_MS = 30_000;
+const BURST_EVENT_COUNT = 200;
+const BURST_STREAM_COUNT = 300;
+const EFFECTS_PER_BURST_EVENT = 100;
 const STREAM_COUNT = 60_000;
 const TARGETS_PER_PROVIDER = 4;
 // A sandbox costs a send and at least one lookup, so it gets half the share of the others.
@@ -39,11 +44,30 @@ export class Workload {
   }
 
   drawBatch(): ClientEvent[] {
-    return Array.from({ length: drawChance(0.05) ? 3 : 1 }, () => {
-      const id = `event-${this.#nextEventNumber++}`;
-      return { id, type: REQUESTED_TYPE, data: drawEventData(id) };
-    });
+    return Array.from({ length: drawChance(0.05) ? 3 : 1 }, () => this.#createEvent(drawEventData));
   }
+
+  /** Returns 20,000 effects in about 15,000 lanes, on streams that get no other events. */
+  drawBurst(): { stream: string; event: ClientEvent }[] {
+    return Array.from({ length: BURST_EVENT_COUNT }, () => ({
+      stream: this.getStream(STREAM_COUNT + drawInteger(BURST_STREAM_COUNT)),
+      event: this.#createEvent(drawBurstEventData),
+    }));
+  }
+
+  #createEvent(drawData: (eventId: string) => EventData): ClientEvent {
+    const id = `event-${this.#nextEventNumber++}`;
+    return { id, type: REQUESTED_TYPE, data: drawData(id) };
+  }
+}
+
+function drawBurstEventData(eventId: string): EventData {
+  const effects = Array.from({ length: EFFECTS_PER_BURST_EVENT }, (_, index) => ({
+    ...drawEffect(`${eventId}/${index}`),
+    provider: BURST_PROVIDER,
+    target: `target-${index}`,
+  }));
+  return { effects };
 }
 
 function drawEventData(eventId: string): EventData {
