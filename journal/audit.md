@@ -112,6 +112,19 @@ The runs cannot cover these. Each test was read, to see that it asserts the prom
 | Every route needs its scope, a revocation ends connections, and peers need the authority's certificate | `AuthorizationTest`, `PeerNetworkTest.mutualTlsAcceptsOnlyTheAuthoritysCertificates` | 401 and 403 on each route, closed sockets, refused peers |
 | The API's size limits | `EventApiTest.acceptsEachLimitAndRefusesOneMore` | Both sides of six limits of an append |
 | A released data directory stays readable | `ReleasedDataDirectoryIT.servesEveryRecordAndContinuesTheOpenObligations` | Equal content, and the open obligations are fulfilled |
+| An attempt is one request, committed before it is sent, and never written after its lease | `MutantTest`, `SEND_BEFORE_COMMIT`; `HttpProviderGatewayTest.doesNotReplayWhenAReusedConnectionCloses`, `doesNotFollowARedirect` and `writesNothingAfterTheLeaseOnAnOpenConnection` | A violation without the rule; the requests that the server received |
+| A doubt keeps the configuration that it was sent with, and a provider with open obligations cannot be removed | `MutantTest`, `IGNORE_PINNED_PROVIDER`; `OperatorApiTest.removesAProviderOnlyOnceItHasNoOpenObligation` | A wrong result without the rule; 409 until the outcome |
+| Proof of an effect after another outcome is noted, and bars a resubmission | `ObligationTest.notesProofThatContradictsAnOperatorAndRefusesTheResubmission` | An unchanged outcome, one note, and the refusal |
+| Retries do not grow a stream, and waiting costs no write | `ObligationTest.doesNotGrowWithRetries`, `BacklogTest.proposesNoLogEntryWhileLanesWaitForPermits` | 2 records after 10,000 calls; no log entry for 50,000 waiting lanes |
+| `Retry-After` stops every node, and a restart does not undo an operator's pause or limit | `ProviderFaultTest.retryAfterStopsEveryNodeAndSurvivesAFailover`, `MetadataRulesTest.keepsAnOperatorsChangesThroughARestartWithTheSameFile` | No call for 9.9 of 10 s, across a failover; an equal definition |
+| A 429 stores nothing | `PartitionRouterTest.answersUnavailableIfTheRepeatOfAnUnansweredAppendIsOverloaded` | An append that may be stored gets "unavailable", not "overloaded" |
+| Data comes back byte for byte | `EventApiTest.returnsDataByteForByte` | The spelling of numbers and escapes, and a repeated key |
+| The Java client keeps the order of its calls, sends nothing behind an unknown result, and tails across nodes | `JavaClientTest.keepsOrderAndIsolatesBadEventsWhileResponsesAreLost`, `sendsNothingBehindAnAppendWithAnUnknownOutcome` and `movesATailToAnotherNodeWithoutAGapOrARepeat` | 498 consecutive offsets while a third of the responses are lost; one request; consecutive ids |
+| `surety append` sends nothing of an invalid file, and stores a repeated file once | `OperatorCommandsIT.storesNothingOfAFileWithABadLine` and `appendsAFileOnceAndPrintsItSafely` | An empty stream; the same offsets |
+| A node refuses a directory that is in use, or of another node, cluster or format | `DataDirectoryTest`, `NodeRestartTest.refusesTheDirectoryOfAnotherCluster`, `ReleasedDataDirectoryIT.refusesAnUnknownFormatVersion` | Each refusal, and its cause |
+| A node listens beyond loopback only with TLS or `--allow-plaintext`, and tokens rotate and expire without a restart | `OperatorCommandsIT.refusesWhatIsNotSecure`, `AuthorizationTest.rotatesAndExpiresATokensSecret` and `reloadsTheRootTokens` | A refusal for each port; 200 and then 401 |
+| An echoed secret is redacted, a missing one fails no obligation, and requests are signed | `CredentialsTest.removesAnEchoedSecretInEveryEncoding` and `pausesWhileASecretIsMissingAndThenFollowsItsRotation`, `HttpConnectorTest.signsForTheOfficialVerifier` | Four encodings; `misconfigured` without a request; the Standard Webhooks library accepts the signature |
+| Hosts are evicted when idle and over the memory budget | `HostRunnerTest.evictsIdleHosts` and `evictsHostsOverTheBudget` | The number of cached hosts |
 | The vendor connectors keep promise 3 | `VendorFailureScenariosIT` | One effect for each key, at mocks. No live service was called |
 
 ## What runs 5 to 7 found
