@@ -1,6 +1,7 @@
 package dev.surety.node.storage;
 
 import java.util.List;
+import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -94,7 +95,11 @@ public final class RocksResources implements AutoCloseable {
             .setCacheIndexAndFilterBlocksWithHighPriority(true)
             .setPinTopLevelIndexAndFilter(true)
             .setPinL0FilterAndIndexBlocksInCache(true);
-    return new ColumnFamilyOptions()
+    // Erases the cached blocks of deleted files, which would otherwise fill the cache at any load.
+    // The option has no setter in Java. See journal/memory.md.
+    var properties = new Properties();
+    properties.setProperty("uncache_aggressiveness", "300");
+    return ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)
         .setTableFormatConfig(table)
         .setWriteBufferSize(WRITE_BUFFER_BYTES)
         .setArenaBlockSize(512 << 10)
