@@ -24,6 +24,9 @@ public interface MetadataService {
    */
   CompletableFuture<MetadataResponse> submitCommand(MetadataCommand command);
 
+  /** Returns metadata with every change that was committed before the call, or an error. */
+  CompletableFuture<MetadataResponse> readCurrentMetadata();
+
   /** Returns the node id of the group's leader as far as this node knows, or null. */
   @Nullable String getLeaderId();
 

@@ -97,8 +97,9 @@ final class HeadCache {
   private void writeIfDirty(ParsedHead parsed) {
     if (parsed.dirty) {
       parsed.dirty = false;
-      store.put(parsed.keys.createKey(Table.STREAMS), parsed.head);
-      setEncodedHead(parsed.keys.getStream(), parsed.head.toByteArray());
+      byte[] encoded = parsed.head.toByteArray();
+      store.putEncoded(parsed.keys.createKey(Table.STREAMS), encoded);
+      setEncodedHead(parsed.keys.getStream(), encoded);
     }
   }
 

@@ -68,6 +68,11 @@ public final class BufferedStore {
     current.setChange(key, value, /* keyIsNew= */ false);
   }
 
+  /** Like {@link #put}. The caller may change {@code encoded} afterwards. */
+  public void putEncoded(Key key, byte[] encoded) {
+    current.setChange(key, encoded.clone(), /* keyIsNew= */ false);
+  }
+
   /** Stores a key that does not exist. */
   public void insert(Key key, MessageLite value) {
     current.setChange(key, value, /* keyIsNew= */ true);
@@ -119,6 +124,10 @@ public final class BufferedStore {
 
   /** Returns the values of those {@code keys} that exist, with one call to the base store. */
   public <T extends MessageLite> Map<Key, T> getAll(List<Key> keys, Parser<T> parser) {
+    if (keys.size() == 1) {
+      T value = get(keys.getFirst(), parser);
+      return value == null ? Map.of() : Map.of(keys.getFirst(), value);
+    }
     Map<Key, T> values = new HashMap<>();
     List<Key> unbufferedKeys = new ArrayList<>(keys.size());
     for (Key key : keys) {

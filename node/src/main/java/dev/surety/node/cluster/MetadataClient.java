@@ -55,6 +55,12 @@ final class MetadataClient implements MetadataService {
             response -> copy.offerMetadata(response.getMetadata()).handle((_, _) -> response));
   }
 
+  @Override
+  public CompletableFuture<MetadataResponse> readCurrentMetadata() {
+    // No token has an empty id, so this command changes nothing in any release.
+    return submitCommand(MetadataCommand.newBuilder().setRevokeTokenId("").build());
+  }
+
   /** Needs no leader if the local copy shows that {@code command} would change nothing. */
   CompletableFuture<MetadataResponse> submitUnlessApplied(MetadataCommand command) {
     ClusterMetadata local = copy.get();

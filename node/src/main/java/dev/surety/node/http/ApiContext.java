@@ -53,11 +53,8 @@ record ApiContext(
         });
   }
 
-  /** Returns metadata with every change that was committed before the call. */
   CompletableFuture<ClusterMetadata> readCurrentMetadata() {
-    // No token has an empty id, so this command changes nothing.
-    var barrier = MetadataCommand.newBuilder().setRevokeTokenId("").build();
-    return backend.metadata().submitCommand(barrier).thenApply(ApiContext::requireMetadata);
+    return backend.metadata().readCurrentMetadata().thenApply(ApiContext::requireMetadata);
   }
 
   private static ClusterMetadata requireMetadata(MetadataResponse response) {
