@@ -290,6 +290,9 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
         ? null
         : new Permit() {
           @Override
+          public void recordCommit() {}
+
+          @Override
           public boolean tryStart() {
             return true;
           }

@@ -18,6 +18,9 @@ final class PausablePermits implements PermitSource {
   private static final Permit PERMIT =
       new Permit() {
         @Override
+        public void recordCommit() {}
+
+        @Override
         public boolean tryStart() {
           return true;
         }

@@ -4,6 +4,9 @@ import dev.surety.protocol.Evidence;
 
 /** The right to make one call. Its holder ends it with exactly one of cancel and complete. */
 public interface Permit {
+  /** The call's attempt has committed. A call without an attempt omits this. */
+  void recordCommit();
+
   /**
    * Counts the call against its limits, just before its request is written. Returns false if the
    * permit has become void since its grant; the call then ends as NOT_SENT.

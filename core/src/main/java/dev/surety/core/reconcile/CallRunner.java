@@ -159,6 +159,7 @@ final class CallRunner {
     }
     ProviderDefinition provider = state.getProvider(obligation);
     CallKind kind = CallKind.CALL_KIND_SEND;
+    permit.recordCommit();
     startCall(
         new Call(lane, keys, started.offset(), obligation, provider, kind, attempt, permit),
         "",

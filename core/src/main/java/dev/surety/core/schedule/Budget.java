@@ -269,7 +269,7 @@ final class Budget extends TimerQueue.Element {
     int capacity = window.getCapacity();
     int byRate = Math.max(capacity / SPARE_DIVISOR / nodeCount, capacity >= 3 * nodeCount ? 1 : 0);
     return Math.min(
-        Scope.DEFAULT_CONCURRENCY, Math.min(byRate, limit.concurrency() / 2 / nodeCount));
+        DefaultPermitLimit.MIN_PERMIT_COUNT, Math.min(byRate, limit.concurrency() / 2 / nodeCount));
   }
 
   private long getNextTokenNs(long nowNs) {

@@ -38,9 +38,9 @@ final class GrantedPermit implements Permit {
   private final boolean firstSend;
 
   private final int tokenGeneration;
+  private final long grantNs;
   private State state = State.GRANTED;
-
-  /** The time of the grant, until the call starts. */
+  private long commitEndNs;
   private long startNs;
 
   /** Whether the call can stall its whole account: not if its target is known to fail. */
@@ -54,7 +54,13 @@ final class GrantedPermit implements Permit {
     target = request.target();
     firstSend = request.purpose() == PermitRequest.Purpose.SEND;
     tokenGeneration = innermostScope.sumTokenGenerations(null);
-    startNs = nowNs;
+    grantNs = nowNs;
+    commitEndNs = nowNs;
+  }
+
+  @Override
+  public void recordCommit() {
+    commitEndNs = scheduler.getNowNs();
   }
 
   @Override
@@ -94,6 +100,7 @@ final class GrantedPermit implements Permit {
       return;
     }
     long nowNs = scheduler.getNowNs();
+    innermostScope.root.defaultLimit.recordCall(commitEndNs - grantNs, nowNs - commitEndNs);
     EvidenceKind kind = evidence.getKind();
     boolean failed = FAILURE_KINDS.contains(kind);
     boolean refused = REFUSAL_KINDS.contains(kind);

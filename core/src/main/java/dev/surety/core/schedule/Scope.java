@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's tokens, calls and waiters for a provider, an account or a target. */
 final class Scope extends TimerQueue.Element {
-  /** Permits per node for a provider without a concurrency limit. */
-  static final int DEFAULT_CONCURRENCY = 1024;
-
   private static final long PREFETCH_RETENTION_NS = 10 * Timing.SECOND_NS;
   private static final long HEALTH_RETENTION_NS = 60 * Timing.SECOND_NS;
 
@@ -50,6 +47,9 @@ final class Scope extends TimerQueue.Element {
 
   /** For a provider: the issuer's latest figures. */
   @Nullable ProviderTotals totals;
+
+  /** For a provider: applies while it has no concurrency limit. */
+  final DefaultPermitLimit defaultLimit = new DefaultPermitLimit();
 
   private final RateMeter startMeter = new RateMeter();
   private final ArrayDeque<Long> futureTokensNs = new ArrayDeque<>(1);
@@ -336,7 +336,7 @@ final class Scope extends TimerQueue.Element {
 
   private int getHeadroom() {
     return parent == null && !limit.hasConcurrency()
-        ? Math.max(0, DEFAULT_CONCURRENCY - getPermitCount())
+        ? Math.max(0, defaultLimit.getPermitCount() - getPermitCount())
         : Integer.MAX_VALUE;
   }
 }

@@ -146,7 +146,23 @@ class RateLimitTest extends SchedulingFixture {
     assertThat(backlog.getLast().ticket.getWaitReason())
         .isEqualTo(WaitReason.WAIT_REASON_CONCURRENCY_LIMIT);
     assertThat(runFor(1).countCalls()).isEqualTo(50_000);
-    assertThat(lanes.log.getPeakConcurrency()).isEqualTo(Scope.DEFAULT_CONCURRENCY);
+    assertThat(lanes.log.getPeakConcurrency()).isEqualTo(DefaultPermitLimit.MIN_PERMIT_COUNT);
+  }
+
+  @Test
+  void defaultLimitGrowsOnlyWhileCommitsTakeLongerThanCalls() {
+    startCluster(1, createProvider());
+    lanes.commitSeconds = nodeIndex -> 0.09;
+    lanes.provider = request -> new Reply(EvidenceKind.EVIDENCE_KIND_APPLIED, 0.01);
+    lanes.addBacklog(70_000, 1);
+    runFor(1);
+
+    assertThat(lanes.log.getPeakConcurrency()).isEqualTo(DefaultPermitLimit.MAX_PERMIT_COUNT);
+
+    lanes.provider = request -> new Reply(EvidenceKind.EVIDENCE_KIND_APPLIED, 0.2);
+    runFor(1);
+
+    assertThat(runFor(1).getPeakConcurrency()).isEqualTo(DefaultPermitLimit.MIN_PERMIT_COUNT);
   }
 
   @Test

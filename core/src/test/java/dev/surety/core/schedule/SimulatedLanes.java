@@ -72,6 +72,7 @@ final class SimulatedLanes {
     }
 
     private void startCall(PermitRequest request, Permit permit) {
+      permit.recordCommit();
       if (!permit.tryStart()) {
         permit.complete(Evidence.newBuilder().setKind(EvidenceKind.EVIDENCE_KIND_NOT_SENT).build());
         process.schedule(0.025, this::acquirePermit);

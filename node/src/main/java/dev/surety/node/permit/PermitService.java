@@ -140,6 +140,11 @@ public final class PermitService implements AutoCloseable {
     }
 
     @Override
+    public void recordCommit() {
+      permit.recordCommit(); // It changes only the permit, so it needs no lock.
+    }
+
+    @Override
     public boolean tryStart() {
       return callLocked(permit::tryStart);
     }
