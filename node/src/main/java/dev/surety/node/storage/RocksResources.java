@@ -26,6 +26,7 @@ public final class RocksResources implements AutoCloseable {
     RocksDB.loadLibrary();
   }
 
+  final Cache cache;
   final DBOptions databaseOptions;
   final ColumnFamilyOptions recordOptions;
   final ColumnFamilyOptions indexOptions;
@@ -34,7 +35,6 @@ public final class RocksResources implements AutoCloseable {
   final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
 
   private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
-  private final Cache cache;
   private final WriteBufferManager writeBuffers;
 
   /** Write buffers take up to half of {@code memoryBytes}, and the block cache has the rest. */

@@ -17,6 +17,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 class RocksStoreTest {
   private final RocksResources resources = new RocksResources(16 << 20);
@@ -105,6 +108,23 @@ class RocksStoreTest {
     }
     Files.delete(file);
     assertThatThrownBy(() -> openStore("live")).isInstanceOf(CorruptStateException.class);
+  }
+
+  @Test
+  void cacheDoesNotGrowWithDeletedFiles() throws RocksDBException {
+    try (var options = new Options(resources.databaseOptions, resources.recordOptions);
+        RocksDB database = RocksDB.open(options, directory.toString())) {
+      byte[] key = {'R'};
+      byte[] value = new byte[64 << 10];
+      for (int round = 0; round < 50; round++) {
+        database.put(resources.writeOptions, key, value);
+        database.compactRange();
+        assertThat(database.get(key)).isEqualTo(value);
+      }
+
+      // The empty write buffer reserves up to 1 MiB of the cache.
+      assertThat(resources.cache.getUsage()).isLessThan(2 << 20);
+    }
   }
 
   @Test
