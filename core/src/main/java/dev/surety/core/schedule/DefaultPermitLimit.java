@@ -4,8 +4,7 @@ package dev.surety.core.schedule;
  * One node's permit count for a provider without a concurrency limit.
  *
  * <p>A permit is held through the attempt's commit and then through the call. While commits take
- * longer than calls, the limit grows by that ratio, which keeps the mean number of calls in flight
- * below {@link #MIN_PERMIT_COUNT}. See journal/scale.md.
+ * longer than calls, the limit grows by the median of that ratio. See journal/scale.md.
  */
 final class DefaultPermitLimit {
   static final int MIN_PERMIT_COUNT = 1024;
@@ -13,22 +12,21 @@ final class DefaultPermitLimit {
   /** Bounds the attempts that a crash or a sudden outage leaves in doubt. */
   static final int MAX_PERMIT_COUNT = 4096;
 
-  /** The calls of one log entry share a commit time, so the averages have to span several. */
-  private static final int SMOOTHING_CALL_COUNT = 1024;
+  /** One stalled commit delays every permit, and so raises the limit by this fraction. */
+  private static final double STEP_PER_CALL = 0.125;
 
-  private double meanCommitNs;
-  private double meanCallNs;
+  private double permitCount = MIN_PERMIT_COUNT;
 
   /**
    * @param callNs includes the wait for a connection
    */
   void recordCall(long commitNs, long callNs) {
-    meanCommitNs += (commitNs - meanCommitNs) / SMOOTHING_CALL_COUNT;
-    meanCallNs += (callNs - meanCallNs) / SMOOTHING_CALL_COUNT;
+    boolean grows = commitNs > callNs * (permitCount / MIN_PERMIT_COUNT);
+    double step = grows ? STEP_PER_CALL : -STEP_PER_CALL;
+    permitCount = Math.clamp(permitCount + step, MIN_PERMIT_COUNT, MAX_PERMIT_COUNT);
   }
 
   int getPermitCount() {
-    double ratio = meanCommitNs / Math.max(1, meanCallNs);
-    return Math.clamp((long) (MIN_PERMIT_COUNT * ratio), MIN_PERMIT_COUNT, MAX_PERMIT_COUNT);
+    return (int) permitCount;
   }
 }

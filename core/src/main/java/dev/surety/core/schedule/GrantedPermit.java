@@ -100,7 +100,6 @@ final class GrantedPermit implements Permit {
       return;
     }
     long nowNs = scheduler.getNowNs();
-    innermostScope.root.defaultLimit.recordCall(commitEndNs - grantNs, nowNs - commitEndNs);
     EvidenceKind kind = evidence.getKind();
     boolean failed = FAILURE_KINDS.contains(kind);
     boolean refused = REFUSAL_KINDS.contains(kind);
@@ -141,6 +140,7 @@ final class GrantedPermit implements Permit {
 
   private void endCall(boolean failed, boolean refused, long nowNs) {
     changeState(State.STARTED, State.ENDED);
+    innermostScope.root.defaultLimit.recordCall(commitEndNs - grantNs, nowNs - commitEndNs);
     for (Scope scope = innermostScope; scope != null; scope = scope.parent) {
       scope.recordEnd(nowNs);
     }

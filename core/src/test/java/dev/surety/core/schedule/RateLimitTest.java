@@ -154,15 +154,27 @@ class RateLimitTest extends SchedulingFixture {
     startCluster(1, createProvider());
     lanes.commitSeconds = nodeIndex -> 0.09;
     lanes.provider = request -> new Reply(EvidenceKind.EVIDENCE_KIND_APPLIED, 0.01);
-    lanes.addBacklog(70_000, 1);
-    runFor(1);
+    lanes.addBacklog(5000, 1).forEach(lane -> lane.remainingCount = 100);
+    runFor(2);
 
     assertThat(lanes.log.getPeakConcurrency()).isEqualTo(DefaultPermitLimit.MAX_PERMIT_COUNT);
 
     lanes.provider = request -> new Reply(EvidenceKind.EVIDENCE_KIND_APPLIED, 0.2);
-    runFor(1);
+    runFor(5);
 
     assertThat(runFor(1).getPeakConcurrency()).isEqualTo(DefaultPermitLimit.MIN_PERMIT_COUNT);
+  }
+
+  @Test
+  void oneStalledCommitRaisesTheDefaultLimitByAnEighthAtMost() {
+    startCluster(1, createProvider());
+    double stallEndSeconds = time.getSeconds() + 3;
+    lanes.commitSeconds = nodeIndex -> Math.max(0.002, stallEndSeconds - time.getSeconds());
+    lanes.provider = request -> new Reply(EvidenceKind.EVIDENCE_KIND_APPLIED, 0.1);
+    lanes.addBacklog(10_000, 1);
+
+    assertThat(runFor(5).countCalls()).isEqualTo(10_000);
+    assertThat(lanes.log.getPeakConcurrency()).isLessThanOrEqualTo(1024 + 128);
   }
 
   @Test
