@@ -1,18 +1,19 @@
 # The audit
 
 The harness and its checker were written together with the system, so they can share its blind spots. [`audit/`](../audit/README.md) is a
-second recorder, two processors, five providers and a checker, written from the documents by two models that wrote none of the system: one
-made runs 1 to 4, and the other reviewed and extended its work and made runs 5 to 7. It ran on separate machines, where a power loss really
+second recorder, two processors, six providers and a checker, written from the documents by three models that wrote none of the system. They
+made runs 1 to 4, 5 to 7 and 8 to 10, and each reviewed and extended the earlier work. It ran on separate machines, where a power loss really
 drops unsynced writes. The code was also read: see [replication and storage](audit-replication.md),
 [connectors, gateway and scheduler](audit-connectors.md), and [the maintainer's review](maintainer-review.md).
 
-**On the final product code, `5d1efc6`, the checker found no violation** in 259,608 events under every fault of run 7. One obligation needed
-an operator. Runs 5 and 6 are on `05edb89`, which lacks only a log filter. Run 6 has two objections, [explained below](#what-runs-5-to-7-found).
+**On the final product code, `2bc6c33`, no event or effect was lost, duplicated or reordered** in runs 8 to 10: 796,879 events and 1,527,964
+obligations. Runs 8 and 10 passed the checker. **Run 9 did not: it has two `early_expiry` objections**, from a check that is
+[stricter than the promise](#the-early_expiry-objections) when clocks differ. 13 obligations needed an operator.
 
 ## Setup
 
 Three virtual machines of 4 cores, each with one node (12 partitions, no start-up cache) and one worker. A fourth ran the recorder and the
-providers, and was never powered off. A fifth joined the cluster in runs 6 and 7. The load is 417 events/s, Zipf over 60,000 streams, to
+providers, and was never powered off. A fifth joined the cluster in runs 6, 7 and 9. The load is 417 events/s, Zipf over 60,000 streams, to
 random nodes. It continues through outages, so each outage ends in a backlog.
 
 5% of appends are batches, 5% are abandoned after one request, 2% are repeated and 1% are repeated with other content. 20% of effects have
@@ -29,7 +30,10 @@ Runs 1 to 4 used the example `relay` and `--idle-timeout 20s`. The review of tho
 | No supersede, cancel, timer, emitted event, `expected_offset` or restricted token | `audit-relay`, and the recorder as an operator who cancels |
 | A limit of 300 arrivals a second would pass a steady 250 | Also at most 2,100 in 10 s |
 
-Runs 5 to 7 start with 700 MiB of filler events, so that an empty or old disk catches up from snapshots. The filler ends early, because
+Runs 8 and 10 add *bursts*: 20,000 effects every 30 s for a sixth provider, which has no limit, no added latency and no keys, so that a wrong
+resend is a duplicate.
+
+Runs 5 to 9 start with 700 MiB of filler events, so that an empty or old disk catches up from snapshots. The filler ends early, because
 followers apply large events themselves instead of installing changes. `max_sender_pause` is 45 s, and the longest pause 20 s.
 A *rotation* stops each node for 1.6 s in turn, so that leaders change every 3 s.
 
@@ -43,18 +47,27 @@ A *rotation* stops each node for 1.6 s in turn, so that leaders change every 3 s
 | 4, TLS, 505 s | `48bcacd` | The faults of run 1, with all 5 power losses of all nodes under load, and 800 MB of filler, so that the wiped disk and the new machine were rebuilt from snapshots | 209,466 | 0, after the recorder resolved 3 doubts as the operator |
 | 5, TLS, 530 s | `05edb89` | Power loss on all nodes 3 times (once with a node cut off, and again 4 s after it was reconnected) and on one twice. 6 partitions, as in run 1. A paused machine, a paused worker, a SIGTERM, all workers killed 3 times. Clocks at -7 s and +7 s during a rotation. A wiped disk and an old copy. Corrupt log segments, identity and metadata files, and every table file of a running node. A destroyed machine, replaced under its id | 221,662 | 0, after the recorder resolved 2 doubts |
 | 6, 540 s | `05edb89` | Power loss on all nodes 3 times (once with one replica lagging and another restored from an old copy, once during a drain). 2 partitions, and 3 one-way cuts to or from the providers. 2 nodes killed at once, all workers killed 3 times. A full disk, slow disks, packet loss. 3 rotations. Clocks at -1 h and +60 s. The membership changes of run 7 | 226,125 | **2 `early_expiry`**, explained below. The recorder resolved 4 doubts |
-| 7, TLS, 620 s | `5d1efc6` | See the next table | 259,608 | 0, after the recorder resolved 1 doubt |
+| 7, TLS, 620 s | `5d1efc6` | About the scripted faults of run 9, without the slow round trips, and with corrupt table files | 259,608 | 0, after the recorder resolved 1 doubt |
+| 8, bursts, 860 s | `10a2e81`, upgraded to `2bc6c33` | See the next table | 364,229 | 0, after the recorder resolved 6 doubts |
+| 9, TLS, 800 s | `2bc6c33` | See the next table | 334,683 | **2 `early_expiry`**. The recorder resolved 6 doubts |
+| 10, bursts, 230 s | `2bc6c33` | Round trips of 200, 150, 100 and 50 ms. A machine destroyed during a burst, and replaced under its id after the load. No rereads | 97,967 | 0, after the recorder resolved 1 doubt |
 
-A rehearsal of 200 s on `26f7c69` found a bug in token revocation and one in a new check. No later run was discarded.
+A rehearsal of 200 s on `26f7c69` found a bug in token revocation and one in a new check. Two rehearsals of the bursts, of 33 s and 100 s, had no
+violation. No run was discarded. Run 10 was added because no attempt of run 9's destroyed machine had to wait `max_sender_pause`.
 
-| Run 7 | Faults |
-|---|---|
-| Processes | All workers killed 3 times, a worker paused for 12 s, a machine paused for 18 s, 2 nodes killed at once, a SIGTERM, 3 rotations. The three permanent nodes logged 325 starts of a partition's leader |
-| Network | 5 partitions: two-way, one-way in each direction, between two nodes only, and three-way. 3 one-way cuts to or from the providers. 2% loss with reordering and duplicates |
-| Power | Lost on all nodes 3 times: with one replica lagging, after which a second returned with an old copy and the only complete one 8 s later; with disks at 150 operations/s; and again 2 s after they were ready. Lost on one node twice: while it rebuilt a wiped disk, and while it joined |
-| Disks | Wiped, an old copy, full, 2 corrupt log segments, all 87 table files of a running node corrupt. 59 snapshot copies |
-| Clocks | -1 h on one node and +60 s on another, for 26 s, during a rotation |
-| Membership | A fourth node joined. Another was drained to no replica and activated again. The fourth machine was then destroyed with calls in flight, and drained. It was removed after the load |
+| | Run 8 | Run 9 |
+|---|---|---|
+| Upgrade | One node at a time, from 92 to 185 s and each during a burst: by SIGTERM, SIGKILL and a power loss. A rotation and a partition while the builds were mixed | None |
+| Processes | All workers killed 3 times, a worker paused for 12 s, a node paused for 15 s, a rotation | All workers killed 3 times, a worker paused for 12 s, a machine paused for 18 s, 2 nodes killed at once, a SIGTERM, a rotation |
+| Network | A one-way cut from the providers during a burst. A round trip of 400 ms, 4 times | 6 partitions: two-way, one-way in each direction, between two nodes only, and three-way. 2 one-way cuts to or from the providers. Round trips of 100 and 200 ms. 2% loss with reordering and duplicates |
+| Power | Lost on one node and later on all, each during a burst | Lost on all nodes 3 times: with one replica lagging, after which a second returned with an old copy and the only complete one 8 s later; with disks at 150 operations/s; and again 10 s after their start. Lost on one node twice: while it rebuilt a wiped disk, and while it joined |
+| Disks | An old copy that the earlier build wrote. All 116 table files of a running node corrupt. A disk wiped during a burst, while a second node was paused | Wiped, an old copy, full, 2 corrupt log segments |
+| Clocks | -7 s and +7 s for 22 s, during the rotation | -1 h and +60 s for 26 s, during the rotation |
+| Membership | Unchanged | A fourth node joined. Another was drained to no replica and activated again. The fourth machine was then destroyed and drained, and removed after the load |
+| Then drawn at random, about 8 s apart | Seed 8: 6 power losses (2 on all nodes), 6 killed nodes, all workers killed twice, a pause, 4 partitions, 3 cuts to the providers | Seed 9: 4 power losses (2 on all nodes), a killed node, 3 pauses, 3 partitions, 2 cuts to the providers |
+| Starts of a partition's leader; snapshot copies | 393; 33 | 408; 55, on the three permanent nodes |
+
+The seeds select only those faults. The workload has no seed, and differs in each run.
 
 **Can these runs fail?** With the log's `fdatasync` removed, one power loss on all nodes lost committed entries: two nodes exited with
 "A new entry has index 7, but partition-5 has applied 214" or the like, and the cluster did not come back. With followers that alter a target's
@@ -63,31 +76,34 @@ name in one of 1,000 installed values, a run of 30 s passed every other check, a
 
 ## Promises that the runs check
 
-The promises are those of the design, the README and `docs/`. Every row is of run 7, on the final code, under all of its faults.
-Everything had settled 7 s after the load ended.
+The promises are those of the design, the README and `docs/`. Counts are the sums of runs 8 to 10, under all of their faults. The first 92 s of
+run 8 are of the earlier build alone. Everything had settled 12, 8 and 28 s after the load ended.
 
 | Promise | Check | Operations | Result |
 |---|---|---|---|
-| 1. An acknowledged event is never lost, also with one destroyed disk or a power loss on every machine | Each acknowledged id is at its acknowledged offset in the final read, with its data | 244,904 acknowledged appends, 14,185 of them after a retry | Held |
-| Offsets have no gaps, a batch is atomic, a repeat gets the first offset, other content gets 409, and nothing unsent or refused is stored | `check-streams.ts` | The same, 1,119 appends without an answer, and 437 refused conditional appends. No other append was only refused | Held |
-| `expected_offset` stores at that offset or not at all | `ignored_condition`, `refused_event_stored` | 1,689 acknowledged, 437 refused, 23 without an answer | Held |
-| One total order; appends and reads are linearizable | No operation sees a shorter stream than one that had ended before it started. Every record read equals the final one | 98,762 reads on random nodes; 38,354 streams read at the end | Held |
-| The replicas agree | `diverged_replica`: records and both processors' states equal the final read, after a repeat of the first append | 230,124 rereads. 24 of the 36 replicas led for a whole pass as they were, and all 36 after a rebuild from their own snapshot and log | Held |
-| A live tail resumes without a gap or a repeat | Consecutive offsets up to the stream's end, equal to the final read | 192,386 records on 8 tails, each reconnected at least every 10 s | Held |
-| Every processor sees that order, outcomes included, and nothing is skipped | The observer's hashes equal those of the final records | 259,608 events, 12,833 emitted events, 272,664 outcomes | Held |
-| Exactly one call commits, atomically; SIGKILL of a worker is safe, and parks nothing | The obligations and emitted events are exactly the events', in order, numbered from the processor's state, which never goes back. There is no record of another type | The same; 11,029 state reads | Held |
-| A timer is durable, fires once and not early, and not after it was replaced or cancelled | `check-processors.ts` replays the commits, and compares the processor's count | 15,336 fired timers | Held |
-| 2. Exactly one recorded outcome | One outcome each, none `outcome_unknown`; `failed` only after a refusal, cause `deadline` only after the deadline | 272,664 obligations | Held. 1 needed an operator, as documented |
-| 3. A fulfilled effect is observed once, any other never; a key belongs to one obligation | The providers' log by key, with body and result, kept for at least 16 s after the last outcome | 256,546 fulfilled, 12,203 expired, 3,915 failed; 262,971 sends, 34,347 lookups, 82 aborts | Held |
-| A supersede or cancel withdraws its obligation and no other, and an operator's is recorded | `check-withdrawals.ts`: each such outcome has its request, and one withdrawn behind the head of its lane is never sent | 1,449 superseded, 749 cancelled; 453 acknowledged cancels by the operator | Held |
-| 4. Effects of a lane are in order | The provider's own sequence numbers | 256,546 effects | Held |
+| 1. An acknowledged event is never lost, also with one destroyed disk or a power loss on every machine | Each acknowledged id is at its acknowledged offset in the final read, with its data | 751,875 acknowledged appends, 59,809 of them after a retry | Held |
+| Offsets have no gaps, a batch is atomic, a repeat gets the first offset, other content gets 409, and nothing unsent or refused is stored | `check-streams.ts` | The same, 5,213 appends without an answer, and 1,592 refused conditional appends. No other append was only refused | Held |
+| `expected_offset` stores at that offset or not at all | `ignored_condition`, `refused_event_stored` | 4,825 acknowledged, 1,592 refused, 161 without an answer | Held |
+| One total order; appends and reads are linearizable | No operation sees a shorter stream than one that had ended before it started. Every record read equals the final one | 295,427 reads on random nodes; 109,334 streams read at the end | Held |
+| The replicas agree | `diverged_replica`: records and both processors' states equal the final read, after a repeat of the first append | 518,562 rereads in runs 8 and 9. 25 and 24 of the 36 replicas led for a whole pass as they were, and all 36 after a rebuild from their own snapshot and log | Held |
+| A live tail resumes without a gap or a repeat | Consecutive offsets up to the stream's end, equal to the final read | 587,301 records on 8 tails a run, each reconnected at least every 10 s | Held |
+| Every processor sees that order, outcomes included, and nothing is skipped | The observer's hashes equal those of the final records | 796,879 events, 39,637 emitted events, 1,527,964 outcomes | Held |
+| Exactly one call commits, atomically; SIGKILL of a worker is safe, and parks nothing | The obligations and emitted events are exactly the events', in order, numbered from the processor's state, which never goes back. There is no record of another type | The same; 32,609 state reads | Held |
+| A timer is durable, fires once and not early, and not after it was replaced or cancelled | `check-processors.ts` replays the commits, and compares the processor's count | 45,819 fired timers | Held |
+| 2. Exactly one recorded outcome | One outcome each, none `outcome_unknown`; `failed` only after a refusal | 1,527,964 obligations | Held. 13 needed an operator, as documented |
+| A TTL counts from the source event, and ends by the leaders' wall clocks | `wrong_obligation`; `early_expiry`: the outcome's time or the provider's clock shows that the deadline had passed | 138,066 expiries | **2 objections**, [below](#the-early_expiry-objections) |
+| 3. A fulfilled effect is observed once, any other never; a key belongs to one obligation | The providers' log by key, with body and result, kept for at least 16 s after the last outcome | 1,360,402 fulfilled, 146,883 expired, 20,679 failed; 1,389,970 sends, 209,732 lookups, 231 aborts | Held |
+| A supersede or cancel withdraws its obligation and no other, and an operator's is recorded | `check-withdrawals.ts`: each such outcome has its request, and one withdrawn behind the head of its lane is never sent | 5,883 superseded, 2,934 cancelled; 1,627 acknowledged cancels by the operator | Held |
+| 4. Effects of a lane are in order | The provider's own sequence numbers | 1,360,402 effects | Held |
 | 5. A stream without a leader never acknowledges and loses an append | As promise 1 | Every partition, pause and power loss | Held |
-| An ambiguous timeout ends in no duplicate and no loss | As promises 2 and 3 | 1% of calls, and those in flight at each fault | Held |
-| A recovery does not flood providers | At most 300 arrivals in any second and 2,100 in any 10 s | 3 full restarts and 2 other outages, each followed by a backlog | Held: at most 203 and 1,951 at a limit of 200/s. It was 209 to 221 a second before permits counted from the write |
-| A destroyed machine's calls wait `max_sender_pause`, and block only their lanes | The providers' log, read apart from the checker | 9 attempts at the provider without keys or deadlines | Held: resent or expired 55 s after the first lookup, which is the lease, the pause, the lifetime and the lag |
-| A token appends only within its scope and prefix, and not after its revocation | `accepted_token`, `phantom_event` | 2,274 appends: 2,087 got 401 or 403, the others 503 or no answer | Held |
-| A full restart, and a wiped, old, full or corrupt disk, need only the usual command; members change under load | Every node becomes ready, by its log and `cluster status` | The faults above | Held. Nodes were ready 6 to 8 s after the last one started, and a disk that needed snapshots within 30 s |
-| Appends and effects continue during a deploy, and while a majority is connected | The counts for each 5 s, read apart from the checker | The faults above | Held. Appends stopped only without a majority, or while a restarted node waited for a stopped one, as documented |
+| An ambiguous timeout ends in no duplicate and no loss | As promises 2 and 3 | 1% of calls, and those in flight at each fault: up to 4,253 doubts at once | Held |
+| A recovery does not flood providers | At most 300 arrivals in any second and 2,100 in any 10 s, at the five providers with a limit | 8 full restarts, and other outages, each followed by a backlog | Held: at most 205 and 1,978 at a limit of 200/s |
+| The default permit limit grows past 1,024 while commits are slower than calls | One node's sends in 390 ms at a round trip of 400 ms, read apart from the checker. Each needs a commit after its permit, so all held one at the same time | 4 backlogs of run 8 | Held: at most 1,022 on the earlier build. On the final one, 1,536 and 1,517 on a node that then lost power, and 1,745 on one that was then wiped |
+| A destroyed machine's calls wait `max_sender_pause`, and block only their lanes | The obligations' attempts, read apart from the checker | 1,021 open attempts in run 10 | Held. A lookup settled 439 within 5 s. The other 582 were resent or expired after 57 to 78 s; the lease, the pause, the lifetime and the lag add up to 55.5 s |
+| A token appends only within its scope and prefix, and not after its revocation | `accepted_token`, `phantom_event` | 7,199 appends: 6,476 got 401 or 403, the others 503 or no answer | Held |
+| A full restart, and a wiped, old, full or corrupt disk, need only the usual command; members change under load | Every node becomes ready, by its log, `/health/ready` and `cluster status` | The faults above | Held |
+| A rolling upgrade keeps the data and the service | Every check above; the counts for each 5 s | Run 8, with 700 MiB of filler from the earlier build | Held. At least 1,502 of 2,085 events were acknowledged in each 5 s |
+| Appends and effects continue during a deploy, and while a majority is connected | The counts for each 5 s, read apart from the checker | The faults above | Appends stopped only without a majority, or while a restarted node waited for a stopped one, as documented. **Effects with a rate limit stop on a [slow network](#what-runs-8-to-10-found)** |
 
 ## Promises that the project's tests check
 
@@ -108,6 +124,7 @@ The runs cannot cover these. Each test was read, to see that it asserts the prom
 | `LATEST` and `EARLIEST` start where they say | `StreamTest.startsNewProcessorsAtTheirBarrierOrAtTheEarliestEvent` | The delivered ids, with 250 idle streams |
 | `not_before` delays an effect | `ProcessorTestKitTest.notBeforeDelaysTheEffect` | The effect's time |
 | Limits of targets and of concurrency hold for the cluster | `NestedLimitTest.targetRateHoldsAcrossNodesAndIsSharedByThem` and `providerConcurrencyIsClusterWide` | Peak counts, in virtual time |
+| The default permit limit stays within 1,024 to 4,096, and one stalled commit causes no burst | `RateLimitTest.defaultLimitGrowsOnlyWhileCommitsTakeLongerThanCalls` and `oneStalledCommitRaisesTheDefaultLimitByAnEighthAtMost` | Peaks of 4,096, then 1,024; at most 1,152 after a stall |
 | A provider's outage ends without a burst, and a large stream delays only itself | `ProviderFaultTest.outageGetsSingleProbesAndEndsWithoutABurst`, `FairnessTest.oneLargeStreamDelaysOnlyItself` | One probe at a time and at most 200 calls a second; 1,000 small streams are done in 5.5 s |
 | Every route needs its scope, a revocation ends connections, and peers need the authority's certificate | `AuthorizationTest`, `PeerNetworkTest.mutualTlsAcceptsOnlyTheAuthoritysCertificates` | 401 and 403 on each route, closed sockets, refused peers |
 | The API's size limits | `EventApiTest.acceptsEachLimitAndRefusesOneMore` | Both sides of six limits of an append |
@@ -127,14 +144,56 @@ The runs cannot cover these. Each test was read, to see that it asserts the prom
 | Hosts are evicted when idle and over the memory budget | `HostRunnerTest.evictsIdleHosts` and `evictsHostsOverTheBudget` | The number of cached hosts |
 | The vendor connectors keep promise 3 | `VendorFailureScenariosIT` | One effect for each key, at mocks. No live service was called |
 
+## The `early_expiry` objections
+
+Runs 6 and 9 each have two outcomes that are dated before their deadlines. The provider applied none of the four. In each, a call was in doubt under
+the node at -1 h. The node at +60 s then led for 2 to 3 s, with its clock past the deadline. The first node led again, got `absent`, and dated the outcome.
+
+| Run 9 | `expires_at` | Sent, by the slow clock | The fast node led from, by its clock | Outcome, by the slow clock |
+|---|---|---|---|---|
+| First | 05:09:42.2 | 04:08:39.3 | 05:09:41.3 | 04:08:45.0 |
+| Second | 04:08:50.6 | 04:08:39.9 | 05:09:41.3 | 04:08:44.9 |
+
+The first deadline came from the fast clock, and had passed in real time too. The second obligation expired 5.7 s early, and those of run 6 by 6.9 s and 2.6 s.
+
+- **The code.** Apart from an operator, only `EffectRules.advanceTime` sets the cause `deadline`, and only when the committed entry's time has reached
+  `expires_at`. The withdrawal is irreversible, and has no record in the stream.
+- **A reproduction**, on `10a2e81`, whose effect rules are the same. One obligation with a TTL of 300 s was in doubt under three successive leader
+  processes, whose clocks libfaketime set. With -1 h, +60 s and -1 h, it expired without a resend, dated 281 s before its deadline. With all three at
+  -1 h, it was resent and fulfilled.
+
+So this is no fault of the product: wall clocks decide when an obligation expires, and [the guarantees](../docs/guarantees.md#clocks) now name this case.
+The check is unchanged. A history does not show which clock withdrew an obligation, so a check that accepted these would also accept a real early expiry.
+
+## What runs 8 to 10 found
+
+None of these gave a wrong answer.
+
+- **One stalled commit caused a burst**, in the first version of the growing permit limit, which divided two moving averages. In virtual time, a provider
+  that takes 100 ms got 4,080 concurrent calls after a stall of 1 s. One slow first commit gave 4,096, because both averages started at 0. Refusing permits
+  while 1,024 calls were in flight still gave 2,062 to 4,096. Moving the limit by an eighth of a permit for each call gives at most 1,132. Fixed before run 8.
+- **Providers with a rate limit need a fast network between the nodes.** A token is valid for 400 ms from the start of the issuer's confirmation of
+  its leadership, and both that and the token's delivery take a round trip. Appends and the provider without a limit continued. The earlier build also
+  made no calls at 400 ms. Each figure is one sample of 25 s, or about 10 s at 400 ms, with a demand of 415 effects/s:
+
+  | Round trip | Calls/s for each provider, of 200 | Effects/s | Backlog |
+  |---|---|---|---|
+  | 50 ms | 110 | 483 | drained |
+  | 100 ms | 144 | 628 | shrank |
+  | 150 ms | 51 | 219 | grew |
+  | 200 ms | 24 | 106 | grew |
+  | 400 ms | not counted | under 1 | grew |
+
+- **The permit limit does not strictly bound the doubts.** 4,253 obligations were in doubt after one node lost power at a round trip of 400 ms. A permit
+  ends before its outcome commits. The cause of that count was not isolated.
+
+The product's changes from `10a2e81` to `2bc6c33` were read, and no other fault was found. `uncache_aggressiveness` was compared with the source of
+RocksDB 11.13, while the build uses 11.8.1. It only erases cache entries, does no I/O, and is off while a database closes. It stops at the first index
+partition that is not cached, so some blocks of deleted files can remain.
+
 ## What runs 5 to 7 found
 
 - **Revoking a new token on another node answered 404**, and left it valid. Fixed before run 5; see [the bugs](bugs/audit.md).
-- **Run 6: two outcomes are dated before their deadlines**, by 6.9 s and 2.6 s. The node at -1 h committed both events, and their calls were in
-  doubt. The node at +60 s then led for 3 s, and by its clock the deadlines were an hour past. The first node led again, got `absent`, and
-  dated the outcomes. The logs show those leaders, and one stream has a record with the second node's time between the obligation and its
-  outcome. That this node withdrew them is *inferred*, because a withdrawal has no record. The provider applied neither, and the guarantees
-  say that wall clocks decide when an obligation expires. The check was not changed. Run 7 had the same clocks and no such case.
 - **Each new leader starts the wait for a lapse again.** During a rotation, doubts at the provider without keys or deadlines stayed open until it
   ended, for up to 35 s instead of 5.5 s. The same applies to `max_sender_pause`. The effect protocol did not say so, and dated that
   wait from the end of the send lease. Corrected.
@@ -147,7 +206,8 @@ The runs cannot cover these. Each test was read, to see that it asserts the prom
 - An expiry is checked against the nodes' clocks. One that a skewed clock makes early in real time passes.
 - The recorder keeps at most 96 requests in flight to a node, so a leader that is cut off gets few reads in which to be stale.
 - A reread compares records, states and one event id for each stream. A follower's other indexes are checked only by leading under load.
-- The load is Balsa's peak, a small part of the cluster's capacity, for 10 minutes. Overload is not covered, and the fault times were chosen, not drawn.
+- The load is Balsa's peak, a small part of the cluster's capacity, for under 15 minutes. Sustained overload is not covered, and most fault times were chosen, not drawn.
+- The runs prove at most 1,745 permits on one node. Only a unit test is known to reach 4,096. The bursts and the upgrade ran without TLS, and no downgrade was tried.
 
 ## What runs 1 to 4 found
 
@@ -188,3 +248,4 @@ and the vendors' own sources were not compared line by line.
 - The first way to compare replicas was a forced recovery of each node alone, and the mutant of the followers passed it: a forced recovery
   rebuilds the database from the snapshot and the log. Hence the three rereads with a node stopped.
 - Run 6 was to make a cut-off follower fall behind the retained log. The filler slowed down without that node, so the follower caught up from the log.
+- Run 10's final read stalled until the destroyed machine was replaced, because the recorder kept sending a third of its requests there.
