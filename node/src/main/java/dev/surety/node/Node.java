@@ -7,7 +7,7 @@ import dev.surety.node.cluster.ClusterAgent;
 import dev.surety.node.cluster.ProviderUpdater;
 import dev.surety.node.http.ApiBackend;
 import dev.surety.node.http.ApiServer;
-import dev.surety.node.partition.LocalPartitions;
+import dev.surety.node.partition.EventLoops;
 import dev.surety.node.process.ProcessHistory;
 import dev.surety.node.storage.DataDirectory;
 import dev.surety.node.storage.RocksResources;
@@ -46,14 +46,14 @@ public final class Node implements AutoCloseable {
     DataDirectory directory = registerResource(DataDirectory.open(options.dataDirectory(), nodeId));
     ProcessHistory history = ProcessHistory.recordStart(directory, bootId);
     RocksResources storage = registerResource(new RocksResources(options.storageMemoryBytes()));
-    Vertx vertx = createVertx(options.eventLoopCount());
+    Vertx vertx = createVertx(2 * options.eventLoopCount());
     resources.push(
         () -> {
           vertx.close().await();
           history.recordStop(); // Only the event loops write to providers.
         });
-    List<LocalPartitions.Loop> loops = createLoops(vertx, options, clock);
-    List<Context> eventLoops = loops.stream().map(LocalPartitions.Loop::context).toList();
+    EventLoops loops = createLoops(vertx, options, clock);
+    List<Context> eventLoops = loops.primary().stream().map(EventLoops.Loop::context).toList();
     RaftNode raft =
         registerResource(
             RaftNode.open(options.createRaftOptions().apply(directory.getRaftDirectory())));
@@ -124,20 +124,22 @@ public final class Node implements AutoCloseable {
     return resource;
   }
 
-  private List<LocalPartitions.Loop> createLoops(Vertx vertx, NodeOptions options, Clock clock) {
+  private EventLoops createLoops(Vertx vertx, NodeOptions options, Clock clock) {
+    int primaryCount = options.eventLoopCount();
     // Vert.x assigns threads round robin, also to the context that an HTTP client creates. So all
     // of these contexts are created first, or they would get only every second thread.
     List<Context> eventLoops =
         Stream.<Context>generate(((VertxInternal) vertx)::createEventLoopContext)
-            .limit(options.eventLoopCount())
+            .limit(2L * primaryCount)
             .toList();
-    List<LocalPartitions.Loop> loops = new ArrayList<>();
+    List<EventLoops.Loop> loops = new ArrayList<>();
     for (Context eventLoop : eventLoops) {
       var providers = new HttpProviderGateway(eventLoop, options.connectors(), clock);
       resources.push(() -> providers.close().await());
-      loops.add(new LocalPartitions.Loop(eventLoop, providers));
+      loops.add(new EventLoops.Loop(eventLoop, providers));
     }
-    return loops;
+    return new EventLoops(
+        loops.subList(0, primaryCount), loops.subList(primaryCount, loops.size()));
   }
 
   private static Vertx createVertx(int eventLoopCount) {

@@ -114,7 +114,8 @@ public final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "Event loops for partitions and HTTP. Default: half the cores, 2 to 4.")
+      description =
+          "Event loops for leaders and HTTP. Other replicas get as many again. Default: half the cores, 2 to 4.")
   private int eventLoopCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
 
   @Option(

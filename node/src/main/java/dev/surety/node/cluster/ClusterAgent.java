@@ -9,6 +9,7 @@ import dev.surety.node.Replica;
 import dev.surety.node.RequestRouter;
 import dev.surety.node.StatusService;
 import dev.surety.node.WorkerRegistry;
+import dev.surety.node.partition.EventLoops;
 import dev.surety.node.partition.LocalPartitions;
 import dev.surety.node.partition.WorkerFanOut;
 import dev.surety.node.permit.IssuerElection;
@@ -86,7 +87,7 @@ public final class ClusterAgent implements AutoCloseable {
       DataDirectory directory,
       RaftNode raft,
       Clock clock,
-      List<LocalPartitions.Loop> loops,
+      EventLoops loops,
       RocksResources storage,
       FailureHandler failures)
       throws IOException {

@@ -13,6 +13,7 @@ import dev.surety.node.PartitionThread;
 import dev.surety.node.PeerServices;
 import dev.surety.node.Replica;
 import dev.surety.node.RequestRouter;
+import dev.surety.node.partition.EventLoops.Loop;
 import dev.surety.node.permit.PermitService;
 import dev.surety.node.routing.LocalLeaders;
 import dev.surety.node.storage.RocksResources;
@@ -25,7 +26,6 @@ import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.SenderProbe;
 import dev.surety.protocol.SenderProbeReply;
 import dev.surety.raft.PeerNetwork;
-import io.vertx.core.Context;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,18 +35,16 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Every partition of the cluster as this node runs it, with or without a replica. Thread-safe. */
 public final class LocalPartitions implements LocalLeaders {
-  /** An event loop, and the connections to providers that belong to it. */
-  public record Loop(Context context, ProviderGateway providers) {}
-
   /** What every partition uses. */
   public record Dependencies(
       String nodeId,
       LocalProcess process,
       Clock clock,
-      List<Loop> loops,
+      EventLoops loops,
       PeerNetwork network,
       PermitService permits,
       RocksResources storage,
@@ -145,18 +143,11 @@ public final class LocalPartitions implements LocalLeaders {
   }
 
   private List<PartitionRuntime> createAll(ClusterMetadata metadata, RequestRouter router) {
-    List<PartitionRuntime> created = new ArrayList<>();
-    // Those that this node is to lead, and those that it is to follow, each spread over the loops.
-    int leaderCount = 0;
-    int followerCount = 0;
-    List<Loop> loops = dependencies.loops();
-    for (int index = 0; index < metadata.getPartitionsCount(); index++) {
-      List<String> replicaIds = metadata.getPartitions(index).getReplicaIdsList();
-      int position = replicaIds.indexOf(dependencies.nodeId());
-      int turn = position == 0 ? leaderCount++ : position > 0 ? --followerCount : index;
-      created.add(createRuntime(index, loops.get(Math.floorMod(turn, loops.size())), router));
-    }
-    return List.copyOf(created);
+    List<Loop> loops =
+        dependencies.loops().assignLoops(metadata.getPartitionsList(), dependencies.nodeId());
+    return IntStream.range(0, loops.size())
+        .mapToObj(index -> createRuntime(index, loops.get(index), router))
+        .toList();
   }
 
   private PartitionRuntime createRuntime(int index, Loop loop, RequestRouter router) {

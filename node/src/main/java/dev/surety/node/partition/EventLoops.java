@@ -1,0 +1,37 @@
+package dev.surety.node.partition;
+
+import dev.surety.core.port.ProviderGateway;
+import dev.surety.protocol.Placement;
+import io.vertx.core.Context;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A node's event loops. A partition keeps its loop for the life of the process.
+ *
+ * @param primary serve HTTP, and the partitions whose preferred leader is this node
+ * @param standby serve its other replicas, so that one that is elected does not share a thread with
+ *     a preferred leader. See journal/scale.md
+ */
+public record EventLoops(List<Loop> primary, List<Loop> standby) {
+  /** An event loop, and the connections to providers that belong to it. */
+  public record Loop(Context context, ProviderGateway providers) {}
+
+  /** Returns the loop of each of {@code partitions}. */
+  List<Loop> assignLoops(List<Placement> partitions, String nodeId) {
+    List<Loop> allLoops = Stream.concat(primary.stream(), standby.stream()).toList();
+    List<Loop> assigned = new ArrayList<>();
+    int leaderCount = 0;
+    int followerCount = 0;
+    for (Placement placement : partitions) {
+      assigned.add(
+          switch (placement.getReplicaIdsList().indexOf(nodeId)) {
+            case -1 -> allLoops.get(assigned.size() % allLoops.size()); // It may move here.
+            case 0 -> primary.get(leaderCount++ % primary.size());
+            default -> standby.get(followerCount++ % standby.size());
+          });
+    }
+    return assigned;
+  }
+}
