@@ -1,12 +1,15 @@
 # The audit
 
 The harness and its checker were written together with the system, so they can share its blind spots. [`audit/`](../audit/README.md) is a
-second recorder, two processors, six providers and a checker, written from the documents by three models that wrote none of the system. They
-made runs 1 to 4, 5 to 7 and 8 to 10, and each reviewed and extended the earlier work. It ran on separate machines, where a power loss really
+second recorder, two processors, six providers and a checker, written from the documents by four models that wrote none of the system. They
+made runs 1 to 4, 5 to 7, 8 to 10 and 11. The second and third reviewed and extended the earlier work, and the fourth used it unchanged. It ran on separate machines, where a power loss really
 drops unsynced writes. The code was also read: see [replication and storage](audit-replication.md),
 [connectors, gateway and scheduler](audit-connectors.md), and [the maintainer's review](maintainer-review.md).
 
-**On the final product code, `2bc6c33`, no event or effect was lost, duplicated or reordered** in runs 8 to 10: 796,879 events and 1,527,964
+**On the final product code, `b49eb52`, no event or effect was lost, duplicated or reordered** in run 11: 252,639 events and 637,464 obligations.
+The checker had no objection, and 4 obligations needed an operator. [Some faults](#what-only-earlier-runs-cover), clock skew among them, ran only on earlier code.
+
+Nor was any on `2bc6c33`, which differs only in the assignment of replicas to event loops, in runs 8 to 10: 796,879 events and 1,527,964
 obligations. Runs 8 and 10 passed the checker. **Run 9 did not: it has two `early_expiry` objections**, from a check that is
 [stricter than the promise](#the-early_expiry-objections) when clocks differ. 13 obligations needed an operator.
 
@@ -30,10 +33,10 @@ Runs 1 to 4 used the example `relay` and `--idle-timeout 20s`. The review of tho
 | No supersede, cancel, timer, emitted event, `expected_offset` or restricted token | `audit-relay`, and the recorder as an operator who cancels |
 | A limit of 300 arrivals a second would pass a steady 250 | Also at most 2,100 in 10 s |
 
-Runs 8 and 10 add *bursts*: 20,000 effects every 30 s for a sixth provider, which has no limit, no added latency and no keys, so that a wrong
+Runs 8, 10 and 11 add *bursts*: 20,000 effects every 30 s for a sixth provider, which has no limit, no added latency and no keys, so that a wrong
 resend is a duplicate.
 
-Runs 5 to 9 start with 700 MiB of filler events, so that an empty or old disk catches up from snapshots. The filler ends early, because
+Runs 5 to 9 and 11 start with 700 MiB of filler events, so that an empty or old disk catches up from snapshots. The filler ends early, because
 followers apply large events themselves instead of installing changes. `max_sender_pause` is 45 s, and the longest pause 20 s.
 A *rotation* stops each node for 1.6 s in turn, so that leaders change every 3 s.
 
@@ -51,21 +54,22 @@ A *rotation* stops each node for 1.6 s in turn, so that leaders change every 3 s
 | 8, bursts, 860 s | `10a2e81`, upgraded to `2bc6c33` | See the next table | 364,229 | 0, after the recorder resolved 6 doubts |
 | 9, TLS, 800 s | `2bc6c33` | See the next table | 334,683 | **2 `early_expiry`**. The recorder resolved 6 doubts |
 | 10, bursts, 230 s | `2bc6c33` | Round trips of 200, 150, 100 and 50 ms. A machine destroyed during a burst, and replaced under its id after the load. No rereads | 97,967 | 0, after the recorder resolved 1 doubt |
+| 11, TLS, bursts, 600 s | `b49eb52` | See the next table | 252,639 | 0, after the recorder resolved 4 doubts |
 
 A rehearsal of 200 s on `26f7c69` found a bug in token revocation and one in a new check. Two rehearsals of the bursts, of 33 s and 100 s, had no
 violation. No run was discarded. Run 10 was added because no attempt of run 9's destroyed machine had to wait `max_sender_pause`.
 
-| | Run 8 | Run 9 |
-|---|---|---|
-| Upgrade | One node at a time, from 92 to 185 s and each during a burst: by SIGTERM, SIGKILL and a power loss. A rotation and a partition while the builds were mixed | None |
-| Processes | All workers killed 3 times, a worker paused for 12 s, a node paused for 15 s, a rotation | All workers killed 3 times, a worker paused for 12 s, a machine paused for 18 s, 2 nodes killed at once, a SIGTERM, a rotation |
-| Network | A one-way cut from the providers during a burst. A round trip of 400 ms, 4 times | 6 partitions: two-way, one-way in each direction, between two nodes only, and three-way. 2 one-way cuts to or from the providers. Round trips of 100 and 200 ms. 2% loss with reordering and duplicates |
-| Power | Lost on one node and later on all, each during a burst | Lost on all nodes 3 times: with one replica lagging, after which a second returned with an old copy and the only complete one 8 s later; with disks at 150 operations/s; and again 10 s after their start. Lost on one node twice: while it rebuilt a wiped disk, and while it joined |
-| Disks | An old copy that the earlier build wrote. All 116 table files of a running node corrupt. A disk wiped during a burst, while a second node was paused | Wiped, an old copy, full, 2 corrupt log segments |
-| Clocks | -7 s and +7 s for 22 s, during the rotation | -1 h and +60 s for 26 s, during the rotation |
-| Membership | Unchanged | A fourth node joined. Another was drained to no replica and activated again. The fourth machine was then destroyed and drained, and removed after the load |
-| Then drawn at random, about 8 s apart | Seed 8: 6 power losses (2 on all nodes), 6 killed nodes, all workers killed twice, a pause, 4 partitions, 3 cuts to the providers | Seed 9: 4 power losses (2 on all nodes), a killed node, 3 pauses, 3 partitions, 2 cuts to the providers |
-| Starts of a partition's leader; snapshot copies | 393; 33 | 408; 55, on the three permanent nodes |
+| | Run 8 | Run 9 | Run 11 |
+|---|---|---|---|
+| Upgrade | One node at a time, from 92 to 185 s and each during a burst: by SIGTERM, SIGKILL and a power loss. A rotation and a partition while the builds were mixed | None | None |
+| Processes | All workers killed 3 times, a worker paused for 12 s, a node paused for 15 s, a rotation | All workers killed 3 times, a worker paused for 12 s, a machine paused for 18 s, 2 nodes killed at once, a SIGTERM, a rotation | All workers killed 5 times and sent SIGTERM once. A worker paused for 10 s, a node for 12 s and a machine for 16 s. SIGTERM to all nodes once, and to one 3 times, the last while another was down. One node killed 3 times, and 2 at once. A rotation |
+| Network | A one-way cut from the providers during a burst. A round trip of 400 ms, 4 times | 6 partitions: two-way, one-way in each direction, between two nodes only, and three-way. 2 one-way cuts to or from the providers. Round trips of 100 and 200 ms. 2% loss with reordering and duplicates | 5 partitions: 2 two-way, one-way in each direction, and three-way. 2 one-way cuts to or from the providers |
+| Power | Lost on one node and later on all, each during a burst | Lost on all nodes 3 times: with one replica lagging, after which a second returned with an old copy and the only complete one 8 s later; with disks at 150 operations/s; and again 10 s after their start. Lost on one node twice: while it rebuilt a wiped disk, and while it joined | Lost on all nodes twice, and on one 3 times, the last 7 s after its disk was wiped |
+| Disks | An old copy that the earlier build wrote. All 116 table files of a running node corrupt. A disk wiped during a burst, while a second node was paused | Wiped, an old copy, full, 2 corrupt log segments | Wiped twice, an old copy |
+| Clocks | -7 s and +7 s for 22 s, during the rotation | -1 h and +60 s for 26 s, during the rotation | Unchanged |
+| Membership | Unchanged | A fourth node joined. Another was drained to no replica and activated again. The fourth machine was then destroyed and drained, and removed after the load | Unchanged |
+| Then drawn at random, about 8 s apart | Seed 8: 6 power losses (2 on all nodes), 6 killed nodes, all workers killed twice, a pause, 4 partitions, 3 cuts to the providers | Seed 9: 4 power losses (2 on all nodes), a killed node, 3 pauses, 3 partitions, 2 cuts to the providers | Seed 11 drew the order, nodes and times of the faults above, 7 s or more apart. The last kill and SIGTERM were added by choice |
+| Starts of a partition's leader; snapshot copies | 393; 33 | 408; 55, on the three permanent nodes | 282; 94 started |
 
 The seeds select only those faults. The workload has no seed, and differs in each run.
 
@@ -76,34 +80,45 @@ name in one of 1,000 installed values, a run of 30 s passed every other check, a
 
 ## Promises that the runs check
 
-The promises are those of the design, the README and `docs/`. Counts are the sums of runs 8 to 10, under all of their faults. The first 92 s of
-run 8 are of the earlier build alone. Everything had settled 12, 8 and 28 s after the load ended.
+The promises are those of the design, the README and `docs/`. Each check ran under all the faults of its run. The last column sums runs 8 to 10, of which
+the first 92 s are of `10a2e81` alone. In runs 8 to 11, everything had settled 12, 8, 28 and 17 s after the load ended.
 
-| Promise | Check | Operations | Result |
+| Promise | Check | Run 11, on `b49eb52` | Runs 8 to 10, on `2bc6c33` |
 |---|---|---|---|
-| 1. An acknowledged event is never lost, also with one destroyed disk or a power loss on every machine | Each acknowledged id is at its acknowledged offset in the final read, with its data | 751,875 acknowledged appends, 59,809 of them after a retry | Held |
-| Offsets have no gaps, a batch is atomic, a repeat gets the first offset, other content gets 409, and nothing unsent or refused is stored | `check-streams.ts` | The same, 5,213 appends without an answer, and 1,592 refused conditional appends. No other append was only refused | Held |
-| `expected_offset` stores at that offset or not at all | `ignored_condition`, `refused_event_stored` | 4,825 acknowledged, 1,592 refused, 161 without an answer | Held |
-| One total order; appends and reads are linearizable | No operation sees a shorter stream than one that had ended before it started. Every record read equals the final one | 295,427 reads on random nodes; 109,334 streams read at the end | Held |
-| The replicas agree | `diverged_replica`: records and both processors' states equal the final read, after a repeat of the first append | 518,562 rereads in runs 8 and 9. 25 and 24 of the 36 replicas led for a whole pass as they were, and all 36 after a rebuild from their own snapshot and log | Held |
-| A live tail resumes without a gap or a repeat | Consecutive offsets up to the stream's end, equal to the final read | 587,301 records on 8 tails a run, each reconnected at least every 10 s | Held |
-| Every processor sees that order, outcomes included, and nothing is skipped | The observer's hashes equal those of the final records | 796,879 events, 39,637 emitted events, 1,527,964 outcomes | Held |
-| Exactly one call commits, atomically; SIGKILL of a worker is safe, and parks nothing | The obligations and emitted events are exactly the events', in order, numbered from the processor's state, which never goes back. There is no record of another type | The same; 32,609 state reads | Held |
-| A timer is durable, fires once and not early, and not after it was replaced or cancelled | `check-processors.ts` replays the commits, and compares the processor's count | 45,819 fired timers | Held |
-| 2. Exactly one recorded outcome | One outcome each, none `outcome_unknown`; `failed` only after a refusal | 1,527,964 obligations | Held. 13 needed an operator, as documented |
-| A TTL counts from the source event, and ends by the leaders' wall clocks | `wrong_obligation`; `early_expiry`: the outcome's time or the provider's clock shows that the deadline had passed | 138,066 expiries | **2 objections**, [below](#the-early_expiry-objections) |
-| 3. A fulfilled effect is observed once, any other never; a key belongs to one obligation | The providers' log by key, with body and result, kept for at least 16 s after the last outcome | 1,360,402 fulfilled, 146,883 expired, 20,679 failed; 1,389,970 sends, 209,732 lookups, 231 aborts | Held |
-| A supersede or cancel withdraws its obligation and no other, and an operator's is recorded | `check-withdrawals.ts`: each such outcome has its request, and one withdrawn behind the head of its lane is never sent | 5,883 superseded, 2,934 cancelled; 1,627 acknowledged cancels by the operator | Held |
-| 4. Effects of a lane are in order | The provider's own sequence numbers | 1,360,402 effects | Held |
-| 5. A stream without a leader never acknowledges and loses an append | As promise 1 | Every partition, pause and power loss | Held |
-| An ambiguous timeout ends in no duplicate and no loss | As promises 2 and 3 | 1% of calls, and those in flight at each fault: up to 4,253 doubts at once | Held |
-| A recovery does not flood providers | At most 300 arrivals in any second and 2,100 in any 10 s, at the five providers with a limit | 8 full restarts, and other outages, each followed by a backlog | Held: at most 205 and 1,978 at a limit of 200/s |
-| The default permit limit grows past 1,024 while commits are slower than calls | One node's sends in 390 ms at a round trip of 400 ms, read apart from the checker. Each needs a commit after its permit, so all held one at the same time | 4 backlogs of run 8 | Held: at most 1,022 on the earlier build. On the final one, 1,536 and 1,517 on a node that then lost power, and 1,745 on one that was then wiped |
-| A destroyed machine's calls wait `max_sender_pause`, and block only their lanes | The obligations' attempts, read apart from the checker | 1,021 open attempts in run 10 | Held. A lookup settled 439 within 5 s. The other 582 were resent or expired after 57 to 78 s; the lease, the pause, the lifetime and the lag add up to 55.5 s |
-| A token appends only within its scope and prefix, and not after its revocation | `accepted_token`, `phantom_event` | 7,199 appends: 6,476 got 401 or 403, the others 503 or no answer | Held |
-| A full restart, and a wiped, old, full or corrupt disk, need only the usual command; members change under load | Every node becomes ready, by its log, `/health/ready` and `cluster status` | The faults above | Held |
-| A rolling upgrade keeps the data and the service | Every check above; the counts for each 5 s | Run 8, with 700 MiB of filler from the earlier build | Held. At least 1,502 of 2,085 events were acknowledged in each 5 s |
-| Appends and effects continue during a deploy, and while a majority is connected | The counts for each 5 s, read apart from the checker | The faults above | Appends stopped only without a majority, or while a restarted node waited for a stopped one, as documented. **Effects with a rate limit stop on a [slow network](#what-runs-8-to-10-found)** |
+| 1. An acknowledged event is never lost, also with one destroyed disk or a power loss on every machine | Each acknowledged id is at its acknowledged offset in the final read, with its data | Held: 237,590 acknowledged appends, 47,285 of them after a retry | 751,875 acknowledged appends, 59,809 of them after a retry. Held |
+| Offsets have no gaps, a batch is atomic, a repeat gets the first offset, other content gets 409, and nothing unsent or refused is stored | `check-streams.ts` | Held: the same, 4,021 appends without an answer, and 520 refused conditional appends | The same, 5,213 appends without an answer, and 1,592 refused conditional appends. No other append was only refused. Held |
+| `expected_offset` stores at that offset or not at all | `ignored_condition`, `refused_event_stored` | Held: 1,153 acknowledged, 520 refused, 119 without an answer | 4,825 acknowledged, 1,592 refused, 161 without an answer. Held |
+| One total order; appends and reads are linearizable | No operation sees a shorter stream than one that had ended before it started. Every record read equals the final one | Held: 84,266 reads; 38,168 streams read at the end | 295,427 reads on random nodes; 109,334 streams read at the end. Held |
+| The replicas agree | `diverged_replica`: records and both processors' states equal the final read, after a repeat of the first append | Held: 114,504 rereads, with each node stopped in turn. 24 of the 36 replicas led for a whole pass | 518,562 rereads in runs 8 and 9. 25 and 24 of the 36 replicas led for a whole pass as they were, and all 36 after a rebuild from their own snapshot and log. Held |
+| A live tail resumes without a gap or a repeat | Consecutive offsets up to the stream's end, equal to the final read | Held: 184,252 records | 587,301 records on 8 tails a run, each reconnected at least every 10 s. Held |
+| Every processor sees that order, outcomes included, and nothing is skipped | The observer's hashes equal those of the final records | Held: 252,639 events, 12,317 emitted events, 637,464 outcomes | 796,879 events, 39,637 emitted events, 1,527,964 outcomes. Held |
+| Exactly one call commits, atomically; SIGKILL of a worker is safe, and parks nothing | The obligations and emitted events are exactly the events', in order, numbered from the processor's state, which never goes back. There is no record of another type | Held: the same; 9,056 state reads | The same; 32,609 state reads. Held |
+| A timer is durable, fires once and not early, and not after it was replaced or cancelled | `check-processors.ts` replays the commits, and compares the processor's count | Held: 14,390 fired timers | 45,819 fired timers. Held |
+| 2. Exactly one recorded outcome | One outcome each, none `outcome_unknown`; `failed` only after a refusal | Held: 637,464 obligations. 4 needed an operator, as documented | 1,527,964 obligations. Held. 13 needed an operator, as documented |
+| A TTL counts from the source event, and ends by the leaders' wall clocks | `wrong_obligation`; `early_expiry`: the outcome's time or the provider's clock shows that the deadline had passed | Held: 51,884 expiries, but **without clock skew** | 138,066 expiries. **2 objections**, [below](#the-early_expiry-objections) |
+| 3. A fulfilled effect is observed once, any other never; a key belongs to one obligation | The providers' log by key, with body and result, kept for at least 16 s after the last outcome | Held: 573,389 fulfilled, 55,395 expired, 8,680 failed; 584,720 sends, 48,330 lookups, 44 aborts | 1,360,402 fulfilled, 146,883 expired, 20,679 failed; 1,389,970 sends, 209,732 lookups, 231 aborts. Held |
+| A supersede or cancel withdraws its obligation and no other, and an operator's is recorded | `check-withdrawals.ts`: each such outcome has its request, and one withdrawn behind the head of its lane is never sent | Held: 2,450 superseded, 1,061 cancelled; 481 acknowledged cancels by the operator | 5,883 superseded, 2,934 cancelled; 1,627 acknowledged cancels by the operator. Held |
+| 4. Effects of a lane are in order | The provider's own sequence numbers | Held: 573,389 effects | 1,360,402 effects. Held |
+| 5. A stream without a leader never acknowledges and loses an append | As promise 1 | Held in every partition, pause and power loss | Every partition, pause and power loss. Held |
+| An ambiguous timeout ends in no duplicate and no loss | As promises 2 and 3 | Held: up to 698 doubts at once | 1% of calls, and those in flight at each fault: up to 4,253 doubts at once. Held |
+| A recovery does not flood providers | At most 300 arrivals in any second and 2,100 in any 10 s, at the five providers with a limit | Held in 3 full restarts and the other outages: at most 203 and 1,946 | 8 full restarts, and other outages, each followed by a backlog. Held: at most 205 and 1,978 at a limit of 200/s |
+| The default permit limit grows past 1,024 while commits are slower than calls | One node's sends in 390 ms at a round trip of 400 ms, read apart from the checker. Each needs a commit after its permit, so all held one at the same time | **Not covered** | 4 backlogs of run 8. Held: at most 1,022 on the earlier build. On the final one, 1,536 and 1,517 on a node that then lost power, and 1,745 on one that was then wiped |
+| A destroyed machine's calls wait `max_sender_pause`, and block only their lanes | The obligations' attempts, read apart from the checker | **Not covered** | 1,021 open attempts in run 10. Held. A lookup settled 439 within 5 s. The other 582 were resent or expired after 57 to 78 s; the lease, the pause, the lifetime and the lag add up to 55.5 s |
+| A token appends only within its scope and prefix, and not after its revocation | `accepted_token`, `phantom_event` | Held: 2,272 appends, of which 1,702 got 401 or 403, the others 503 or no answer | 7,199 appends: 6,476 got 401 or 403, the others 503 or no answer. Held |
+| A full restart, and a wiped, old, full or corrupt disk, need only the usual command; members change under load | Every node becomes ready, by its log, `/health/ready` and `cluster status` | Held for 3 full restarts, and wiped and old disks. **The rest is not covered** | The faults above. Held |
+| A rolling upgrade keeps the data and the service | Every check above; the counts for each 5 s | **Not covered** | Run 8, with 700 MiB of filler from the earlier build. Held. At least 1,502 of 2,085 events were acknowledged in each 5 s |
+| Appends and effects continue during a deploy, and while a majority is connected | The counts for each 5 s, read apart from the checker | Appends stopped only without a running majority, and for about 12 s while a restarted node waited for one that was cut off, as [documented](../docs/replication.md#the-disk-check). No slow network | The faults above. Appends stopped only without a majority, or while a restarted node waited for a stopped one, as documented. **Effects with a rate limit stop on a [slow network](#what-runs-8-to-10-found)** |
+
+### What only earlier runs cover
+
+None of these ran in the audit of `b49eb52`:
+
+- Clock skew. So run 11 neither reproduces nor answers the `early_expiry` objections.
+- A destroyed machine, and with it the wait for `max_sender_pause`.
+- A node that joins, is drained or is removed. `b49eb52` changes which event loops such a node uses.
+- A rolling upgrade, and the rereads after a forced recovery.
+- Full, slow and corrupt disks.
+- Packet loss, a partition between two nodes only, and slow round trips, and with them the growth of the permit limit.
 
 ## Promises that the project's tests check
 
@@ -165,6 +180,22 @@ The first deadline came from the fast clock, and had passed in real time too. Th
 So this is no fault of the product: wall clocks decide when an obligation expires, and [the guarantees](../docs/guarantees.md#clocks) now name this case.
 The check is unchanged. A history does not show which clock withdrew an obligation, so a check that accepted these would also accept a real early expiry.
 
+## What run 11 found
+
+No wrong answer, and no node logged an error. `b49eb52` runs the replicas that a node does not normally lead on standby event loops, each with its
+own provider connections. The run used them: of the 575,873 sends whose key was applied, 218,193 came from a node other than the partition's
+preferred leader, and from all 24 such replicas.
+
+The change was read. A partition still has one thread for the life of the process, its provider gateway belongs to that thread, and a clean stop is
+recorded only after the loops of both sets have closed. The objections are to its maintenance, not to its results:
+
+- **Loops are assigned once, from the first metadata that a process sees.** A node that joins has no replicas then, and spreads all partitions over both
+  sets. After a change of placement, preferred leaders and other replicas can share a loop until the node restarts. The description of `--threads` in
+  that commit states no such exception.
+- **No test asserts that the standby loops have threads of their own.** `FlowControlTest.runsEachEventLoopOnItsOwnThread` sees only the primary loops, and
+  `EventLoopsTest` uses null contexts. That rests on Vert.x's round robin, which already caused [one bug](bugs/scale.md). In the run, all four threads of each node used CPU.
+- `NodeContext.eventLoops` is documented as "one context for each event loop", and `NodeOptions.eventLoopCount` reads as the total. Both now mean the primary loops only.
+
 ## What runs 8 to 10 found
 
 None of these gave a wrong answer.
@@ -207,7 +238,7 @@ partition that is not cached, so some blocks of deleted files can remain.
 - The recorder keeps at most 96 requests in flight to a node, so a leader that is cut off gets few reads in which to be stale.
 - A reread compares records, states and one event id for each stream. A follower's other indexes are checked only by leading under load.
 - The load is Balsa's peak, a small part of the cluster's capacity, for under 15 minutes. Sustained overload is not covered, and most fault times were chosen, not drawn.
-- The runs prove at most 1,745 permits on one node. Only a unit test is known to reach 4,096. The bursts and the upgrade ran without TLS, and no downgrade was tried.
+- The runs prove at most 1,745 permits on one node. Only a unit test is known to reach 4,096. The upgrade ran without TLS, and no downgrade was tried.
 
 ## What runs 1 to 4 found
 
