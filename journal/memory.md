@@ -35,4 +35,15 @@ The short runs hid a second source. In three hour-long runs with those flags, th
 and slowed only in the last five minutes. `smaps` put the growth in glibc's arenas. To tell RocksDB's cache from a leak, a fourth run had `--storage-memory-mib 48`:
 all three nodes stayed between 1,082 and 1,108 MiB from the 10th minute to the 56th, when the run was stopped without its check.
 
-The default stays at 256 MiB, because the throughput and long-history figures were measured with it and a smaller cache was not.
+The plan was a smaller default. But this load reads almost nothing from disk, so what filled the cache? A node flushes 24 column families every 5 s, and 3.6 MiB a minute is
+12 KB for each of those files: about their filter and index blocks. RocksDB leaves the blocks of a deleted file in the cache until something evicts them.
+Its option `uncache_aggressiveness` erases them. The value, 300, is the one that its documentation expects to become the default. No other was tried.
+
+| `uncache_aggressiveness` | RSS of three nodes in minute 3 | In minute 17 | MiB a minute |
+|---|---|---|---|
+| 0 | 1,061, 1,060, 1,076 | 1,111, 1,111, 1,127 | 3.6 |
+| 300 | 1,052, 1,057, 1,061 | 1,068, 1,069, 1,076 | 1.0 |
+
+Those two ran side by side. In three full hours on `2bc6c33`, `node_rss_ratio` was 1.023, 1.014 and 1.022, against 1.11 before, and the cache keeps its 256 MiB. RSS still rose by
+21 to 46 MiB from minute 5 to 60. That was not analysed. The candidates are the filters and indexes of 3.6 GB of live data, and dead blocks that the option misses, because it stops at the
+first index partition that is not cached. The cache's size bounds both.

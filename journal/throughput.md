@@ -93,9 +93,9 @@ On three separate machines with slow tunnels between them, the extra bytes did n
 | `05edb89` | 32,366, 36,290, 31,449 | 2,889, 3,213, 2,867 |
 
 ## What stands between the results and the goals
-- **Uniform keys.** HTTP is now the largest part. Netty's native transport for the API, and reusing log segments instead of filling new ones with zeros, were not tried.
-- **Calls in flight.** A provider without `concurrency` gets 1,024 permits a node, each held through the attempt's commit. On three separate machines, 4,096 gave 30,300 and
-  26,400 events/s against 19,500 and 23,700. The default stays, because a crash leaves that many attempts in doubt and a slow provider gets that many connections.
+- **Uniform keys.** HTTP is now the largest part. Netty's native transport (`setPreferNativeTransport(true)` in `Node`) gave 2,518, 2,491 and 2,429 events for each CPU second
+  at 25,000 events/s, against 2,451, 2,431 and 2,412 alternately. That 2% was not taken: `ActiveCall` relies on when the JDK closes a socket, which would need a new review.
+  Reusing log segments instead of filling new ones with zeros was not tried.
 - **Zipf keys.** The busiest lane needs one commit and one call for each effect, so 6,000 events/s needs that cycle in 1.9 ms while the other partitions' small entries keep the cores
   busy. Committing the next attempt while the previous call is in flight would halve the cycle. It is not built: it changes the effect protocol, whose exploration assumes one open
   attempt for each lane.

@@ -9,7 +9,7 @@ import java.util.List;
 /**
  * The services of a running node that its HTTP API and its worker gateway use.
  *
- * @param eventLoops one context for each event loop
+ * @param eventLoops one context for each primary event loop
  */
 public record NodeContext(
     String nodeId,

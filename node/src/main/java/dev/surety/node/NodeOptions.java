@@ -11,6 +11,7 @@ import java.util.function.Function;
  * Everything that a {@link Node} is started with, parsed and checked.
  *
  * @param createRaftOptions is given the directory for the Raft log
+ * @param eventLoopCount the primary event loops; there are as many standby loops
  * @param storageMemoryBytes the block cache and write buffers of all partitions together
  */
 public record NodeOptions(
