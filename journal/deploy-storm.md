@@ -77,3 +77,20 @@ Alternately on an idle machine of another host, where `baseline` is slower than 
 
 The followers' change with the encoded buffer took the storm from 4,395 to 3,413 ms, in one pair on a busy host. Warm nodes carry 50,000 events in about 1.3 s, so what is
 left above the goal is code that has run for only 20 s, and the workers' start. The median latency was 0.2 to 0.4 ms worse than `baseline` in each pair. The cause was not looked for.
+
+## The final code
+Two more sittings, alternately. Every run of the third pair of the second used about 43% more CPU time, presumably because of its host.
+
+| Build | p99, ms | `latency` p50, ms | `latency` p99, ms |
+|---|---|---|---|
+| `baseline` | 4,333, 3,464, 3,923 | 2.93, 2.65, 2.70 | 5.31, 4.76, 4.78 |
+| `2bc6c33` | 2,572, 2,633, 2,430 | 2.76, 2.96, 2.82 | 4.76, 5.44, 5.04 |
+| `baseline` | 4,479, 3,757, 7,458 | 2.89, 2.93, 4.63 | 5.72, 5.15, 10.57 |
+| `b49eb52` | 2,407, 2,585, 2,787 | 2.81, 3.22, 4.77 | 5.20, 6.03, 9.72 |
+
+| Build | `deploy-quiet`, ms | `rolling-deploy` | `node-kill` | `full-restart` |
+|---|---|---|---|---|
+| `2bc6c33` | 290, 273, 274 | **224**, 32, 32 | 359, 276, 273 | **11,094**, 8,390, 8,110 |
+| `b49eb52` | 263, 793, 878 | 42, 34, **319** | 300, 511, 550 | 8,441, 7,239, **12,562** |
+
+In each sitting, one run missed two floors. In the first, its vCPUs waited 404 s for the host, against at most 20 in the others.

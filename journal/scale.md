@@ -1,7 +1,7 @@
 # Scale: 3, 6 and 12 machines
 
 The targets: a rate for each node at 12 nodes of at least 0.80 of that at 3 (goal 0.95), and 42,000 events/s (goal 150,000) on 12 nodes with one down, through a
-deploy. At `05edb89` the medians of three runs are 0.92 and 44,000: both floors are reached and both goals missed. The worst run, with 0.67 and 41,198, misses both floors.
+deploy. At `b49eb52` all three runs sustain 45,000. **The efficiency misses its floor**: 0.58 against the faster of two 3-node runs, and 0.78 against the slower.
 [The sizing guide](../docs/sizing.md) has the tables, [report.json](experiments/scale/report.json) the merged report, and [bugs/scale.md](bugs/scale.md) the bugs. All machines
 were virtual, with 8 cores about half as fast as the reference machine's, and with traffic through tunnels.
 
@@ -56,21 +56,77 @@ On 12 nodes at `dc3d79c`, a node's CPU went to the event loops (59%), compaction
 |---|---|---|---|
 | Followers install the leader's changes (1.5M streams, one run) | 20,300 | 23,100 | The extra bytes are no loss through the tunnels. The machines were then 28 to 40% idle at saturation |
 | 6 event loops instead of 4 (the same) | 23,100 | 19,700 | A wrong guess: the loops were only half busy |
-| 4,096 permits for each node instead of 1,024 (600,000 streams, 45 s, alternating, at `3fd8702`) | 19,500, 23,700 and 19,900 | 30,300, 26,400 and 32,500 | **This is the limit** |
+| 4,096 permits for each node instead of 1,024 (600,000 streams, 45 s, alternating, at `3fd8702`) | 19,500, 23,700 and 19,900 | 30,300, 26,400 and 32,500 | The limit at that time |
 
-At saturation 21,000 lanes waited while about 200 calls were in flight. A permit is held through the commit of its attempt, and an append then took 165 ms, so 1,024 permits give a node
-6,000 to 7,000 calls/s. The experiment changed the constant in `Scope.getHeadroom`. The default stays at 1,024, because 4,096 would also open four times as many connections to a slow
-provider, and leave four times as many attempts in doubt after a crash. The next thing to try is separate limits for calls in flight and for attempts that are being committed.
+The goal of 150,000 needs 13,600 events/s from each of 11 nodes. The best rate for a node with 6M streams was 10,469.
 
-The goal of 150,000 needs 13,600 events/s from each of 11 nodes. The best rate for a node in any run here was 10,800, with 4,096 permits and a tenth of the streams.
+### Permits
 
-## Spread of the final runs
+At saturation 21,000 lanes waited while about 200 calls were in flight. A permit is held through the commit of its attempt, and an append then took 165 ms, so 1,024 permits gave a node
+6,000 to 7,000 calls/s. The rates below are of 3 machines, 600,000 streams and 45 s, alternately, and were stopped before their check.
 
-The 3-node runs differ by 1.5 times, and so do the 12-node runs, so the efficiency is not known to better than about 0.2. The first 12-node run had a steal time of 8 to 21% on seven
-of its machines in one 5 s sample. The second and third shared another set of machines, with at most 6% and 11%. The first ran at the same time as the 6-node run and the two slower 3-node runs.
+| Limit | Events/s | With 1,024 | Finding |
+|---|---|---|---|
+| Always 4,096 | Above | | A slow provider gets four times the connections, and a crash leaves four times the doubts |
+| 1,024 calls in flight, and a queue of committed attempts | Not built | | A queued attempt uses up its send lease, and `not_sent` then opens the breaker |
+| 1,024 times the ratio of two [moving averages](experiments/scale/DefaultPermitLimit.java), commit time over call time | 26,780, 29,032 | 23,777, 25,463 | A review found that one commit stalled for 1 s gave a provider with 100 ms calls 4,080 at once |
+| **The same ratio, approached by 1/8 of a permit for each call** | 30,201, 27,768, 28,808 | 25,056, 25,952, 26,856 | 11% more. The same stall gives 1,132 |
 
-The first run's fault rates were shares of its saturated rate, chosen beforehand. It sustained both, and was never offered 42,000. A second 6-node run and one 3-node run were
-stopped before their holds, to save machine time.
+The wait for a connection counts as call time. As commit time, it would raise the limit for a provider that accepts few connections, and so lengthen itself.
+
+### Two leaders on one thread
+
+A partition keeps one event loop, and each node's four preferred leaders had one each. But the balancer stops once the counts are equal, which after a staggered start leaves cycles
+of leaders that are not the preferred ones. Such a leader shared a loop with a preferred one. In one run 4 of 12 nodes had that, with loops at 79, 55, 52 and 23% on the worst.
+A node loss has the same effect on the nodes that take over.
+
+Replicas that a node does not prefer to lead now have a second set of loops. More loops for everything had been slower (above). Breaking the cycles would not help after a node loss.
+
+| Machines | Shared loops, events/s | Standby loops | Was a loop shared by two leaders? |
+|---|---|---|---|
+| One is 45% slower than the rest; 3M streams, 90 s, unchecked | 57,876 | 60,032 | Not on the slow one |
+| Another 12; 6M streams, 3 minutes | 58,932 | 72,568 | On four nodes |
+
+Each is one pair. The change was dropped after the first, and taken after the next full run showed the shared loops. On one machine, with the next change included, it cost nothing that two pairs could show:
+2,419 and 2,440 events for each CPU second against 2,412 and 2,454, and storms of 2,460 and 2,594 ms against 2,336 and 2,590.
+
+### Messages to workers
+
+With 12 workers, a partition's deliveries of one turn go into up to 12 messages. A small state travels with its delivery, so [up to 32 could share one](experiments/scale/shared-deliveries.patch).
+That gave 60,483 events/s against 60,032, with a few percent more idle CPU. It was not kept: those 32 would also queue on one worker when a processor is slow.
+
+### The slowest machine
+
+Load is spread by leader count, so 12 nodes carry 12 times what the slowest does, and the slowest of 12 is slower than that of 3. Twelve machines that carried 51,775 events/s (4,315 each)
+were then tried in threes, without the check: 14,571 (4,857 each) with the slowest among them, and 28,003 (9,334 each) without. So the efficiency is 0.89 against the first and 0.46 against the second.
+Which machine is slowest also changes within 20 minutes, presumably with its host's other load.
+
+A saturated hold's falling rate was first put down to growing data. It falls in the first minute and then stays level, which fits the outstanding load collecting at the slowest node.
+
+A [prototype](experiments/scale/leaders-by-load.patch) gives a leadership away when a node's loops have used over two cores, and 1.3 times as much as another replica's, for 12 s.
+On the same 12 machines, in this order:
+
+| Leaders by | Events/s | Idle CPU of the busiest machine; of the others |
+|---|---|---|
+| Count | 73,978 | 20%; 20 to 37% |
+| Load, with 6 transfers; stopped before its check | 102,684 | 19%; 17 to 37% |
+| Count | 66,698 | 19%; 27 to 59% |
+
+That is one run, and probably part luck: three leaders instead of four explain a third more, not a half. It is the next thing to build. The prototype lacks tests, three nodes chose the same
+successor within 4 s, two transfers were undone, the threshold ignores `--threads`, and balancing by count stops while any node is busy.
+
+## Spread of the runs
+
+Saturated events/s with 6M streams. The checker found no violation in any.
+
+| Commit | 3 nodes | 6 nodes | 12 nodes | Median efficiency | Highest rate sustained through the faults |
+|---|---|---|---|---|---|
+| `05edb89` | 14,260, 17,989, 21,273 | 30,368 | 48,029, 71,319, 66,147 | 0.92 | 41,198, 44,000 (not 61,250), 48,000 |
+| `2bc6c33`: permits | 16,933, 21,647, 24,688 | | 70,269, 51,775, 58,932 | 0.68 | 60,000, none (not 45,000), 45,000 (not 60,000) |
+| `b49eb52`: standby loops | 31,408, 23,268 | | 73,978, 72,568, 66,698 | 0.58 | 45,000 three times |
+
+Most runs had fresh machines, and those differ by as much as the rows do. So the efficiency is not known to better than about 0.2, and the first row's was partly luck.
+It is also a ratio that falls when a limit that all machines shared, such as the permits, is removed.
 
 ## Members
 
@@ -94,5 +150,5 @@ With 200 partitions a node still has 12 replicas and at most 24 Raft peers, so t
 
 ## Not done
 
-A search for the highest rate through the faults (48,000 held and 61,250 did not), repeats on 6 nodes, a hold long enough for the saturated rate to stop falling, a rebuild of the dead node's
+A search for the highest rate through the faults on the final code, its third run on 3 nodes and any on 6, machines with dedicated cores, a rebuild of the dead node's
 replicas at that load, Zipf keys or limited providers at scale, a machine that vanishes without closing its connections, and zones.

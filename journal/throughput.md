@@ -92,6 +92,18 @@ On three separate machines with slow tunnels between them, the extra bytes did n
 | `baseline` | 24,327, 20,114, 19,536 | 2,382, 1,966, 1,946 |
 | `05edb89` | 32,366, 36,290, 31,449 | 2,889, 3,213, 2,867 |
 
+Two later sittings. In the first, one run reached its time limit during the check, so it has no result. In the second, tests and other benchmarks ran on the machine's other cores.
+
+| Build | Events/s | Events for each CPU second |
+|---|---|---|
+| `baseline` | 21,271, 19,679, 22,250 | 2,113, 1,941, 2,205 |
+| `2bc6c33`, with [more permits](scale.md#permits) | (33,661), 40,750, 39,283 | 3,526, 3,464 |
+| `baseline` | 21,346, 18,793, 21,815 | 2,169, 1,949, 2,209 |
+| `b49eb52` | 32,834, 32,962, 36,848 | 3,084, 3,145, 3,345 |
+
+`2bc6c33` also encodes a head once instead of twice, and looks up a single event id without a map. Neither was measured by itself. Its Zipf runs gave 1,721, 2,997 and 3,065 events/s. The first
+missed the floor, with 694 s of steal time against about 70 in the others.
+
 ## What stands between the results and the goals
 - **Uniform keys.** HTTP is now the largest part. Netty's native transport (`setPreferNativeTransport(true)` in `Node`) gave 2,518, 2,491 and 2,429 events for each CPU second
   at 25,000 events/s, against 2,451, 2,431 and 2,412 alternately. That 2% was not taken: `ActiveCall` relies on when the JDK closes a socket, which would need a new review.
