@@ -9,7 +9,7 @@ package dev.surety.core.schedule;
 final class DefaultPermitLimit {
   static final int MIN_PERMIT_COUNT = 1024;
 
-  /** Bounds the attempts that a crash or a sudden outage leaves in doubt. */
+  /** A crash or a sudden outage can leave the attempt of every permit in doubt. */
   static final int MAX_PERMIT_COUNT = 4096;
 
   /** One stalled commit delays every permit, and so raises the limit by this fraction. */
