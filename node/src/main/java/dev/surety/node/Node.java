@@ -17,15 +17,12 @@ import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
-import io.vertx.core.internal.VertxInternal;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +43,7 @@ public final class Node implements AutoCloseable {
     DataDirectory directory = registerResource(DataDirectory.open(options.dataDirectory(), nodeId));
     ProcessHistory history = ProcessHistory.recordStart(directory, bootId);
     RocksResources storage = registerResource(new RocksResources(options.storageMemoryBytes()));
-    Vertx vertx = createVertx(2 * options.eventLoopCount());
+    Vertx vertx = createVertx(EventLoops.getThreadCount(options.eventLoopCount()));
     resources.push(
         () -> {
           vertx.close().await();
@@ -125,21 +122,14 @@ public final class Node implements AutoCloseable {
   }
 
   private EventLoops createLoops(Vertx vertx, NodeOptions options, Clock clock) {
-    int primaryCount = options.eventLoopCount();
-    // Vert.x assigns threads round robin, also to the context that an HTTP client creates. So all
-    // of these contexts are created first, or they would get only every second thread.
-    List<Context> eventLoops =
-        Stream.<Context>generate(((VertxInternal) vertx)::createEventLoopContext)
-            .limit(2L * primaryCount)
-            .toList();
-    List<EventLoops.Loop> loops = new ArrayList<>();
-    for (Context eventLoop : eventLoops) {
-      var providers = new HttpProviderGateway(eventLoop, options.connectors(), clock);
-      resources.push(() -> providers.close().await());
-      loops.add(new EventLoops.Loop(eventLoop, providers));
-    }
-    return new EventLoops(
-        loops.subList(0, primaryCount), loops.subList(primaryCount, loops.size()));
+    return EventLoops.create(
+        vertx,
+        options.eventLoopCount(),
+        eventLoop -> {
+          var providers = new HttpProviderGateway(eventLoop, options.connectors(), clock);
+          resources.push(() -> providers.close().await());
+          return providers;
+        });
   }
 
   private static Vertx createVertx(int eventLoopCount) {

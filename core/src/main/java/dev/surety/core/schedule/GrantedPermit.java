@@ -140,7 +140,7 @@ final class GrantedPermit implements Permit {
 
   private void endCall(boolean failed, boolean refused, long nowNs) {
     changeState(State.STARTED, State.ENDED);
-    innermostScope.root.defaultLimit.recordCall(commitEndNs - grantNs, nowNs - commitEndNs);
+    innermostScope.defaultLimit.recordCall(commitEndNs - grantNs, nowNs - commitEndNs);
     for (Scope scope = innermostScope; scope != null; scope = scope.parent) {
       scope.recordEnd(nowNs);
     }

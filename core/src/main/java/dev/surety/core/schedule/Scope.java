@@ -48,8 +48,8 @@ final class Scope extends TimerQueue.Element {
   /** For a provider: the issuer's latest figures. */
   @Nullable ProviderTotals totals;
 
-  /** For a provider: applies while it has no concurrency limit. */
-  final DefaultPermitLimit defaultLimit = new DefaultPermitLimit();
+  /** The provider's, which applies while it has no concurrency limit. */
+  final DefaultPermitLimit defaultLimit;
 
   private final RateMeter startMeter = new RateMeter();
   private final ArrayDeque<Long> futureTokensNs = new ArrayDeque<>(1);
@@ -68,6 +68,7 @@ final class Scope extends TimerQueue.Element {
     this.id = id;
     this.parent = parent;
     root = parent == null ? this : parent.root;
+    defaultLimit = parent == null ? new DefaultPermitLimit() : parent.defaultLimit;
     health = new ScopeHealth(nowNs);
     limit = ScopeLimit.of(parent == null ? null : parent.root.definition, id);
     lastUseNs = nowNs;

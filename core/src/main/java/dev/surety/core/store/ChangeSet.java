@@ -101,7 +101,7 @@ public final class ChangeSet {
   }
 
   /**
-   * @param value a message, an array with its encoding, or null to delete the key
+   * @param value a message, an array with its encoding, which is copied, or null to delete the key
    * @param keyIsNew the key does not exist now
    */
   void setChange(Key key, @Nullable Object value, boolean keyIsNew) {
@@ -110,11 +110,12 @@ public final class ChangeSet {
       return;
     }
     sortedBytes += getEncodedSize(value);
+    Object stored = value instanceof byte[] bytes ? bytes.clone() : value;
     sortedChanges.compute(
         key,
         (unused, old) -> {
           boolean inserted = old == null ? keyIsNew : old.inserted();
-          return inserted && value == null ? null : new Change(value, inserted);
+          return inserted && stored == null ? null : new Change(stored, inserted);
         });
   }
 

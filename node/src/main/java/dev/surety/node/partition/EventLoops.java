@@ -3,8 +3,11 @@ package dev.surety.node.partition;
 import dev.surety.core.port.ProviderGateway;
 import dev.surety.protocol.Placement;
 import io.vertx.core.Context;
+import io.vertx.core.Vertx;
+import io.vertx.core.internal.VertxInternal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -17,6 +20,27 @@ import java.util.stream.Stream;
 public record EventLoops(List<Loop> primary, List<Loop> standby) {
   /** An event loop, and the connections to providers that belong to it. */
   public record Loop(Context context, ProviderGateway providers) {}
+
+  public static int getThreadCount(int primaryCount) {
+    return 2 * primaryCount;
+  }
+
+  /**
+   * @param vertx has {@link #getThreadCount} event loop threads
+   */
+  public static EventLoops create(
+      Vertx vertx, int primaryCount, Function<Context, ProviderGateway> createGateway) {
+    // Vert.x assigns threads round robin, also to the context that an HTTP client creates. So all
+    // of these contexts are created first, or they would get only every second thread.
+    List<Context> contexts =
+        Stream.<Context>generate(((VertxInternal) vertx)::createEventLoopContext)
+            .limit(getThreadCount(primaryCount))
+            .toList();
+    List<Loop> loops =
+        contexts.stream().map(context -> new Loop(context, createGateway.apply(context))).toList();
+    return new EventLoops(
+        loops.subList(0, primaryCount), loops.subList(primaryCount, loops.size()));
+  }
 
   /** Returns the loop of each of {@code partitions}. */
   List<Loop> assignLoops(List<Placement> partitions, String nodeId) {

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.node.partition.EventLoops.Loop;
 import dev.surety.protocol.Placement;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.internal.ContextInternal;
+import io.vertx.core.internal.VertxInternal;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,6 +25,29 @@ class EventLoopsTest {
   @Test
   void nodeWithoutReplicasUsesEveryLoop() {
     assertThat(listLoopIndexes("new")).containsExactly(0, 1, 2, 3, 0, 1);
+  }
+
+  @Test
+  void everyLoopHasItsOwnThreadAlthoughGatewaysCreateContexts() {
+    var vertx =
+        (VertxInternal)
+            Vertx.vertx(new VertxOptions().setEventLoopPoolSize(EventLoops.getThreadCount(3)));
+    try {
+      EventLoops created =
+          EventLoops.create(
+              vertx,
+              3,
+              _ -> {
+                vertx.createEventLoopContext();
+                return loops.getFirst().providers();
+              });
+      assertThat(Stream.concat(created.primary().stream(), created.standby().stream()))
+          .map(loop -> ((ContextInternal) loop.context()).nettyEventLoop())
+          .hasSize(6)
+          .doesNotHaveDuplicates();
+    } finally {
+      vertx.close().await();
+    }
   }
 
   private List<Integer> listLoopIndexes(String nodeId) {
