@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PlacementPolicyTest {
+  private final Map<String, LeaderPolicy.Weight> weights = new HashMap<>();
   private final Set<String> unreachableIds = new HashSet<>();
   private MetadataFixture group;
 
@@ -129,6 +130,54 @@ class PlacementPolicyTest {
     assertThat(Collections.frequency(leaderIds.values(), "n1")).isEqualTo(6);
   }
 
+  @Test
+  void movesLeadersOffAPenalizedNodeAndBack() {
+    group = new MetadataFixture(12, 0, 48);
+    Map<Integer, String> leaderIds = getPreferredLeaderIds();
+    for (int penalty = 2; penalty <= 4; penalty++) {
+      weights.put("n0", new LeaderPolicy.Weight(penalty, 0.4));
+      assertThat(runTransfers(leaderIds, 100)).isEqualTo(1);
+      assertThat(Collections.frequency(leaderIds.values(), "n0")).isEqualTo(5 - penalty);
+    }
+    weights.clear();
+    assertThat(runTransfers(leaderIds, 100)).isEqualTo(3);
+    assertThat(leaderIds).isEqualTo(getPreferredLeaderIds());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"n1", "n2"})
+  void givesALeaderToTheLessBusyNode(String lessBusyId) {
+    group = new MetadataFixture(3, 0, 12);
+    Map<Integer, String> leaderIds = getPreferredLeaderIds();
+    weights.put("n0", new LeaderPolicy.Weight(2, 0.4));
+    weights.put(lessBusyId, new LeaderPolicy.Weight(0, 0.1));
+    assertThat(runTransfers(leaderIds, 100)).isEqualTo(1);
+    assertThat(Collections.frequency(leaderIds.values(), lessBusyId)).isEqualTo(5);
+  }
+
+  @Test
+  void transfersEndWithAnyPenalties() {
+    group = new MetadataFixture(12, 0, 48);
+    Map<Integer, String> leaderIds = getPreferredLeaderIds();
+    var random = new SplittableRandom(1);
+    for (int round = 0; round < 100; round++) {
+      listIds()
+          .forEach(
+              id ->
+                  weights.put(id, new LeaderPolicy.Weight(random.nextInt(5), random.nextDouble())));
+      assertThat(runTransfers(leaderIds, 96)).isLessThan(96);
+    }
+  }
+
+  private Map<Integer, String> getPreferredLeaderIds() {
+    Map<Integer, String> leaderIds = new HashMap<>();
+    group
+        .state
+        .getPartitionsList()
+        .forEach(each -> leaderIds.put(leaderIds.size(), each.getReplicaIds(0)));
+    return leaderIds;
+  }
+
   private int runTransfers(Map<Integer, String> leaderIds, int maxCount) {
     for (int count = 0; count < maxCount; count++) {
       Optional<LeaderPolicy.Transfer> transfer =
@@ -139,6 +188,7 @@ class PlacementPolicyTest {
                           id,
                           group.state.getPartitionsList(),
                           leaderIds,
+                          other -> weights.getOrDefault(other, new LeaderPolicy.Weight(0, 0.2)),
                           (other, partition) -> !unreachableIds.contains(other))
                           .stream())
               .findFirst();

@@ -106,7 +106,8 @@ public final class ClusterAgent implements AutoCloseable {
     copy.addListener(next -> raft.setClusterId(next.getConfiguration().getClusterId()));
     replicas = new ReplicaSet(nodeId, raft, this::createReplica, this::requestGossip, failures);
     metadata = new MetadataClient(raft.getNetwork(), view, copy, replicas);
-    health = new NodeHealth(options, process.bootId(), view, copy, replicas);
+    var loads = new LoadMonitor(nodeId, view);
+    health = new NodeHealth(options, process.bootId(), view, copy, replicas, loads);
     gossiper = new Gossiper(options, raft.getNetwork(), view, copy);
     permits =
         new PermitService(nodeId, raft.getNetwork(), clock, new MetadataElection(view, replicas));
@@ -116,7 +117,7 @@ public final class ClusterAgent implements AutoCloseable {
                 nodeId, process, clock, loops, raft.getNetwork(), permits, storage, failures));
     router = new PartitionRouter(nodeId, partitions, view::getLeaderId, raft.getNetwork(), clock);
     join = new ClusterJoin(options, view, metadata, replicas);
-    balancer = new LeaderBalancer(nodeId, view, replicas);
+    balancer = new LeaderBalancer(nodeId, view, replicas, loads);
     mover = new ReplicaMover(options, view, metadata, replicas, balancer);
     copy.addListener(next -> partitions.applyMetadata(next, router));
   }

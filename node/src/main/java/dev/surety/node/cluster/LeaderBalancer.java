@@ -32,17 +32,20 @@ final class LeaderBalancer {
   private final String nodeId;
   private final ClusterView view;
   private final ReplicaSet replicas;
+  private final LoadMonitor loads;
   private final Map<String, HealthyRun> healthyRuns = new HashMap<>();
   private long lastTransferNs;
 
-  LeaderBalancer(String nodeId, ClusterView view, ReplicaSet replicas) {
+  LeaderBalancer(String nodeId, ClusterView view, ReplicaSet replicas, LoadMonitor loads) {
     this.nodeId = nodeId;
     this.view = view;
     this.replicas = replicas;
+    this.loads = loads;
   }
 
   void balanceLeaders(ClusterMetadata metadata, long nowNs) {
     trackHealth(nowNs);
+    loads.sampleLoads(nowNs);
     if (nowNs - lastTransferNs < TRANSFER_INTERVAL_NS) {
       return;
     }
@@ -54,6 +57,7 @@ final class LeaderBalancer {
             nodeId,
             metadata.getPartitionsList(),
             leaderIds,
+            loads::getWeight,
             (id, partition) ->
                 isSteady(id, nowNs) && canLead(id, partition) && !isCatchingUp(metadata, partition))
         .ifPresent(

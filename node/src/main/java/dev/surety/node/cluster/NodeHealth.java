@@ -19,6 +19,7 @@ final class NodeHealth implements StatusService {
   private final ClusterView view;
   private final MetadataCopy copy;
   private final ReplicaSet replicas;
+  private final LoadMonitor loads;
   private volatile Supplier<List<WorkerStatus>> workers = List::of;
   private volatile @Nullable String startupStep = "The node is starting";
   private volatile boolean joined;
@@ -30,10 +31,12 @@ final class NodeHealth implements StatusService {
       long bootId,
       ClusterView view,
       MetadataCopy copy,
-      ReplicaSet replicas) {
+      ReplicaSet replicas,
+      LoadMonitor loads) {
     this.view = view;
     this.copy = copy;
     this.replicas = replicas;
+    this.loads = loads;
     NodeStatus.Builder status =
         NodeStatus.newBuilder()
             .setNodeId(options.getNodeId())
@@ -78,6 +81,7 @@ final class NodeHealth implements StatusService {
             .setSequenceNumber(++sequenceNumber)
             .setJoined(joined)
             .setStopping(stopping)
+            .setLeaderPenalty(loads.getPenalty())
             .setNotReadyReason(Objects.requireNonNullElse(findNotReadyReason(statuses), ""))
             .setClusterId(metadata.getConfiguration().getClusterId())
             .setMetadataVersion(metadata.getVersion())

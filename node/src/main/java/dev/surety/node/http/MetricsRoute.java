@@ -96,6 +96,10 @@ final class MetricsRoute {
         "Partitions that this node leads",
         () -> countReplicas(ReplicaStatus::getLeading));
     addGauge(
+        "node.leader.penalty",
+        "Above 0 while this node gets fewer leaders because it is slow",
+        () -> status.getLeaderPenalty());
+    addGauge(
         "node.quarantined.replicas",
         "Replicas on this node that may not vote yet",
         () -> countReplicas(replica -> !replica.getQuarantineReason().isEmpty()));

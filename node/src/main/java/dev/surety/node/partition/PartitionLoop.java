@@ -11,6 +11,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ final class PartitionLoop implements PartitionThread {
   private final Consumer<Throwable> onFailure;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean burstScheduled = new AtomicBoolean();
+  private final AtomicLong busyNs = new AtomicLong();
   private final Runnable burst;
   private @Nullable Future<?> timer;
   private long timerDueNs = Long.MAX_VALUE;
@@ -63,6 +65,11 @@ final class PartitionLoop implements PartitionThread {
     return context;
   }
 
+  /** Returns the total wall time of all bursts. Thread-safe. */
+  long getBusyNs() {
+    return busyNs.get();
+  }
+
   private void requestBurst() {
     if (!burstScheduled.get() && burstScheduled.compareAndSet(false, true)) {
       try {
@@ -74,12 +81,12 @@ final class PartitionLoop implements PartitionThread {
   }
 
   private void runBurst() {
-    long endNs = clock.getMonotonicNs() + MAX_BURST_NS;
+    long startNs = clock.getMonotonicNs();
     long wakeNs = 0;
     try {
       for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
         task.run();
-        if (clock.getMonotonicNs() >= endNs) {
+        if (clock.getMonotonicNs() - startNs >= MAX_BURST_NS) {
           break;
         }
       }
@@ -88,7 +95,9 @@ final class PartitionLoop implements PartitionThread {
       onFailure.accept(e);
     }
     burstScheduled.set(false);
-    long delayNs = wakeNs - clock.getMonotonicNs();
+    long endNs = clock.getMonotonicNs();
+    busyNs.addAndGet(endNs - startNs);
+    long delayNs = wakeNs - endNs;
     if (delayNs > 0 && tasks.isEmpty()) {
       setTimer(wakeNs, delayNs);
     } else if (!eventLoop.isShuttingDown() && burstScheduled.compareAndSet(false, true)) {

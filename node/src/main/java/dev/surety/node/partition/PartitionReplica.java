@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,7 @@ final class PartitionReplica implements Replica {
   private static final int ENTRY_OVERHEAD_BYTES = 512;
 
   /** Lets the leader apply the batch that it built instead of parsing it again. */
-  private record Proposal(CommandBatch batch, Object attachment) {}
+  private record Proposal(CommandBatch batch, Object attachment, long proposedNs) {}
 
   private final PartitionRuntime runtime;
   private final Path directory;
@@ -45,6 +46,8 @@ final class PartitionReplica implements Replica {
   private final ChangeSender changeSender;
   private final Observer observer;
   private final Semaphore queuedBytes = new Semaphore(MAX_QUEUED_BYTES);
+  private final AtomicLong commitCount = new AtomicLong();
+  private final AtomicLong commitNs = new AtomicLong();
   private volatile @Nullable RocksStore store;
   private volatile long receivedIndex;
   private volatile long configurationVersion;
@@ -94,6 +97,9 @@ final class PartitionReplica implements Replica {
     return ReplicaStatus.newBuilder()
         .setLeading(term > 0)
         .setTerm(term)
+        .setBusyNs(runtime.getBusyNs())
+        .setCommitCount(commitCount.get())
+        .setCommitNs(commitNs.get())
         .setAppliedIndex(receivedIndex)
         .setConfigurationVersion(configurationVersion)
         .setStoredBytes(current == null ? 0 : current.getStoredBytes());
@@ -154,6 +160,8 @@ final class PartitionReplica implements Replica {
             partition.deferBatch(index, UnsafeByteOperations.unsafeWrap(data));
           } else {
             partition.applyBatch(index, proposal.batch(), proposal.attachment());
+            commitCount.incrementAndGet();
+            commitNs.addAndGet(System.nanoTime() - proposal.proposedNs());
           }
         });
   }
@@ -278,7 +286,8 @@ final class PartitionReplica implements Replica {
 
     @Override
     public void propose(CommandBatch batch, Object attachment) {
-      replicatedLog.propose(term, batch.toByteArray(), new Proposal(batch, attachment));
+      replicatedLog.propose(
+          term, batch.toByteArray(), new Proposal(batch, attachment, System.nanoTime()));
     }
 
     @Override

@@ -54,6 +54,10 @@ final class PartitionRuntime {
     return leading;
   }
 
+  long getBusyNs() {
+    return loop.getBusyNs();
+  }
+
   void postTask(Consumer<Partition> task) {
     loop.execute(() -> task.accept(partition));
   }

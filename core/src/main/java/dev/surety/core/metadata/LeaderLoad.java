@@ -1,0 +1,50 @@
+package dev.surety.core.metadata;
+
+import dev.surety.protocol.NodeStatus;
+import dev.surety.protocol.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * The load of one node's partition leaders during an interval. Medians keep a single hot partition,
+ * which would be as busy on any node, from counting.
+ *
+ * @param busyShare the median share of the time in which a leader's tasks ran or were preempted
+ * @param commitNs the median of the leaders' mean commit times. Zero for a leader without commits
+ */
+public record LeaderLoad(int leaderCount, double busyShare, double commitNs) {
+  /** Measures the partitions that a node led in one term from {@code before} to {@code after}. */
+  public static LeaderLoad measureInterval(NodeStatus before, NodeStatus after, long intervalNs) {
+    List<ReplicaStatus> leaders =
+        after.getReplicasList().stream().filter(ReplicaStatus::getLeading).toList();
+    List<LeaderLoad> loads = new ArrayList<>();
+    for (ReplicaStatus end : leaders) {
+      for (ReplicaStatus start : before.getReplicasList()) {
+        if (start.getPartition() == end.getPartition() && start.getTerm() == end.getTerm()) {
+          long commitCount = Math.max(1, end.getCommitCount() - start.getCommitCount());
+          loads.add(
+              new LeaderLoad(
+                  leaders.size(),
+                  (double) (end.getBusyNs() - start.getBusyNs()) / intervalNs,
+                  (double) (end.getCommitNs() - start.getCommitNs()) / commitCount));
+        }
+      }
+    }
+    return loads.isEmpty() ? new LeaderLoad(leaders.size(), 0, 0) : computeMedians(loads);
+  }
+
+  /** Returns the lower median of each component. {@code loads} must not be empty. */
+  static LeaderLoad computeMedians(Collection<LeaderLoad> loads) {
+    return new LeaderLoad(
+        (int) computeMedian(loads, LeaderLoad::leaderCount),
+        computeMedian(loads, LeaderLoad::busyShare),
+        computeMedian(loads, LeaderLoad::commitNs));
+  }
+
+  private static double computeMedian(
+      Collection<LeaderLoad> loads, ToDoubleFunction<LeaderLoad> getValue) {
+    return loads.stream().mapToDouble(getValue).sorted().toArray()[(loads.size() - 1) / 2];
+  }
+}

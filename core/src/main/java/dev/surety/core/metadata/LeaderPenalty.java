@@ -1,0 +1,65 @@
+package dev.surety.core.metadata;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * How many leaders a node adds to its own count, so that {@link LeaderPolicy} gives it fewer. The
+ * penalty rises while the node is both saturated and slower than the others. Saturation alone is
+ * not enough, because a backlog also collects at one of several equal nodes. See
+ * journal/leader-balance.md.
+ */
+public final class LeaderPenalty {
+  /** The time between two calls of {@link #recordInterval}. */
+  public static final long INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final int SLOW_INTERVAL_COUNT = 2;
+  private static final int SPARE_INTERVAL_COUNT = 12;
+
+  private static final long SATURATED_COMMIT_NS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final double SATURATED_COMMIT_RATIO = 2;
+  private static final double SATURATED_BUSY_SHARE = 0.1;
+  private static final double IDLE_BUSY_SHARE = 0.05;
+  private static final double SLOW_BUSY_RATIO = 1.3;
+  private static final double SPARE_BUSY_RATIO = 1.1;
+
+  private int penalty;
+  private int slowCount;
+  private int spareCount;
+
+  /** Returns the penalty after an interval with these loads of this node and the reachable ones. */
+  public int recordInterval(LeaderLoad own, Collection<LeaderLoad> others) {
+    List<LeaderLoad> leading = others.stream().filter(load -> load.leaderCount() > 0).toList();
+    LeaderLoad typical = leading.isEmpty() ? own : LeaderLoad.computeMedians(leading);
+    // A node that reports no commits may be slower still.
+    boolean comparable = leading.stream().allMatch(load -> load.commitNs() > 0);
+    slowCount = comparable && isSlow(own, typical) ? slowCount + 1 : 0;
+    spareCount = slowCount == 0 && hasSpareCapacity(own, typical) ? spareCount + 1 : 0;
+    if (slowCount == SLOW_INTERVAL_COUNT) {
+      slowCount = 0;
+      int effectivePenalty = typical.leaderCount() + LeaderPolicy.MIN_COUNT_GAP - own.leaderCount();
+      penalty = Math.min(Math.max(penalty + 1, effectivePenalty), typical.leaderCount());
+    } else if (spareCount == SPARE_INTERVAL_COUNT) {
+      spareCount = 0;
+      penalty = Math.max(0, penalty - 1);
+    }
+    return penalty;
+  }
+
+  private static boolean isSlow(LeaderLoad own, LeaderLoad typical) {
+    return own.leaderCount() > 1
+        && own.commitNs() >= SATURATED_COMMIT_NS
+        && own.commitNs() >= SATURATED_COMMIT_RATIO * typical.commitNs()
+        && own.busyShare() >= SATURATED_BUSY_SHARE
+        && own.busyShare() >= SLOW_BUSY_RATIO * typical.busyShare();
+  }
+
+  /** Whether the node is idle, no longer slow, or would not stand out with one more leader. */
+  private static boolean hasSpareCapacity(LeaderLoad own, LeaderLoad typical) {
+    return own.busyShare() < IDLE_BUSY_SHARE
+        || own.busyShare() <= SPARE_BUSY_RATIO * typical.busyShare()
+        || own.busyShare() * (own.leaderCount() + 1)
+            <= SPARE_BUSY_RATIO * typical.busyShare() * typical.leaderCount();
+  }
+}

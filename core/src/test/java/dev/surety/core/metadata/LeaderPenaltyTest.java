@@ -1,0 +1,92 @@
+package dev.surety.core.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LeaderPenaltyTest {
+  private static final LeaderLoad TYPICAL = createLoad(4, 0.2, 4);
+  private static final LeaderLoad SLOW = createLoad(4, 0.32, 100);
+
+  private final LeaderPenalty penalty = new LeaderPenalty();
+  private List<LeaderLoad> others = List.of(TYPICAL, TYPICAL);
+
+  @Test
+  void risesInEverySecondSlowIntervalUpToTheTypicalLeaderCount() {
+    assertThat(recordIntervals(SLOW, 9)).containsExactly(0, 2, 2, 3, 3, 4, 4, 4, 4);
+  }
+
+  @Test
+  void nodeWithAnExtraLeaderGivesUpOnlyThatOne() {
+    assertThat(recordIntervals(createLoad(5, 0.32, 100), 2)).containsExactly(0, 1);
+  }
+
+  @Test
+  void ignoresShortBursts() {
+    for (int burst = 0; burst < 5; burst++) {
+      assertThat(recordIntervals(SLOW, 1)).containsExactly(0);
+      assertThat(recordIntervals(TYPICAL, 1)).containsExactly(0);
+    }
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "saturated but about as fast, 4, 0.25, 100, 0.2, 4",
+    "slower but not saturated, 4, 0.4, 15, 0.2, 4",
+    "every node commits slowly, 4, 0.4, 100, 0.2, 60",
+    "slow commits under light load, 4, 0.08, 100, 0.02, 4",
+    "only one leader, 1, 0.9, 100, 0.2, 4"
+  })
+  void staysZero(
+      String name,
+      int leaderCount,
+      double busyShare,
+      int commitMs,
+      double otherBusyShare,
+      int otherCommitMs) {
+    others = List.of(createLoad(4, otherBusyShare, otherCommitMs));
+    assertThat(recordIntervals(createLoad(leaderCount, busyShare, commitMs), 30)).containsOnly(0);
+  }
+
+  @Test
+  void staysZeroWithoutOtherNodes() {
+    others = List.of();
+    assertThat(recordIntervals(SLOW, 30)).containsOnly(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 0", "0, 2"})
+  void needsCommitsFromEveryNodeThatLeads(int leaderCount, int expected) {
+    others = List.of(TYPICAL, TYPICAL, createLoad(leaderCount, 0, 0));
+    assertThat(recordIntervals(SLOW, 2)).endsWith(expected);
+  }
+
+  @Test
+  void staysWhileAnotherLeaderWouldSaturateTheNode() {
+    recordIntervals(SLOW, 2);
+    assertThat(recordIntervals(createLoad(3, 0.3, 8), 100)).containsOnly(2);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({"as fast as the others, 0.21, 0.2", "idle, 0.01, 0.001"})
+  void fallsOnceAMinute(String name, double busyShare, double otherBusyShare) {
+    recordIntervals(SLOW, 2);
+    others = List.of(createLoad(4, otherBusyShare, 4));
+    LeaderLoad recovered = createLoad(3, busyShare, 4);
+    assertThat(recordIntervals(recovered, 11)).containsOnly(2);
+    assertThat(recordIntervals(recovered, 12)).containsOnly(1);
+    assertThat(recordIntervals(recovered, 30)).containsOnly(0);
+  }
+
+  private List<Integer> recordIntervals(LeaderLoad own, int count) {
+    return Stream.generate(() -> penalty.recordInterval(own, others)).limit(count).toList();
+  }
+
+  private static LeaderLoad createLoad(int leaderCount, double busyShare, int commitMs) {
+    return new LeaderLoad(leaderCount, busyShare, commitMs * 1e6);
+  }
+}
