@@ -180,18 +180,31 @@ public final class Dispatcher {
   private boolean dispatchQueue(ProcessorQueue queue) {
     int stateVersion = state.getProcessor(queue.processorId).getStateVersion();
     long recordCount = 0;
+    WorkerSlot slot = null;
     // A result returns its credit before its commit is applied, so the log needs its own bound.
     while (!queue.readyHosts.isEmpty() && !context.batcher().isOverloaded()) {
       if (recordCount >= RECORD_BUDGET) {
         return true;
       }
-      WorkerSlot slot = queue.chooseSlot(queue.readyHosts.getFirst().id.stream(), stateVersion);
+      Host host = queue.readyHosts.getFirst();
+      // With many workers, choosing by stream alone would cost one message for each delivery.
+      if (slot == null || !slot.hasOpenBatch() || !canJoinBatch(host)) {
+        slot = queue.chooseSlot(host.id.stream(), stateVersion);
+      }
       if (slot == null) {
         break;
       }
       recordCount += 1 + dispatchHost(queue, queue.readyHosts.removeFirst(), slot);
     }
     return false;
+  }
+
+  /** A spilled state is cached by the stream's own worker, and traced deliveries run serially. */
+  private boolean canJoinBatch(Host host) {
+    Checkpoint checkpoint = findCheckpoint(host);
+    return checkpoint != null
+        && checkpoint.getSpilledEntryCount() == 0
+        && checkpoint.getCursor() >= host.tracedUntilOffset;
   }
 
   /** Moves a ready host to its next state, and returns how many records that read. */

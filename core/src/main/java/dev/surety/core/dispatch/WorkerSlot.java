@@ -11,6 +11,9 @@ final class WorkerSlot {
   private static final int MAX_IN_FLIGHT_COUNT = 512;
   private static final int MAX_IN_FLIGHT_BYTES = 4 << 20;
 
+  /** A slow worker reaches this soon, and then gets only its own share of the streams. */
+  private static final int MAX_BATCHED_COUNT = 32;
+
   final WorkerLink worker;
   final ProcessorDefinition processor;
   boolean draining;
@@ -28,6 +31,11 @@ final class WorkerSlot {
 
   boolean hasCredit() {
     return inFlightCount < MAX_IN_FLIGHT_COUNT && inFlightBytes < MAX_IN_FLIGHT_BYTES;
+  }
+
+  /** Whether a message is about to be sent that can take the deliveries of other streams. */
+  boolean hasOpenBatch() {
+    return !unsent.isEmpty() && inFlightCount < MAX_BATCHED_COUNT && hasCredit();
   }
 
   /** Rendezvous hashing: a stream prefers the worker with the highest weight. */
