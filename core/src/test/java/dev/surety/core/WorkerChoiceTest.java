@@ -25,19 +25,34 @@ class WorkerChoiceTest {
   private record Message(Worker worker, List<Delivery> deliveries) {}
 
   private final PartitionFixture fixture = new PartitionFixture(KEYS_ONLY);
+  private final List<Worker> allWorkers =
+      IntStream.range(0, 12).mapToObj(index -> new Worker("w" + index)).toList();
   private final List<Message> messages = new ArrayList<>();
+  private ByteString eventData = ByteString.EMPTY;
   private int eventCount;
 
   @BeforeEach
   void addWorkers() {
     fixture.partition.removeWorker(fixture);
-    IntStream.range(0, 12).forEach(index -> fixture.partition.addWorker(new Worker("w" + index)));
+    allWorkers.forEach(fixture.partition::addWorker);
   }
 
   @Test
   void smallStatesShareOneMessage() {
     appendTogether(listStreams(20));
     assertThat(messages).extracting(message -> message.deliveries().size()).containsExactly(20);
+  }
+
+  @Test
+  void sharedMessageEndsAtTheWorkersByteCredit() {
+    allWorkers.forEach(fixture.partition::removeWorker);
+    eventData = ByteString.copyFromUtf8('"' + "x".repeat(512 << 10) + '"');
+    appendTogether(listStreams(20));
+    allWorkers.forEach(fixture.partition::addWorker);
+    fixture.runUntilIdle();
+    assertThat(messages)
+        .extracting(message -> message.deliveries().size())
+        .containsExactlyInAnyOrder(8, 8, 4);
   }
 
   @Test
@@ -79,7 +94,9 @@ class WorkerChoiceTest {
 
   private void appendTogether(List<String> streams) {
     for (String stream : streams) {
-      var append = AppendRequest.newBuilder().addEvents(createEvent("id-" + eventCount++, "t"));
+      var append =
+          AppendRequest.newBuilder()
+              .addEvents(createEvent("id-" + eventCount++, "t").toBuilder().setData(eventData));
       fixture.partition.handleRequest(
           PartitionRequest.newBuilder().setStream(stream).setAppend(append).build(),
           response -> {});

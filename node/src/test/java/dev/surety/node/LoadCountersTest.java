@@ -24,6 +24,7 @@ class LoadCountersTest {
 
       LeaderLoad load = LeaderLoad.measureInterval(before, after, System.nanoTime() - startNs);
       assertThat(load.leaderCount()).isEqualTo(TestCluster.PARTITION_COUNT);
+      assertThat(after.hasLeaderPenalty()).isTrue();
       assertThat(load.busyShare()).isPositive();
       assertThat(load.commitNs()).isPositive();
       assertThat(countCommits(after) - countCommits(before)).isGreaterThanOrEqualTo(24);

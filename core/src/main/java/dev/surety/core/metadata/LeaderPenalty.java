@@ -15,7 +15,8 @@ public final class LeaderPenalty {
   public static final long INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
 
   private static final int SLOW_INTERVAL_COUNT = 2;
-  private static final int SPARE_INTERVAL_COUNT = 12;
+  private static final int MIN_SPARE_INTERVAL_COUNT = 12;
+  private static final int BACKOFF_RESET_INTERVAL_COUNT = 720;
 
   private static final long SATURATED_COMMIT_NS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final double SATURATED_COMMIT_RATIO = 2;
@@ -27,6 +28,11 @@ public final class LeaderPenalty {
   private int penalty;
   private int slowCount;
   private int spareCount;
+  private int zeroPenaltyCount;
+  private boolean lowered;
+
+  /** Doubles after each premature decrease: every transfer restarts the waits of open doubts. */
+  private int requiredSpareCount = MIN_SPARE_INTERVAL_COUNT;
 
   /** Returns the penalty after an interval with these loads of this node and the reachable ones. */
   public int recordInterval(LeaderLoad own, Collection<LeaderLoad> others) {
@@ -40,9 +46,17 @@ public final class LeaderPenalty {
       slowCount = 0;
       int effectivePenalty = typical.leaderCount() + LeaderPolicy.MIN_COUNT_GAP - own.leaderCount();
       penalty = Math.min(Math.max(penalty + 1, effectivePenalty), typical.leaderCount());
-    } else if (spareCount == SPARE_INTERVAL_COUNT) {
+      requiredSpareCount *= lowered ? 2 : 1;
+      lowered = false;
+    } else if (penalty > 0 && spareCount == requiredSpareCount) {
       spareCount = 0;
-      penalty = Math.max(0, penalty - 1);
+      penalty--;
+      lowered = true;
+    }
+    zeroPenaltyCount = penalty == 0 ? zeroPenaltyCount + 1 : 0;
+    if (zeroPenaltyCount == BACKOFF_RESET_INTERVAL_COUNT) {
+      requiredSpareCount = MIN_SPARE_INTERVAL_COUNT;
+      lowered = false;
     }
     return penalty;
   }

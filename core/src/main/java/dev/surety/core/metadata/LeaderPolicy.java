@@ -12,8 +12,8 @@ import java.util.function.Function;
 
 /**
  * Decides which leadership a node gives away, as a pure function. Each transfer either lowers the
- * sum of the squared leader counts, or keeps it and reaches a preferred leader, so transfers end. A
- * node's count includes its {@link LeaderPenalty}.
+ * sum of the squared leader counts, or keeps it and reaches a preferred leader, so transfers end
+ * while penalties are constant. A node's count includes its {@link LeaderPenalty}.
  */
 public final class LeaderPolicy {
   /** Counts that differ by less are balanced. */

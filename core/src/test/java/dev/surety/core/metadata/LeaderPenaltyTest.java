@@ -82,6 +82,24 @@ class LeaderPenaltyTest {
     assertThat(recordIntervals(recovered, 30)).containsOnly(0);
   }
 
+  @Test
+  void fallsOnASlowNodeThatGaveUpTooManyLeaders() {
+    recordIntervals(SLOW, 6);
+    assertThat(recordIntervals(createLoad(1, 0.3, 4), 12)).endsWith(4, 3);
+  }
+
+  @Test
+  void waitsTwiceAsLongAfterEachPrematureDecreaseUntilAnHourHasNoPenalty() {
+    for (int expectedCount : List.of(12, 24, 48, 96, 192)) {
+      recordIntervals(SLOW, 2);
+      assertThat(recordIntervals(TYPICAL, 2 * expectedCount).indexOf(1))
+          .isEqualTo(expectedCount - 1);
+    }
+    recordIntervals(TYPICAL, 720);
+    recordIntervals(SLOW, 2);
+    assertThat(recordIntervals(TYPICAL, 12)).endsWith(2, 1);
+  }
+
   private List<Integer> recordIntervals(LeaderLoad own, int count) {
     return Stream.generate(() -> penalty.recordInterval(own, others)).limit(count).toList();
   }

@@ -35,8 +35,11 @@ final class LoadMonitor {
   LeaderPolicy.Weight getWeight(String id) {
     NodeStatus node = view.getStatus(id);
     LeaderLoad load = otherLoads.get(id);
+    // A node that ignores penalties would return each leader that it gets, once a second.
+    boolean supported = view.listReachable().stream().allMatch(NodeStatus::hasLeaderPenalty);
     return new LeaderPolicy.Weight(
-        node == null ? 0 : node.getLeaderPenalty(), load == null ? 0 : load.busyShare());
+        node == null || !supported ? 0 : node.getLeaderPenalty(),
+        load == null ? 0 : load.busyShare());
   }
 
   /** Does nothing until an interval has passed since the last sample. */

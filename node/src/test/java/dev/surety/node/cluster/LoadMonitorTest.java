@@ -4,6 +4,7 @@ import static dev.surety.core.metadata.LeaderPenalty.INTERVAL_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.core.metadata.LeaderPolicy.Weight;
+import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.NodeStatus;
 import dev.surety.protocol.ReplicaStatus;
 import java.util.List;
@@ -19,6 +20,7 @@ class LoadMonitorTest {
 
   private final ClusterView view = new ClusterView("a", _ -> true);
   private final LoadMonitor monitor = new LoadMonitor("a", view);
+  private final LeaderBalancer balancer = new LeaderBalancer("a", view, null, monitor);
   private final List<ReplicaStatus.Builder> leaders =
       IntStream.range(0, 12)
           .mapToObj(
@@ -33,6 +35,14 @@ class LoadMonitorTest {
     runIntervals(1, OWN_PARTITIONS);
     assertThat(monitor.getWeight("a").penalty()).isEqualTo(2);
     assertThat(monitor.getWeight("b")).isEqualTo(new Weight(0, 0.25));
+  }
+
+  @Test
+  void penaltyDoesNotCountWhileAnotherNodeIgnoresIt() {
+    runIntervals(3, OWN_PARTITIONS);
+    view.recordStatus(NodeStatus.newBuilder().setNodeId("b").build());
+    assertThat(monitor.getPenalty()).isPositive();
+    assertThat(monitor.getWeight("a").penalty()).isZero();
   }
 
   @Test
@@ -70,7 +80,7 @@ class LoadMonitorTest {
             .setCommitNs(leader.getCommitNs() + STEP_NS);
       }
       NODE_IDS.forEach(this::recordStatus);
-      monitor.sampleLoads(nowNs);
+      balancer.balanceLeaders(ClusterMetadata.getDefaultInstance(), nowNs);
     }
   }
 
