@@ -2,7 +2,8 @@
 
 The targets: a rate for each node at 12 nodes of at least 0.80 of that at 3 (goal 0.95), and 42,000 events/s (goal 150,000) on 12 nodes with one down, through a
 deploy. At `b49eb52` all three runs sustain 45,000. **The efficiency misses its floor**: 0.58 against the faster of two 3-node runs, and 0.78 against the slower.
-[The sizing guide](../docs/sizing.md) has the tables, [report.json](experiments/scale/report.json) the merged report, and [bugs/scale.md](bugs/scale.md) the bugs. All machines
+Two later changes, [leader penalties](leader-balance.md) and [shared messages](#messages-to-workers), were measured only [on one machine](#equal-cores).
+[The sizing guide](../docs/sizing.md) has the tables, [report.json](experiments/scale/report.json) the merged report, and [bugs/scale.md](bugs/scale.md) the bugs. The separate machines
 were virtual, with 8 cores about half as fast as the reference machine's, and with traffic through tunnels.
 
 ## First attempts, with a one-off driver
@@ -92,8 +93,11 @@ Each is one pair. The change was dropped after the first, and taken after the ne
 
 ### Messages to workers
 
-With 12 workers, a partition's deliveries of one turn go into up to 12 messages. A small state travels with its delivery, so [up to 32 could share one](experiments/scale/shared-deliveries.patch).
-That gave 60,483 events/s against 60,032, with a few percent more idle CPU. It was not kept: those 32 would also queue on one worker when a processor is slow.
+With 12 workers, a partition's deliveries of one turn go into up to 12 messages. A small state travels with its delivery, so up to 32 now share one.
+On separate machines that gave 60,483 events/s against 60,032, and it was dropped. But one slow machine set the rate there. [On equal cores](#equal-cores) it gains 5 to 7%, and the workers use 2.0 cores instead of 2.6.
+
+The cost is that those 32 also share one worker's cores. By calculation, a burst of 32 events that compute for 50 ms each takes 400 ms on 4 cores instead of 50 to 100 on 12 workers.
+A processor that blocks gets more threads, and under steady load a slow worker has 32 in flight and gets only its own streams.
 
 ### The slowest machine
 
@@ -112,8 +116,25 @@ On the same 12 machines, in this order:
 | Load, with 6 transfers; stopped before its check | 102,684 | 19%; 17 to 37% |
 | Count | 66,698 | 19%; 27 to 59% |
 
-That is one run, and probably part luck: three leaders instead of four explain a third more, not a half. It is the next thing to build. The prototype lacks tests, three nodes chose the same
-successor within 4 s, two transfers were undone, the threshold ignores `--threads`, and balancing by count stops while any node is busy.
+That is one run, and probably part luck: three leaders instead of four explain a third more, not a half. Three nodes chose the same
+successor within 4 s, two transfers were undone, the threshold ignored `--threads`, and balancing by count stopped while any node was busy. [Leader penalties](leader-balance.md) replaced it.
+
+### Equal cores
+
+The slowest machine was taken for the whole cause. That was wrong. [On one machine](experiments/scale/one-machine.sh), 12 nodes with 2 cores each were compared with four 3-node clusters
+that ran at the same time on the same cores, so that both sides had the same load on the host. Each node led 50,000 streams, and a hold lasted 60 s.
+
+| Cluster | Events/s in three rounds | Efficiency |
+|---|---|---|
+| Four of 3 nodes, with shared messages | 84,036, 83,812, 78,720 | |
+| 12 nodes, without | 63,091, 64,383, 63,097 | 0.75, 0.77, 0.80 |
+| **12 nodes, with shared messages** | 67,489, 67,515, 65,958 | 0.80, 0.81, 0.84 |
+| The same, with replicas in [fixed groups of three nodes](experiments/scale/groups-of-three.patch) | 72,417 | 0.86 |
+
+No node of a 12-node cluster raised a penalty. Two earlier rounds had one generator for the 12 nodes against four for the others, and gave 0.72 and 0.67. In a profile of the second,
+the peer network and the log took 11.5% of a node's CPU against 7.4%: with more peers, fewer messages share a write.
+
+Fixed groups were not taken. When a node is down, its two partners would each get 50% more load instead of 25%, and they alone would rebuild its replicas.
 
 ## Spread of the runs
 
@@ -150,5 +171,5 @@ With 200 partitions a node still has 12 replicas and at most 24 Raft peers, so t
 
 ## Not done
 
-A search for the highest rate through the faults on the final code, its third run on 3 nodes and any on 6, machines with dedicated cores, a rebuild of the dead node's
+Any run on separate machines after `b49eb52`, a search for the highest rate through the faults on that commit, its third run on 3 nodes and any on 6, machines with dedicated cores, a rebuild of the dead node's
 replicas at that load, Zipf keys or limited providers at scale, a machine that vanishes without closing its connections, and zones.
