@@ -4,7 +4,7 @@ import { checkProcessors } from './check-processors.ts';
 import { checkStream } from './check-streams.ts';
 import { checkWithdrawals } from './check-withdrawals.ts';
 import { groupBy, type History, type Obligation, RECORDED_TYPE, SETTLED_TYPE } from './history.ts';
-import { BURST_PROVIDER, RATE_LIMIT_PER_SECOND } from './providers.ts';
+import { hasRateLimit, RATE_LIMIT_PER_SECOND } from './providers.ts';
 
 /** The limit is on writes. Delays in the network and a change of the issuer can add arrivals to a window. */
 const MAX_EXCESS_REQUEST_COUNT = RATE_LIMIT_PER_SECOND / 2;
@@ -47,7 +47,7 @@ export function checkHistory(history: History): Violation[] {
   }
   for (const seconds of FLOOD_WINDOWS_SECONDS) {
     for (const [provider, requestCount] of Object.entries(getPeakRequestCounts(history, seconds))) {
-      if (provider !== BURST_PROVIDER && requestCount > RATE_LIMIT_PER_SECOND * seconds + MAX_EXCESS_REQUEST_COUNT) {
+      if (hasRateLimit(provider) && requestCount > RATE_LIMIT_PER_SECOND * seconds + MAX_EXCESS_REQUEST_COUNT) {
         createReport(provider)('flood', `${requestCount} requests in ${seconds} s`);
       }
     }

@@ -6,7 +6,7 @@ import type { ProviderBody, ProviderDecision, ProviderEntry } from './history.ts
 
 export const RATE_LIMIT_PER_SECOND = 200;
 export const KEY_ONLY_PROVIDER = 'reviews';
-/** Has no limit and no added latency. It has no keys either, so a wrong resend is a duplicate effect. */
+/** Has no keys, so a wrong resend is a duplicate effect. */
 export const BURST_PROVIDER = 'webhooks';
 const CALL_TIMEOUT_MS = 2000;
 const REQUEST_LIFETIME_MS = 5000;
@@ -20,6 +20,8 @@ type Contract = {
   hasLifetime?: boolean;
   enforcesDeadline?: boolean;
   isAsynchronous?: boolean;
+  /** No rate limit and no added latency. Its URL is under `burstBaseUrl`, so that it delays no other provider. */
+  isUnlimited?: boolean;
   lookupLagMs?: number;
 };
 
@@ -29,8 +31,12 @@ const CONTRACTS: Record<string, Contract> = {
   [KEY_ONLY_PROVIDER]: { hasKeys: true },
   chat: { hasLifetime: true, enforcesDeadline: true, lookupLagMs: 500 },
   mail: { hasLifetime: true, lookupLagMs: 500 },
-  [BURST_PROVIDER]: { hasLifetime: true, lookupLagMs: 500 },
+  [BURST_PROVIDER]: { hasLifetime: true, isUnlimited: true, lookupLagMs: 500 },
 };
+
+export function hasRateLimit(provider: string): boolean {
+  return !CONTRACTS[provider]?.isUnlimited;
+}
 
 /** Returns the nodes' `--config` file. JSON is a subset of YAML. */
 export function formatConfiguration(baseUrl: string, burstBaseUrl = baseUrl): string {
@@ -38,8 +44,8 @@ export function formatConfiguration(baseUrl: string, burstBaseUrl = baseUrl): st
     name,
     {
       connector: 'http',
-      url: `${name === BURST_PROVIDER ? burstBaseUrl : baseUrl}/${name}`,
-      rate_limit: name === BURST_PROVIDER ? undefined : `${RATE_LIMIT_PER_SECOND}/s`,
+      url: `${contract.isUnlimited ? burstBaseUrl : baseUrl}/${name}`,
+      rate_limit: contract.isUnlimited ? undefined : `${RATE_LIMIT_PER_SECOND}/s`,
       call_timeout: `${CALL_TIMEOUT_MS}ms`,
       max_sender_pause: MAX_SENDER_PAUSE,
       contract: {
@@ -81,7 +87,7 @@ class Provider {
     const method = pathKey === undefined ? 'send' : request.method === 'GET' ? 'lookup' : 'abort';
     const sender = request.socket.remoteAddress;
     this.#log({ kind: 'request', provider: this.#name, method, key, sender, timeMs: Date.now() });
-    const isLimited = this.#name !== BURST_PROVIDER;
+    const isLimited = !this.#contract.isUnlimited;
     if (isLimited && !this.#takeToken()) return { status: 429, body: {} };
     const execute = () => {
       if (method === 'lookup') return this.#lookUp(key);

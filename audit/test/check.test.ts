@@ -229,6 +229,18 @@ test("accepts an expiry that the provider's clock shows to be after the TTL", ()
   assert.deepEqual(checkHistory(run.history), []);
 });
 
+test('reports a flood at every provider except the unlimited one', () => {
+  const { history } = createValidRun();
+  const limitedProviders = ['payments', 'sandboxes', 'reviews', 'chat', 'mail', 'undeclared'];
+  for (const provider of [...limitedProviders, 'webhooks']) {
+    for (let timeMs = 800; timeMs <= 1100; timeMs++) {
+      history.provider.push({ kind: 'request', provider, method: 'send', key: 'key-0', timeMs });
+    }
+  }
+  const floods = checkHistory(history).filter((violation) => violation.kind === 'flood');
+  assert.deepEqual(new Set(floods.map((violation) => violation.subject)), new Set(limitedProviders));
+});
+
 for (const [kind, description, corrupt] of CORRUPTIONS) {
   test(`reports ${kind} for ${description}`, () => {
     const run = createValidRun();
