@@ -1,15 +1,19 @@
 # The audit
 
 The harness and its checker were written together with the system, so they can share its blind spots. [`audit/`](../audit/README.md) is a
-second recorder, two processors, six providers and a checker, written from the documents by four models that wrote none of the system. They
-made runs 1 to 4, 5 to 7, 8 to 10 and 11. The second and third reviewed and extended the earlier work, and the fourth used it unchanged. It ran on separate machines, where a power loss really
+second recorder, two processors, six providers and a checker, written from the documents by five models that wrote none of the system. They
+made runs 1 to 4, 5 to 7, 8 to 10, 11 and 12. The second and third reviewed and extended the earlier work, and the last two changed no check. Runs 1 to 11 were on separate machines, where a power loss really
 drops unsynced writes. The code was also read: see [replication and storage](audit-replication.md),
 [connectors, gateway and scheduler](audit-connectors.md), and [the maintainer's review](maintainer-review.md).
 
-**On the final product code, `b49eb52`, no event or effect was lost, duplicated or reordered** in run 11: 252,639 events and 637,464 obligations.
+**On the final product code, `539e126`, no event or effect was lost, duplicated or reordered** in [run 12](#run-12-on-one-machine): 178,975 events and
+444,459 obligations. The checker had no objection, and 2 obligations needed an operator. **That run was on one machine, without network partitions or power loss.**
+
+The last code audited on separate machines is `b49eb52`, which has neither the leader penalty nor shared delivery messages.
+**There, no event or effect was lost, duplicated or reordered** in run 11: 252,639 events and 637,464 obligations.
 The checker had no objection, and 4 obligations needed an operator. [Some faults](#what-only-earlier-runs-cover), clock skew among them, ran only on earlier code.
 
-Nor was any on `2bc6c33`, which differs only in the assignment of replicas to event loops, in runs 8 to 10: 796,879 events and 1,527,964
+Nor was any on `2bc6c33`, which differs from it only in the assignment of replicas to event loops, in runs 8 to 10: 796,879 events and 1,527,964
 obligations. Runs 8 and 10 passed the checker. **Run 9 did not: it has two `early_expiry` objections**, from a check that is
 [stricter than the promise](#the-early_expiry-objections) when clocks differ. 13 obligations needed an operator.
 
@@ -111,7 +115,7 @@ the first 92 s are of `10a2e81` alone. In runs 8 to 11, everything had settled 1
 
 ### What only earlier runs cover
 
-None of these ran in the audit of `b49eb52`:
+None of these ran in the audits of `b49eb52` and `539e126`:
 
 - Clock skew. So run 11 neither reproduces nor answers the `early_expiry` objections.
 - A destroyed machine, and with it the wait for `max_sender_pause`.
@@ -179,6 +183,51 @@ The first deadline came from the fast clock, and had passed in real time too. Th
 
 So this is no fault of the product: wall clocks decide when an obligation expires, and [the guarantees](../docs/guarantees.md#clocks) now name this case.
 The check is unchanged. A history does not show which clock withdrew an obligation, so a check that accepted these would also accept a real early expiry.
+
+## Run 12, on one machine
+
+`539e126` adds the [leader penalty](leader-balance.md), and lets up to 32 deliveries share a message to one worker. Three nodes (12 partitions, 3 cores each),
+four workers, the recorder and the providers ran as separate processes on 16 cores, over loopback and without TLS. The load was 420 s of Balsa's peak with
+bursts, and 700 MiB of filler in the first 24 s. There was one attempt, and the fault times were chosen.
+
+| Target | Faults, all under load |
+|---|---|
+| Workers | One killed once, two twice, and all twice. SIGTERM to all. One paused for 12 s, and two for 10 s |
+| Nodes | One killed while another was slow, then two at once, then all three. A SIGTERM. Pauses of 12, 8 and 6 s. A rotation |
+| Disks | Wiped twice |
+| CPU | Two nodes in turn, for 75 and 70 s, on one core beside 1, 2 and then 5 busy loops. Meanwhile about 3,800 more events/s went to streams that the checker does not read |
+
+**It had no network partition, no power loss, and so no lost unsynced write**, and none of the faults that [only earlier runs cover](#what-only-earlier-runs-cover).
+
+| Result | |
+|---|---|
+| Violations | 0, after the recorder resolved 2 doubts. No node or worker logged an error |
+| Appends | 169,002 acknowledged, 4,174 of them after a retry; 335 without an answer |
+| Reads | 68,759, and 131,113 tailed records; 31,965 streams at the end; 95,895 rereads, with each node stopped in turn |
+| Obligations | 410,838 fulfilled, 27,362 expired, 6,259 failed. All had settled within 6 s of the end of the load |
+| Arrivals at a provider with a limit | At most 201 in a second, and 1,612 in 10 s |
+| Starts of a partition's leader; snapshot copies | 199; 24 started |
+
+**A penalty moved leaders under load, on one of the two slow nodes.** Neither raised its penalty before there were 5 busy loops.
+
+- The first went to 2, at a commit time of 61 ms, and transferred a leader 0.2 s later. It went to 4 after another node was killed, and was left with 2 of
+  the 12 leaders. With its cores back, it fell to 3 and then 2, and took one leader back.
+- The second went to 1, which moved nothing before it was paused 6 s later. The step is computed from the other nodes' leader counts without their
+  penalties, and the first node then had 3 leaders and a penalty of 2. That delays a transfer by one step, 10 s.
+
+The run does not count how many deliveries shared a message.
+
+### The review of these changes
+
+`f66d6f8` to `539e126` was read, and no wrong answer was found. The counts below come from a model of the penalty and the policy, with 3 nodes and
+constant speeds, and not from the product. The run is too short to show the backoff, and had no mixed versions: only unit tests cover the two fixes.
+
+| Finding at `93b9338` | At `539e126` |
+|---|---|
+| The penalty could rise and fall without end, and each cycle moved the same partition: 103 times an hour under constant load, with no term over 80 s. Each new leader restarts the wait for `max_sender_pause`, so a destroyed machine's doubts in that partition would never have ended | The wait before a decrease doubles: 11 transfers in the first hour, and a term of 28 min. Such a doubt can still last about 26 min instead of 10, and a restart of the slow node resets the backoff |
+| A node of an earlier version ignores a penalty, and would have returned each leader once a second | Penalties count only while every reachable node reports one |
+| No test covered the gossip of the penalty, the sampling of loads, one condition for a decrease, or the byte credit of a shared message | Each has a test. In none do the leader counts feed back into the penalty |
+| 32 streams that become ready together run on one worker while others are idle, which delays a processor that needs much CPU time | Unchanged. The audit did not measure it |
 
 ## What run 11 found
 
