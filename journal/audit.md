@@ -226,7 +226,7 @@ constant speeds, and not from the product. The run is too short to show the back
 |---|---|
 | The penalty could rise and fall without end, and each cycle moved the same partition: 103 times an hour under constant load, with no term over 80 s. Each new leader restarts the wait for `max_sender_pause`, so a destroyed machine's doubts in that partition would never have ended | The wait before a decrease doubles: 11 transfers in the first hour, and a term of 28 min. Such a doubt can still last about 26 min instead of 10, and a restart of the slow node resets the backoff |
 | A node of an earlier version ignores a penalty, and would have returned each leader once a second | Penalties count only while every reachable node reports one |
-| No test covered the gossip of the penalty, the sampling of loads, one condition for a decrease, or the byte credit of a shared message | Each has a test. In none do the leader counts feed back into the penalty |
+| No test covered the gossip of the penalty, the sampling of loads, one condition for a decrease, or the byte credit of a shared message | Each has a test. A later one feeds the leader count back into the penalty |
 | 32 streams that become ready together run on one worker while others are idle, which delays a processor that needs much CPU time | Unchanged. The audit did not measure it |
 
 ## What run 11 found

@@ -56,3 +56,4 @@ With 4 partitions a node, a successor gets 25% more load, and then sets the rate
 | A node of the previous release ignores penalties, and would return each leader once a second | The review | No penalty counts while a reachable node reports none |
 
 Not transferring a partition with an open wait would be exact, but a slow node could then keep all its leaders. A node that restarts forgets its backoff.
+The first step ignores the penalties of other nodes, so a second slow node may move its first leader 10 s late.

@@ -167,6 +167,20 @@ The first column was taken for a gain of 140 to 350 ms. The others do not confir
 the VMs differ by more than the rows do (their storms without a history took 4.9 to 11.0 s). So **the pacing's own gain is not shown**.
 All eight ratios are between 0.62 and 1.22.
 
+## Did standby loops slow recovery?
+
+`node-kill` took 511 ms at `b49eb52` against 276 at `2bc6c33`, and `deploy-quiet` 793 against 274, but in different sittings. Alternately, no regression shows:
+
+| p99 or longest pause, ms | Earlier | `93b9338`; `539e126` in the last row |
+|---|---|---|
+| `node-kill` | `2bc6c33`: 294, 308, and one run cut off by a time limit | 263, 247, 310 |
+| `deploy-quiet` | `2bc6c33`: 282, 5,716, 1,328 | 615, 261, 306 |
+| `deploy-storm` | `2bc6c33`: 2,719, 2,554, 2,597 | 2,647, 2,743, 2,420 |
+| `rolling-deploy` | `b49eb52`: 578, 330, 66 | 42, 84, 171 |
+
+The 5,716 and the 578 had 118 and 270 s of steal time. The first of those had no finite maximum and no violation, which fits an event whose TTL passed before its first request.
+That was not confirmed. `rolling-deploy` misses its floor whenever cores are short: 133 to 183 ms on 6 cores (153 and 206 at `b49eb52`), and 139 to 172 on 12 that a soak shared.
+
 ## What stands between each result and its goal
 
 [Performance](../docs/performance.md) has the figures.

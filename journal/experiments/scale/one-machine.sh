@@ -9,10 +9,10 @@ read -r -a node_cores <<<"$3"
 mkdir "$2" && cd "$2" || exit
 shift 3
 ulimit -n "$(ulimit -Hn)"
-trap 'kill -KILL $(jobs -p); wait 2>/dev/null; rm -rf data-*' EXIT
+trap 'kill -KILL $(jobs -p); wait 2>/dev/null; rm -rf data-* surety-providers*.log' EXIT
 echo scale-experiment-token-0123456789abcdef >token
 java_options=-XX:ActiveProcessorCount=${JVM_CORES:-4}
-load_options=-XX:ActiveProcessorCount=2
+load_options="-XX:ActiveProcessorCount=2 -Djava.io.tmpdir=."
 extra_options=${FIRST_NODE_JAVA_OPTS:-}
 first_index=${FIRST_INDEX:-10} # An index is the last two digits of a node's ports.
 mapfile -t indexes < <(seq "$first_index" $((first_index + ${#node_cores[@]} - 1)))

@@ -2,6 +2,7 @@ package dev.surety.core.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -98,6 +99,23 @@ class LeaderPenaltyTest {
     recordIntervals(TYPICAL, 720);
     recordIntervals(SLOW, 2);
     assertThat(recordIntervals(TYPICAL, 12)).endsWith(2, 1);
+  }
+
+  @Test
+  void transfersBecomeRareOnANodeThatCanCarryTwoLeadersButNotThree() {
+    others = List.of(createLoad(5, 0.2, 4));
+    List<Integer> transferSeconds = new ArrayList<>();
+    int leaderCount = 4;
+    for (int second = 0; second < 3600; second += 5) {
+      LeaderLoad own = createLoad(leaderCount, 0.32, leaderCount > 2 ? 100 : 5);
+      int nextCount = Math.min(4, 7 - penalty.recordInterval(own, others));
+      if (nextCount != leaderCount) {
+        transferSeconds.add(second);
+      }
+      leaderCount = nextCount;
+    }
+    assertThat(transferSeconds).hasSizeBetween(4, 14);
+    assertThat(transferSeconds).filteredOn(second -> second >= 1200).hasSizeLessThanOrEqualTo(2);
   }
 
   private List<Integer> recordIntervals(LeaderLoad own, int count) {
