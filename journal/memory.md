@@ -47,3 +47,7 @@ Its option `uncache_aggressiveness` erases them. The value, 300, is the one that
 Those two ran side by side. In three full hours on `2bc6c33`, `node_rss_ratio` was 1.023, 1.014 and 1.022, against 1.11 before, and the cache keeps its 256 MiB. RSS still rose by
 21 to 46 MiB from minute 5 to 60. That was not analysed. The candidates are the filters and indexes of 3.6 GB of live data, and dead blocks that the option misses, because it stops at the
 first index partition that is not cached. The cache's size bounds both.
+
+One hour of `b49eb52` on a virtual machine then had an `append_p99_ratio` of 2.05, above the floor of 1.5. Its windows were not kept, so the cause is unknown, and no change was aimed at it.
+Three simultaneous hours of `539e126` on one machine each had 1.04. Their windows move together, so they are not independent samples of latency: in minute 48 all three had a p99 of
+111 to 114 ms, against 5 to 11 in every other minute after the warm-up. A stall of the shared machine would explain that, but so would an event that comes at a fixed age of the cluster.
