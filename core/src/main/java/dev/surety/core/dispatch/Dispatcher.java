@@ -187,34 +187,35 @@ public final class Dispatcher {
         return true;
       }
       Host host = queue.readyHosts.getFirst();
+      var keys = new StreamKeys(host.id.stream());
+      Checkpoint checkpoint = state.findCheckpoint(keys, queue.processorId);
+      if (checkpoint == null || !state.isBehind(checkpoint)) {
+        hosts.remove(queue.readyHosts.removeFirst().id);
+        recordCount++;
+        continue;
+      }
       // With many workers, choosing by stream alone would cost one message for each delivery.
-      if (slot == null || !slot.hasOpenBatch() || !canJoinBatch(host)) {
+      if (slot == null || !slot.hasOpenBatch() || !canJoinBatch(host, checkpoint)) {
         slot = queue.chooseSlot(host.id.stream(), stateVersion);
       }
       if (slot == null) {
         break;
       }
-      recordCount += 1 + dispatchHost(queue, queue.readyHosts.removeFirst(), slot);
+      recordCount +=
+          1 + dispatchHost(queue, queue.readyHosts.removeFirst(), keys, checkpoint, slot);
     }
     return false;
   }
 
   /** A spilled state is cached by the stream's own worker, and traced deliveries run serially. */
-  private boolean canJoinBatch(Host host) {
-    Checkpoint checkpoint = findCheckpoint(host);
-    return checkpoint != null
-        && checkpoint.getSpilledEntryCount() == 0
+  private static boolean canJoinBatch(Host host, Checkpoint checkpoint) {
+    return checkpoint.getSpilledEntryCount() == 0
         && checkpoint.getCursor() >= host.tracedUntilOffset;
   }
 
   /** Moves a ready host to its next state, and returns how many records that read. */
-  private long dispatchHost(ProcessorQueue queue, Host host, WorkerSlot slot) {
-    var keys = new StreamKeys(host.id.stream());
-    Checkpoint checkpoint = state.findCheckpoint(keys, queue.processorId);
-    if (checkpoint == null || !state.isBehind(checkpoint)) {
-      hosts.remove(host.id);
-      return 0;
-    }
+  private long dispatchHost(
+      ProcessorQueue queue, Host host, StreamKeys keys, Checkpoint checkpoint, WorkerSlot slot) {
     if (state.needsRebuild(checkpoint)) {
       submitReset(host, keys, checkpoint);
       return checkpoint.getSpilledEntryCount();

@@ -70,7 +70,8 @@ public final class BufferedStore {
 
   /** Like {@link #put}. The caller may change {@code encoded} afterwards. */
   public void putEncoded(Key key, byte[] encoded) {
-    current.setChange(key, encoded, /* keyIsNew= */ false);
+    current.setChange(
+        key, key.isInSortedTable() ? encoded.clone() : encoded, /* keyIsNew= */ false);
   }
 
   /** Stores a key that does not exist. */

@@ -101,7 +101,8 @@ public final class ChangeSet {
   }
 
   /**
-   * @param value a message, an array with its encoding, which is copied, or null to delete the key
+   * @param value a message, an array with its encoding, or null to delete the key. A sorted table
+   *     retains the array, and the others copy it.
    * @param keyIsNew the key does not exist now
    */
   void setChange(Key key, @Nullable Object value, boolean keyIsNew) {
@@ -110,12 +111,11 @@ public final class ChangeSet {
       return;
     }
     sortedBytes += getEncodedSize(value);
-    Object stored = value instanceof byte[] bytes ? bytes.clone() : value;
     sortedChanges.compute(
         key,
         (unused, old) -> {
           boolean inserted = old == null ? keyIsNew : old.inserted();
-          return inserted && stored == null ? null : new Change(stored, inserted);
+          return inserted && value == null ? null : new Change(value, inserted);
         });
   }
 

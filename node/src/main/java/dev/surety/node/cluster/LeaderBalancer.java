@@ -57,7 +57,7 @@ final class LeaderBalancer {
             nodeId,
             metadata.getPartitionsList(),
             leaderIds,
-            loads::getWeight,
+            loads.getWeights(),
             (id, partition) ->
                 isSteady(id, nowNs) && canLead(id, partition) && !isCatchingUp(metadata, partition))
         .ifPresent(

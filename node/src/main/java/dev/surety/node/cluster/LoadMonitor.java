@@ -6,6 +6,7 @@ import dev.surety.core.metadata.LeaderPolicy;
 import dev.surety.protocol.NodeStatus;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,14 +33,16 @@ final class LoadMonitor {
   }
 
   /** Even this node's penalty is read from the view, so that it counts only once it is gossiped. */
-  LeaderPolicy.Weight getWeight(String id) {
-    NodeStatus node = view.getStatus(id);
-    LeaderLoad load = otherLoads.get(id);
+  Function<String, LeaderPolicy.Weight> getWeights() {
     // A node that ignores penalties would return each leader that it gets, once a second.
     boolean supported = view.listReachable().stream().allMatch(NodeStatus::hasLeaderPenalty);
-    return new LeaderPolicy.Weight(
-        node == null || !supported ? 0 : node.getLeaderPenalty(),
-        load == null ? 0 : load.busyShare());
+    return id -> {
+      NodeStatus node = view.getStatus(id);
+      LeaderLoad load = otherLoads.get(id);
+      return new LeaderPolicy.Weight(
+          node == null || !supported ? 0 : node.getLeaderPenalty(),
+          load == null ? 0 : load.busyShare());
+    };
   }
 
   /** Does nothing until an interval has passed since the last sample. */

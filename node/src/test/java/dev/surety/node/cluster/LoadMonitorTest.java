@@ -33,8 +33,8 @@ class LoadMonitorTest {
     runIntervals(2, OWN_PARTITIONS);
     assertThat(monitor.getPenalty()).isZero();
     runIntervals(1, OWN_PARTITIONS);
-    assertThat(monitor.getWeight("a").penalty()).isEqualTo(2);
-    assertThat(monitor.getWeight("b")).isEqualTo(new Weight(0, 0.25));
+    assertThat(monitor.getWeights().apply("a").penalty()).isEqualTo(2);
+    assertThat(monitor.getWeights().apply("b")).isEqualTo(new Weight(0, 0.25));
   }
 
   @Test
@@ -42,7 +42,7 @@ class LoadMonitorTest {
     runIntervals(3, OWN_PARTITIONS);
     view.recordStatus(NodeStatus.newBuilder().setNodeId("b").build());
     assertThat(monitor.getPenalty()).isPositive();
-    assertThat(monitor.getWeight("a").penalty()).isZero();
+    assertThat(monitor.getWeights().apply("a").penalty()).isZero();
   }
 
   @Test
