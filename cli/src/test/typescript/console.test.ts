@@ -36,11 +36,16 @@ async function usePage(steps: (page: Page) => Promise<void>, token = TOKEN): Pro
   assert.deepEqual(faults, []);
 }
 
-function appendEvent(stream: string, type: string, dataJson: string): Promise<void> {
+function appendEvent(stream: string, type: string, dataJson: string): Promise<string> {
   return fixture.post(
     `/v1/streams/${encodeURIComponent(stream)}/events`,
     `{"id":"1","type":"${type}","data":${dataJson}}`,
   );
+}
+
+async function createToken(name: string, scopes: string[], streamPrefix: string): Promise<string> {
+  const response = await fixture.post('/v1/tokens', JSON.stringify({ name, scopes, stream_prefix: streamPrefix }));
+  return (JSON.parse(response) as { token: string }).token;
 }
 
 async function openStream(page: Page, stream: string): Promise<void> {
@@ -138,4 +143,37 @@ test('a parked event is listed with its error, and skipped', async () => {
     await openStream(page, 'parked');
     await page.getByText('"action":"skip"').waitFor();
   });
+});
+
+test('a token with a stream prefix gets an overview of only its streams', async () => {
+  for (const tenant of ['acme', 'globex']) {
+    const charge = `{"target":"${tenant}","amount_cents":100,"currency":"usd"}`;
+    await appendEvent(`${tenant}/open`, 'charge.requested', charge);
+    await appendEvent(`${tenant}/failing`, 'charge.requested', '{"target":"customer","currency":"usd"}');
+  }
+  await usePage(async (page) => {
+    await page.getByRole('link', { name: 'Obligations' }).click();
+    await page.getByRole('link', { name: 'globex/open' }).waitFor();
+    await page.getByRole('link', { name: 'Needs attention' }).click();
+    await page.getByRole('link', { name: 'globex/failing' }).waitFor();
+  });
+  const token = await createToken('acme-reader', ['read'], 'acme/');
+  await usePage(async (page) => {
+    await page.getByRole('heading', { name: 'Your streams' }).waitFor();
+    await page.getByRole('link', { name: 'acme/failing' }).waitFor();
+    await page.getByRole('link', { name: 'acme/open' }).waitFor();
+    assert.equal(await page.getByRole('alert').count(), 0);
+    assert.doesNotMatch(await page.content(), /globex|node-1/);
+    await page.getByRole('link', { name: 'acme/open' }).click();
+    await page.getByRole('link', { name: 'payments → acme' }).click();
+    await page.getByText('It waits for proof').waitFor();
+    await openStream(page, 'globex/open');
+    await page.getByRole('alert').getByText('limited to streams with the prefix "acme/"').waitFor();
+    assert.equal(await page.locator('main').innerText(), '');
+  }, token);
+});
+
+test('a token without the read scope is told which scope it lacks', async () => {
+  const token = await createToken('acme-writer', ['append'], 'acme/');
+  await usePage((page) => page.getByRole('alert').getByText('lacks the scope "read"').waitFor(), token);
 });

@@ -17,7 +17,7 @@ const SURETY_HOME = join(import.meta.dirname, '../../../target/surety');
 
 export interface Fixture {
   url: string;
-  post(path: string, body: string): Promise<void>;
+  post(path: string, body: string): Promise<string>;
   stop(): Promise<void>;
 }
 
@@ -72,6 +72,7 @@ export async function startFixture(): Promise<Fixture> {
     if (!response.ok) {
       throw new Error(`POST ${path}: ${await response.text()}`);
     }
+    return response.text();
   };
   return { url, post, stop };
 }

@@ -32,12 +32,27 @@ export async function renderObligations(parameters) {
 
 /** @param {URLSearchParams} parameters */
 export async function renderAttention(parameters) {
+  return [createElement('h1', '', 'Needs attention'), ...(await renderAttentionPanels(parameters.get('page') ?? ''))];
+}
+
+/** The overview for a token with a stream prefix. The node filters these listings by that prefix. */
+export async function renderPrefixOverview() {
+  const [open, attention] = await Promise.all([renderObligationPage('open', '', ''), renderAttentionPanels('')]);
+  return [
+    createElement('h1', '', 'Your streams'),
+    createElement('p', 'muted', 'This token is limited to a stream prefix. Open a stream by its full name above.'),
+    ...attention,
+    createPanel('Open obligations', ...open),
+  ];
+}
+
+/** @param {string} failurePageToken */
+async function renderAttentionPanels(failurePageToken) {
   const [unknown, failures] = await Promise.all([
     renderObligationPage('outcome_unknown', '', ''),
-    renderFailurePage(parameters.get('page') ?? ''),
+    renderFailurePage(failurePageToken),
   ]);
   return [
-    createElement('h1', '', 'Needs attention'),
     createPanel(
       'Unknown outcomes',
       createElement('p', 'muted', 'The provider observed each of these at most once. Check there, then resolve it.'),

@@ -3,7 +3,7 @@
 import { CHANGE_EVENT } from './actions.js';
 import { ApiError, hasToken, setToken } from './api.js';
 import { createElement, createHash, formatError } from './dom.js';
-import { renderAttention, renderObligations } from './listings.js';
+import { renderAttention, renderObligations, renderPrefixOverview } from './listings.js';
 import { renderObligation } from './obligation.js';
 import { renderOverview } from './overview.js';
 import { renderStream } from './stream.js';
@@ -27,6 +27,9 @@ const errorBanner = getElement('error');
 let refreshCount = 0;
 let timerId = 0;
 
+/** The node refused this token the cluster's status. A token's permissions never change. */
+let clusterForbidden = false;
+
 /** @param {string} id */
 function getElement(id) {
   return /** @type {HTMLElement} */ (document.getElementById(id));
@@ -37,6 +40,21 @@ function showError(message) {
   errorBanner.textContent = message;
   errorBanner.hidden = message === '';
   view.classList.toggle('stale', message !== '');
+}
+
+async function renderDefaultView() {
+  if (!clusterForbidden) {
+    try {
+      return await renderOverview();
+    } catch (error) {
+      if (!(error instanceof ApiError && error.status === 403)) {
+        throw error;
+      }
+      clusterForbidden = true;
+    }
+  }
+  // A token without the read scope is refused here too, with an error that names the scope.
+  return renderPrefixOverview();
 }
 
 async function refreshView() {
@@ -52,7 +70,7 @@ async function refreshView() {
   for (const link of getElement('navigation').querySelectorAll('a')) {
     link.ariaCurrent = link.hash === (path || '#/') ? 'page' : null;
   }
-  const renderView = VIEWS.get(path) ?? renderOverview;
+  const renderView = VIEWS.get(path) ?? renderDefaultView;
   const [result] = await Promise.allSettled([renderView(new URLSearchParams(query))]);
   if (refreshNumber !== refreshCount) {
     return;
@@ -104,6 +122,7 @@ function reloadView() {
 handleSubmit('sign-in', (token) => {
   if (/^[!-~]+$/.test(token.trim())) {
     setToken(token.trim());
+    clusterForbidden = false;
     reloadView();
   } else {
     showError('token: expected printable ASCII without spaces');
