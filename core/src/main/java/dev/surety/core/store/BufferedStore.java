@@ -180,6 +180,8 @@ public final class BufferedStore {
     while (layers.getLast().isWritten()) {
       spare = layers.removeLast();
       spare.clear();
+      // The spare then needs capacity only for the changes that arrive during one write.
+      current.takeLargerArrays(spare);
     }
   }
 
@@ -189,6 +191,12 @@ public final class BufferedStore {
 
   public long getBufferedBytes() {
     return current.getByteCount();
+  }
+
+  /** Returns the size of the arrays of all change sets, used or not. */
+  public long getCapacityBytes() {
+    return layers.stream().mapToLong(ChangeSet::getCapacityBytes).sum()
+        + (spare == null ? 0 : spare.getCapacityBytes());
   }
 
   /** Returns how many keys were read from the base store so far. */

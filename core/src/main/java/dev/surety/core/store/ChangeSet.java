@@ -143,6 +143,14 @@ public final class ChangeSet {
     return hashedChanges.getByteCount() + sortedBytes;
   }
 
+  long getCapacityBytes() {
+    return hashedChanges.getCapacityBytes();
+  }
+
+  void takeLargerArrays(ChangeSet empty) {
+    hashedChanges.takeLargerArrays(empty.hashedChanges);
+  }
+
   boolean isWritten() {
     return written;
   }

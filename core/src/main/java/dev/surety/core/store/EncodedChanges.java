@@ -56,7 +56,7 @@ final class EncodedChanges {
     boolean inserted = oldPosition == 0 ? keyIsNew : isInserted(oldPosition);
     slots[slot] = (long) hash << Integer.SIZE | appendEntry(key, value, inserted);
     if (oldPosition == 0 && ++keyCount > slots.length / 2) {
-      doubleSlotCount();
+      rehashSlots(new long[2 * slots.length]);
     }
   }
 
@@ -99,6 +99,10 @@ final class EncodedChanges {
     return endPosition;
   }
 
+  long getCapacityBytes() {
+    return entries.capacity() + (long) slots.length * Long.BYTES;
+  }
+
   /** Keeps the arrays for reuse, unless they were mostly empty several times in a row. */
   void clear() {
     recentPeakBytes = Math.max(endPosition, recentPeakBytes - recentPeakBytes / 4);
@@ -109,6 +113,24 @@ final class EncodedChanges {
     Arrays.fill(slots, 0);
     endPosition = FIRST_POSITION;
     keyCount = 0;
+  }
+
+  /** Moves the changes to the arrays of {@code empty} if those are larger, and gives it these. */
+  void takeLargerArrays(EncodedChanges empty) {
+    if (empty.slots.length > slots.length) {
+      long[] smallerSlots = slots;
+      rehashSlots(empty.slots);
+      empty.slots = smallerSlots;
+    }
+    if (empty.entries.capacity() > entries.capacity()) {
+      ByteBuffer smallerEntries = entries;
+      int smallerPeakBytes = Math.max(recentPeakBytes, endPosition);
+      entries = empty.entries.put(0, smallerEntries, 0, endPosition);
+      recentPeakBytes = empty.recentPeakBytes;
+      empty.entries = smallerEntries;
+      empty.recentPeakBytes = smallerPeakBytes;
+    }
+    empty.clear();
   }
 
   private int computeHash(Key key) {
@@ -139,9 +161,9 @@ final class EncodedChanges {
     return index;
   }
 
-  private void doubleSlotCount() {
+  private void rehashSlots(long[] emptySlots) {
     long[] oldSlots = slots;
-    slots = new long[2 * oldSlots.length];
+    slots = emptySlots;
     int mask = slots.length - 1;
     for (long slot : oldSlots) {
       if (slot != 0) {

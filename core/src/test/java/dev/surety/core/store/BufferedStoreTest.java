@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import dev.surety.protocol.OffsetValue;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -106,6 +108,59 @@ class BufferedStoreTest {
     assertThat(readBeforeFlush).isEqualTo(expected);
     expected.forEach(
         (key, value) -> assertThat(store.get(key, BytesValue.parser())).isEqualTo(value));
+  }
+
+  @Property(tries = 20)
+  void keepsChangesThatArriveDuringWrites(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    var base = new DelayedStore();
+    var store = new BufferedStore(base, seed);
+    var expected = new TreeMap<Key, OffsetValue>();
+    for (int step = 0; step < 60; step++) {
+      for (int count = random.nextInt(1 << random.nextInt(11)); count > 0; count--) {
+        Key key = createHashedKey(random.nextInt(500));
+        expected.put(key, OffsetValue.newBuilder().setOffset(random.nextInt(1 << 16)).build());
+        store.put(key, expected.get(key));
+      }
+      if (base.pending.isEmpty() || random.nextInt(3) == 0) {
+        store.flush();
+      } else {
+        base.contents.write(base.pending.removeFirst());
+        store.releaseWrittenChanges();
+      }
+      assertThat(store.getAll(List.copyOf(expected.keySet()), OffsetValue.parser()))
+          .isEqualTo(expected);
+    }
+
+    store.flush();
+    base.pending.forEach(base.contents::write);
+    var reopened = new BufferedStore(base, seed);
+    assertThat(reopened.getAll(List.copyOf(expected.keySet()), OffsetValue.parser()))
+        .isEqualTo(expected);
+  }
+
+  @Example
+  void retainsTheCapacityOfOneChangeSetUnderSteadyLoad() {
+    var base = new DelayedStore();
+    var store = new BufferedStore(base, 1);
+    List<Long> capacities = new ArrayList<>();
+    for (int flushIndex = 0; flushIndex < 4; flushIndex++) {
+      for (int index = 0; index < 5_000; index++) {
+        store.put(createHashedKey(index), OffsetValue.getDefaultInstance());
+        if (index == 50 && !base.pending.isEmpty()) {
+          base.contents.write(base.pending.removeFirst());
+          store.releaseWrittenChanges();
+        }
+      }
+      capacities.add(store.getCapacityBytes());
+      store.flush();
+    }
+
+    assertThat(capacities.getLast()).isLessThan(capacities.getFirst() * 11 / 10);
+  }
+
+  private static Key createHashedKey(int index) {
+    return new Key(ByteBuffer.allocate(1 + Integer.BYTES).put((byte) 'R').putInt(index).array());
   }
 
   private static List<OffsetValue> scanTable(BufferedStore store, byte table, int pageSize) {
