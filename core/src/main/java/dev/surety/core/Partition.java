@@ -52,6 +52,7 @@ public final class Partition {
   private ClusterConfiguration offeredConfiguration = ClusterConfiguration.getDefaultInstance();
   private boolean configuring;
   private long nextFlushNs;
+  private long receivedIndexAtFlush;
 
   public Partition(int index, BaseStore store, PartitionPorts ports) {
     this(index, store, ports, PartitionSettings.DEFAULT);
@@ -234,6 +235,10 @@ public final class Partition {
     if (nowNs >= nextFlushNs) {
       nextFlushNs = nowNs + settings.flushInterval().toNanos();
       machine.flushChanges();
+      if (receivedIndexAtFlush == getReceivedIndex()) {
+        machine.shrinkEmptyBuffers();
+      }
+      receivedIndexAtFlush = getReceivedIndex();
       pastReconcilers.values().removeIf(past -> !past.hasCallInFlight());
     }
     PartitionLeader current = leader;

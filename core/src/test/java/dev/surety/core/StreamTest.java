@@ -38,6 +38,23 @@ class StreamTest {
   }
 
   @Test
+  void shrinksChangeBuffersWhileIdleAndKeepsTheRecords() {
+    fixture.processor = event -> List.of();
+    for (int index = 0; index < 2_000; index++) {
+      fixture.append("s", createEvent("id-" + index, "t"));
+    }
+    assertThat(fixture.partition.getState().getBufferCapacityBytes()).isGreaterThan(100_000);
+
+    for (int interval = 0; interval < 30; interval++) {
+      fixture.advanceTime(PartitionSettings.DEFAULT.flushInterval());
+    }
+
+    assertThat(fixture.partition.getState().getBufferCapacityBytes()).isLessThan(4_096);
+    var response = fixture.append("s", createEvent("id-7", "t"), createEvent("new", "t"));
+    assertThat(response.getAppend().getOffsetsList()).containsExactly(7L, 2_000L);
+  }
+
+  @Test
   void storesNoPartOfABatchWithAConflictingId() {
     fixture.processor = event -> List.of();
     fixture.append("s", createEvent("a", "t"));

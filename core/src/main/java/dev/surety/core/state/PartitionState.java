@@ -194,6 +194,10 @@ public final class PartitionState {
         : store.scan(start, end, limit, parser);
   }
 
+  public long getBufferCapacityBytes() {
+    return store.getCapacityBytes();
+  }
+
   /** Returns how many keys were read from the base store so far. */
   public long getBaseReadCount() {
     return store.getBaseReadCount();

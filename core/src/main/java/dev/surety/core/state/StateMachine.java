@@ -77,6 +77,10 @@ public final class StateMachine {
     lastBatch = CommandBatch.getDefaultInstance();
   }
 
+  public void shrinkEmptyBuffers() {
+    state.store.shrinkEmptyBuffers();
+  }
+
   /** Tells {@code listener} the changes of each later flush. */
   public void setFlushListener(@Nullable Consumer<FlushedChanges> listener) {
     flushListener = listener;

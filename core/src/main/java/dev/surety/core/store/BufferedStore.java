@@ -185,6 +185,16 @@ public final class BufferedStore {
     }
   }
 
+  /** Counts as a flush of no changes, so that repeated calls free the unused capacity. */
+  public void shrinkEmptyBuffers() {
+    if (current.getKeyCount() == 0) {
+      current.clear();
+    }
+    if (spare != null) {
+      spare.clear();
+    }
+  }
+
   public int getBufferedKeyCount() {
     return current.getKeyCount();
   }
