@@ -82,6 +82,9 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
   /** The permit requests that wait for {@link #grantPermits}. */
   final Map<Ticket, QueuedRequest> queuedRequests = new LinkedHashMap<>();
 
+  /** Whether proposed entries stay in flight until {@link #resumeCommits}. */
+  boolean commitsStalled;
+
   boolean permitsAvailable = true;
   boolean workerResponds = true;
   int entryCount;
@@ -100,6 +103,7 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
   private final MemoryStore store = new MemoryStore();
   private final Deque<Runnable> tasks = new ArrayDeque<>();
   private final List<Runnable> stalledReplies = new ArrayList<>();
+  private final List<Runnable> stalledCommits = new ArrayList<>();
   private final PartitionSettings settings;
   private ClusterConfiguration configuration;
   private long nowNs;
@@ -190,6 +194,13 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
     runUntilIdle();
   }
 
+  void resumeCommits() {
+    commitsStalled = false;
+    tasks.addAll(stalledCommits);
+    stalledCommits.clear();
+    runUntilIdle();
+  }
+
   /** Grants every queued request, and every later one at once. */
   void grantPermits() {
     permitsAvailable = true;
@@ -270,7 +281,8 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
   public void propose(CommandBatch batch, Object attachment) {
     entryCount++;
     entries.add(batch);
-    tasks.add(() -> partition.applyBatch(partition.getAppliedIndex() + 1, batch, attachment));
+    (commitsStalled ? stalledCommits : tasks)
+        .add(() -> partition.applyBatch(partition.getAppliedIndex() + 1, batch, attachment));
   }
 
   @Override

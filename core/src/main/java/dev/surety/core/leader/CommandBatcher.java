@@ -23,6 +23,9 @@ public final class CommandBatcher {
   /** While entries stay this small the log is nearly idle, and waiting would only add latency. */
   private static final int LIGHT_LOAD_COMMAND_COUNT = 2;
 
+  /** Larger entries mean a saturated node, where an extra entry would cost throughput. */
+  private static final int MODERATE_LOAD_COMMAND_COUNT = 64;
+
   private static final int OVERLOAD_BYTES = 32 << 20;
   private static final int OVERLOAD_COMMAND_COUNT = 32_768;
 
@@ -34,6 +37,7 @@ public final class CommandBatcher {
   private final Deque<List<Submission>> inFlight = new ArrayDeque<>();
   private long queuedBytes;
   private double meanCommandCount;
+  private boolean expedited;
   private boolean closed;
 
   public CommandBatcher(LeaderLog log, Clock clock) {
@@ -53,6 +57,11 @@ public final class CommandBatcher {
     Command command = builder.build();
     queue.addLast(new Submission(command, onResult));
     queuedBytes += command.getSerializedSize();
+  }
+
+  /** Lets the queued commands be proposed beside an entry in flight, up to a moderate load. */
+  public void expediteQueue() {
+    expedited = true;
   }
 
   /** Whether clients must be refused. Workers and providers are bounded by credits and permits. */
@@ -84,6 +93,7 @@ public final class CommandBatcher {
         batchBytes += submission.command().getSerializedSize();
       }
       queuedBytes -= batchBytes;
+      expedited = false;
       meanCommandCount += (submissions.size() - meanCommandCount) / 8;
       inFlight.addLast(submissions);
       log.propose(batch.build(), submissions);
@@ -118,6 +128,7 @@ public final class CommandBatcher {
   }
 
   private int getInFlightLimit() {
-    return meanCommandCount <= LIGHT_LOAD_COMMAND_COUNT || hasFullBatch() ? MAX_IN_FLIGHT_COUNT : 1;
+    int maxCommandCount = expedited ? MODERATE_LOAD_COMMAND_COUNT : LIGHT_LOAD_COMMAND_COUNT;
+    return meanCommandCount <= maxCommandCount || hasFullBatch() ? MAX_IN_FLIGHT_COUNT : 1;
   }
 }

@@ -339,6 +339,9 @@ final class CallRunner {
     Permit permit = context.ports().permits().tryAcquire(createPermitRequest(lane, keys, next));
     if (permit != null) {
       startAttempt(lane, StartAttempt.newBuilder().setAccount(next.getAccount()), permit);
+      if (next.hasNextOffset()) {
+        context.batcher().expediteQueue(); // Each wait delays the lane's whole backlog.
+      }
     }
   }
 
