@@ -59,6 +59,9 @@ final class RateShareCluster {
     @Override
     public void complete(Evidence evidence) {}
 
+    @Override
+    public void recordCommit() {}
+
     private boolean takeToken() {
       if (tokenCount < 1) {
         return false;
@@ -71,7 +74,7 @@ final class RateShareCluster {
     private void grantPermits() {
       tokenCount += ratePerSecond * TICK_SECONDS;
       while (queue.size() > 0 && takeToken()) {
-        queue.poll(getNowNs(), false).onGrant.accept(this);
+        queue.poll(getNowNs(), FairQueue.Mode.NORMAL).onGrant.accept(this);
       }
       tokenCount = Math.min(tokenCount, Math.max(1, ratePerSecond * BURST_SECONDS));
     }

@@ -16,6 +16,9 @@ final class Budget extends TimerQueue.Element {
 
   private static final int CLUSTER_RESERVATION_DIVISOR = 2;
 
+  /** A token is reserved this long: for its assignment, delivery, commit and report. */
+  private static final int RESERVATION_ROUND_TRIP_COUNT = 4;
+
   /** This part of a window is spread over the nodes ahead of demand. */
   private static final int SPARE_DIVISOR = 10;
 
@@ -32,6 +35,7 @@ final class Budget extends TimerQueue.Element {
   private ScopeLimit limit;
   private double ratePerSecond;
   private long recallEndNs = Timing.DISTANT_PAST;
+  private long roundTripNs;
 
   /** Sums over the holders, valid during {@link #issueTokens}. */
   private int reservedCount;
@@ -97,8 +101,13 @@ final class Budget extends TimerQueue.Element {
     holder.expiryNs = expiryNs;
   }
 
-  /** Assigns the tokens that are due soon. Returns when to call again, even without a report. */
-  long issueTokens(long nowNs) {
+  /**
+   * Assigns the tokens that are due soon. Returns when to call again, even without a report.
+   *
+   * @param roundTripNs extends the lookahead and the reservations; 0 on a fast network
+   */
+  long issueTokens(long nowNs, long roundTripNs) {
+    this.roundTripNs = roundTripNs;
     boolean wasThrottled = isThrottled();
     ratePerSecond = adaptiveRate.getRatePerSecond(limit.ratePerSecond(), nowNs);
     window.setRate(ratePerSecond, nowNs);
@@ -207,14 +216,15 @@ final class Budget extends TimerQueue.Element {
 
   /** Returns when the next token can be assigned, or NEVER if that depends on a report. */
   private long serveDemand(long nowNs) {
+    long lookaheadNs = Timing.LOOKAHEAD_NS + roundTripNs;
     for (Holder holder;
         (holder = selector.selectHolder(holders.values(), getMaxReservedCount())) != null; ) {
       long dueNs = getNextTokenNs(nowNs);
-      if (dueNs > nowNs + Timing.LOOKAHEAD_NS) {
+      if (dueNs > nowNs + lookaheadNs) {
         if (dueNs == Timing.NEVER || window.isFull(reservedCount)) {
           recallSpares(nowNs);
         }
-        return dueNs == Timing.NEVER ? dueNs : dueNs - Timing.LOOKAHEAD_NS;
+        return dueNs == Timing.NEVER ? dueNs : dueNs - lookaheadNs;
       }
       selector.chargeToken(holder);
       assignToken(holder, dueNs);
@@ -250,7 +260,13 @@ final class Budget extends TimerQueue.Element {
   }
 
   private int getMaxReservedCount() {
-    return Math.max(2, window.getCapacity() / NODE_RESERVATION_DIVISOR);
+    return Math.max(2, getReservationLimit(NODE_RESERVATION_DIVISOR));
+  }
+
+  private int getReservationLimit(int windowDivisor) {
+    int capacity = window.getCapacity();
+    double transitSeconds = (double) RESERVATION_ROUND_TRIP_COUNT * roundTripNs / Timing.SECOND_NS;
+    return (int) Math.min(capacity, capacity / windowDivisor + (long) (capacity * transitSeconds));
   }
 
   private void recallSpares(long nowNs) {
@@ -275,7 +291,7 @@ final class Budget extends TimerQueue.Element {
   private long getNextTokenNs(long nowNs) {
     int concurrency = probes.hasFault() ? 1 : limit.concurrency();
     if (reservedCount + inFlightCount >= concurrency
-        || reservedCount >= Math.max(4, window.getCapacity() / CLUSTER_RESERVATION_DIVISOR)) {
+        || reservedCount >= Math.max(4, getReservationLimit(CLUSTER_RESERVATION_DIVISOR))) {
       return Timing.NEVER;
     }
     long notBeforeNs =

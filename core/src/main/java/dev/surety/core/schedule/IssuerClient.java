@@ -14,10 +14,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class IssuerClient {
   private static final long RETRY_NS = 25 * Timing.MILLISECOND_NS;
+  private static final int TIMEOUT_ROUND_TRIP_COUNT = 3;
 
   private final PermitScheduler scheduler;
   private final ReportQueue reports;
   private final PermitTransport transport;
+  private final RoundTripMeter roundTrips = new RoundTripMeter();
+  private long timeoutNs = Timing.MIN_SESSION_TIMEOUT_NS;
   private @Nullable String issuerId;
   private long sessionId;
   private long sequence;
@@ -34,7 +37,10 @@ final class IssuerClient {
   }
 
   long getNextWakeNs() {
-    return awaitingReply || scheduler.getProviders().isEmpty()
+    if (awaitingReply) {
+      return lastRequestNs + timeoutNs;
+    }
+    return scheduler.getProviders().isEmpty()
         ? Timing.NEVER
         : Math.max(notBeforeNs, lastRequestNs + reports.getSyncIntervalNs());
   }
@@ -47,7 +53,9 @@ final class IssuerClient {
     if (nowNs < getNextWakeNs()) {
       return;
     }
-    if (leaderId == null) {
+    if (awaitingReply) {
+      handleFailure(nowNs);
+    } else if (leaderId == null) {
       notBeforeNs = nowNs + RETRY_NS;
     } else {
       sendRequest(leaderId, nowNs);
@@ -56,7 +64,10 @@ final class IssuerClient {
 
   private void sendRequest(String leaderId, long nowNs) {
     PermitSyncRequest.Builder request =
-        PermitSyncRequest.newBuilder().setSessionId(sessionId).setSequence(sequence++);
+        PermitSyncRequest.newBuilder()
+            .setSessionId(sessionId)
+            .setSequence(sequence++)
+            .setRoundTripUs(roundTrips.getMedianNs() / Timing.MICROSECOND_NS);
     List<Scope> scopes = reports.takeScopes(scheduler.getProviders());
     for (Scope scope : scopes) {
       ScopeReport report = scope.createReport(nowNs);
@@ -70,19 +81,32 @@ final class IssuerClient {
         leaderId,
         request.build(),
         reply -> {
+          if (reply.getAccepted()) { // Also after its timeout, which was then too short.
+            updateTimeout(scheduler.getNowNs() - nowNs);
+          }
           if (requestSessionId == sessionId) {
             handleReply(reply, scopes);
           }
         });
   }
 
+  private void updateTimeout(long latestRoundTripNs) {
+    long roundTripNs = Math.max(latestRoundTripNs, roundTrips.getMedianNs());
+    timeoutNs = Math.max(Timing.MIN_SESSION_TIMEOUT_NS, TIMEOUT_ROUND_TRIP_COUNT * roundTripNs);
+  }
+
+  private void handleFailure(long nowNs) {
+    endSession(nowNs);
+    notBeforeNs = nowNs + RETRY_NS;
+  }
+
   private void handleReply(PermitSyncReply reply, List<Scope> reportedScopes) {
     long nowNs = scheduler.getNowNs();
     if (!reply.getAccepted()) {
-      endSession(nowNs);
-      notBeforeNs = nowNs + RETRY_NS;
+      handleFailure(nowNs);
       return;
     }
+    roundTrips.recordSample(nowNs - lastRequestNs);
     awaitingReply = false;
     notBeforeNs = lastRequestNs + reply.getMinIntervalUs() * Timing.MICROSECOND_NS;
     List<Scope> changedScopes = new ArrayList<>();

@@ -10,47 +10,47 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs a {@link PermitIssuer} while this node leads, fenced by time.
  *
- * <p>No token outlives the start of its issuer's last confirmation by more than LEASE_NS. That
- * start precedes the end of the next issuer's first confirmation, after which that issuer waits for
- * FENCE_NS. So the tokens of two issuers are never valid together.
+ * <p>No token outlives the start of its issuer's last confirmation by more than the {@link
+ * IssuerLease}. That start precedes the end of the next issuer's first confirmation, after which
+ * that issuer waits for longer. So the tokens of two issuers are never valid together.
  */
 final class IssuerRole {
   private final Map<String, ProviderDefinition> definitions;
   private final PermitTransport transport;
   private final LongSupplier nowNsSupplier;
+  private final IssuerLease lease;
+  private final RoundTripMeter confirmations = new RoundTripMeter();
   private @Nullable PermitIssuer issuer;
-  private long confirmedNs = Timing.DISTANT_PAST;
   private long nextConfirmationNs;
   private boolean confirming;
+  private long term;
 
-  /** Grows whenever this node is seen not to lead, which voids a confirmation under way. */
+  /** Grows whenever this node is seen not to lead in {@code term}, which voids a confirmation. */
   private long epoch;
 
   IssuerRole(
+      String nodeId,
       Map<String, ProviderDefinition> definitions,
       PermitTransport transport,
       LongSupplier nowNsSupplier) {
     this.definitions = definitions;
     this.transport = transport;
     this.nowNsSupplier = nowNsSupplier;
+    lease = new IssuerLease(nodeId, transport);
   }
 
   void runDueWork(boolean leads, long nowNs) {
-    if (!leads) {
+    long previousTerm = term;
+    term = leads ? transport.getLeaderTerm() : 0;
+    if (term == 0 || term != previousTerm) {
       issuer = null;
       confirming = false;
       epoch++;
-    } else if (!confirming && nowNs >= nextConfirmationNs && !definitions.isEmpty()) {
-      confirming = true;
-      // Shorter than the interval at which this method is certain to run.
-      nextConfirmationNs = nowNs + Timing.IDLE_SYNC_NS / 2;
-      long startEpoch = epoch;
-      transport.confirmLeadership(
-          confirmed -> {
-            if (epoch == startEpoch) {
-              handleConfirmation(confirmed, nowNs);
-            }
-          });
+    }
+    lease.updateTarget(
+        issuer == null ? 0 : confirmations.getMedianNs() + issuer.getRoundTripNs(), nowNs);
+    if (term > 0 && !confirming && nowNs >= nextConfirmationNs && !definitions.isEmpty()) {
+      startConfirmation(nowNs);
     }
   }
 
@@ -63,21 +63,35 @@ final class IssuerRole {
   PermitSyncReply handleRequest(String nodeId, PermitSyncRequest request) {
     return issuer == null
         ? PermitSyncReply.getDefaultInstance()
-        : issuer.handleRequest(
-            nodeId, request, nowNsSupplier.getAsLong(), confirmedNs + Timing.LEASE_NS);
+        : issuer.handleRequest(nodeId, request, nowNsSupplier.getAsLong(), lease);
   }
 
-  private void handleConfirmation(boolean confirmed, long startNs) {
+  private void startConfirmation(long startNs) {
+    confirming = true;
+    // Shorter than the interval at which runDueWork is certain to run.
+    nextConfirmationNs = startNs + Timing.IDLE_SYNC_NS / 2;
+    long startEpoch = epoch;
+    long leaseDurationNs = lease.getDurationNs();
+    transport.confirmLeadership(
+        confirmed -> {
+          if (epoch == startEpoch) {
+            handleConfirmation(
+                confirmed && transport.getLeaderTerm() == term, startNs, leaseDurationNs);
+          }
+        });
+  }
+
+  private void handleConfirmation(boolean confirmed, long startNs, long leaseDurationNs) {
     confirming = false;
     if (!confirmed) {
       issuer = null;
       return;
     }
     long nowNs = nowNsSupplier.getAsLong();
-    // After a longer gap, another node may have led and issued tokens without this one noticing.
-    if (issuer == null || nowNs - confirmedNs > Timing.FENCE_NS) {
-      issuer = new PermitIssuer(definitions, nowNs + Timing.FENCE_NS);
+    confirmations.recordSample(nowNs - startNs);
+    if (issuer == null) {
+      issuer = new PermitIssuer(definitions, nowNs + lease.getFenceNs());
     }
-    confirmedNs = startNs;
+    lease.renewLease(startNs, leaseDurationNs);
   }
 }

@@ -13,7 +13,10 @@ final class IssuerSession {
   final Set<Holder> deliveries = new LinkedHashSet<>();
 
   long nextSequence;
-  long lastRequestNs;
+  long roundTripNs;
+
+  /** Without a further request, the node's tokens have expired by this time. */
+  long expiryNs;
 
   IssuerSession(String nodeId, long id) {
     this.nodeId = nodeId;

@@ -47,11 +47,20 @@ final class PermitIssuer {
     }
   }
 
-  /** The reply's tokens are valid until {@code leaseEndNs} at most. */
+  /** Returns the longest round trip that a node with a session has reported. */
+  long getRoundTripNs() {
+    long roundTripNs = 0;
+    for (IssuerSession session : sessions.values()) {
+      roundTripNs = Math.max(roundTripNs, session.roundTripNs);
+    }
+    return roundTripNs;
+  }
+
+  /** The reply's tokens are valid until the end of {@code lease} at most. */
   PermitSyncReply handleRequest(
-      String nodeId, PermitSyncRequest request, long nowNs, long leaseEndNs) {
+      String nodeId, PermitSyncRequest request, long nowNs, IssuerLease lease) {
     for (IssuerSession session : List.copyOf(sessions.values())) {
-      if (nowNs - session.lastRequestNs > Timing.FENCE_NS
+      if (nowNs > session.expiryNs
           || (request.getSequence() == 0 && session.nodeId.equals(nodeId))) {
         endSession(session, nowNs);
       }
@@ -66,15 +75,17 @@ final class PermitIssuer {
       return PermitSyncReply.getDefaultInstance();
     }
     session.nextSequence++;
-    session.lastRequestNs = nowNs;
+    session.roundTripNs = request.getRoundTripUs() * Timing.MICROSECOND_NS;
+    session.expiryNs =
+        Math.max(nowNs + Timing.MIN_SESSION_TIMEOUT_NS, lease.getEndNs() + Timing.LEASE_MARGIN_NS);
     for (ScopeReport report : request.getReportsList()) {
       applyReport(session, report, nowNs);
     }
-    issueDueTokens(nowNs);
+    issueDueTokens(nowNs, lease.isExtended() ? getRoundTripNs() : 0);
     PermitSyncReply.Builder reply =
         PermitSyncReply.newBuilder()
             .setAccepted(true)
-            .setLeaseUs(Math.max(0, leaseEndNs - nowNs) / Timing.MICROSECOND_NS)
+            .setLeaseUs(Math.max(0, lease.getEndNs() - nowNs) / Timing.MICROSECOND_NS)
             .setMinIntervalUs(MIN_INTERVAL_PER_NODE_US * sessions.size());
     session.deliveries.forEach(holder -> reply.addGrants(createGrant(holder, nowNs)));
     session.deliveries.clear();
@@ -106,9 +117,9 @@ final class PermitIssuer {
     return failingTargets.computeIfAbsent(budget.id.getProvider(), name -> new LinkedHashSet<>());
   }
 
-  private void issueDueTokens(long nowNs) {
+  private void issueDueTokens(long nowNs, long roundTripNs) {
     for (Budget budget; (budget = timers.pollDueElement(nowNs)) != null; ) {
-      long wakeNs = budget.issueTokens(nowNs);
+      long wakeNs = budget.issueTokens(nowNs, roundTripNs);
       if (budget.isRemovable(nowNs)) {
         budgets.remove(budget.id);
         misconfiguredBudgets.remove(budget);

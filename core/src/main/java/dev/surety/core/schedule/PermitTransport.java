@@ -1,7 +1,9 @@
 package dev.surety.core.schedule;
 
+import dev.surety.protocol.Member;
 import dev.surety.protocol.PermitSyncReply;
 import dev.surety.protocol.PermitSyncRequest;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,18 @@ import org.jspecify.annotations.Nullable;
 public interface PermitTransport {
   /** Returns the elected issuer as far as this node knows, or null. */
   @Nullable String getLeaderId();
+
+  /** Returns the term in which this node leads, or 0. */
+  long getLeaderTerm();
+
+  /** Returns the members, with every change that committed before the last confirmation started. */
+  List<Member> getMembers();
+
+  /**
+   * Sets {@code permit_lease_ms} of this node's member. Reports true once it is committed and in
+   * {@link #getMembers}, and false if the result is unknown.
+   */
+  void recordLease(int leaseMs, Consumer<Boolean> onResult);
 
   /** Reports true if a quorum has confirmed, after this call, that this node leads. */
   void confirmLeadership(Consumer<Boolean> onResult);

@@ -21,13 +21,11 @@ final class Timing {
   /** Tokens are assigned this far ahead, so that a node fetches each before it is due. */
   static final long LOOKAHEAD_NS = 2 * BUSY_SYNC_NS;
 
-  /** No token is valid longer than this after the start of a confirmation of leadership. */
-  static final long LEASE_NS = 400 * MILLISECOND_NS;
+  /** Is added to the wait for the end of another node's lease, for calls that start late. */
+  static final long LEASE_MARGIN_NS = 100 * MILLISECOND_NS;
 
-  /**
-   * The wait for a lease that another node holds to end, with a margin for calls that start late.
-   */
-  static final long FENCE_NS = LEASE_NS + 100 * MILLISECOND_NS;
+  /** Neither side ends a session after a shorter time without a message. */
+  static final long MIN_SESSION_TIMEOUT_NS = 500 * MILLISECOND_NS;
 
   private Timing() {}
 }

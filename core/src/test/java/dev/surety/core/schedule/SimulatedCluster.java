@@ -2,6 +2,7 @@ package dev.surety.core.schedule;
 
 import dev.surety.core.port.PermitSource;
 import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.Member;
 import dev.surety.protocol.PermitSyncReply;
 import dev.surety.protocol.PermitSyncRequest;
 import dev.surety.protocol.ProviderDefinition;
@@ -13,15 +14,20 @@ import java.util.function.Consumer;
 
 /** Production {@link PermitNode}s over a simulated network and election. */
 final class SimulatedCluster {
-  private static final double TIMEOUT_SECONDS = 0.5;
+  private static final double TIMEOUT_SECONDS = 3;
 
   /** A paused or isolated node keeps its old opinion of who leads. */
   final class Node implements SimulatedProcess, PermitTransport {
     final PermitNode permitNode;
+
+    /** Is added to each permit message between this node and another. */
+    double delaySeconds;
+
     private final int index;
     private final PermitSource permits;
     private final List<Runnable> deferredActions = new ArrayList<>();
     private int knownLeaderIndex = leaderIndex;
+    private long knownTerm = term;
     private boolean killed;
     private boolean paused;
     private boolean isolated;
@@ -47,6 +53,29 @@ final class SimulatedCluster {
     @Override
     public String getLeaderId() {
       return knownLeaderIndex < 0 ? null : String.valueOf(knownLeaderIndex);
+    }
+
+    @Override
+    public long getLeaderTerm() {
+      return knownLeaderIndex == index ? knownTerm : 0;
+    }
+
+    @Override
+    public List<Member> getMembers() {
+      return members;
+    }
+
+    @Override
+    public void recordLease(int leaseMs, Consumer<Boolean> onResult) {
+      boolean commits = hasLeader() && !isolated;
+      time.schedule(
+          2 * drawLatency(),
+          () -> {
+            if (commits) {
+              members.set(index, members.get(index).toBuilder().setPermitLeaseMs(leaseMs).build());
+            }
+            schedule(0, () -> onResult.accept(commits && random.nextDouble() >= lossProbability));
+          });
     }
 
     @Override
@@ -96,13 +125,15 @@ final class SimulatedCluster {
     private void learnLeader() {
       if (!isolated) {
         knownLeaderIndex = leaderIndex;
+        knownTerm = term;
       }
     }
 
     private void sendMessage(Node receiver, Runnable onArrival) {
-      if (receiver.equals(this)
-          || (!isolated && !receiver.isolated && random.nextDouble() >= lossProbability)) {
-        receiver.schedule(drawLatency(), onArrival);
+      if (receiver.equals(this)) {
+        schedule(drawLocalLatency(), onArrival);
+      } else if (!isolated && !receiver.isolated && random.nextDouble() >= lossProbability) {
+        receiver.schedule(drawLatency() + delaySeconds + receiver.delaySeconds, onArrival);
       }
     }
 
@@ -131,6 +162,11 @@ final class SimulatedCluster {
     }
   }
 
+  final List<Member> members = new ArrayList<>();
+
+  /** The mean that is added between any two nodes. Each message varies by up to a tenth. */
+  double roundTripSeconds;
+
   double lossProbability;
   long requestCount;
   private final VirtualTime time;
@@ -138,12 +174,18 @@ final class SimulatedCluster {
   private final List<Node> nodes = new ArrayList<>();
   private ClusterConfiguration configuration = ClusterConfiguration.getDefaultInstance();
   private int leaderIndex;
+  private long term = 1;
 
   SimulatedCluster(VirtualTime time, Random random, int nodeCount, ProviderDefinition provider) {
     this.time = time;
     this.random = random;
     setProvider(provider);
     for (int index = 0; index < nodeCount; index++) {
+      members.add(
+          Member.newBuilder()
+              .setId(String.valueOf(index))
+              .setPermitLeaseMs(IssuerLease.MIN_DURATION_MS)
+              .build());
       nodes.add(new Node(index));
     }
   }
@@ -165,6 +207,7 @@ final class SimulatedCluster {
 
   /** An {@code index} of -1 means that no node leads. */
   void electLeader(int index) {
+    term += index == leaderIndex ? 0 : 1;
     leaderIndex = index;
     nodes.stream().filter(node -> !node.paused).forEach(Node::learnLeader);
   }
@@ -179,6 +222,11 @@ final class SimulatedCluster {
   }
 
   private double drawLatency() {
+    return drawLocalLatency()
+        + (roundTripSeconds == 0 ? 0 : roundTripSeconds * random.nextDouble(0.45, 0.55));
+  }
+
+  private double drawLocalLatency() {
     return random.nextDouble(0.0001, 0.0005);
   }
 }

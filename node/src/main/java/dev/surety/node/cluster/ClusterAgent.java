@@ -12,18 +12,15 @@ import dev.surety.node.WorkerRegistry;
 import dev.surety.node.partition.EventLoops;
 import dev.surety.node.partition.LocalPartitions;
 import dev.surety.node.partition.WorkerFanOut;
-import dev.surety.node.permit.IssuerElection;
 import dev.surety.node.permit.PermitService;
 import dev.surety.node.routing.PartitionRouter;
 import dev.surety.node.storage.DataDirectory;
 import dev.surety.node.storage.RocksResources;
 import dev.surety.protocol.ClusterMetadata;
-import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.ReplicaStatus;
 import dev.surety.protocol.WorkerStatus;
 import dev.surety.raft.RaftNode;
-import dev.surety.raft.ReplicatedLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -66,6 +63,7 @@ public final class ClusterAgent implements AutoCloseable {
   private final MetadataClient metadata;
   private final NodeHealth health;
   private final Gossiper gossiper;
+  private final MetadataElection election;
   private final PermitService permits;
   private final LocalPartitions partitions;
   private final PartitionRouter router;
@@ -109,8 +107,8 @@ public final class ClusterAgent implements AutoCloseable {
     var loads = new LoadMonitor(nodeId, view);
     health = new NodeHealth(options, process.bootId(), view, copy, replicas, loads);
     gossiper = new Gossiper(options, raft.getNetwork(), view, copy);
-    permits =
-        new PermitService(nodeId, raft.getNetwork(), clock, new MetadataElection(view, replicas));
+    election = new MetadataElection(options.member(), metadata, copy, replicas);
+    permits = new PermitService(nodeId, raft.getNetwork(), clock, election);
     partitions =
         new LocalPartitions(
             new LocalPartitions.Dependencies(
@@ -211,9 +209,8 @@ public final class ClusterAgent implements AutoCloseable {
   private void announceNode() {
     if (announcement.isDone() && !announcement.join()) {
       announcement =
-          metadata
-              .submitUnlessApplied(
-                  MetadataCommand.newBuilder().setAnnounceMember(options.member()).build())
+          election
+              .announceMember()
               .thenCompose(response -> applyConfigurationFile(response.hasMetadata()));
     }
     if (announcement.getNow(false)) {
@@ -301,21 +298,5 @@ public final class ClusterAgent implements AutoCloseable {
         1,
         Thread.ofPlatform().name(name).daemon().factory(),
         new ThreadPoolExecutor.DiscardPolicy());
-  }
-
-  /** The leader of the metadata group hands out the providers' permits. */
-  private record MetadataElection(ClusterView view, ReplicaSet replicas) implements IssuerElection {
-    @Override
-    public @Nullable String getLeaderId() {
-      return view.getLeaderId(Groups.METADATA);
-    }
-
-    @Override
-    public CompletableFuture<Void> confirmLeadership() {
-      ReplicatedLog log = replicas.getLog(Groups.METADATA);
-      return log == null
-          ? CompletableFuture.failedFuture(new IllegalStateException("This node is not a voter"))
-          : log.awaitReadBarrier();
-    }
   }
 }

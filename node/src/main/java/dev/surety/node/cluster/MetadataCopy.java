@@ -50,6 +50,11 @@ final class MetadataCopy implements AutoCloseable {
     return published;
   }
 
+  /** Returns the newest metadata that was offered, which may not be stored yet. */
+  ClusterMetadata getNewest() {
+    return Objects.requireNonNull(newest.get());
+  }
+
   synchronized void addListener(Consumer<ClusterMetadata> listener) {
     listeners.add(listener);
     if (published.getVersion() > 0) {
@@ -82,7 +87,7 @@ final class MetadataCopy implements AutoCloseable {
   }
 
   private synchronized void publishNewest() {
-    ClusterMetadata next = Objects.requireNonNull(newest.get());
+    ClusterMetadata next = getNewest();
     if (next.getVersion() <= published.getVersion()) {
       return;
     }

@@ -1,5 +1,7 @@
 package dev.surety.node.permit;
 
+import dev.surety.protocol.Member;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -7,6 +9,15 @@ import org.jspecify.annotations.Nullable;
 public interface IssuerElection {
   /** Returns the leader's node id as far as this node knows, or null. Does not block. */
   @Nullable String getLeaderId();
+
+  /** Returns the term in which this node leads, or 0. Does not block. */
+  long getLeaderTerm();
+
+  /** Includes every change that committed before the last confirmation started. Does not block. */
+  List<Member> getMembers();
+
+  /** Completes with whether {@code permit_lease_ms} of this node's member was committed. */
+  CompletableFuture<Boolean> recordLease(int leaseMs);
 
   /** Completes once a quorum has confirmed, after this call, that this node leads. */
   CompletableFuture<Void> confirmLeadership();

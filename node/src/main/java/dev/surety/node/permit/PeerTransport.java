@@ -5,10 +5,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.surety.core.schedule.PermitTransport;
 import dev.surety.node.Messages;
 import dev.surety.node.PeerServices;
+import dev.surety.protocol.Member;
 import dev.surety.protocol.PermitSyncReply;
 import dev.surety.protocol.PermitSyncRequest;
 import dev.surety.raft.PeerNetwork;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
@@ -24,7 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 final class PeerTransport implements PermitTransport {
   private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
-  private static final Duration TIMEOUT = Duration.ofMillis(500);
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   private final PeerNetwork network;
   private final IssuerElection election;
@@ -56,6 +58,21 @@ final class PeerTransport implements PermitTransport {
   @Override
   public @Nullable String getLeaderId() {
     return election.getLeaderId();
+  }
+
+  @Override
+  public long getLeaderTerm() {
+    return election.getLeaderTerm();
+  }
+
+  @Override
+  public List<Member> getMembers() {
+    return election.getMembers();
+  }
+
+  @Override
+  public void recordLease(int leaseMs, Consumer<Boolean> onResult) {
+    startCall(() -> election.recordLease(leaseMs), false, onResult);
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.surety.protocol.CallLimit;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.Member;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.Rate;
 import dev.surety.raft.PeerNetwork;
@@ -71,6 +72,21 @@ class PermitServiceTest {
     @Override
     public String getLeaderId() {
       return leaderId;
+    }
+
+    @Override
+    public long getLeaderTerm() {
+      return nodeId.equals(leaderId) ? 1 : 0;
+    }
+
+    @Override
+    public List<Member> getMembers() {
+      return List.of(Member.newBuilder().setId(nodeId).build());
+    }
+
+    @Override
+    public CompletableFuture<Boolean> recordLease(int leaseMs) {
+      return CompletableFuture.completedFuture(false);
     }
 
     @Override

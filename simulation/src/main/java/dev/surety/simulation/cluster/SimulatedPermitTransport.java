@@ -1,14 +1,16 @@
 package dev.surety.simulation.cluster;
 
 import dev.surety.core.schedule.PermitTransport;
+import dev.surety.protocol.Member;
 import dev.surety.protocol.PermitSyncReply;
 import dev.surety.protocol.PermitSyncRequest;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a node's production scheduler to the issuer, which is the first partition's leader. */
 final class SimulatedPermitTransport implements PermitTransport {
-  private static final long TIMEOUT_MS = 500;
+  private static final long TIMEOUT_MS = 3000;
 
   private final SimulatedCluster cluster;
   private final NodeProcess process;
@@ -26,6 +28,28 @@ final class SimulatedPermitTransport implements PermitTransport {
       knownLeaderId = leader.node.id;
     }
     return knownLeaderId;
+  }
+
+  @Override
+  public long getLeaderTerm() {
+    return process.leadingTerms[0];
+  }
+
+  @Override
+  public List<Member> getMembers() {
+    return cluster.nodes.stream()
+        .map(
+            node -> Member.newBuilder().setId(node.id).setPermitLeaseMs(node.permitLeaseMs).build())
+        .toList();
+  }
+
+  @Override
+  public void recordLease(int leaseMs, Consumer<Boolean> onResult) {
+    boolean committed = !process.isIsolated() && cluster.logs.getFirst().getLeader() != null;
+    if (committed) {
+      process.node.permitLeaseMs = leaseMs;
+    }
+    process.post(cluster.timeline.drawLatencyNs(), () -> onResult.accept(committed));
   }
 
   @Override

@@ -1,0 +1,125 @@
+package dev.surety.core.schedule;
+
+import dev.surety.protocol.Member;
+import java.util.List;
+
+/**
+ * How long this node's tokens stay valid after the start of a confirmation of its leadership.
+ *
+ * <p>The duration follows the measured round trips. One above the minimum is committed to this
+ * node's member record before it is used, and stays there while a token depends on it. Every later
+ * issuer therefore reads how long it has to wait.
+ */
+public final class IssuerLease {
+  /** Every release waits for a lease of this duration, so it needs no record. */
+  public static final int MIN_DURATION_MS = 400;
+
+  private static final long MIN_DURATION_NS = MIN_DURATION_MS * Timing.MILLISECOND_NS;
+  private static final long MAX_DURATION_NS = 8 * Timing.SECOND_NS;
+
+  /** A lease spans two confirmations and two requests until its renewal. The third is a margin. */
+  private static final int ROUND_TRIP_COUNT = 3;
+
+  /**
+   * The duration falls only after this long without need. It exceeds MAX_DURATION_NS, so after a
+   * restart the record outlasts the previous process's tokens.
+   */
+  private static final long RETENTION_NS = 10 * Timing.SECOND_NS;
+
+  private final String nodeId;
+  private final PermitTransport transport;
+  private long targetNs = MIN_DURATION_NS;
+  private long targetExpiryNs;
+
+  /** The record has at least this duration, whatever became of the writes that failed. */
+  private long committedNs = MIN_DURATION_NS;
+
+  private boolean writing;
+  private long nextWriteNs;
+  private long endNs = Timing.DISTANT_PAST;
+
+  IssuerLease(String nodeId, PermitTransport transport) {
+    this.nodeId = nodeId;
+    this.transport = transport;
+  }
+
+  /** Returns the duration in the record of {@code nodeId}, or the minimum if it has none. */
+  public static int getRecordedMs(List<Member> members, String nodeId) {
+    return members.stream()
+        .filter(member -> member.getId().equals(nodeId))
+        .mapToInt(Member::getPermitLeaseMs)
+        .reduce(MIN_DURATION_MS, Math::max);
+  }
+
+  /** {@code roundTripsNs} is the sum of a confirmation's and the slowest node's round trip. */
+  void updateTarget(long roundTripsNs, long nowNs) {
+    long stepCount = Math.ceilDiv(ROUND_TRIP_COUNT * roundTripsNs, MIN_DURATION_NS);
+    long requiredNs = Math.clamp(stepCount * MIN_DURATION_NS, MIN_DURATION_NS, MAX_DURATION_NS);
+    if (requiredNs >= targetNs || nowNs >= targetExpiryNs) {
+      targetNs = requiredNs;
+      targetExpiryNs = nowNs + RETENTION_NS;
+    }
+    if (!writing && nowNs >= nextWriteNs) {
+      nextWriteNs = nowNs + Timing.IDLE_SYNC_NS;
+      updateRecord(isExtensionSupported() ? targetNs : MIN_DURATION_NS, nowNs);
+    }
+  }
+
+  /** Returns the duration for a confirmation that starts now. */
+  long getDurationNs() {
+    return committedNs > MIN_DURATION_NS && isExtensionSupported()
+        ? Math.min(committedNs, targetNs)
+        : MIN_DURATION_NS;
+  }
+
+  boolean isExtended() {
+    return getDurationNs() > MIN_DURATION_NS;
+  }
+
+  /**
+   * @param startDurationNs the duration at {@code startNs}; a successor may miss a later increase
+   */
+  void renewLease(long startNs, long startDurationNs) {
+    endNs = Math.max(endNs, startNs + Math.min(startDurationNs, getDurationNs()));
+  }
+
+  long getEndNs() {
+    return endNs;
+  }
+
+  /**
+   * Returns the wait between an issuer's first confirmation and its first token. Under an extended
+   * lease a whole rate window's calls can start together, so the wait then includes that window.
+   */
+  long getFenceNs() {
+    long durationNs = MIN_DURATION_NS;
+    for (Member member : transport.getMembers()) {
+      durationNs = Math.max(durationNs, member.getPermitLeaseMs() * Timing.MILLISECOND_NS);
+    }
+    long windowNs = durationNs > MIN_DURATION_NS ? Timing.SECOND_NS : 0;
+    return durationNs + Timing.LEASE_MARGIN_NS + windowNs;
+  }
+
+  private void updateRecord(long durationNs, long nowNs) {
+    long recordedNs = getRecordedMs(transport.getMembers(), nodeId) * Timing.MILLISECOND_NS;
+    committedNs = Math.min(committedNs, recordedNs);
+    long nextNs = nowNs < RETENTION_NS ? Math.max(durationNs, recordedNs) : durationNs;
+    if ((nextNs == recordedNs && committedNs >= durationNs) || endNs > nowNs + nextNs) {
+      return;
+    }
+    writing = true;
+    committedNs = Math.min(committedNs, nextNs);
+    transport.recordLease(
+        (int) (nextNs / Timing.MILLISECOND_NS),
+        committed -> {
+          writing = false;
+          if (committed) {
+            committedNs = nextNs;
+          }
+        });
+  }
+
+  private boolean isExtensionSupported() {
+    return transport.getMembers().stream().allMatch(Member::hasPermitLeaseMs);
+  }
+}
