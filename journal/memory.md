@@ -51,3 +51,31 @@ first index partition that is not cached. The cache's size bounds both.
 One hour of `b49eb52` on a virtual machine then had an `append_p99_ratio` of 2.05, above the floor of 1.5. Its windows were not kept, so the cause is unknown, and no change was aimed at it.
 Three simultaneous hours of `539e126` on one machine each had 1.04. Their windows move together, so they are not independent samples of latency: in minute 48 all three had a p99 of
 111 to 114 ms, against 5 to 11 in every other minute after the warm-up. A stall of the shared machine would explain that, but so would an event that comes at a fixed age of the cluster.
+
+## The heap for each host
+`bench footprint` had a `host_bytes` of 1,894 against a goal of 512. The guesses were the workers' state cache and the head cache. Both were wrong: a worker's heap grows by 0 to 1 byte
+for each host, because it caches no small state. The nodes' heap dumps were then attributed to the nearest owning field.
+The table has one node's growth in MB over 60,000 activations, from one run each. With three nodes, 1 MB is 50 bytes of `host_bytes`. All runs here had three cores in total.
+
+| Owner | Before | After | Grows with | Bound |
+|---|---|---|---|---|
+| Write-back buffers (`EncodedChanges`) | 31.1 | 16.2 | The write rate | A flush at 8 MiB for each replica |
+| Encoded heads, on the leader only | 3.3 | 3.3 | Streams: 166 bytes each | 8 MiB for each partition |
+| The log's newest entries | 1.0 | 3.8 | The batch size, which varies between runs | 64 entries or 512 KiB for each replica |
+| JRaft's recycled send buffers | 1.2 | 1.1 | The batch size | Not examined |
+| Parsed heads | 0.4 | 0.2 | Active streams | 512 KiB for each partition |
+| Other, such as HTTP connections and deferred entries | 3.3 | 1.0 | | |
+
+So the metric is mostly the buffers for 4,000 activations a second, divided by 60,000. A second 60,000 hosts added 350 and 217 bytes each before the changes, and 142 after.
+The metric keeps its definition. The dumps showed two kinds of waste:
+
+1. **Two large buffers for each replica.** The second is needed only while RocksDB takes the first, but they alternated, so both grew to five seconds of writes. Now the changes
+   that arrived during the write move back to the larger arrays. In four alternating pairs, `host_bytes` was 1,748, 1,785, 1,761 and 2,277 before, and 1,388, 1,237, 1,278 and 1,592 after.
+   Those runs included the next change, which has no effect under load. In a microbenchmark that moves 5% of 20,000 keys, a put took 113 to 158 ns before and 94 to 131 ns after.
+   It allocated 80 bytes in seven of eight runs, and 248 in one of the new code. The arrays' sizes are deterministic, so that was probably escape analysis.
+2. **An idle partition kept the buffers of its last burst**, because their capacity decayed only with flushes. Now a flush interval without an entry counts too. After 120,000 activations
+   and an idle minute, the heap of all processes went from 182 to 183 MB before, and from 167 to 105 MB after, in one run each.
+
+Not tried: a follower could allocate its buffer for each installation and retain none, which would save up to two thirds of the first row. Under saturation those arrays would be humongous
+allocations, which the reuse exists to avoid. It would still miss the goal, as the other rows alone are about 460 bytes. Resident memory was not measured again: the live heap is
+far below the initial heap either way.
