@@ -96,6 +96,57 @@ A 30 s outage with quick errors put 54 obligations in doubt, most of them probes
 nothing for a whole `call_timeout`; with a timeout of 30 s it would be 3,072. `StallDetector` stops at a silence longer than TCP's retransmission
 timeout would be, and brought it to **66**.
 
+## Slow networks
+
+The audit found that calls to limited providers slowed above a round trip (R) of 100 ms and stopped at 400 ms. There were four causes, not the one that it named:
+
+1. The lease of 400 ms has to span 4 R: the issuer's newest confirmation is up to 2 R old, and a node's next reply arrives 2 R after its previous request.
+2. An issuer restarted itself after 500 ms between confirmations, so above R = 250 ms it never left its initial wait. It now restarts when its term changes.
+3. Requests and sessions timed out after 500 ms. A node's timeout is now 3 R, which it also learns from late replies, and a session lasts as long as its lease.
+4. A token stays reserved for about 3.5 R, but a node could hold a sixth of a window. The caps now grow by 4 R of tokens, and the lookahead by R.
+
+An attempt's send lease is 5 s for ordinary contracts, and was no cause. The difficulty is that a successor has to know how long the lease was.
+
+| Option | Result |
+|---|---|
+| A fixed lease of several seconds | Every start and failover waits that long, and a successor on release 0.1.0 waits only 500 ms. Not built |
+| Pipelined confirmations and requests | Still needs 2 R within 400 ms. Not built |
+| A successor's wait from its own round trip | Unsafe when the network recovers. With a wait of 500 ms, all 5 failover cases of `SlowNetworkTest` exceed the limit |
+| Each node promises the wait in memory | A restart forgets the promise, and a node that is down cannot give it. Not built |
+| A new metadata command | Release 0.1.0 refuses it, so replicas diverge after a rollback. Not built |
+| A field of the issuer's own member record. Chosen | Release 0.1.0 stores it without knowing it, and its absence identifies that release. Each record has one writer |
+
+`RoundTrips.java` prints this table, with commits of R plus 1 to 5 ms. Each cell is the share of 200/s before / after. No second had more than 200 calls.
+
+| Case | 1 ms | 50 ms | 100 ms | 150 ms | 200 ms | 400 ms | 1,000 ms |
+|---|---|---|---|---|---|---|---|
+| 3 busy nodes | 0.99 / 0.99 | 0.92 / 0.92 | 0.84 / 0.85 | 0.66 / 0.80 | 0.38 / 0.75 | 0 / 0.60 | 0 / 0.33 |
+| 1 busy node | 0.99 / 0.99 | 0.90 / 0.90 | 0.50 / 0.83 | 0.15 / 0.77 | 0 / 0.71 | 0 / 0.56 | 0 / 0.33 |
+| 3 busy nodes, and 1/s for each target | 0.99 / 0.99 | 0.88 / 0.88 | 0.78 / 0.79 | 0.59 / 0.71 | 0.38 / 0.65 | 0 / 0.48 | 0 / 0.25 |
+| Only the busy node is distant | 0.99 / 0.99 | 0.90 / 0.90 | 0.55 / 0.55 | 0.36 / 0.77 | 0.27 / 0.71 | 0 / 0.55 | 0 / 0.33 |
+| Ceiling of a strict window, 1 s / (1 s + R) | 1.00 | 0.95 | 0.91 | 0.87 | 0.83 | 0.71 | 0.50 |
+
+Up to 400 ms, the gap to the ceiling is about one more R: without a shared clock, a token's due time and a call's start time are each taken as half a round trip late.
+One distant node at 100 ms is just below the threshold for a longer lease, so it keeps the smaller cap.
+
+Rate and concurrency held in 3,000 seeds with changing round trips, loss, isolation and elections (`-DslowNetwork.seedCount=3000`). Removing the successor's
+longer wait, its extra window of 1 s, the longer session or the check of the members' releases each fails a test.
+
+On real processes, `link-delay.patch` delays the links of `surety chaos --rate 300 --faults kill_worker`. Everything shared 3 cores, and the demand was below the limits.
+Each figure is the calls per second of all providers, as the mean of the last three samples of one run.
+
+| Round trip | Before | After |
+|---|---|---|
+| 200 ms | 71 | 230 |
+| 300 ms, from the start | not run | 216 |
+| 400 ms | 0 | 197 |
+
+A run at 200 ms with `kill_node` and `isolate_node` had no violation either. Two things went wrong:
+- With 400 ms from the start, the cluster was not ready after 2 minutes: each new Raft leader stepped down 2.2 s after its election. Leaders that were elected
+  before the delay began kept committing. The cause was not isolated. So Raft, and no longer the scheduler, limits the round trip.
+- The first proxy could reorder bytes when its delay fell. In one run of the earlier build a node then exited on an unparsable change set, and was not ready
+  2 minutes later. The logs were not kept. With an ordered proxy the same run passed.
+
 ## Cost
 
 `cost/ServiceCost.java`, on 3 cores of a shared machine: acquire, start and complete take 0.5 us together on one thread and 1.0 us on three, so one lock
