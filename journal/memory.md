@@ -75,7 +75,10 @@ The metric keeps its definition. The dumps showed two kinds of waste:
    It allocated 80 bytes in seven of eight runs, and 248 in one of the new code. The arrays' sizes are deterministic, so that was probably escape analysis.
 2. **An idle partition kept the buffers of its last burst**, because their capacity decayed only with flushes. Now a flush interval without an entry counts too. After 120,000 activations
    and an idle minute, the heap of all processes went from 182 to 183 MB before, and from 167 to 105 MB after, in one run each.
+   Growing from the minimum to 3 MB again costs a replica 2.3 to 3.7 ms of CPU in the microbenchmark. `deploy-storm` was not run: its partitions are never idle.
 
 Not tried: a follower could allocate its buffer for each installation and retain none, which would save up to two thirds of the first row. Under saturation those arrays would be humongous
-allocations, which the reuse exists to avoid. It would still miss the goal, as the other rows alone are about 460 bytes. Resident memory was not measured again: the live heap is
-far below the initial heap either way.
+allocations, which the reuse exists to avoid. It would still miss the goal, as the other rows alone are about 460 bytes.
+
+The pairs above ended after the activations. One whole run of the new code, with `--seconds 20`, had a `host_bytes` of 1,627 and a `node_rss_mib` of 1,103.
+No gain in resident memory is expected, since the live heap is far below the initial heap either way.
