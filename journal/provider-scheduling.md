@@ -147,6 +147,12 @@ A run at 200 ms with `kill_node` and `isolate_node` had no violation either. Two
 - The first proxy could reorder bytes when its delay fell. In one run of the earlier build a node then exited on an unparsable change set, and was not ready
   2 minutes later. The logs were not kept. With an ordered proxy the same run passed.
 
+`surety bench backlog` on 3 cores, one run each, before / after: `first_request_ms` 4,963 / 4,738, `quota_utilization` 0.952 / 0.948, and `quiet_stream_p99_ms`
+1,473 / **2,524**. One run does not tell whether the last difference is noise.
+
+Two defects remain. Both need a conditional write, which release 0.1.0 cannot apply: nobody clears the record of an issuer that stays down, and a reduction
+that timed out can commit after a later increase.
+
 ## Cost
 
 `cost/ServiceCost.java`, on 3 cores of a shared machine: acquire, start and complete take 0.5 us together on one thread and 1.0 us on three, so one lock

@@ -1,6 +1,7 @@
 package dev.surety.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.surety.protocol.Member;
 import dev.surety.protocol.MetadataCommand;
@@ -23,13 +24,15 @@ class PermitLeaseRecordTest {
       assertThat(cluster.getNode("a").metadata().submitCommand(command).join().hasMetadata())
           .isTrue();
       cluster.stopNode("a");
+      long stopNs = System.nanoTime();
+      // From an age of 10 s, the first process may have reduced the record itself.
+      assumeThat(Duration.ofNanos(stopNs - startNs)).isLessThan(Duration.ofSeconds(10));
 
       cluster.startNode("a");
       cluster.waitUntil(
           "permit_lease_ms is 400", () -> getMember(cluster).getPermitLeaseMs() == 400);
 
-      assertThat(Duration.ofNanos(System.nanoTime() - startNs))
-          .isGreaterThan(Duration.ofSeconds(8));
+      assertThat(Duration.ofNanos(System.nanoTime() - stopNs)).isGreaterThan(Duration.ofSeconds(8));
     }
   }
 
