@@ -143,12 +143,14 @@ Each figure is the calls per second of all providers, as the mean of the last th
 
 A run at 200 ms with `kill_node` and `isolate_node` had no violation either. Two things went wrong:
 - With 400 ms from the start, the cluster was not ready after 2 minutes: each new Raft leader stepped down 2.2 s after its election. Leaders that were elected
-  before the delay began kept committing. The cause was not isolated. So Raft, and no longer the scheduler, limits the round trip.
+  before the delay began kept committing here, but in the audit, under Balsa's load, they were lost after 6 s. The likely cause, not confirmed, is JRaft's check of its
+  quorum: a leader needs replies to requests that it sent in the last 900 ms, and the newest can be 2 R plus a heartbeat interval of 200 ms old. So Raft, and no longer the scheduler, limits the round trip.
 - The first proxy could reorder bytes when its delay fell. In one run of the earlier build a node then exited on an unparsable change set, and was not ready
   2 minutes later. The logs were not kept. With an ordered proxy the same run passed.
 
 `surety bench backlog` on 3 cores, one run each, before / after: `first_request_ms` 4,963 / 4,738, `quota_utilization` 0.952 / 0.948, and `quiet_stream_p99_ms`
-1,473 / **2,524**. One run does not tell whether the last difference is noise.
+1,473 / **2,524**. A run of the new code on 12 cores then had 0.936 and 2,326 ms, which looked like a regression. It was not one: in two pairs that ran
+at the same time on one disk, before / after, the figures were 0.947 / 0.952 with 1,388 / 1,269 ms, and 0.975 / 0.976 with 240 / 186 ms. Fault tests shared that disk.
 
 Two defects remain. Both need a conditional write, which release 0.1.0 cannot apply: nobody clears the record of an issuer that stays down, and a reduction
 that timed out can commit after a later increase.

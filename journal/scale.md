@@ -154,6 +154,21 @@ It is also a ratio that falls when a limit that all machines shared, such as the
 The first run had an append p99 of 1.3 s during the drain, and 729 ms when a fourth node took its leaders; the checker found no violation in 825,000 events. After the
 hand-over fix these were 55 and 372 ms. The 10 GB copy ran before that fix, and ended with the same pause: 1.6 s without a leader, a p99 of 1.7 s, and no violation in 83,400 events.
 
+### The pause of a new node
+
+At `05edb89` the p99 of an addition rose to 0.7 to 1.3 s. The guess was that a follower now has up to 5 s of entries to apply when it becomes the leader.
+So [a patch](experiments/scale/flush-before-transfer.patch) made the old leader flush its changes 100 ms before a transfer. The guess was wrong.
+[On one machine](experiments/scale/add-node.sh), with 3 cores a node and other work on the remaining cores:
+
+| Append p99 in the 5 s of the transfers, ms | Without the flush | With it |
+|---|---|---|
+| No AOT cache | 678, 1,247 | 1,023, 1,159, 1,163 |
+| `surety node --prepare` | 132 | 248 |
+
+The cause is the cold JVM. A follower applies few commands and calls no provider, and it gets three leaderships in the same tenth of a second. In a profile of the next second, the compilers had
+34% of its CPU, and a fifth of the event loops' time went to loading and initializing classes. With the cache, the pause was about the p99 of other windows of those runs (20 to 230 ms).
+The patch was not kept. Giving a new node one leadership at a time was not tried.
+
 ## 50 nodes, on paper
 
 With 200 partitions a node still has 12 replicas and at most 24 Raft peers, so the cost of an event stops growing at about 25 nodes. In the order in which they break:

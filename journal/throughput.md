@@ -108,6 +108,4 @@ missed the floor, with 694 s of steal time against about 70 in the others.
 - **Uniform keys.** HTTP is now the largest part. Netty's native transport (`setPreferNativeTransport(true)` in `Node`) gave 2,518, 2,491 and 2,429 events for each CPU second
   at 25,000 events/s, against 2,451, 2,431 and 2,412 alternately. That 2% was not taken: `ActiveCall` relies on when the JDK closes a socket, which would need a new review.
   Reusing log segments instead of filling new ones with zeros was not tried.
-- **Zipf keys.** The busiest lane needs one commit and one call for each effect, so 6,000 events/s needs that cycle in 1.9 ms while the other partitions' small entries keep the cores
-  busy. Committing the next attempt while the previous call is in flight would halve the cycle. It is not built: it changes the effect protocol, whose exploration assumes one open
-  attempt for each lane.
+- **Zipf keys.** See [hot-lane.md](hot-lane.md).
