@@ -57,3 +57,11 @@ With 4 partitions a node, a successor gets 25% more load, and then sets the rate
 
 Not transferring a partition with an open wait would be exact, but a slow node could then keep all its leaders. A node that restarts forgets its backoff.
 The first step ignores the penalties of other nodes, so a second slow node may move its first leader 10 s late.
+
+## What the audit found afterwards
+Neither gives a wrong answer, and neither is fixed.
+
+- During a rolling upgrade, the penalty rises although the other nodes ignore it, and a restarting node raises its cap. It reached 8, the slow node then led nothing, and its first leader
+  returned 162 s after its CPU did.
+- In one of six throttles, a node on a sixth of a core kept 5 leaders for 28 s without a penalty, while appends to it timed out. The cause was not isolated.
+  The rule does need commits: a leader that completes none in an interval has a commit time of zero.
