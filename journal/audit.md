@@ -1,15 +1,18 @@
 # The audit
 
 The harness and its checker were written together with the system, so they can share its blind spots. [`audit/`](../audit/README.md) is a
-second recorder, two processors, six providers and a checker, written from the documents by five models that wrote none of the system. They
-made runs 1 to 4, 5 to 7, 8 to 10, 11 and 12. The second and third reviewed and extended the earlier work, and the last two changed no check. Runs 1 to 11 were on separate machines, where a power loss really
-drops unsynced writes. The code was also read: see [replication and storage](audit-replication.md),
+second recorder, two processors, six providers and a checker, written from the documents by six models that wrote none of the system. They
+made runs 1 to 4, 5 to 7, 8 to 10, 11, 12 and 13. The second and third reviewed and extended the earlier work, and the last three changed no check. Runs 1 to 11 were on separate machines, and runs 12 and 13 on one.
+In all but run 12, a power loss really drops unsynced writes. The code was also read: see [replication and storage](audit-replication.md),
 [connectors, gateway and scheduler](audit-connectors.md), and [the maintainer's review](maintainer-review.md).
 
-**On the final product code, `539e126`, no event or effect was lost, duplicated or reordered** in [run 12](#run-12-on-one-machine): 178,975 events and
-444,459 obligations. The checker had no objection, and 2 obligations needed an operator. **That run was on one machine, without network partitions or power loss.**
+**On the final product code, `a866b69`, no event or effect was lost, duplicated or reordered** in [run 13](#run-13-on-one-machine): 407,872 events and
+1,039,717 obligations, under partitions, power loss and a rolling upgrade. The checker had no objection, and 3 obligations needed an operator.
+**That run was on one machine, with one kernel and one wall clock. The final code has not been audited on separate machines.**
+The run also found [three weaknesses](#what-run-13-found) that cost availability or speed.
 
-The last code audited on separate machines is `b49eb52`, which has neither the leader penalty nor shared delivery messages.
+The last code audited on separate machines is `b49eb52`, which lacks the leader penalty, shared delivery messages, the variable token lease,
+the single large change buffer and pipelined attempts.
 **There, no event or effect was lost, duplicated or reordered** in run 11: 252,639 events and 637,464 obligations.
 The checker had no objection, and 4 obligations needed an operator. [Some faults](#what-only-earlier-runs-cover), clock skew among them, ran only on earlier code.
 
@@ -84,45 +87,47 @@ name in one of 1,000 installed values, a run of 30 s passed every other check, a
 
 ## Promises that the runs check
 
-The promises are those of the design, the README and `docs/`. Each check ran under all the faults of its run. The last column sums runs 8 to 10, of which
+The promises are those of the design, the README and `docs/`. Each check ran under all the faults of its run. **Only the column of run 13 is of the final code, and only the other two are of
+separate machines.** The last column sums runs 8 to 10, of which
 the first 92 s are of `10a2e81` alone. In runs 8 to 11, everything had settled 12, 8, 28 and 17 s after the load ended.
 
-| Promise | Check | Run 11, on `b49eb52` | Runs 8 to 10, on `2bc6c33` |
-|---|---|---|---|
-| 1. An acknowledged event is never lost, also with one destroyed disk or a power loss on every machine | Each acknowledged id is at its acknowledged offset in the final read, with its data | Held: 237,590 acknowledged appends, 47,285 of them after a retry | 751,875 acknowledged appends, 59,809 of them after a retry. Held |
-| Offsets have no gaps, a batch is atomic, a repeat gets the first offset, other content gets 409, and nothing unsent or refused is stored | `check-streams.ts` | Held: the same, 4,021 appends without an answer, and 520 refused conditional appends | The same, 5,213 appends without an answer, and 1,592 refused conditional appends. No other append was only refused. Held |
-| `expected_offset` stores at that offset or not at all | `ignored_condition`, `refused_event_stored` | Held: 1,153 acknowledged, 520 refused, 119 without an answer | 4,825 acknowledged, 1,592 refused, 161 without an answer. Held |
-| One total order; appends and reads are linearizable | No operation sees a shorter stream than one that had ended before it started. Every record read equals the final one | Held: 84,266 reads; 38,168 streams read at the end | 295,427 reads on random nodes; 109,334 streams read at the end. Held |
-| The replicas agree | `diverged_replica`: records and both processors' states equal the final read, after a repeat of the first append | Held: 114,504 rereads, with each node stopped in turn. 24 of the 36 replicas led for a whole pass | 518,562 rereads in runs 8 and 9. 25 and 24 of the 36 replicas led for a whole pass as they were, and all 36 after a rebuild from their own snapshot and log. Held |
-| A live tail resumes without a gap or a repeat | Consecutive offsets up to the stream's end, equal to the final read | Held: 184,252 records | 587,301 records on 8 tails a run, each reconnected at least every 10 s. Held |
-| Every processor sees that order, outcomes included, and nothing is skipped | The observer's hashes equal those of the final records | Held: 252,639 events, 12,317 emitted events, 637,464 outcomes | 796,879 events, 39,637 emitted events, 1,527,964 outcomes. Held |
-| Exactly one call commits, atomically; SIGKILL of a worker is safe, and parks nothing | The obligations and emitted events are exactly the events', in order, numbered from the processor's state, which never goes back. There is no record of another type | Held: the same; 9,056 state reads | The same; 32,609 state reads. Held |
-| A timer is durable, fires once and not early, and not after it was replaced or cancelled | `check-processors.ts` replays the commits, and compares the processor's count | Held: 14,390 fired timers | 45,819 fired timers. Held |
-| 2. Exactly one recorded outcome | One outcome each, none `outcome_unknown`; `failed` only after a refusal | Held: 637,464 obligations. 4 needed an operator, as documented | 1,527,964 obligations. Held. 13 needed an operator, as documented |
-| A TTL counts from the source event, and ends by the leaders' wall clocks | `wrong_obligation`; `early_expiry`: the outcome's time or the provider's clock shows that the deadline had passed | Held: 51,884 expiries, but **without clock skew** | 138,066 expiries. **2 objections**, [below](#the-early_expiry-objections) |
-| 3. A fulfilled effect is observed once, any other never; a key belongs to one obligation | The providers' log by key, with body and result, kept for at least 16 s after the last outcome | Held: 573,389 fulfilled, 55,395 expired, 8,680 failed; 584,720 sends, 48,330 lookups, 44 aborts | 1,360,402 fulfilled, 146,883 expired, 20,679 failed; 1,389,970 sends, 209,732 lookups, 231 aborts. Held |
-| A supersede or cancel withdraws its obligation and no other, and an operator's is recorded | `check-withdrawals.ts`: each such outcome has its request, and one withdrawn behind the head of its lane is never sent | Held: 2,450 superseded, 1,061 cancelled; 481 acknowledged cancels by the operator | 5,883 superseded, 2,934 cancelled; 1,627 acknowledged cancels by the operator. Held |
-| 4. Effects of a lane are in order | The provider's own sequence numbers | Held: 573,389 effects | 1,360,402 effects. Held |
-| 5. A stream without a leader never acknowledges and loses an append | As promise 1 | Held in every partition, pause and power loss | Every partition, pause and power loss. Held |
-| An ambiguous timeout ends in no duplicate and no loss | As promises 2 and 3 | Held: up to 698 doubts at once | 1% of calls, and those in flight at each fault: up to 4,253 doubts at once. Held |
-| A recovery does not flood providers | At most 300 arrivals in any second and 2,100 in any 10 s, at the five providers with a limit | Held in 3 full restarts and the other outages: at most 203 and 1,946 | 8 full restarts, and other outages, each followed by a backlog. Held: at most 205 and 1,978 at a limit of 200/s |
-| The default permit limit grows past 1,024 while commits are slower than calls | One node's sends in 390 ms at a round trip of 400 ms, read apart from the checker. Each needs a commit after its permit, so all held one at the same time | **Not covered** | 4 backlogs of run 8. Held: at most 1,022 on the earlier build. On the final one, 1,536 and 1,517 on a node that then lost power, and 1,745 on one that was then wiped |
-| A destroyed machine's calls wait `max_sender_pause`, and block only their lanes | The obligations' attempts, read apart from the checker | **Not covered** | 1,021 open attempts in run 10. Held. A lookup settled 439 within 5 s. The other 582 were resent or expired after 57 to 78 s; the lease, the pause, the lifetime and the lag add up to 55.5 s |
-| A token appends only within its scope and prefix, and not after its revocation | `accepted_token`, `phantom_event` | Held: 2,272 appends, of which 1,702 got 401 or 403, the others 503 or no answer | 7,199 appends: 6,476 got 401 or 403, the others 503 or no answer. Held |
-| A full restart, and a wiped, old, full or corrupt disk, need only the usual command; members change under load | Every node becomes ready, by its log, `/health/ready` and `cluster status` | Held for 3 full restarts, and wiped and old disks. **The rest is not covered** | The faults above. Held |
-| A rolling upgrade keeps the data and the service | Every check above; the counts for each 5 s | **Not covered** | Run 8, with 700 MiB of filler from the earlier build. Held. At least 1,502 of 2,085 events were acknowledged in each 5 s |
-| Appends and effects continue during a deploy, and while a majority is connected | The counts for each 5 s, read apart from the checker | Appends stopped only without a running majority, and for about 12 s while a restarted node waited for one that was cut off, as [documented](../docs/replication.md#the-disk-check). No slow network | The faults above. Appends stopped only without a majority, or while a restarted node waited for a stopped one, as documented. **Effects with a rate limit stop on a [slow network](#what-runs-8-to-10-found)** |
+| Promise | Check | Run 13, on `a866b69`, one machine | Run 11, on `b49eb52` | Runs 8 to 10, on `2bc6c33` |
+|---|---|---|---|---|
+| 1. An acknowledged event is never lost, also with one destroyed disk or a power loss on every machine | Each acknowledged id is at its acknowledged offset in the final read, with its data | Held: 385,850 acknowledged appends, 23,602 of them after a retry | Held: 237,590 acknowledged appends, 47,285 of them after a retry | 751,875 acknowledged appends, 59,809 of them after a retry. Held |
+| Offsets have no gaps, a batch is atomic, a repeat gets the first offset, other content gets 409, and nothing unsent or refused is stored | `check-streams.ts` | Held: the same, 1,936 appends without an answer, and 1,010 refused conditional appends | Held: the same, 4,021 appends without an answer, and 520 refused conditional appends | The same, 5,213 appends without an answer, and 1,592 refused conditional appends. No other append was only refused. Held |
+| `expected_offset` stores at that offset or not at all | `ignored_condition`, `refused_event_stored` | Held: 2,363 acknowledged, 1,010 refused, 56 without an answer | Held: 1,153 acknowledged, 520 refused, 119 without an answer | 4,825 acknowledged, 1,592 refused, 161 without an answer. Held |
+| One total order; appends and reads are linearizable | No operation sees a shorter stream than one that had ended before it started. Every record read equals the final one | Held: 153,607 reads; 45,709 streams read at the end | Held: 84,266 reads; 38,168 streams read at the end | 295,427 reads on random nodes; 109,334 streams read at the end. Held |
+| The replicas agree | `diverged_replica`: records and both processors' states equal the final read, after a repeat of the first append | Held: 137,127 rereads, with each node stopped in turn | Held: 114,504 rereads, with each node stopped in turn. 24 of the 36 replicas led for a whole pass | 518,562 rereads in runs 8 and 9. 25 and 24 of the 36 replicas led for a whole pass as they were, and all 36 after a rebuild from their own snapshot and log. Held |
+| A live tail resumes without a gap or a repeat | Consecutive offsets up to the stream's end, equal to the final read | Held: 296,654 records | Held: 184,252 records | 587,301 records on 8 tails a run, each reconnected at least every 10 s. Held |
+| Every processor sees that order, outcomes included, and nothing is skipped | The observer's hashes equal those of the final records | Held: 407,872 events, 19,925 emitted events, 1,039,717 outcomes | Held: 252,639 events, 12,317 emitted events, 637,464 outcomes | 796,879 events, 39,637 emitted events, 1,527,964 outcomes. Held |
+| Exactly one call commits, atomically; SIGKILL of a worker is safe, and parks nothing | The obligations and emitted events are exactly the events', in order, numbered from the processor's state, which never goes back. There is no record of another type | Held: the same; 16,936 state reads | Held: the same; 9,056 state reads | The same; 32,609 state reads. Held |
+| A timer is durable, fires once and not early, and not after it was replaced or cancelled | `check-processors.ts` replays the commits, and compares the processor's count | Held: 23,410 fired timers | Held: 14,390 fired timers | 45,819 fired timers. Held |
+| 2. Exactly one recorded outcome | One outcome each, none `outcome_unknown`; `failed` only after a refusal | Held: 1,039,717 obligations. 3 needed an operator, as documented | Held: 637,464 obligations. 4 needed an operator, as documented | 1,527,964 obligations. Held. 13 needed an operator, as documented |
+| A TTL counts from the source event, and ends by the leaders' wall clocks | `wrong_obligation`; `early_expiry`: the outcome's time or the provider's clock shows that the deadline had passed | Held: 86,772 expiries, but **without clock skew** | Held: 51,884 expiries, but **without clock skew** | 138,066 expiries. **2 objections**, [below](#the-early_expiry-objections) |
+| 3. A fulfilled effect is observed once, any other never; a key belongs to one obligation | The providers' log by key, with body and result, kept for at least 16 s after the last outcome | Held: 932,307 fulfilled, 93,314 expired, 14,096 failed; 950,689 sends, 207,438 lookups, 86 aborts | Held: 573,389 fulfilled, 55,395 expired, 8,680 failed; 584,720 sends, 48,330 lookups, 44 aborts | 1,360,402 fulfilled, 146,883 expired, 20,679 failed; 1,389,970 sends, 209,732 lookups, 231 aborts. Held |
+| A supersede or cancel withdraws its obligation and no other, and an operator's is recorded | `check-withdrawals.ts`: each such outcome has its request, and one withdrawn behind the head of its lane is never sent | Held: 4,320 superseded, 2,222 cancelled; 1,189 acknowledged cancels by the operator | Held: 2,450 superseded, 1,061 cancelled; 481 acknowledged cancels by the operator | 5,883 superseded, 2,934 cancelled; 1,627 acknowledged cancels by the operator. Held |
+| 4. Effects of a lane are in order | The provider's own sequence numbers | Held: 932,307 effects | Held: 573,389 effects | 1,360,402 effects. Held |
+| 5. A stream without a leader never acknowledges and loses an append | As promise 1 | Held in every partition, pause and power loss | Held in every partition, pause and power loss | Every partition, pause and power loss. Held |
+| An ambiguous timeout ends in no duplicate and no loss | As promises 2 and 3 | Held: 1% of calls, and those in flight at each fault | Held: up to 698 doubts at once | 1% of calls, and those in flight at each fault: up to 4,253 doubts at once. Held |
+| A recovery does not flood providers | At most 300 arrivals in any second and 2,100 in any 10 s, at the five providers with a limit | Held in 3 full restarts, the other outages and the slow round trips: at most 210 and 1,992 | Held in 3 full restarts and the other outages: at most 203 and 1,946 | 8 full restarts, and other outages, each followed by a backlog. Held: at most 205 and 1,978 at a limit of 200/s |
+| The default permit limit grows past 1,024 while commits are slower than calls | One node's sends in 390 ms at a round trip of 400 ms, read apart from the checker. Each needs a commit after its permit, so all held one at the same time | **Not measured** | **Not covered** | 4 backlogs of run 8. Held: at most 1,022 on the earlier build. On the final one, 1,536 and 1,517 on a node that then lost power, and 1,745 on one that was then wiped |
+| A destroyed machine's calls wait `max_sender_pause`, and block only their lanes | The obligations' attempts, read apart from the checker | Seen only in the count of open obligations: after the last power loss, 2,635 stayed open until 65 s after it, while the others settled | **Not covered** | 1,021 open attempts in run 10. Held. A lookup settled 439 within 5 s. The other 582 were resent or expired after 57 to 78 s; the lease, the pause, the lifetime and the lag add up to 55.5 s |
+| A token appends only within its scope and prefix, and not after its revocation | `accepted_token`, `phantom_event` | Held: 3,755 appends, of which 3,436 got 401 or 403, the others 503 or no answer | Held: 2,272 appends, of which 1,702 got 401 or 403, the others 503 or no answer | 7,199 appends: 6,476 got 401 or 403, the others 503 or no answer. Held |
+| A full restart, and a wiped, old, full or corrupt disk, need only the usual command; members change under load | Every node becomes ready, by its log, `/health/ready` and `cluster status` | Held for 3 full restarts, and wiped, old and full disks. **Corrupt disks and member changes are not covered** | Held for 3 full restarts, and wiped and old disks. **The rest is not covered** | The faults above. Held |
+| A rolling upgrade keeps the data and the service | Every check above; the counts for each 5 s | Held, from `10a2e81`, with TLS and 699 MiB of filler from that build. At least 1,500 of 2,085 events were acknowledged in each 5 s | **Not covered** | Run 8, with 700 MiB of filler from the earlier build. Held. At least 1,502 of 2,085 events were acknowledged in each 5 s |
+| Appends and effects continue during a deploy, and while a majority is connected | The counts for each 5 s, read apart from the checker | Held for deploys, partitions and the loss of one node. **Most appends and calls [failed](#what-run-13-found) at round trips of 300 and 400 ms, and once while a node was starved of CPU** | Appends stopped only without a running majority, and for about 12 s while a restarted node waited for one that was cut off, as [documented](../docs/replication.md#the-disk-check). No slow network | The faults above. Appends stopped only without a majority, or while a restarted node waited for a stopped one, as documented. **Effects with a rate limit stop on a [slow network](#what-runs-8-to-10-found)** |
 
 ### What only earlier runs cover
 
-None of these ran in the audits of `b49eb52` and `539e126`:
+None of these ran on the final code. Their last runs, 8 to 11, were on separate machines:
 
-- Clock skew. So run 11 neither reproduces nor answers the `early_expiry` objections.
-- A destroyed machine, and with it the wait for `max_sender_pause`.
-- A node that joins, is drained or is removed. `b49eb52` changes which event loops such a node uses.
-- A rolling upgrade, and the rereads after a forced recovery.
-- Full, slow and corrupt disks.
-- Packet loss, a partition between two nodes only, and slow round trips, and with them the growth of the permit limit.
+- Separate kernels, disks and network interfaces.
+- Skew of wall clocks. So runs 11 to 13 neither reproduce nor answer the `early_expiry` objections.
+- A destroyed machine that stays away while its doubts settle.
+- A node that joins, is drained or is removed. Since then, such a node uses other event loops, and its member record has a lease.
+- The rereads after a forced recovery.
+- Slow and corrupt disks.
+- Random loss, reordering and duplication of packets, and the measurement of the permit limit.
 
 ## Promises that the project's tests check
 
@@ -184,6 +189,83 @@ The first deadline came from the fast clock, and had passed in real time too. Th
 So this is no fault of the product: wall clocks decide when an obligation expires, and [the guarantees](../docs/guarantees.md#clocks) now name this case.
 The check is unchanged. A history does not show which clock withdrew an obligation, so a check that accepted these would also accept a real early expiry.
 
+## Run 13, on one machine
+
+[The driver](experiments/audit/run.sh) gives each node and its worker a host of their own: network, pid, mount and time namespaces, an ext4 image on a loop
+device, and two cores for the node. A router between the hosts drops packets by rule. The load was 960 s of Balsa's peak with bursts, over TLS. There was one
+attempt, and [the fault times](experiments/audit/schedule.ts) were chosen. To repeat it, build `10a2e81` (release 0.1.0) and the current code, and run as root:
+
+```sh
+journal/experiments/audit/run.sh PREVIOUS/cli/target/surety cli/target/surety NEW_DIRECTORY 0    # 25 minutes, cores 0 to 9
+```
+
+**A power loss** stops the node, cuts its link, kills the host's processes, and boots new namespaces from a copy of the image file, which lacks the mounted file
+system's dirty pages. Each run starts with a control: a synced overwrite must survive, and an unsynced overwrite and an unsynced append must be lost. It passed.
+10 of the 11 disks that booted again had lost or truncated files: RocksDB's text logs, and once a snapshot download. The new pid namespace and loop device leave no
+[proof that the sender has exited](sender-exit.md), as after a real reboot.
+
+**Delay** comes from a relay of IP packets on a TUN interface, because the kernel had no netem. TCP's own estimates were within 10 ms of each round trip.
+
+| Target | Faults, all under load |
+|---|---|
+| Upgrade | One node at a time, from 40 to 175 s: by SIGTERM, SIGKILL and SIGTERM. While the builds were mixed: a rotation, a partition, a slow node, and the last old node stopped for 30 s |
+| Workers | One killed, two killed, all killed, and SIGTERM to all. One paused for 12 s. Each also stopped with its host, and at its upgrade |
+| Nodes | Two killed at once. Pauses of 12 and 10 s. A second rotation |
+| CPU | A node on one core beside 5 busy loops, for 105, 23 and 28 s. Meanwhile up to 2,500 more events/s went to streams that the checker does not read |
+| Network | 10 partitions in all: 6 two-way, one-way in each direction, between two nodes only, and three-way. 2 one-way cuts to or from the providers. Round trips of 200, 300 and 400 ms, with 3 of the partitions at 300 ms |
+| Power | Lost on all nodes 3 times: twice during a burst, and once with a replica 5 s behind. Lost on one node twice, once while it copied snapshots |
+| Disks | Wiped, an old copy, and full for 10 s |
+
+| Result | |
+|---|---|
+| Violations | 0, after the recorder resolved 3 doubts. Only the full disk caused errors in a log: that node exited, and recovered at its restart |
+| Obligations | All had settled 65 s after the load, and 95 s after the last power loss |
+| Starts of a partition's leader; snapshot copies | 440; 36 started |
+
+Four rehearsals had no violation either: 840 s on `539e126`, and 960 s and twice 150 s on the final product code. In the one of 960 s, a wrong argument in the driver
+prevented the delay, and its rereads were cut short. The short ones had only the slow round trips with partitions, and no rereads.
+
+**What one machine leaves out.** The kernel's boot id never changes, so only `ProcessHistoryTest` shows that another boot id alone voids a proof of exit. The monotonic
+clocks have different origins but one rate. A write that has reached the loop device survives without a flush, and none is torn. See also
+[what only earlier runs cover](#what-only-earlier-runs-cover).
+
+### What run 13 found
+
+None of these gave a wrong answer, and none is fixed.
+
+- **Leaders are unstable from a round trip of 300 ms.** The variable token lease was meant to keep calls going at 400 ms, and the documents first claimed 300 ms.
+  They now say 200 ms. Each row is 24 s without another fault, with one burst and a demand of about 495 calls/s:
+
+  | Round trip | Starts of a partition's leader | Calls/s to the providers with a limit, for each 5 s |
+  |---|---|---|
+  | 200 ms | 11 in the first 15 s, then none | 40, and then 323 to 530 |
+  | 300 ms | 34 | 426 before the burst, and then 29 to 72 |
+  | 400 ms | 27 | 0 to 27 |
+
+  Two rehearsals agree at 400 ms. The cause was not isolated. One guess is JRaft's quorum check, which dates a follower's reply by the time of its request.
+- **A node that is starved of CPU can keep its leaders.** In the last of the three slow periods, the node's workers lost their connections, but no follower
+  took over its 5 partitions, and its penalty did not rise. Requests that timed out filled the recorder's slots, so for 25 s only 2 to 16% of the
+  appends were acknowledged. The workers reconnected 1 s after the node had its cores back. The cause was not isolated.
+- **The penalty overshoots during an upgrade.** It keeps rising while it is ignored, and its cap is the other nodes' leader count, which a restart and its own
+  transfers inflate. It reached 8, and left the node without a leader until 110 s after it had its cores back. In a rehearsal, that took 162 s.
+
+Both fixes of [run 12's review](#the-review-of-these-changes) were observed:
+
+- With a penalty of 5 and one node of the previous release, the leaders went to 4 on each node, and none moved in the 24 s until that node's upgrade. That node had
+  been stopped to raise the penalty, which cannot rise while a leader reports no load.
+- After a premature decrease, the next took 120 s instead of 60. **That was in the rehearsal on `539e126`**, whose `LeaderPenalty` is the same. In run 13, the
+  increase that was to cause the backoff did not happen.
+
+### The review of the last changes
+
+`c93f9f4` to `a866b69` was read, with its tests. No wrong answer was found, and no test became less strict.
+
+| Finding | State |
+|---|---|
+| `PermitLeaseRecordTest` timed the retention from the cluster's first start, so it could pass without the retention on slow cores | Fixed |
+| Only a node itself lowers its recorded lease. If it is lost under a long one, each later failover of the issuer waits up to 9.1 s | [Documented](../docs/scheduling.md#slow-networks) |
+| A write that lowers the lease can time out and commit after a later increase. A failover just then can exceed a rate limit | Documented there |
+
 ## Run 12, on one machine
 
 `539e126` adds the [leader penalty](leader-balance.md), and lets up to 32 deliveries share a message to one worker. Three nodes (12 partitions, 3 cores each),
@@ -197,11 +279,12 @@ bursts, and 700 MiB of filler in the first 24 s. There was one attempt, and the 
 | Disks | Wiped twice |
 | CPU | Two nodes in turn, for 75 and 70 s, on one core beside 1, 2 and then 5 busy loops. Meanwhile about 3,800 more events/s went to streams that the checker does not read |
 
-**It had no network partition, no power loss, and so no lost unsynced write**, and none of the faults that [only earlier runs cover](#what-only-earlier-runs-cover).
+**It had no network partition, no mixed versions, no power loss, and so no lost unsynced write**, and none of the faults that [only earlier runs cover](#what-only-earlier-runs-cover).
 
 | Result | |
 |---|---|
 | Violations | 0, after the recorder resolved 2 doubts. No node or worker logged an error |
+| Events | 178,975 |
 | Appends | 169,002 acknowledged, 4,174 of them after a retry; 335 without an answer |
 | Reads | 68,759, and 131,113 tailed records; 31,965 streams at the end; 95,895 rereads, with each node stopped in turn |
 | Obligations | 410,838 fulfilled, 27,362 expired, 6,259 failed. All had settled within 6 s of the end of the load |
@@ -220,7 +303,7 @@ The run does not count how many deliveries shared a message.
 ### The review of these changes
 
 `f66d6f8` to `539e126` was read, and no wrong answer was found. The counts below come from a model of the penalty and the policy, with 3 nodes and
-constant speeds, and not from the product. The run is too short to show the backoff, and had no mixed versions: only unit tests cover the two fixes.
+constant speeds, and not from the product. The run is too short to show the backoff, and had no mixed versions: only unit tests covered the two fixes before run 13.
 
 | Finding at `93b9338` | At `539e126` |
 |---|---|
