@@ -78,7 +78,7 @@ Alternately on an idle machine of another host, where `baseline` is slower than 
 The followers' change with the encoded buffer took the storm from 4,395 to 3,413 ms, in one pair on a busy host. Warm nodes carry 50,000 events in about 1.3 s, so what is
 left above the goal is code that has run for only 20 s, and the workers' start. The median latency was 0.2 to 0.4 ms worse than `baseline` in each pair. The cause was not looked for.
 
-## The final code
+## Later commits
 Two more sittings, alternately. Every run of the third pair of the second used about 43% more CPU time, presumably because of its host.
 
 | Build | p99, ms | `latency` p50, ms | `latency` p99, ms |
@@ -94,3 +94,10 @@ Two more sittings, alternately. Every run of the third pair of the second used a
 | `b49eb52` | 263, 793, 878 | 42, 34, **319** | 300, 511, 550 | 8,441, 7,239, **12,562** |
 
 In each sitting, one run missed two floors. In the first, its vCPUs waited 404 s for the host, against at most 20 in the others.
+
+`a866b69`, alternately with `baseline`, while a soak ran on other cores. Latency follows the steal time, not the build.
+
+| Build | p99, ms | `latency` p50, ms | `latency` p99, ms | Steal time of those runs, s |
+|---|---|---|---|---|
+| `baseline` | 4,377, 4,653, 3,539 | 3.60, 3.47, 4.00 | 6.81, 6.74, 19.30 | 15, 11, 184 |
+| `a866b69` | 2,289, 2,278, 2,311 | 4.36, 2.60, 4.06 | 11.20, 4.61, 17.18 | 50, 0, 140 |

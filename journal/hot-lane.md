@@ -56,3 +56,7 @@ so that uniform traffic rarely triggers it.
   assumes one open attempt for each lane. Not built.
 
 What is left is one commit: by reading the code, about 1.5 `fdatasync` times on a log that is always busy, and seven hand-offs between threads. Three nodes share one disk here.
+
+## Result
+`bench throughput --keys zipf` at `a866b69` gave 3,632, 4,250 and 2,705 events/s, with 312 to 549 s of steal time and other benchmarks on the same disk. The last ran beside the loading of 50M events.
+The earlier median of 2,980 is from another sitting, so only the interleaved runs above show the change's own gain.

@@ -51,6 +51,7 @@ first index partition that is not cached. The cache's size bounds both.
 One hour of `b49eb52` on a virtual machine then had an `append_p99_ratio` of 2.05, above the floor of 1.5. Its windows were not kept, so the cause is unknown, and no change was aimed at it.
 Three simultaneous hours of `539e126` on one machine each had 1.04. Their windows move together, so they are not independent samples of latency: in minute 48 all three had a p99 of
 111 to 114 ms, against 5 to 11 in every other minute after the warm-up. A stall of the shared machine would explain that, but so would an event that comes at a fixed age of the cluster.
+An hour of `a866b69` had 8 ms in that minute and at most 22 ms in any, which points to the machine.
 
 ## The heap for each host
 `bench footprint` had a `host_bytes` of 1,894 against a goal of 512. The guesses were the workers' state cache and the head cache. Both were wrong: a worker's heap grows by 0 to 1 byte
@@ -82,3 +83,5 @@ allocations, which the reuse exists to avoid. It would still miss the goal, as t
 
 The pairs above ended after the activations. One whole run of the new code, with `--seconds 20`, had a `host_bytes` of 1,627 and a `node_rss_mib` of 1,103.
 No gain in resident memory is expected, since the live heap is far below the initial heap either way.
+
+Three runs of `a866b69` on 12 cores had a `host_bytes` of 1,052, 1,043 and 985.

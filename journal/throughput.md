@@ -104,6 +104,9 @@ Two later sittings. In the first, one run reached its time limit during the chec
 `2bc6c33` also encodes a head once instead of twice, and looks up a single event id without a map. Neither was measured by itself. Its Zipf runs gave 1,721, 2,997 and 3,065 events/s. The first
 missed the floor, with 694 s of steal time against about 70 in the others.
 
+`a866b69` gave 32,455, 33,608 and 33,776 events/s, alternately with 20,113, 21,978 and 19,647 of `baseline`, beside other benchmarks. For each CPU second, that is
+3,073, 3,300 and 3,204 against 2,081, 2,331 and 2,052.
+
 ## What stands between the results and the goals
 - **Uniform keys.** HTTP is now the largest part. Netty's native transport (`setPreferNativeTransport(true)` in `Node`) gave 2,518, 2,491 and 2,429 events for each CPU second
   at 25,000 events/s, against 2,451, 2,431 and 2,412 alternately. That 2% was not taken: `ActiveCall` relies on when the JDK closes a socket, which would need a new review.
