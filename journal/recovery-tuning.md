@@ -196,3 +196,5 @@ That was not confirmed. `rolling-deploy` misses its floor whenever cores are sho
   are 1.07 and 1.23, with 11 and 27% more CPU on the nodes. In profiles of such storms, RocksDB reads take 11 to 14% and compaction 5 to 7%.
   The node kills' ratios are 1.29 and 0.80: each divides two times of about 400 ms, so 100 ms of noise moves it by 0.25.
   With the full 50M events at `05edb89`, the storms' ratios were 1.35, 0.96 and 1.05, and the node kills' 0.92, 0.97 and 0.94.
+  At `a866b69`, beside other work, they were 1.21, 1.22 and 0.99, and **2.14**, 1.19 and 1.02. In the first run the median stream resumed after 270 ms and the slowest tenth after about 670,
+  which fits one partition with a late leader. The nodes' logs were not kept, so the cause is unknown.
