@@ -79,7 +79,7 @@ With four or more nodes, `--replace-after` ends the exposure.
 - A process that has run since one forced recovery accepts a second one that left it out. The procedure stops every node first.
 - A forced recovery fails if every survivor's `metadata` file is corrupt, although the log has its content.
 - Among several survivors, a database that is ahead of every log is not used.
-- Entries have no checksum on the wire besides TCP's, unless TLS is on.
+- Without TLS, the connections of workers and clients have no checksum besides TCP's. Those between nodes [got one later](frame-checksums.md).
 - A torn write is assumed not to change the earlier bytes of its sector. After a failed `fdatasync`, a restart without a reboot may read
   from the page cache what the disk lacks. Each is then one faulty disk.
 - JRaft takes over `SIGUSR2`, so starting Flight Recorder makes it write diagnostic files into the working directory.

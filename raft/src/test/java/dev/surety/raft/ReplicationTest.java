@@ -40,6 +40,19 @@ class ReplicationTest extends ClusterTestBase {
   }
 
   @Test
+  void entryCorruptedInTransitIsSentAgain() throws IOException {
+    try (var proxy = new CorruptingProxy()) {
+      cluster.routeConnections(proxy);
+      cluster.startNodes("a", "b", "c");
+      cluster.verifyReplicas("a", "b", "c");
+      proxy.corruptNextEntry();
+      cluster.commitEntries(1, CorruptingProxy.PADDING_BYTES);
+      assertThat(proxy.isCorruptionPending()).isFalse();
+      cluster.verifyReplicas("a", "b", "c");
+    }
+  }
+
+  @Test
   void singleNodeCommitsAndRestarts() throws Exception {
     cluster.policy = SMALL_LOG;
     cluster.startNode("a", List.of("a"), StartMode.CHECKED);

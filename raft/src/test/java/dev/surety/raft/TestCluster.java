@@ -50,6 +50,7 @@ final class TestCluster implements AutoCloseable {
   private final Path directory;
   private final String secret = UUID.randomUUID().toString();
   private final Map<String, InetSocketAddress> addresses = new ConcurrentHashMap<>();
+  private final Map<String, InetSocketAddress> dialAddresses = new ConcurrentHashMap<>();
   private final Map<String, RaftNode> nodes = new ConcurrentHashMap<>();
   private final Map<String, RecordingListener> listeners = new ConcurrentHashMap<>();
   final List<String> acknowledged = new ArrayList<>();
@@ -61,6 +62,14 @@ final class TestCluster implements AutoCloseable {
   TestCluster(Path directory) {
     this.directory = directory;
     List.of("a", "b", "c", "d").forEach(nodeId -> addresses.put(nodeId, findFreeAddress()));
+    dialAddresses.putAll(addresses);
+  }
+
+  /** Makes the nodes that start after this call connect to each other through {@code proxy}. */
+  void routeConnections(CorruptingProxy proxy) throws IOException {
+    for (Map.Entry<String, InetSocketAddress> entry : addresses.entrySet()) {
+      dialAddresses.put(entry.getKey(), proxy.addRoute(entry.getValue()));
+    }
   }
 
   /**
@@ -107,7 +116,7 @@ final class TestCluster implements AutoCloseable {
         nodeId,
         RaftNode.open(
             RaftNodeOptions.of(
-                    nodeId, getDirectory(nodeId), addresses.get(nodeId), addresses, secret)
+                    nodeId, getDirectory(nodeId), addresses.get(nodeId), dialAddresses, secret)
                 .withSnapshots(policy)
                 .withElectionTimeout(electionTimeout)));
     nodes.get(nodeId).setClusterId(clusterId);

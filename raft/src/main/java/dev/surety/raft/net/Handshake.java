@@ -25,12 +25,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Authenticates a new connection. Both sides send a greeting; the dialer then proves that it knows
- * the secret, and only then the acceptor does, so an unauthenticated dialer learns nothing.
+ * the secret, and only then the acceptor does, so an unauthenticated dialer learns nothing. The
+ * proofs cover both greetings, so a corrupted greeting cannot turn off the frames' checksums.
  */
 final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
   static final int FORMAT_VERSION = 1;
   private static final int MAX_GREETING_BYTES = 1024;
-  private static final int MAX_FRAME_BYTES = 256 << 20;
   private static final int NONCE_BYTES = 32;
   private static final int TIMEOUT_SECONDS = 10;
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -52,30 +52,13 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
             .setFormatVersion(FORMAT_VERSION)
             .setNodeId(nodeId)
             .setNonce(ByteString.copyFrom(nonce))
+            .setFrameChecksums(true)
             .build();
   }
 
   /** Completes on the event loop with the authenticated id, before the next frame is read. */
   CompletableFuture<String> getPeerId() {
     return peerId;
-  }
-
-  /** Returns the connection's frame decoder, which accepts large frames only once authenticated. */
-  LengthFieldBasedFrameDecoder createFrameDecoder() {
-    return new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES) {
-      @Override
-      protected Object decode(ChannelHandlerContext context, ByteBuf input) throws Exception {
-        boolean isAuthenticated = peerId.isDone() && !peerId.isCompletedExceptionally();
-        if (!isAuthenticated
-            && input.readableBytes() >= Integer.BYTES
-            && input.getUnsignedInt(input.readerIndex()) > MAX_GREETING_BYTES) {
-          input.skipBytes(input.readableBytes());
-          throw new TooLongFrameException(
-              "the other side is not a Surety peer port, or only one side uses TLS");
-        }
-        return super.decode(context, input);
-      }
-    };
   }
 
   @Override
@@ -146,8 +129,10 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     if (dialedId == null) {
       sendProof(context, peer);
     }
-    context.pipeline().remove(this);
+    context.pipeline().remove(this).addLast(FrameCodec.createHandlers(peer.getFrameChecksums()));
     peerId.complete(peer.getNodeId());
+    // Removed last, because it then passes its buffered input to the connection's handlers.
+    context.pipeline().remove(MessageDecoder.class);
   }
 
   private void sendProof(ChannelHandlerContext context, HandshakeMessage peer)
@@ -191,5 +176,22 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     peerId.completeExceptionally(cause);
     context.close();
+  }
+
+  /** Splits the input into handshake messages. It must precede the handshake in the pipeline. */
+  static final class MessageDecoder extends LengthFieldBasedFrameDecoder {
+    MessageDecoder() {
+      super(Integer.BYTES + MAX_GREETING_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
+    }
+
+    @Override
+    protected Object decode(ChannelHandlerContext context, ByteBuf input) throws Exception {
+      try {
+        return super.decode(context, input);
+      } catch (TooLongFrameException e) {
+        throw new TooLongFrameException(
+            "the other side is not a Surety peer port, or only one side uses TLS", e);
+      }
+    }
   }
 }

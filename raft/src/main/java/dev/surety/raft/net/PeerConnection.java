@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.CorruptedFrameException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -21,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An authenticated connection, over which both sides send requests. A frame is its length, its kind
+ * An authenticated connection, over which both sides send requests. A frame's payload is its kind
  * (a service id for a request), a request id and the body.
  */
 final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
@@ -85,20 +86,16 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void writeFrame(byte kind, long requestId, byte[] body) {
     ticksSinceWrite = 0;
-    ByteBuf frame = channel.alloc().ioBuffer(Integer.BYTES + HEADER_BYTES + body.length);
-    frame
-        .writeInt(HEADER_BYTES + body.length)
-        .writeByte(kind)
-        .writeLong(requestId)
-        .writeBytes(body);
-    channel.writeAndFlush(frame, channel.voidPromise());
+    ByteBuf payload = FrameCodec.allocatePayload(channel.alloc(), HEADER_BYTES + body.length);
+    payload.writeByte(kind).writeLong(requestId).writeBytes(body);
+    channel.writeAndFlush(payload, channel.voidPromise());
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-    byte kind = frame.readByte();
-    long requestId = frame.readLong();
-    byte[] body = ByteBufUtil.getBytes(frame);
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf payload) {
+    byte kind = payload.readByte();
+    long requestId = payload.readLong();
+    byte[] body = ByteBufUtil.getBytes(payload);
     switch (kind) {
       case PING -> {}
       case FAILURE ->
@@ -175,7 +172,11 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    LOG.debug("Closing the connection to {}", peerId, cause);
+    if (cause instanceof CorruptedFrameException) {
+      LOG.warn("Closing the connection to {}: {}", peerId, cause.getMessage());
+    } else {
+      LOG.debug("Closing the connection to {}", peerId, cause);
+    }
     close();
   }
 }

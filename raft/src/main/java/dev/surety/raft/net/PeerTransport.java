@@ -195,7 +195,7 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
             .pipeline()
             .addLast(
                 new FlushConsolidationHandler(MAX_UNFLUSHED_FRAME_COUNT, true),
-                handshake.createFrameDecoder(),
+                new Handshake.MessageDecoder(),
                 handshake);
         handshake
             .getPeerId()
