@@ -35,7 +35,6 @@ final class Budget extends TimerQueue.Element {
   private ScopeLimit limit;
   private double ratePerSecond;
   private long recallEndNs = Timing.DISTANT_PAST;
-  private long roundTripNs;
 
   /** Sums over the holders, valid during {@link #issueTokens}. */
   private int reservedCount;
@@ -107,7 +106,6 @@ final class Budget extends TimerQueue.Element {
    * @param roundTripNs extends the lookahead and the reservations; 0 on a fast network
    */
   long issueTokens(long nowNs, long roundTripNs) {
-    this.roundTripNs = roundTripNs;
     boolean wasThrottled = isThrottled();
     ratePerSecond = adaptiveRate.getRatePerSecond(limit.ratePerSecond(), nowNs);
     window.setRate(ratePerSecond, nowNs);
@@ -121,8 +119,9 @@ final class Budget extends TimerQueue.Element {
     if (limit.paused() || (!limit.isLimited() && !isThrottled() && !probes.hasFault())) {
       return nextWakeNs;
     }
-    long demandWakeNs = serveDemand(nowNs);
-    return Math.min(nextWakeNs, demandWakeNs == Timing.NEVER ? addSpares(nowNs) : demandWakeNs);
+    long demandWakeNs = serveDemand(nowNs, roundTripNs);
+    return Math.min(
+        nextWakeNs, demandWakeNs == Timing.NEVER ? addSpares(nowNs, roundTripNs) : demandWakeNs);
   }
 
   boolean isRemovable(long nowNs) {
@@ -215,11 +214,12 @@ final class Budget extends TimerQueue.Element {
   }
 
   /** Returns when the next token can be assigned, or NEVER if that depends on a report. */
-  private long serveDemand(long nowNs) {
+  private long serveDemand(long nowNs, long roundTripNs) {
     long lookaheadNs = Timing.LOOKAHEAD_NS + roundTripNs;
+    int maxReservedCount = getMaxReservedCount(roundTripNs);
     for (Holder holder;
-        (holder = selector.selectHolder(holders.values(), getMaxReservedCount())) != null; ) {
-      long dueNs = getNextTokenNs(nowNs);
+        (holder = selector.selectHolder(holders.values(), maxReservedCount)) != null; ) {
+      long dueNs = getNextTokenNs(nowNs, roundTripNs);
       if (dueNs > nowNs + lookaheadNs) {
         if (dueNs == Timing.NEVER || window.isFull(reservedCount)) {
           recallSpares(nowNs);
@@ -233,10 +233,11 @@ final class Budget extends TimerQueue.Element {
   }
 
   /** Tops up the nodes that prefetch, the emptiest first. Returns when to continue. */
-  private long addSpares(long nowNs) {
+  private long addSpares(long nowNs, long roundTripNs) {
     int spareTarget = getSpareTarget(nowNs);
-    for (Holder holder; (holder = findEmptiestHolder(spareTarget)) != null; ) {
-      long dueNs = getNextTokenNs(nowNs);
+    int maxReservedCount = getMaxReservedCount(roundTripNs);
+    for (Holder holder; (holder = findEmptiestHolder(spareTarget, maxReservedCount)) != null; ) {
+      long dueNs = getNextTokenNs(nowNs, roundTripNs);
       if (dueNs > nowNs) {
         return dueNs;
       }
@@ -245,13 +246,13 @@ final class Budget extends TimerQueue.Element {
     return nowNs < recallEndNs ? recallEndNs : Timing.NEVER;
   }
 
-  private @Nullable Holder findEmptiestHolder(int spareTarget) {
+  private @Nullable Holder findEmptiestHolder(int spareTarget, int maxReservedCount) {
     Holder emptiest = null;
     for (Holder holder : holders.values()) {
       if (holder.report.getPrefetch()
           && holder.demandCount == 0
           && holder.getSpareCount() < spareTarget
-          && holder.reservedCount < getMaxReservedCount()
+          && holder.reservedCount < maxReservedCount
           && (emptiest == null || holder.getSpareCount() < emptiest.getSpareCount())) {
         emptiest = holder;
       }
@@ -259,11 +260,11 @@ final class Budget extends TimerQueue.Element {
     return emptiest;
   }
 
-  private int getMaxReservedCount() {
-    return Math.max(2, getReservationLimit(NODE_RESERVATION_DIVISOR));
+  private int getMaxReservedCount(long roundTripNs) {
+    return Math.max(2, getReservationLimit(NODE_RESERVATION_DIVISOR, roundTripNs));
   }
 
-  private int getReservationLimit(int windowDivisor) {
+  private int getReservationLimit(int windowDivisor, long roundTripNs) {
     int capacity = window.getCapacity();
     double transitSeconds = (double) RESERVATION_ROUND_TRIP_COUNT * roundTripNs / Timing.SECOND_NS;
     return (int) Math.min(capacity, capacity / windowDivisor + (long) (capacity * transitSeconds));
@@ -288,10 +289,10 @@ final class Budget extends TimerQueue.Element {
         DefaultPermitLimit.MIN_PERMIT_COUNT, Math.min(byRate, limit.concurrency() / 2 / nodeCount));
   }
 
-  private long getNextTokenNs(long nowNs) {
+  private long getNextTokenNs(long nowNs, long roundTripNs) {
     int concurrency = probes.hasFault() ? 1 : limit.concurrency();
-    if (reservedCount + inFlightCount >= concurrency
-        || reservedCount >= Math.max(4, getReservationLimit(CLUSTER_RESERVATION_DIVISOR))) {
+    int clusterLimit = Math.max(4, getReservationLimit(CLUSTER_RESERVATION_DIVISOR, roundTripNs));
+    if (reservedCount + inFlightCount >= concurrency || reservedCount >= clusterLimit) {
       return Timing.NEVER;
     }
     long notBeforeNs =
