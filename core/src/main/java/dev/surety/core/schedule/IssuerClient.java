@@ -14,13 +14,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class IssuerClient {
   private static final long RETRY_NS = 25 * Timing.MILLISECOND_NS;
-  private static final int TIMEOUT_ROUND_TRIP_COUNT = 3;
 
   private final PermitScheduler scheduler;
   private final ReportQueue reports;
   private final PermitTransport transport;
   private final RoundTripMeter roundTrips = new RoundTripMeter();
-  private long timeoutNs = Timing.MIN_SESSION_TIMEOUT_NS;
   private @Nullable String issuerId;
   private long sessionId;
   private long sequence;
@@ -37,10 +35,7 @@ final class IssuerClient {
   }
 
   long getNextWakeNs() {
-    if (awaitingReply) {
-      return lastRequestNs + timeoutNs;
-    }
-    return scheduler.getProviders().isEmpty()
+    return awaitingReply || scheduler.getProviders().isEmpty()
         ? Timing.NEVER
         : Math.max(notBeforeNs, lastRequestNs + reports.getSyncIntervalNs());
   }
@@ -53,9 +48,7 @@ final class IssuerClient {
     if (nowNs < getNextWakeNs()) {
       return;
     }
-    if (awaitingReply) {
-      handleFailure(nowNs);
-    } else if (leaderId == null) {
+    if (leaderId == null) {
       notBeforeNs = nowNs + RETRY_NS;
     } else {
       sendRequest(leaderId, nowNs);
@@ -81,29 +74,17 @@ final class IssuerClient {
         leaderId,
         request.build(),
         reply -> {
-          if (reply.getAccepted()) { // Also after its timeout, which was then too short.
-            updateTimeout(scheduler.getNowNs() - nowNs);
-          }
           if (requestSessionId == sessionId) {
             handleReply(reply, scopes);
           }
         });
   }
 
-  private void updateTimeout(long latestRoundTripNs) {
-    long roundTripNs = Math.max(latestRoundTripNs, roundTrips.getMedianNs());
-    timeoutNs = Math.max(Timing.MIN_SESSION_TIMEOUT_NS, TIMEOUT_ROUND_TRIP_COUNT * roundTripNs);
-  }
-
-  private void handleFailure(long nowNs) {
-    endSession(nowNs);
-    notBeforeNs = nowNs + RETRY_NS;
-  }
-
   private void handleReply(PermitSyncReply reply, List<Scope> reportedScopes) {
     long nowNs = scheduler.getNowNs();
     if (!reply.getAccepted()) {
-      handleFailure(nowNs);
+      endSession(nowNs);
+      notBeforeNs = nowNs + RETRY_NS;
       return;
     }
     roundTrips.recordSample(nowNs - lastRequestNs);

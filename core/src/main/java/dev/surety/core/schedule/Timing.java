@@ -24,7 +24,7 @@ final class Timing {
   /** Is added to the wait for the end of another node's lease, for calls that start late. */
   static final long LEASE_MARGIN_NS = 100 * MILLISECOND_NS;
 
-  /** Neither side ends a session after a shorter time without a message. */
+  /** The issuer keeps a session for at least this long after its last request. */
   static final long MIN_SESSION_TIMEOUT_NS = 500 * MILLISECOND_NS;
 
   private Timing() {}
