@@ -102,7 +102,8 @@ The audit found that calls to limited providers slowed above a round trip (R) of
 
 1. The lease of 400 ms has to span 4 R: the issuer's newest confirmation is up to 2 R old, and a node's next reply arrives 2 R after its previous request.
 2. An issuer restarted itself after 500 ms between confirmations, so above R = 250 ms it never left its initial wait. It now restarts when its term changes.
-3. Requests and sessions timed out after 500 ms. A node's timeout is now 3 R, which it also learns from late replies, and a session lasts as long as its lease.
+3. Requests and sessions timed out after 500 ms. A request's timeout is now 3 s, and a session lasts as long as its lease.
+   An adaptive timeout of 3 R was built and removed: a request is lost only with its connection, which fails it at once, and a change of leader ends the session anyway.
 4. A token stays reserved for about 3.5 R, but a node could hold a sixth of a window. The caps now grow by 4 R of tokens, and the lookahead by R.
 
 An attempt's send lease is 5 s for ordinary contracts, and was no cause. The difficulty is that a successor has to know how long the lease was.
@@ -114,7 +115,8 @@ An attempt's send lease is 5 s for ordinary contracts, and was no cause. The dif
 | A successor's wait from its own round trip | Unsafe when the network recovers. With a wait of 500 ms, all 5 failover cases of `SlowNetworkTest` exceed the limit |
 | Each node promises the wait in memory | A restart forgets the promise, and a node that is down cannot give it. Not built |
 | A new metadata command | Release 0.1.0 refuses it, so replicas diverge after a rollback. Not built |
-| A field of the issuer's own member record. Chosen | Release 0.1.0 stores it without knowing it, and its absence identifies that release. Each record has one writer |
+| A field of the issuer's own member record | Release 0.1.0 stores it without knowing it, and its absence identifies that release. Built first, and [unsafe](#failovers-that-exceeded-the-limit) |
+| That field in every member's record, written by the leader. Chosen | As compatible, at one log entry per member for each change |
 
 `RoundTrips.java` prints this table, with commits of R plus 1 to 5 ms. Each cell is the share of 200/s before / after. No second had more than 200 calls.
 
@@ -152,8 +154,23 @@ A run at 200 ms with `kill_node` and `isolate_node` had no violation either. Two
 1,473 / **2,524**. A run of the new code on 12 cores then had 0.936 and 2,326 ms, which looked like a regression. It was not one: in two pairs that ran
 at the same time on one disk, before / after, the figures were 0.947 / 0.952 with 1,388 / 1,269 ms, and 0.975 / 0.976 with 240 / 186 ms. Fault tests shared that disk.
 
-Two defects remain. Both need a conditional write, which release 0.1.0 cannot apply: nobody clears the record of an issuer that stays down, and a reduction
-that timed out can commit after a later increase.
+## Failovers that exceeded the limit
+
+`failover-excess.patch` reproduces these cases on commit a7b3bb7, in which each node wrote its own record. The limit is 200/s and the lease 4 s.
+
+| Case | Result | Now |
+|---|---|---|
+| A reduction times out, and commits after a later increase | 324 calls in a second | The issuer proposes to its own replica, in its term, with no retry. Log order is then write order |
+| A restarted issuer announces a stale lease with its addresses | 324 | The leader raises an announcement's lease to the recorded one |
+| The record disappears with its node's rollback or removal | 324 | Every member has a copy |
+| Nobody clears the record of a lost issuer | The second failover also stalls for 5.1 s | The successor overwrites every copy after its wait |
+| The successor runs release 0.1.0, modelled as a node that ignores the record | 324 | Open |
+
+We had assumed that a fix needs a conditional command, which release 0.1.0 cannot apply. It does not: the leader orders all proposals, so it knows the state
+that they lead to, and builds plain announcements from that state. The rule that kept a record for 10 s after a restart became unnecessary.
+
+The last case is out of this release's control. A 0.1.0 issuer grants itself tokens 500 ms after its election, and a node that is cut off cannot be told to drop its own.
+Leases return to 400 ms once the rolled-back node has announced itself, so the exposure ends at most 9.1 s after that. Only never extending a lease would prevent it.
 
 ## Cost
 

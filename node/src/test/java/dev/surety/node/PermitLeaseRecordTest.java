@@ -1,42 +1,61 @@
 package dev.surety.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
+import dev.surety.protocol.ApplyConfigurationFile;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.ProviderDefinition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class PermitLeaseRecordTest {
   @Test
-  void restartedNodeKeepsItsRecordUntilThePreviousLeaseHasEnded(@TempDir Path directory)
+  void recordSurvivesARestartUntilAnIssuerHasWaitedForIt(@TempDir Path directory)
       throws IOException {
     try (var cluster = new TestCluster(directory)) {
-      long startNs = System.nanoTime();
-      cluster.startCluster("a");
-      assertThat(getMember(cluster).getPermitLeaseMs()).isEqualTo(400);
-      Member extended = getMember(cluster).toBuilder().setPermitLeaseMs(8000).build();
-      MetadataCommand command = MetadataCommand.newBuilder().setAnnounceMember(extended).build();
-      assertThat(cluster.getNode("a").metadata().submitCommand(command).join().hasMetadata())
-          .isTrue();
+      // Without a provider there is no issuer, so nothing reduces the record.
+      cluster.startCluster("a", "b", "c");
+      waitUntilLeases(cluster, List.of(400, 400, 400));
+      Member.Builder extended = getMembers(cluster).getFirst().toBuilder().setPermitLeaseMs(2000);
+      commitCommand(cluster, MetadataCommand.newBuilder().setAnnounceMember(extended));
       cluster.stopNode("a");
-      long stopNs = System.nanoTime();
-      // From an age of 10 s, the first process may have reduced the record itself.
-      assumeThat(Duration.ofNanos(stopNs - startNs)).isLessThan(Duration.ofSeconds(10));
-
       cluster.startNode("a");
-      cluster.waitUntil(
-          "permit_lease_ms is 400", () -> getMember(cluster).getPermitLeaseMs() == 400);
+      cluster.waitUntilReady();
+      assertThat(cluster.getNode("a").metadata().getMetadata().getMembers(0).getPermitLeaseMs())
+          .isEqualTo(2000);
+      cluster.stopNode("a");
 
-      assertThat(Duration.ofNanos(System.nanoTime() - stopNs)).isGreaterThan(Duration.ofSeconds(8));
+      long startNs = System.nanoTime();
+      var file =
+          ApplyConfigurationFile.newBuilder()
+              .addProviders(ProviderDefinition.newBuilder().setName("p"));
+      commitCommand(cluster, MetadataCommand.newBuilder().setApplyConfigurationFile(file));
+      waitUntilLeases(cluster, List.of(400, 400, 400));
+
+      assertThat(Duration.ofNanos(System.nanoTime() - startNs))
+          .isGreaterThan(Duration.ofMillis(3100));
     }
   }
 
-  private static Member getMember(TestCluster cluster) {
-    return cluster.getNode("a").metadata().getMetadata().getMembers(0);
+  private static void commitCommand(TestCluster cluster, MetadataCommand.Builder command) {
+    cluster.waitUntil(
+        command.getCommandCase() + " commits",
+        () -> cluster.getNode("b").metadata().submitCommand(command.build()).join().hasMetadata());
+  }
+
+  private static void waitUntilLeases(TestCluster cluster, List<Integer> expectedMs) {
+    cluster.waitUntil(
+        "permit_lease_ms is " + expectedMs,
+        () ->
+            getMembers(cluster).stream().map(Member::getPermitLeaseMs).toList().equals(expectedMs));
+  }
+
+  private static List<Member> getMembers(TestCluster cluster) {
+    return cluster.getNode("b").metadata().getMetadata().getMembersList();
   }
 }

@@ -4,51 +4,51 @@ import dev.surety.protocol.Member;
 import java.util.List;
 
 /**
- * How long this node's tokens stay valid after the start of a confirmation of its leadership.
+ * How long one issuer's tokens stay valid after the start of a confirmation of its leadership.
  *
- * <p>The duration follows the measured round trips. One above the minimum is committed to this
- * node's member record before it is used, and stays there while a token depends on it. Every later
- * issuer therefore reads how long it has to wait.
+ * <p>The duration follows the measured round trips. One above the minimum is committed to the
+ * cluster's lease record before it is used, and stays there while a token of this issuer or of a
+ * predecessor depends on it. Every later issuer therefore reads how long it has to wait.
  */
 public final class IssuerLease {
   /** Every release waits for a lease of this duration, so it needs no record. */
   public static final int MIN_DURATION_MS = 400;
 
-  private static final long MIN_DURATION_NS = MIN_DURATION_MS * Timing.MILLISECOND_NS;
+  static final long MIN_DURATION_NS = MIN_DURATION_MS * Timing.MILLISECOND_NS;
   private static final long MAX_DURATION_NS = 8 * Timing.SECOND_NS;
 
   /** A lease spans two confirmations and two requests until its renewal. The third is a margin. */
   private static final int ROUND_TRIP_COUNT = 3;
 
-  /**
-   * The duration falls only after this long without need. It exceeds MAX_DURATION_NS, so after a
-   * restart the record outlasts the previous process's tokens.
-   */
+  /** The duration falls only after this long without need. */
   private static final long RETENTION_NS = 10 * Timing.SECOND_NS;
 
-  private final String nodeId;
   private final PermitTransport transport;
+  private final long term;
+  private final long fenceEndNs;
   private long targetNs = MIN_DURATION_NS;
   private long targetExpiryNs;
 
-  /** The record has at least this duration, whatever became of the writes that failed. */
+  /** The minimum of the last acknowledged write and all later ones: a lower bound of the record. */
   private long committedNs = MIN_DURATION_NS;
 
   private boolean writing;
   private long nextWriteNs;
   private long endNs = Timing.DISTANT_PAST;
 
-  IssuerLease(String nodeId, PermitTransport transport) {
-    this.nodeId = nodeId;
+  /** A confirmation of this node's leadership in {@code term} has ended at {@code nowNs}. */
+  IssuerLease(PermitTransport transport, long term, long nowNs) {
     this.transport = transport;
+    this.term = term;
+    long recordedNs = getRecordedNs();
+    // Under an extended lease, a whole rate window's calls can start together.
+    long windowNs = recordedNs > MIN_DURATION_NS ? Timing.SECOND_NS : 0;
+    fenceEndNs = nowNs + recordedNs + Timing.LEASE_MARGIN_NS + windowNs;
   }
 
-  /** Returns the duration in the record of {@code nodeId}, or the minimum if it has none. */
-  public static int getRecordedMs(List<Member> members, String nodeId) {
-    return members.stream()
-        .filter(member -> member.getId().equals(nodeId))
-        .mapToInt(Member::getPermitLeaseMs)
-        .reduce(MIN_DURATION_MS, Math::max);
+  /** Returns the lease record: the longest duration of any member, and at least the minimum. */
+  public static int getRecordedMs(List<Member> members) {
+    return members.stream().mapToInt(Member::getPermitLeaseMs).reduce(MIN_DURATION_MS, Math::max);
   }
 
   /** {@code roundTripsNs} is the sum of a confirmation's and the slowest node's round trip. */
@@ -87,29 +87,25 @@ public final class IssuerLease {
     return endNs;
   }
 
-  /**
-   * Returns the wait between an issuer's first confirmation and its first token. Under an extended
-   * lease a whole rate window's calls can start together, so the wait then includes that window.
-   */
-  long getFenceNs() {
-    long durationNs = MIN_DURATION_NS;
-    for (Member member : transport.getMembers()) {
-      durationNs = Math.max(durationNs, member.getPermitLeaseMs() * Timing.MILLISECOND_NS);
-    }
-    long windowNs = durationNs > MIN_DURATION_NS ? Timing.SECOND_NS : 0;
-    return durationNs + Timing.LEASE_MARGIN_NS + windowNs;
+  /** Returns the time before which no token is due, because a predecessor's may still count. */
+  long getFenceEndNs() {
+    return fenceEndNs;
+  }
+
+  private long getRecordedNs() {
+    return getRecordedMs(transport.getMembers()) * Timing.MILLISECOND_NS;
   }
 
   private void updateRecord(long durationNs, long nowNs) {
-    long recordedNs = getRecordedMs(transport.getMembers(), nodeId) * Timing.MILLISECOND_NS;
-    committedNs = Math.min(committedNs, recordedNs);
-    long nextNs = nowNs < RETENTION_NS ? Math.max(durationNs, recordedNs) : durationNs;
+    long recordedNs = getRecordedNs();
+    long nextNs = nowNs < fenceEndNs ? Math.max(durationNs, recordedNs) : durationNs;
     if ((nextNs == recordedNs && committedNs >= durationNs) || endNs > nowNs + nextNs) {
       return;
     }
     writing = true;
     committedNs = Math.min(committedNs, nextNs);
     transport.recordLease(
+        term,
         (int) (nextNs / Timing.MILLISECOND_NS),
         committed -> {
           writing = false;

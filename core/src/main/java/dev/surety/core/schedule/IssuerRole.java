@@ -18,7 +18,6 @@ final class IssuerRole {
   private final Map<String, ProviderDefinition> definitions;
   private final PermitTransport transport;
   private final LongSupplier nowNsSupplier;
-  private final IssuerLease lease;
   private final RoundTripMeter confirmations = new RoundTripMeter();
   private @Nullable PermitIssuer issuer;
   private long nextConfirmationNs;
@@ -29,14 +28,12 @@ final class IssuerRole {
   private long epoch;
 
   IssuerRole(
-      String nodeId,
       Map<String, ProviderDefinition> definitions,
       PermitTransport transport,
       LongSupplier nowNsSupplier) {
     this.definitions = definitions;
     this.transport = transport;
     this.nowNsSupplier = nowNsSupplier;
-    lease = new IssuerLease(nodeId, transport);
   }
 
   void runDueWork(boolean leads, long nowNs) {
@@ -47,8 +44,9 @@ final class IssuerRole {
       confirming = false;
       epoch++;
     }
-    lease.updateTarget(
-        issuer == null ? 0 : confirmations.getMedianNs() + issuer.getRoundTripNs(), nowNs);
+    if (issuer != null) {
+      issuer.lease.updateTarget(confirmations.getMedianNs() + issuer.getRoundTripNs(), nowNs);
+    }
     if (term > 0 && !confirming && nowNs >= nextConfirmationNs && !definitions.isEmpty()) {
       startConfirmation(nowNs);
     }
@@ -63,7 +61,7 @@ final class IssuerRole {
   PermitSyncReply handleRequest(String nodeId, PermitSyncRequest request) {
     return issuer == null
         ? PermitSyncReply.getDefaultInstance()
-        : issuer.handleRequest(nodeId, request, nowNsSupplier.getAsLong(), lease);
+        : issuer.handleRequest(nodeId, request, nowNsSupplier.getAsLong());
   }
 
   private void startConfirmation(long startNs) {
@@ -71,7 +69,8 @@ final class IssuerRole {
     // Shorter than the interval at which runDueWork is certain to run.
     nextConfirmationNs = startNs + Timing.IDLE_SYNC_NS / 2;
     long startEpoch = epoch;
-    long leaseDurationNs = lease.getDurationNs();
+    long leaseDurationNs =
+        issuer == null ? IssuerLease.MIN_DURATION_NS : issuer.lease.getDurationNs();
     transport.confirmLeadership(
         confirmed -> {
           if (epoch == startEpoch) {
@@ -90,8 +89,8 @@ final class IssuerRole {
     long nowNs = nowNsSupplier.getAsLong();
     confirmations.recordSample(nowNs - startNs);
     if (issuer == null) {
-      issuer = new PermitIssuer(definitions, nowNs + lease.getFenceNs());
+      issuer = new PermitIssuer(definitions, new IssuerLease(transport, term, nowNs));
     }
-    lease.renewLease(startNs, leaseDurationNs);
+    issuer.lease.renewLease(startNs, leaseDurationNs);
   }
 }

@@ -21,8 +21,8 @@ final class PermitIssuer {
 
   private static final int MAX_LISTED_ACCOUNT_COUNT = 16;
 
+  final IssuerLease lease;
   private final Map<String, ProviderDefinition> definitions;
-  private final long startNs;
   private final Map<String, IssuerSession> sessions = new LinkedHashMap<>();
   private final Map<PermitScope, Budget> budgets = new LinkedHashMap<>();
   private final Set<Budget> misconfiguredBudgets = new LinkedHashSet<>();
@@ -31,11 +31,10 @@ final class PermitIssuer {
 
   /**
    * @param definitions a live view; the caller reports each change to {@link #updateLimits}
-   * @param startNs no token is due before this, because a previous issuer's may still be valid
    */
-  PermitIssuer(Map<String, ProviderDefinition> definitions, long startNs) {
+  PermitIssuer(Map<String, ProviderDefinition> definitions, IssuerLease lease) {
     this.definitions = definitions;
-    this.startNs = startNs;
+    this.lease = lease;
   }
 
   void updateLimits(ProviderDefinition definition, long nowNs) {
@@ -57,8 +56,7 @@ final class PermitIssuer {
   }
 
   /** The reply's tokens are valid until the end of {@code lease} at most. */
-  PermitSyncReply handleRequest(
-      String nodeId, PermitSyncRequest request, long nowNs, IssuerLease lease) {
+  PermitSyncReply handleRequest(String nodeId, PermitSyncRequest request, long nowNs) {
     for (IssuerSession session : List.copyOf(sessions.values())) {
       if (nowNs > session.expiryNs
           || (request.getSequence() == 0 && session.nodeId.equals(nodeId))) {
@@ -96,7 +94,11 @@ final class PermitIssuer {
     Budget budget =
         budgets.computeIfAbsent(
             report.getScope(),
-            id -> new Budget(id, ScopeLimit.of(definitions.get(id.getProvider()), id), startNs));
+            id ->
+                new Budget(
+                    id,
+                    ScopeLimit.of(definitions.get(id.getProvider()), id),
+                    lease.getFenceEndNs()));
     budget.applyReport(session, report, nowNs);
     if (budget.getFault() == ScopeFault.SCOPE_FAULT_MISCONFIGURED && !budget.id.hasTarget()) {
       misconfiguredBudgets.add(budget);

@@ -40,7 +40,7 @@ public final class PermitNode {
     var reports = new ReportQueue();
     scheduler = new PermitScheduler(clock, reports);
     client = new IssuerClient(scheduler, reports, transport, bootId);
-    issuerRole = new IssuerRole(nodeId, definitions, transport, scheduler::getNowNs);
+    issuerRole = new IssuerRole(definitions, transport, scheduler::getNowNs);
   }
 
   /** Applies {@code configuration}, unless this or a newer version was applied. */

@@ -22,10 +22,11 @@ public interface PermitTransport {
   List<Member> getMembers();
 
   /**
-   * Sets {@code permit_lease_ms} of this node's member. Reports true once it is committed and in
-   * {@link #getMembers}, and false if the result is unknown.
+   * Sets {@code permit_lease_ms} of every member that has one, if this node leads in {@code term}.
+   * Reports true once that is committed and in {@link #getMembers}, and false if the result is
+   * unknown. Even then, a write never commits after a later write or a later term's confirmation.
    */
-  void recordLease(int leaseMs, Consumer<Boolean> onResult);
+  void recordLease(long term, int leaseMs, Consumer<Boolean> onResult);
 
   /** Reports true if a quorum has confirmed, after this call, that this node leads. */
   void confirmLeadership(Consumer<Boolean> onResult);

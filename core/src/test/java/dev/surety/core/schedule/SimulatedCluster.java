@@ -66,13 +66,18 @@ final class SimulatedCluster {
     }
 
     @Override
-    public void recordLease(int leaseMs, Consumer<Boolean> onResult) {
-      boolean commits = hasLeader() && !isolated;
+    public void recordLease(long writeTerm, int leaseMs, Consumer<Boolean> onResult) {
+      boolean sent = !isolated;
       time.schedule(
           2 * drawLatency(),
           () -> {
+            boolean commits = sent && writeTerm == term;
             if (commits) {
-              members.set(index, members.get(index).toBuilder().setPermitLeaseMs(leaseMs).build());
+              members.replaceAll(
+                  member ->
+                      member.hasPermitLeaseMs()
+                          ? member.toBuilder().setPermitLeaseMs(leaseMs).build()
+                          : member);
             }
             schedule(0, () -> onResult.accept(commits && random.nextDouble() >= lossProbability));
           });

@@ -55,6 +55,37 @@ class SlowNetworkTest extends SchedulingFixture {
     assertThat(lanes.log.getPeakCount(1)).isLessThanOrEqualTo(200);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"unchanged", "removed", "rolled back"})
+  void secondSuccessorAlsoWaitsForTheExtendedLease(String firstIssuerState) {
+    isolateNodeWithPermits();
+    cluster.electLeader(1);
+    runFor(0.15);
+    switch (firstIssuerState) {
+      case "removed" -> cluster.members.removeFirst();
+      case "rolled back" -> cluster.members.set(0, Member.newBuilder().setId("0").build());
+      default -> {}
+    }
+    cluster.getNode(0).kill();
+    cluster.electLeader(-1);
+    cluster.electLeader(1);
+    runFor(8);
+
+    assertThat(runFor(5).countCalls()).isGreaterThan(980);
+    assertThat(lanes.log.getPeakCount(1)).isLessThanOrEqualTo(200);
+  }
+
+  @Test
+  void issuerLostUnderAnExtendedLeaseDelaysOnlyTheFirstFailover() {
+    isolateNodeWithPermits();
+    cluster.getNode(0).kill();
+    cluster.getNode(2).setIsolated(false);
+    cluster.electLeader(1);
+    runFor(25);
+
+    assertFastFailover(2);
+  }
+
   @Test
   void burstAtTheEndOfAnExtendedLeaseSharesNoWindowWithTheSuccessor() {
     startCluster(3, createProvider(200));
@@ -106,13 +137,8 @@ class SlowNetworkTest extends SchedulingFixture {
     runFor(10);
     setRoundTrip(0);
     runFor(25);
-    cluster.electLeader(2);
-    runFor(2);
 
-    double nowSeconds = time.getSeconds();
-    CallLog calls = lanes.log.selectPeriod(nowSeconds - 3, nowSeconds);
-    assertThat(calls.countCalls()).isGreaterThan(450);
-    assertThat(calls.getLongestGap()).isLessThan(0.7);
+    assertFastFailover(2);
   }
 
   @ParameterizedTest
@@ -155,6 +181,16 @@ class SlowNetworkTest extends SchedulingFixture {
 
     assertThat(lanes.log.getPeakCount(1)).isLessThanOrEqualTo(rate);
     assertThat(lanes.log.getPeakConcurrency()).isLessThanOrEqualTo(concurrency);
+  }
+
+  private void assertFastFailover(int successorIndex) {
+    cluster.electLeader(successorIndex);
+    runFor(2);
+
+    double nowSeconds = time.getSeconds();
+    CallLog calls = lanes.log.selectPeriod(nowSeconds - 3, nowSeconds);
+    assertThat(calls.countCalls()).isGreaterThan(450);
+    assertThat(calls.getLongestGap()).isLessThan(0.7);
   }
 
   /** Node 2 starts its calls 0.8 s after this returns. The other nodes' network is then fast. */

@@ -3,6 +3,7 @@ package dev.surety.node.cluster;
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.LocalProcess;
+import dev.surety.core.schedule.IssuerLease;
 import dev.surety.node.FailureHandler;
 import dev.surety.node.MetadataService;
 import dev.surety.node.Replica;
@@ -17,6 +18,8 @@ import dev.surety.node.routing.PartitionRouter;
 import dev.surety.node.storage.DataDirectory;
 import dev.surety.node.storage.RocksResources;
 import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.Member;
+import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.ReplicaStatus;
 import dev.surety.protocol.WorkerStatus;
@@ -63,7 +66,6 @@ public final class ClusterAgent implements AutoCloseable {
   private final MetadataClient metadata;
   private final NodeHealth health;
   private final Gossiper gossiper;
-  private final MetadataElection election;
   private final PermitService permits;
   private final LocalPartitions partitions;
   private final PartitionRouter router;
@@ -107,7 +109,7 @@ public final class ClusterAgent implements AutoCloseable {
     var loads = new LoadMonitor(nodeId, view);
     health = new NodeHealth(options, process.bootId(), view, copy, replicas, loads);
     gossiper = new Gossiper(options, raft.getNetwork(), view, copy);
-    election = new MetadataElection(options.member(), metadata, copy, replicas);
+    var election = new MetadataElection(metadata, copy, replicas);
     permits = new PermitService(nodeId, raft.getNetwork(), clock, election);
     partitions =
         new LocalPartitions(
@@ -208,9 +210,11 @@ public final class ClusterAgent implements AutoCloseable {
 
   private void announceNode() {
     if (announcement.isDone() && !announcement.join()) {
+      int leaseMs = IssuerLease.getRecordedMs(copy.get().getMembersList());
+      Member.Builder member = options.member().toBuilder().setPermitLeaseMs(leaseMs);
       announcement =
-          election
-              .announceMember()
+          metadata
+              .submitUnlessApplied(MetadataCommand.newBuilder().setAnnounceMember(member).build())
               .thenCompose(response -> applyConfigurationFile(response.hasMetadata()));
     }
     if (announcement.getNow(false)) {

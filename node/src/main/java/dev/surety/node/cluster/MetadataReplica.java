@@ -1,11 +1,13 @@
 package dev.surety.node.cluster;
 
 import dev.surety.core.metadata.MetadataRules;
+import dev.surety.core.schedule.IssuerLease;
 import dev.surety.node.Messages;
 import dev.surety.node.Replica;
 import dev.surety.node.storage.StorageFiles;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.Member;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.MetadataResponse;
 import dev.surety.protocol.ReplicaStatus;
@@ -38,19 +40,66 @@ final class MetadataReplica implements Replica {
   private long appliedIndex;
   private long leadingTerm;
 
+  /** Orders the proposals. The log's callbacks never take it. */
+  private final Object proposalLock = new Object();
+
+  /** While leading: the state that results if every proposal of this term commits. */
+  private ClusterMetadata proposedState = ClusterMetadata.getDefaultInstance();
+
   MetadataReplica(MetadataCopy copy, Observer observer) {
     this.copy = copy;
     this.observer = observer;
   }
 
-  CompletableFuture<MetadataResponse> proposeCommand(byte[] command) {
+  CompletableFuture<MetadataResponse> proposeCommand(byte[] data) {
+    MetadataCommand.Builder command =
+        Messages.parseMessage(MetadataCommand.parser(), data).toBuilder();
+    Member member = command.getAnnounceMember();
+    synchronized (proposalLock) {
+      long term = getStatus().getTerm();
+      if (member
+          .hasPermitLeaseMs()) { // A stale or delayed announcement must not reduce the record.
+        int leaseMs =
+            Math.max(member.getPermitLeaseMs(), IssuerLease.getRecordedMs(getProposedMembers()));
+        command.getAnnounceMemberBuilder().setPermitLeaseMs(leaseMs);
+      }
+      return proposeInTerm(term, command.build());
+    }
+  }
+
+  /**
+   * Sets the lease record by announcing the members again, which release 0.1.0 can apply. Each
+   * member has a copy, so the record survives a member's removal or rollback.
+   */
+  CompletableFuture<Boolean> recordLease(long term, int leaseMs) {
+    synchronized (proposalLock) {
+      var committed = CompletableFuture.completedFuture(term == getStatus().getTerm());
+      for (Member member : getProposedMembers()) {
+        if (member.hasPermitLeaseMs()) {
+          MetadataCommand command =
+              MetadataCommand.newBuilder()
+                  .setAnnounceMember(member.toBuilder().setPermitLeaseMs(leaseMs))
+                  .build();
+          committed =
+              committed.thenCombine(
+                  proposeInTerm(term, command),
+                  (earlierCommitted, response) -> earlierCommitted && response.hasMetadata());
+        }
+      }
+      return committed;
+    }
+  }
+
+  private synchronized List<Member> getProposedMembers() {
+    return proposedState.getMembersList();
+  }
+
+  private CompletableFuture<MetadataResponse> proposeInTerm(long term, MetadataCommand command) {
     var proposal = new Proposal(new CompletableFuture<>());
     ReplicatedLog current;
-    long term;
     synchronized (this) {
       current = log;
-      term = leadingTerm;
-      if (current == null || term == 0) {
+      if (current == null || term == 0 || term != leadingTerm) {
         return CompletableFuture.completedFuture(NOT_LEADER);
       }
       if (proposals.size() >= MAX_PROPOSAL_COUNT) {
@@ -58,9 +107,11 @@ final class MetadataReplica implements Replica {
             MetadataRules.createError(
                 ErrorCode.ERROR_CODE_OVERLOADED, "Too many metadata commands are in flight"));
       }
+      MetadataResponse preview = MetadataRules.applyCommand(proposedState, command);
+      proposedState = preview.hasMetadata() ? preview.getMetadata() : proposedState;
       proposals.add(proposal);
     }
-    current.propose(term, command, proposal);
+    current.propose(term, command.toByteArray(), proposal);
     return proposal.result();
   }
 
@@ -112,6 +163,7 @@ final class MetadataReplica implements Replica {
   public void onLeaderStart(long term) {
     synchronized (this) {
       leadingTerm = term;
+      proposedState = state;
     }
     observer.onStatusChange();
   }

@@ -1,5 +1,6 @@
 package dev.surety.node.permit;
 
+import dev.surety.core.schedule.PermitTransport;
 import dev.surety.protocol.Member;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,8 +17,8 @@ public interface IssuerElection {
   /** Includes every change that committed before the last confirmation started. Does not block. */
   List<Member> getMembers();
 
-  /** Completes with whether {@code permit_lease_ms} of this node's member was committed. */
-  CompletableFuture<Boolean> recordLease(int leaseMs);
+  /** Completes with the result of {@link PermitTransport#recordLease}. */
+  CompletableFuture<Boolean> recordLease(long term, int leaseMs);
 
   /** Completes once a quorum has confirmed, after this call, that this node leads. */
   CompletableFuture<Void> confirmLeadership();

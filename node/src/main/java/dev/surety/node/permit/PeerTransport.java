@@ -71,8 +71,8 @@ final class PeerTransport implements PermitTransport {
   }
 
   @Override
-  public void recordLease(int leaseMs, Consumer<Boolean> onResult) {
-    startCall(() -> election.recordLease(leaseMs), false, onResult);
+  public void recordLease(long term, int leaseMs, Consumer<Boolean> onResult) {
+    startCall(() -> election.recordLease(term, leaseMs), false, onResult);
   }
 
   @Override

@@ -85,7 +85,7 @@ class PermitServiceTest {
     }
 
     @Override
-    public CompletableFuture<Boolean> recordLease(int leaseMs) {
+    public CompletableFuture<Boolean> recordLease(long term, int leaseMs) {
       return CompletableFuture.completedFuture(false);
     }
 

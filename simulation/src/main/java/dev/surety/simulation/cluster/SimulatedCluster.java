@@ -3,6 +3,7 @@ package dev.surety.simulation.cluster;
 import dev.surety.core.port.ProviderCall;
 import dev.surety.core.record.RecordEvents;
 import dev.surety.core.record.WireNames;
+import dev.surety.core.schedule.IssuerLease;
 import dev.surety.core.state.Table;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Outcome;
@@ -34,6 +35,7 @@ public final class SimulatedCluster {
   final PromiseChecker checker;
   final List<SimulatedNode> nodes = new ArrayList<>();
   final List<SimulatedLog> logs = new ArrayList<>();
+  int permitLeaseMs = IssuerLease.MIN_DURATION_MS;
 
   private final List<SimulatedWorker> workers = new ArrayList<>();
 

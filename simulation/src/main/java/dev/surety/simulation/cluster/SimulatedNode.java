@@ -1,6 +1,5 @@
 package dev.surety.simulation.cluster;
 
-import dev.surety.core.schedule.IssuerLease;
 import dev.surety.core.store.MemoryStore;
 import dev.surety.protocol.Sender;
 import java.util.ArrayList;
@@ -12,7 +11,6 @@ import java.util.Set;
 final class SimulatedNode {
   final String id;
   final List<SimulatedDisk> disks = new ArrayList<>();
-  int permitLeaseMs = IssuerLease.MIN_DURATION_MS;
   long wallOffsetMs;
   boolean isolated;
 

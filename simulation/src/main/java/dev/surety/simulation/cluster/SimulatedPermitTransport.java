@@ -39,15 +39,17 @@ final class SimulatedPermitTransport implements PermitTransport {
   public List<Member> getMembers() {
     return cluster.nodes.stream()
         .map(
-            node -> Member.newBuilder().setId(node.id).setPermitLeaseMs(node.permitLeaseMs).build())
+            node ->
+                Member.newBuilder().setId(node.id).setPermitLeaseMs(cluster.permitLeaseMs).build())
         .toList();
   }
 
   @Override
-  public void recordLease(int leaseMs, Consumer<Boolean> onResult) {
-    boolean committed = !process.isIsolated() && cluster.logs.getFirst().getLeader() != null;
+  public void recordLease(long term, int leaseMs, Consumer<Boolean> onResult) {
+    boolean committed =
+        term == getLeaderTerm() && cluster.logs.getFirst().isConfirmedLeader(process);
     if (committed) {
-      process.node.permitLeaseMs = leaseMs;
+      cluster.permitLeaseMs = leaseMs;
     }
     process.post(cluster.timeline.drawLatencyNs(), () -> onResult.accept(committed));
   }

@@ -1,0 +1,152 @@
+package dev.surety.node.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.surety.node.Replica;
+import dev.surety.protocol.CreateCluster;
+import dev.surety.protocol.Member;
+import dev.surety.protocol.MetadataCommand;
+import dev.surety.raft.ReplicatedLog;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Writes of the lease record, over a log that commits only when the test says so. */
+class MetadataReplicaTest implements Replica.Observer {
+  private record Entry(ByteBuffer data, Object attachment) {}
+
+  private final List<Entry> uncommittedEntries = new ArrayList<>();
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  private MetadataCopy copy;
+  private MetadataReplica replica;
+  private long commitIndex;
+
+  @BeforeEach
+  void startLeader(@TempDir Path directory) throws IOException {
+    copy =
+        new MetadataCopy(
+            directory.resolve("metadata"), _ -> true, (_, cause) -> failures.add(cause));
+    replica = new MetadataReplica(copy, this);
+    replica.attachLog(createLog());
+    replica.onLeaderStart(1);
+    var cluster =
+        CreateCluster.newBuilder().addMembers(createMember("a")).addMembers(createMember("b"));
+    proposeCommand(MetadataCommand.newBuilder().setCreateCluster(cluster));
+    commitEntries();
+  }
+
+  @AfterEach
+  void closeCopy() {
+    copy.close();
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void delayedReductionCommitsBeforeALaterIncrease() {
+    replica.recordLease(1, 8000);
+    commitEntries();
+    replica.recordLease(1, 400);
+    CompletableFuture<Boolean> increase = replica.recordLease(1, 8000);
+    assertThat(increase).isNotDone();
+
+    assertThat(commitEntries()).extracting(Member::getPermitLeaseMs).containsExactly(8000, 8000);
+    assertThat(increase).isCompletedWithValue(true);
+  }
+
+  @Test
+  void reductionOfAnEarlierTermIsNeitherRetriedNorAccepted() {
+    CompletableFuture<Boolean> reduction = replica.recordLease(1, 400);
+    replica.onLeaderStop();
+    uncommittedEntries.clear();
+    replica.onLeaderStart(3);
+    replica.recordLease(3, 8000);
+
+    assertThat(reduction).isCompletedWithValue(false);
+    assertThat(replica.recordLease(1, 400)).isCompletedWithValue(false);
+    assertThat(commitEntries()).extracting(Member::getPermitLeaseMs).containsExactly(8000, 8000);
+  }
+
+  @Test
+  void staleAnnouncementsKeepAnUncommittedIncrease() {
+    replica.recordLease(1, 8000);
+    List.of("a", "b", "c").forEach(id -> announceMember(createMember(id)));
+
+    assertThat(commitEntries())
+        .extracting(Member::getPermitLeaseMs)
+        .containsExactly(8000, 8000, 8000);
+  }
+
+  @Test
+  void leaseWriteKeepsAnUncommittedAddressAndRollback() {
+    Member.Builder moved = createMember("a").setPeerAddress("moved:1");
+    Member.Builder rolledBack = createMember("b").clearPermitLeaseMs();
+    announceMember(moved);
+    announceMember(rolledBack);
+    replica.recordLease(1, 8000);
+
+    assertThat(commitEntries())
+        .containsExactly(moved.setPermitLeaseMs(8000).build(), rolledBack.build());
+  }
+
+  @Test
+  void leaseWriteDoesNotRepeatALostAnnouncement() {
+    announceMember(createMember("c"));
+    replica.onLeaderStop();
+    uncommittedEntries.clear();
+    replica.onLeaderStart(3);
+    replica.recordLease(3, 8000);
+
+    assertThat(commitEntries()).extracting(Member::getId).containsExactly("a", "b");
+  }
+
+  @Override
+  public void onStatusChange() {}
+
+  @Override
+  public void onReplicaFailure(Throwable cause) {
+    failures.add(cause);
+  }
+
+  private static Member.Builder createMember(String id) {
+    return Member.newBuilder().setId(id).setPermitLeaseMs(400);
+  }
+
+  private ReplicatedLog createLog() {
+    return (ReplicatedLog)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ReplicatedLog.class},
+            (_, method, arguments) -> {
+              assertThat(method.getName()).isEqualTo("propose");
+              uncommittedEntries.add(
+                  new Entry(ByteBuffer.wrap((byte[]) arguments[1]), arguments[2]));
+              return null;
+            });
+  }
+
+  private void announceMember(Member.Builder member) {
+    proposeCommand(MetadataCommand.newBuilder().setAnnounceMember(member));
+  }
+
+  private void proposeCommand(MetadataCommand.Builder command) {
+    replica.proposeCommand(command.build().toByteArray());
+  }
+
+  /** Returns the members after the commit. */
+  private List<Member> commitEntries() {
+    for (Entry entry : uncommittedEntries) {
+      replica.onCommitted(++commitIndex, entry.data(), entry.attachment());
+    }
+    uncommittedEntries.clear();
+    return copy.getNewest().getMembersList();
+  }
+}
