@@ -94,5 +94,4 @@ A search for repeated blocks and unused methods found nothing else to change in 
 - A pod that its node rejects, and a doubt that is withdrawn after half of `key_retention`, now block their lane until `doubt_timeout`. So does an abort at a full quota.
 - A Slack message that is deleted, or a GitHub marker that is removed, before the lookup still causes a duplicate.
 - Slack's workspace-wide and history limits are treated as limits of one channel. A token of the wrong workspace fails obligations with `channel_not_found`.
-- A new issuer does not know the calls of the previous second.
 - A token with a stream prefix gets a 403 on the console's overview page.

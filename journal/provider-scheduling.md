@@ -56,7 +56,7 @@ Designs rejected on paper:
   are assigned 30 ms ahead instead.
 - *Taking the target's token first.* A lane would hold a channel's only token for the 250 s that it then waits for the provider. Lanes wait at the
   provider first and move inwards only at their turn.
-- *Writing the budget to the log.* A new issuer assumes that every scope has just been used. That costs one interval, capped at a minute so that a
+- *Writing the budget to the log.* A new issuer assumes that every scope has just been used. That costs one window, capped at a minute so that a
   fresh cluster does not wait 2.4 hours for the first call of a 10/day limit.
 
 ## Fairness
@@ -172,7 +172,13 @@ that they lead to, and builds plain announcements from that state. The rule that
 The last case is out of this release's control. A 0.1.0 issuer grants itself tokens 500 ms after its election, and a node that is cut off cannot be told to drop its own.
 Leases return to 400 ms once the rolled-back node has announced itself, so the exposure ends at most 9.1 s after that. Only never extending a lease would prevent it.
 
-## Cost
+One more case needs no slow network, and release 0.1.0 has it too. A node that is cut off starts its stalled permits at the end of its lease, and they share a window with the
+successor's calls: 218 in a second. Our first reproduction, with the burst just before the election, stayed within the limit. Now every scope with a rate limit waits one window
+after the lease, which also replaces the extra second that only longer leases had. Asking the nodes for their recent calls would not do, because the lost node cannot answer.
+
+That adds 1 s to each failover of the issuer and to each start of the cluster, for those scopes only. Three tests changed by exactly that second: the longest gap in
+`RateLimitTest` and `SlowNetworkTest` from 0.7 to 1.7 s, and the start of `FairnessTest`'s measurement after a restart from 0.6 to 1.6 s. All three assert the limit for every window.
+
 
 `cost/ServiceCost.java`, on 3 cores of a shared machine: acquire, start and complete take 0.5 us together on one thread and 1.0 us on three, so one lock
 is enough for 40,000 a second (4% of its time). A ticket takes 188 bytes with its request, or 342 if it is its stream's only one. A cancel takes

@@ -38,7 +38,7 @@ class PermitLeaseRecordTest {
       waitUntilLeases(cluster, List.of(400, 400, 400));
 
       assertThat(Duration.ofNanos(System.nanoTime() - startNs))
-          .isGreaterThan(Duration.ofMillis(3100));
+          .isGreaterThan(Duration.ofMillis(2100));
     }
   }
 

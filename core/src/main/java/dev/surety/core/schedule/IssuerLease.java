@@ -40,10 +40,7 @@ public final class IssuerLease {
   IssuerLease(PermitTransport transport, long term, long nowNs) {
     this.transport = transport;
     this.term = term;
-    long recordedNs = getRecordedNs();
-    // Under an extended lease, a whole rate window's calls can start together.
-    long windowNs = recordedNs > MIN_DURATION_NS ? Timing.SECOND_NS : 0;
-    fenceEndNs = nowNs + recordedNs + Timing.LEASE_MARGIN_NS + windowNs;
+    fenceEndNs = nowNs + getRecordedNs() + Timing.LEASE_MARGIN_NS;
   }
 
   /** Returns the lease record: the longest duration of any member, and at least the minimum. */
@@ -87,7 +84,7 @@ public final class IssuerLease {
     return endNs;
   }
 
-  /** Returns the time before which no token is due, because a predecessor's may still count. */
+  /** Returns the time before which no token is due, because a predecessor's may still be valid. */
   long getFenceEndNs() {
     return fenceEndNs;
   }

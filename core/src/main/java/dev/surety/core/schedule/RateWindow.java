@@ -17,6 +17,7 @@ final class RateWindow {
   private static final long MAX_FIRST_WAIT_NS = 60 * Timing.SECOND_NS;
 
   private final PriorityQueue<Long> startsNs = new PriorityQueue<>(1);
+  private final long issuerStartNs;
   private long lastPacedNs;
   private boolean issuedToken;
   private long lastStartNs = Timing.DISTANT_PAST;
@@ -28,8 +29,9 @@ final class RateWindow {
   private long intervalNs;
   private long windowNs;
 
-  /** A previous issuer may have started a call as late as {@code issuerStartNs}. */
+  /** A previous issuer may have started a whole window's calls as late as {@code issuerStartNs}. */
   RateWindow(long issuerStartNs) {
+    this.issuerStartNs = issuerStartNs;
     lastPacedNs = issuerStartNs;
   }
 
@@ -62,7 +64,8 @@ final class RateWindow {
     }
     long blockingStartNs =
         isFull(reservedCount) ? Math.max(evictedStartNs, startsNs.element()) : evictedStartNs;
-    return Math.max(getNextPacedNs(), blockingStartNs + windowNs);
+    long firstTokenNs = issuerStartNs + Math.min(windowNs, MAX_FIRST_WAIT_NS);
+    return Math.max(getNextPacedNs(), Math.max(firstTokenNs, blockingStartNs + windowNs));
   }
 
   /** {@code dueNs} is not before {@link #getNextTokenNs}. */

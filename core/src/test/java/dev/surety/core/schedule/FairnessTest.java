@@ -17,11 +17,12 @@ class FairnessTest extends SchedulingFixture {
       cluster.restartNode(index);
     }
     lanes.addBacklog(50_000, busyNodeCount);
-    time.runFor(0.6);
+    time.runFor(1.6);
     List<Lane> quiet = lanes.addArrivals(10, 30, nodeCount);
 
     assertThat(runFor(31).countCalls()).isGreaterThan((int) (0.98 * 31 * 200));
     assertThat(SimulatedLanes.getLatencyQuantile(quiet, 0.99)).isLessThan(0.6);
+    assertThat(lanes.log.getPeakCount(1)).isLessThanOrEqualTo(200);
   }
 
   @Test

@@ -98,7 +98,34 @@ class RateLimitTest extends SchedulingFixture {
 
     assertThat(runFor(5).countCalls()).isGreaterThan(980);
     assertThat(lanes.log.getPeakCount(1)).isLessThanOrEqualTo(200);
+    assertThat(lanes.log.getLongestGap()).isLessThan(1.7);
+  }
+
+  @Test
+  void burstAtTheEndOfALeaseSharesNoWindowWithTheSuccessor() {
+    startCluster(3, createProvider(200));
+    lanes.addBacklog(6000, 3);
+    runFor(3);
+    double stallEndSeconds = time.getSeconds() + 2.25;
+    lanes.commitSeconds = nodeIndex -> Math.max(0.002, stallEndSeconds - time.getSeconds());
+    runFor(2);
+    cluster.getNode(0).setIsolated(true);
+    cluster.electLeader(1);
+
+    assertThat(runFor(3).filterCalls(call -> call.nodeIndex() == 0).countCalls()).isGreaterThan(30);
+    assertThat(lanes.log.getPeakCount(1)).isLessThanOrEqualTo(200);
+  }
+
+  @Test
+  void scopeWithoutARateLimitWaitsOnlyForTheLeaseAtAFailover() {
+    startCluster(3, createProvider().setLimit(createConcurrencyLimit(10)));
+    lanes.addBacklog(6000, 3);
+    runFor(3);
+    cluster.electLeader(1);
+
+    assertThat(runFor(3).countCalls()).isGreaterThan(300);
     assertThat(lanes.log.getLongestGap()).isLessThan(0.7);
+    assertThat(lanes.log.getPeakConcurrency()).isLessThanOrEqualTo(10);
   }
 
   @Test

@@ -185,12 +185,13 @@ class SlowNetworkTest extends SchedulingFixture {
 
   private void assertFastFailover(int successorIndex) {
     cluster.electLeader(successorIndex);
-    runFor(2);
+    runFor(3);
 
     double nowSeconds = time.getSeconds();
-    CallLog calls = lanes.log.selectPeriod(nowSeconds - 3, nowSeconds);
+    CallLog calls = lanes.log.selectPeriod(nowSeconds - 4, nowSeconds);
     assertThat(calls.countCalls()).isGreaterThan(450);
-    assertThat(calls.getLongestGap()).isLessThan(0.7);
+    assertThat(calls.getLongestGap()).isLessThan(1.7);
+    assertThat(lanes.log.getPeakCount(1)).isLessThanOrEqualTo(200);
   }
 
   /** Node 2 starts its calls 0.8 s after this returns. The other nodes' network is then fast. */
