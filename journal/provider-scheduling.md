@@ -178,6 +178,7 @@ after the lease, which also replaces the extra second that only longer leases ha
 
 That adds 1 s to each failover of the issuer and to each start of the cluster, for those scopes only. Three tests changed by exactly that second: the longest gap in
 `RateLimitTest` and `SlowNetworkTest` from 0.7 to 1.7 s, and the start of `FairnessTest`'s measurement after a restart from 0.6 to 1.6 s. All three assert the limit for every window.
+The extra second also hid a too short wait from the tests of longer leases, as a mutation showed, so their stalled calls now start one second later.
 
 
 `cost/ServiceCost.java`, on 3 cores of a shared machine: acquire, start and complete take 0.5 us together on one thread and 1.0 us on three, so one lock

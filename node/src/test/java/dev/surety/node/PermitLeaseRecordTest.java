@@ -26,8 +26,7 @@ class PermitLeaseRecordTest {
       cluster.stopNode("a");
       cluster.startNode("a");
       cluster.waitUntilReady();
-      assertThat(cluster.getNode("a").metadata().getMetadata().getMembers(0).getPermitLeaseMs())
-          .isEqualTo(2000);
+      assertThat(getMembers(cluster).getFirst().getPermitLeaseMs()).isEqualTo(2000);
       cluster.stopNode("a");
 
       long startNs = System.nanoTime();

@@ -40,7 +40,7 @@ class SlowNetworkTest extends SchedulingFixture {
   @ParameterizedTest
   @ValueSource(strings = {"kill", "restart", "pause", "isolate", "transfer"})
   void successorOnAFastNetworkWaitsForTheExtendedLease(String fault) {
-    isolateNodeWithPermits();
+    isolateNodeWithPermits(1.8);
     switch (fault) {
       case "kill" -> cluster.getNode(0).kill();
       case "restart" -> cluster.restartNode(0);
@@ -49,8 +49,8 @@ class SlowNetworkTest extends SchedulingFixture {
       default -> {}
     }
     cluster.electLeader(1);
-    runFor(8);
 
+    assertThat(runFor(8).filterCalls(call -> call.nodeIndex() == 2).countCalls()).isGreaterThan(10);
     assertThat(runFor(5).countCalls()).isGreaterThan(980);
     assertThat(lanes.log.getPeakCount(1)).isLessThanOrEqualTo(200);
   }
@@ -58,7 +58,7 @@ class SlowNetworkTest extends SchedulingFixture {
   @ParameterizedTest
   @ValueSource(strings = {"unchanged", "removed", "rolled back"})
   void secondSuccessorAlsoWaitsForTheExtendedLease(String firstIssuerState) {
-    isolateNodeWithPermits();
+    isolateNodeWithPermits(1.8);
     cluster.electLeader(1);
     runFor(0.15);
     switch (firstIssuerState) {
@@ -69,15 +69,15 @@ class SlowNetworkTest extends SchedulingFixture {
     cluster.getNode(0).kill();
     cluster.electLeader(-1);
     cluster.electLeader(1);
-    runFor(8);
 
+    assertThat(runFor(8).filterCalls(call -> call.nodeIndex() == 2).countCalls()).isGreaterThan(10);
     assertThat(runFor(5).countCalls()).isGreaterThan(980);
     assertThat(lanes.log.getPeakCount(1)).isLessThanOrEqualTo(200);
   }
 
   @Test
   void issuerLostUnderAnExtendedLeaseDelaysOnlyTheFirstFailover() {
-    isolateNodeWithPermits();
+    isolateNodeWithPermits(0.8);
     cluster.getNode(0).kill();
     cluster.getNode(2).setIsolated(false);
     cluster.electLeader(1);
@@ -106,7 +106,7 @@ class SlowNetworkTest extends SchedulingFixture {
 
   @Test
   void tokensOfAnIsolatedNodeStayReservedUntilTheExtendedLeaseEnds() {
-    isolateNodeWithPermits();
+    isolateNodeWithPermits(0.8);
 
     assertThat(runFor(5).filterCalls(call -> call.nodeIndex() == 2).countCalls()).isGreaterThan(10);
     assertThat(lanes.log.getPeakCount(1)).isLessThanOrEqualTo(200);
@@ -194,13 +194,13 @@ class SlowNetworkTest extends SchedulingFixture {
     assertThat(lanes.log.getPeakCount(1)).isLessThanOrEqualTo(200);
   }
 
-  /** Node 2 starts its calls 0.8 s after this returns. The other nodes' network is then fast. */
-  private void isolateNodeWithPermits() {
+  /** Node 2 starts its calls after {@code delaySeconds}. The other nodes' network is fast. */
+  private void isolateNodeWithPermits(double delaySeconds) {
     startCluster(3, createProvider(200));
     setRoundTrip(0.6);
     lanes.addBacklog(20_000, 3);
     runFor(15);
-    stallCommits(2, 3.8);
+    stallCommits(2, 3 + delaySeconds);
     runFor(3);
     cluster.roundTripSeconds = 0;
     cluster.getNode(2).setIsolated(true);

@@ -57,8 +57,8 @@ final class MetadataReplica implements Replica {
     Member member = command.getAnnounceMember();
     synchronized (proposalLock) {
       long term = getStatus().getTerm();
-      if (member
-          .hasPermitLeaseMs()) { // A stale or delayed announcement must not reduce the record.
+      if (member.hasPermitLeaseMs()) {
+        // A stale or delayed announcement must not reduce the record.
         int leaseMs =
             Math.max(member.getPermitLeaseMs(), IssuerLease.getRecordedMs(getProposedMembers()));
         command.getAnnounceMemberBuilder().setPermitLeaseMs(leaseMs);
