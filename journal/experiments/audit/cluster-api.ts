@@ -12,8 +12,8 @@ export function createClient(nodeUrls: string[]): Client {
   return new Client(nodeUrls, readFileSync('token', 'utf8').trim(), readFileSync('tls/ca.pem', 'utf8'));
 }
 
-export async function waitUntilReady(): Promise<void> {
-  for (const url of NODE_URLS) {
+export async function waitUntilReady(memberUrls = NODE_URLS): Promise<void> {
+  for (const url of memberUrls) {
     const client = createClient([url]);
     const isReady = async () => (await client.sendRequest('/health/ready')).status === 200;
     await waitUntil(`readiness of ${url}`, READY_TIMEOUT_MS, isReady);

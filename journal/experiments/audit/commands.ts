@@ -44,10 +44,11 @@ export async function waitUntil(
   description: string,
   timeoutMs: number,
   condition: () => boolean | Promise<boolean>,
+  pollIntervalMs = POLL_INTERVAL_MS,
 ): Promise<void> {
   const deadlineMs = performance.now() + timeoutMs;
   while (!(await condition())) {
     if (performance.now() > deadlineMs) throw new Error(`${description}: timeout after ${timeoutMs} ms`);
-    await sleep(POLL_INTERVAL_MS);
+    await sleep(pollIntervalMs);
   }
 }

@@ -25,7 +25,10 @@ export class Host {
       'hosts.log',
     );
     await waitUntil('start of the init process', 5000, () => findForkedPid(launcher) !== undefined);
-    return new Host(launcher);
+    const host = new Host(launcher);
+    // libfaketime names its shared memory by pid, and does not remove it after SIGKILL.
+    await host.runCommand('mount -t tmpfs tmpfs /dev/shm');
+    return host;
   }
 
   /** Returns a command that runs `command` on this host. */

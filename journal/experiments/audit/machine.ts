@@ -1,42 +1,56 @@
 /** A machine with one node and one worker, across its boots, disks and upgrades. */
 import type { ChildProcess } from 'node:child_process';
 import { rm } from 'node:fs/promises';
+import { listClockVariables } from './clock.ts';
 import { logMessage, runCommand, startCommand, waitUntil } from './commands.ts';
 import { bootFromImage, copyImage, IMAGE_SIZE, listFileSizes, MOUNT_POINT } from './disk.ts';
 import type { Host } from './host.ts';
-import { API_PORT, CLIENT_OPTIONS, getNodeCores, NODES, PEER_PORT, WORKER_CORES } from './layout.ts';
+import {
+  API_PORT,
+  CLIENT_OPTIONS,
+  getNodeCores,
+  INITIAL_NODES,
+  NODES,
+  PEER_PORT,
+  SCENARIO,
+  SEED_NODE,
+  WORKER_CORES,
+} from './layout.ts';
 import { Service } from './service.ts';
 
 const BUSY_LOOP_COUNT = 5;
+const REPLACE_AFTER_OPTION = SCENARIO === 'membership' ? ' --replace-after 30s' : '';
 
 export class Machine {
+  readonly id: string;
   readonly address: string;
   readonly node: Service;
   readonly worker: Service;
-  distribution: 'previous' | 'current' = 'previous';
-  readonly #id: string;
+  distribution: 'previous' | 'current' = SCENARIO === 'clocks' ? 'current' : 'previous';
   readonly #cores: number[];
   #host: Host;
   #image: string;
   #busyLoops: ChildProcess[] = [];
 
   constructor(index: number, host: Host, image: string) {
-    this.#id = NODES[index].id;
+    this.id = NODES[index].id;
     this.address = NODES[index].address;
     this.#cores = getNodeCores(index);
     this.#host = host;
     this.#image = image;
-    const peers = NODES.map(({ id, address }) => `${id}=${address}:${PEER_PORT}`);
+    const peerNodes = index < INITIAL_NODES.length ? INITIAL_NODES : [SEED_NODE, NODES[index]];
+    const peers = peerNodes.map(({ id, address }) => `${id}=${address}:${PEER_PORT}`);
     const nodeArguments =
-      `node --id ${this.#id} --data ${MOUNT_POINT}/data --token-file token --tls tls --config providers.yaml ` +
-      `--listen ${this.address}:${API_PORT} --peers ${peers}`;
+      `node --id ${this.id} --data ${MOUNT_POINT}/data --token-file token --tls tls --config providers.yaml ` +
+      `--listen ${this.address}:${API_PORT} --peers ${peers}${REPLACE_AFTER_OPTION}`;
     const workerArguments = `worker ${CLIENT_OPTIONS} --processors processors.jar`;
-    this.node = new Service(this.#id, () => this.#formatCommand(this.#cores, nodeArguments));
+    this.node = new Service(this.id, () => this.#formatCommand(this.#cores, nodeArguments));
     this.worker = new Service(`worker-${index}`, () => this.#formatCommand(WORKER_CORES, workerArguments));
   }
 
   #formatCommand(cores: number[], args: string): string {
-    return this.#host.wrapCommand(`taskset -c ${cores} env SURETY_CACHE_DIR= ${this.distribution}/bin/surety ${args}`);
+    const variables = ['SURETY_CACHE_DIR=', ...(SCENARIO === 'clocks' ? listClockVariables(this.id) : [])].join(' ');
+    return this.#host.wrapCommand(`taskset -c ${cores} env ${variables} ${this.distribution}/bin/surety ${args}`);
   }
 
   async startServices(): Promise<void> {
@@ -63,10 +77,17 @@ export class Machine {
     if (!replacementImage) {
       const survivingFiles = new Set(await listFileSizes(this.#host));
       const changedFiles = (await listFileSizes(oldHost)).filter((file) => !survivingFiles.has(file));
-      logMessage(`  ${this.#id} has ${changedFiles.length} lost or truncated files: ${changedFiles.join(' ')}`);
+      logMessage(`  ${this.id} has ${changedFiles.length} lost or truncated files: ${changedFiles.join(' ')}`);
     }
     await oldHost.destroyNamespaces();
     await Promise.all([this.startServices(), rm(oldImage)]);
+  }
+
+  /** Packets to this machine's address are then dropped, until another machine uses it. */
+  async destroyMachine(): Promise<void> {
+    await this.cutPower();
+    await this.#host.destroyNamespaces();
+    await rm(this.#image);
   }
 
   copyDisk(): Promise<string> {
@@ -86,7 +107,7 @@ export class Machine {
   /** Logs the kernel's smoothed round trip of each connection between this node and another. */
   async logRoundTrips(): Promise<void> {
     const sockets = await this.#host.runCommand(`ss -tni sport = :${PEER_PORT} or dport = :${PEER_PORT}`);
-    logMessage(`  ${this.#id} has round trips of ${sockets.match(/(?<= rtt:)\d+/g)} ms`);
+    logMessage(`  ${this.id} has round trips of ${sockets.match(/(?<= rtt:)\d+/g)} ms`);
   }
 
   async throttleCpu(): Promise<void> {
@@ -104,7 +125,7 @@ export class Machine {
 
   /** Retries, because `taskset` fails if a thread exits while it runs. */
   #setAffinity(cores: number[]): Promise<void> {
-    return waitUntil(`affinity of ${this.#id}`, 5000, async () =>
+    return waitUntil(`affinity of ${this.id}`, 5000, async () =>
       runCommand(`taskset -apc ${cores} ${await this.node.findPid()}`).then(Boolean, () => false),
     );
   }

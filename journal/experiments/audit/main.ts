@@ -2,14 +2,24 @@
 import type { ChildProcess } from 'node:child_process';
 import { readFileSync, writeFileSync } from 'node:fs';
 import { setTimeout as sleep } from 'node:timers/promises';
+import { setClockOffsets } from './clock.ts';
+import { listClockSteps } from './clock-schedule.ts';
 import { recordLeaders, waitUntilReady } from './cluster-api.ts';
 import { logMessage, runCommand, startCommand, waitForExit, waitUntil } from './commands.ts';
 import { bootFromImage, createImage, verifyPowerLoss } from './disk.ts';
+import { startFiller } from './faults.ts';
 import { Host } from './host.ts';
 import * as layout from './layout.ts';
 import { Machine } from './machine.ts';
+import { listMembershipSteps } from './membership-schedule.ts';
 import { configureRouter } from './network.ts';
-import { LOAD_SECONDS, listSteps } from './schedule.ts';
+import { listFaultSteps } from './schedule.ts';
+
+const { loadSeconds, listSteps } = {
+  faults: { loadSeconds: 960, listSteps: listFaultSteps },
+  membership: { loadSeconds: 570, listSteps: listMembershipSteps },
+  clocks: { loadSeconds: 240, listSteps: listClockSteps },
+}[layout.SCENARIO];
 
 const AUDIT_COMMAND = 'node --max-old-space-size=14000 --max-semi-space-size=64 audit.mjs';
 const RECORDER_PROGRESS_INTERVAL_MS = 5000;
@@ -42,14 +52,14 @@ async function startMachines(): Promise<Machine[]> {
   for (const index of layout.NODES.keys()) {
     const image = await createImage();
     machines.push(new Machine(index, await bootFromImage(image), image));
-    await machines[index].startServices();
+    if (index < layout.INITIAL_NODES.length) await machines[index].startServices();
   }
   await waitUntilReady();
   return machines;
 }
 
 async function recordUnderFaults(clientHost: Host, machines: Machine[]): Promise<void> {
-  const args = `record ${layout.CLIENT_OPTIONS} --client-log client.jsonl --seconds ${LOAD_SECONDS} --bursts`;
+  const args = `record ${layout.CLIENT_OPTIONS} --client-log client.jsonl --seconds ${loadSeconds} --bursts`;
   const recorder = startAudit(clientHost, args, 'record.log');
   await waitUntil('first progress line', 30_000, () => readFileSync('record.log', 'utf8').includes('acknowledged='));
   const startMs = performance.now() - RECORDER_PROGRESS_INTERVAL_MS;
@@ -63,11 +73,13 @@ async function recordUnderFaults(clientHost: Host, machines: Machine[]): Promise
       process.exitCode = 1;
     }
   }
+  logMessage(`the last step ended at ${((performance.now() - startMs) / 1000).toFixed(1)} of ${loadSeconds} s`);
   await expectSuccess('record', recorder);
 }
 
 async function rereadWithoutEachNode(clientHost: Host, machines: Machine[]): Promise<void> {
-  for (const [index, { node }] of machines.entries()) {
+  for (const [index, { address }] of layout.INITIAL_NODES.entries()) {
+    const [{ node }] = machines.filter((machine) => machine.address === address).slice(-1);
     await waitUntilReady();
     await node.stopProcess('SIGTERM');
     const options = `--nodes ${layout.NODE_URLS.toSpliced(index, 1)} ${layout.CREDENTIAL_OPTIONS}`;
@@ -81,7 +93,10 @@ await verifyPowerLoss();
 const providerHost = await startProviders();
 const clientHost = await Host.bootHost();
 await clientHost.connectLink(layout.CLIENT_ADDRESS);
+setClockOffsets(layout.NODES.map(() => 0));
 const machines = await startMachines();
+// New replicas must start from snapshots. Under load, the shared cores have no capacity for the filler.
+if (layout.SCENARIO === 'membership') await expectSuccess('filler', startFiller('filler', 262_144, 45, 60));
 void recordLeaders();
 await recordUnderFaults(clientHost, machines);
 await rereadWithoutEachNode(clientHost, machines);
@@ -89,4 +104,7 @@ await providerHost.destroyNamespaces();
 await expectSuccess('cat', startCommand('cat limited.jsonl burst.jsonl', 'provider.jsonl'));
 const checkCommand = `${AUDIT_COMMAND} check --client-log client.jsonl --provider-log provider.jsonl`;
 await expectSuccess('check', startCommand(checkCommand, 'report.json'));
+if (layout.SCENARIO === 'clocks') {
+  await expectSuccess('classify-expiries', startCommand('node classify-expiries.mjs', 'expiries.json'));
+}
 process.exit();

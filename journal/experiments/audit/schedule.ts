@@ -1,71 +1,24 @@
-/** The faults and their times. The recorder sends a burst at each multiple of 30 s. */
+/** The scenario `faults`: an upgrade, and faults of processes, the network, power and disks. */
 import { setTimeout as sleep } from 'node:timers/promises';
 import { waitUntilReady } from './cluster-api.ts';
-import { startCommand } from './commands.ts';
 import { createImage } from './disk.ts';
-import { PROVIDER_ADDRESS, WORKER_CORES } from './layout.ts';
+import {
+  cyclePower,
+  listAllDirections,
+  listOneWay,
+  listTwoWay,
+  partitionNetwork,
+  pauseService,
+  replaceDisk,
+  rotateLeaders,
+  type Step,
+  signalServices,
+  startFiller,
+  upgradeMachine,
+} from './faults.ts';
+import { PROVIDER_ADDRESS } from './layout.ts';
 import type { Machine } from './machine.ts';
-import { type Direction, delayPackets, dropPackets } from './network.ts';
-import type { Service } from './service.ts';
-
-export const LOAD_SECONDS = 960;
-
-/** A step starts at `startSeconds`, or when the previous step ends if that is later. */
-export type Step = [startSeconds: number, description: string, action: () => unknown];
-
-function startFiller(type: string, dataBytes: number, eventsPerSecond: number, seconds: number): void {
-  const command = `node filler.mjs ${type} ${dataBytes} ${eventsPerSecond} ${seconds}`;
-  startCommand(`taskset -c ${WORKER_CORES} ${command}`, 'filler.log');
-}
-
-function listOneWay(sources: Machine[], destinations: Machine[]): Direction[] {
-  return sources.flatMap((source) => destinations.map(({ address }): Direction => [source.address, address]));
-}
-
-function listTwoWay(left: Machine[], right: Machine[]): Direction[] {
-  return [...listOneWay(left, right), ...listOneWay(right, left)];
-}
-
-function listAllDirections(machines: Machine[]): Direction[] {
-  return listOneWay(machines, machines).filter(([source, destination]) => source !== destination);
-}
-
-function partitionNetwork(directions: Direction[], seconds: number): Promise<void> {
-  return dropPackets(directions, () => sleep(seconds * 1000));
-}
-
-function pauseService(service: Service, seconds: number): Promise<void> {
-  return service.pauseDuring(() => sleep(seconds * 1000));
-}
-
-async function signalServices(services: Service[], signal: NodeJS.Signals): Promise<void> {
-  await Promise.all(services.map((service) => service.sendSignal(signal)));
-}
-
-async function rotateLeaders(machines: Machine[]): Promise<void> {
-  for (const { node } of machines) {
-    await pauseService(node, 1.6);
-    await sleep(1400);
-  }
-}
-
-async function cyclePower(machines: Machine[]): Promise<void> {
-  await Promise.all(machines.map((machine) => machine.cutPower()));
-  await Promise.all(machines.map((machine) => machine.restorePower()));
-}
-
-/** Waits for readiness first, because the guarantees cover the loss of only one disk at a time. */
-async function replaceDisk(machine: Machine, image: string): Promise<void> {
-  await waitUntilReady();
-  await machine.cutPower();
-  await machine.restorePower(image);
-}
-
-async function upgradeMachine(machine: Machine, signal: NodeJS.Signals): Promise<void> {
-  await waitUntilReady();
-  machine.distribution = 'current';
-  await signalServices([machine.node, machine.worker], signal);
-}
+import { delayPackets, dropPackets } from './network.ts';
 
 /** Raises the first node's penalty while versions are mixed, and the second's before and after a decrease. */
 function listUpgradeSteps(machines: Machine[]): Step[] {
@@ -162,7 +115,7 @@ function listDiskSteps(machines: Machine[]): Step[] {
   ];
 }
 
-export function listSteps(machines: Machine[]): Step[] {
+export function listFaultSteps(machines: Machine[]): Step[] {
   return [
     ...listUpgradeSteps(machines),
     ...listNetworkAndProcessSteps(machines),
