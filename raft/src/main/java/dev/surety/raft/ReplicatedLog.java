@@ -7,8 +7,9 @@ import org.jspecify.annotations.Nullable;
 /** This node's replica of one Raft group. Every method is thread-safe and does not block. */
 public interface ReplicatedLog extends AutoCloseable {
   /**
-   * Appends {@code data} if this replica leads in {@code term}. Entries proposed by one thread in
-   * one term commit in that order, and a committed entry implies that all earlier ones committed.
+   * Appends {@code data} if this replica leads in {@code term}. The entries of one term commit in
+   * the order of their calls, also across threads unless the calls overlap. A committed entry
+   * implies that all earlier ones committed.
    *
    * <p>The entry arrives at {@link LogListener#onCommitted} with {@code attachment}. If it cannot,
    * {@link LogListener#onLeaderStop} is called for {@code term}, and the entry may still commit,
