@@ -145,7 +145,7 @@ Each figure is the calls per second of all providers, as the mean of the last th
 
 A run at 200 ms with `kill_node` and `isolate_node` had no violation either. Two things went wrong:
 - With 400 ms from the start, the cluster was not ready after 2 minutes: each new Raft leader stepped down 2.2 s after its election. Leaders that were elected
-  before the delay began kept committing here, but in the audit, under Balsa's load, they were lost after 6 s. The likely cause, not confirmed, is JRaft's check of its
+  before the delay began kept committing here, but in the audit, under Balsa's load, they were lost after 6 s. The [cause](leader-stability.md) is JRaft's check of its
   quorum: a leader needs replies to requests that it sent in the last 900 ms, and the newest can be 2 R plus a heartbeat interval of 200 ms old. So Raft, and no longer the scheduler, limits the round trip.
 - The first proxy could reorder bytes when its delay fell. In one run of the earlier build a node then exited on an unparsable change set, and was not ready
   2 minutes later. The logs were not kept. With an ordered proxy the same run passed.
