@@ -93,7 +93,7 @@ public final class CommandBatcher {
         batchBytes += submission.command().getSerializedSize();
       }
       queuedBytes -= batchBytes;
-      expedited = false;
+      expedited &= !queue.isEmpty();
       meanCommandCount += (submissions.size() - meanCommandCount) / 8;
       inFlight.addLast(submissions);
       log.propose(batch.build(), submissions);
