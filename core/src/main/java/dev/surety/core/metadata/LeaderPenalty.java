@@ -7,8 +7,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * How many leaders a node adds to its own count, so that {@link LeaderPolicy} gives it fewer. The
  * penalty rises while the node is both saturated and slower than the others. Saturation alone is
- * not enough, because a backlog also collects at one of several equal nodes. See
- * journal/leader-balance.md.
+ * not enough, because a backlog also collects at one of several equal nodes. A node whose commits
+ * have nearly stalled gives up all its leaders at once. See journal/leader-balance.md.
  */
 public final class LeaderPenalty {
   /** The time between two calls of {@link #recordInterval}. */
@@ -24,6 +24,8 @@ public final class LeaderPenalty {
   private static final double IDLE_BUSY_SHARE = 0.05;
   private static final double SLOW_BUSY_RATIO = 1.3;
   private static final double SPARE_BUSY_RATIO = 1.1;
+  private static final long STALLED_COMMIT_NS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final double STALLED_COMMIT_RATIO = 20;
 
   private int penalty;
   private int slowCount;
@@ -35,17 +37,22 @@ public final class LeaderPenalty {
   private int requiredSpareCount = MIN_SPARE_INTERVAL_COUNT;
 
   /** Returns the penalty after an interval with these loads of this node and the reachable ones. */
-  public int recordInterval(LeaderLoad own, Collection<LeaderLoad> others) {
+  public int recordInterval(LeaderLoad own, Collection<LeaderLoad> others, int partitionCount) {
     List<LeaderLoad> leading = others.stream().filter(load -> load.leaderCount() > 0).toList();
     LeaderLoad typical = leading.isEmpty() ? own : LeaderLoad.computeMedians(leading);
     // A node that reports no commits may be slower still.
     boolean comparable = leading.stream().allMatch(load -> load.commitNs() > 0);
-    slowCount = comparable && isSlow(own, typical) ? slowCount + 1 : 0;
-    spareCount = slowCount == 0 && hasSpareCapacity(own, typical) ? spareCount + 1 : 0;
+    boolean slow = comparable && isSlow(own, typical);
+    // An interval without commits shows no recovery: a starved node also loses elections.
+    if (own.commitNs() > 0) {
+      slowCount = slow ? slowCount + 1 : 0;
+    }
+    spareCount = !slow && hasSpareCapacity(own, typical) ? spareCount + 1 : 0;
+    // This moves the last leader. More would only delay the return of the first.
+    int maxPenalty = Math.ceilDiv(partitionCount, Math.max(1, others.size()));
     if (slowCount == SLOW_INTERVAL_COUNT) {
       slowCount = 0;
-      int effectivePenalty = typical.leaderCount() + LeaderPolicy.MIN_COUNT_GAP - own.leaderCount();
-      penalty = Math.min(Math.max(penalty + 1, effectivePenalty), typical.leaderCount());
+      penalty = isStalled(own, typical) ? maxPenalty : computeNextPenalty(own, typical);
       requiredSpareCount *= lowered ? 2 : 1;
       lowered = false;
     } else if (penalty > 0 && spareCount == requiredSpareCount) {
@@ -53,6 +60,7 @@ public final class LeaderPenalty {
       penalty--;
       lowered = true;
     }
+    penalty = Math.min(penalty, maxPenalty);
     zeroPenaltyCount = penalty == 0 ? zeroPenaltyCount + 1 : 0;
     if (zeroPenaltyCount == BACKOFF_RESET_INTERVAL_COUNT) {
       requiredSpareCount = MIN_SPARE_INTERVAL_COUNT;
@@ -61,8 +69,19 @@ public final class LeaderPenalty {
     return penalty;
   }
 
-  private static boolean isSlow(LeaderLoad own, LeaderLoad typical) {
-    return own.leaderCount() > 1
+  private int computeNextPenalty(LeaderLoad own, LeaderLoad typical) {
+    int effectivePenalty = typical.leaderCount() + LeaderPolicy.MIN_COUNT_GAP - own.leaderCount();
+    return Math.min(Math.max(penalty + 1, effectivePenalty), typical.leaderCount());
+  }
+
+  private static boolean isStalled(LeaderLoad own, LeaderLoad typical) {
+    return own.commitNs() >= STALLED_COMMIT_NS
+        && own.commitNs() >= STALLED_COMMIT_RATIO * typical.commitNs();
+  }
+
+  /** A single leader may have a hot partition, so it counts only on a node known to be slow. */
+  private boolean isSlow(LeaderLoad own, LeaderLoad typical) {
+    return (own.leaderCount() > 1 || (penalty > 0 && isStalled(own, typical)))
         && own.commitNs() >= SATURATED_COMMIT_NS
         && own.commitNs() >= SATURATED_COMMIT_RATIO * typical.commitNs()
         && own.busyShare() >= SATURATED_BUSY_SHARE

@@ -3,6 +3,7 @@ package dev.surety.core.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -10,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class LeaderPenaltyTest {
+  private static final int PARTITION_COUNT = 12;
   private static final LeaderLoad TYPICAL = createLoad(4, 0.2, 4);
   private static final LeaderLoad SLOW = createLoad(4, 0.32, 100);
 
@@ -26,6 +28,38 @@ class LeaderPenaltyTest {
     assertThat(recordIntervals(createLoad(5, 0.32, 100), 2)).containsExactly(0, 1);
   }
 
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({"stalled, 500, 4, 6", "only slow, 200, 4, 2", "the others are saturated, 500, 30, 2"})
+  void stalledNodeGivesUpAllLeadersAtOnce(
+      String name, int commitMs, int otherCommitMs, int expected) {
+    others = Collections.nCopies(2, createLoad(4, 0.2, otherCommitMs));
+    assertThat(recordIntervals(createLoad(4, 0.5, commitMs), 2)).containsExactly(0, expected);
+  }
+
+  @Test
+  void slowNodeGivesUpItsLastLeaderOnlyIfThatStalls() {
+    recordIntervals(SLOW, 6);
+    assertThat(recordIntervals(createLoad(1, 0.6, 100), 4)).containsOnly(4);
+    assertThat(recordIntervals(createLoad(1, 0.6, 1000), 2)).containsExactly(4, 6);
+  }
+
+  @Test
+  void fallsToTheMaximumWhenAnotherNodeReturns() {
+    others = List.of(createLoad(9, 0.2, 4));
+    assertThat(recordIntervals(createLoad(3, 0.32, 100), 2)).endsWith(8);
+    others = List.of(createLoad(10, 0.2, 4), createLoad(0, 0, 0));
+    assertThat(recordIntervals(createLoad(2, 0.32, 10), 1)).containsExactly(6);
+  }
+
+  @Test
+  void intervalsWithoutCommitsNeitherEndASlowPeriodNorDelayADecrease() {
+    LeaderLoad leaderless = createLoad(0, 0, 0);
+    recordIntervals(SLOW, 1);
+    recordIntervals(leaderless, 2);
+    assertThat(recordIntervals(SLOW, 2)).containsExactly(2, 2);
+    assertThat(recordIntervals(leaderless, 12)).endsWith(2, 1);
+  }
+
   @Test
   void ignoresShortBursts() {
     for (int burst = 0; burst < 5; burst++) {
@@ -40,7 +74,8 @@ class LeaderPenaltyTest {
     "slower but not saturated, 4, 0.4, 15, 0.2, 4",
     "every node commits slowly, 4, 0.4, 100, 0.2, 60",
     "slow commits under light load, 4, 0.08, 100, 0.02, 4",
-    "only one leader, 1, 0.9, 100, 0.2, 4"
+    "only one leader, 1, 0.9, 100, 0.2, 4",
+    "one stalled leader on a node that was never slow, 1, 0.9, 1000, 0.2, 4"
   })
   void staysZero(
       String name,
@@ -108,7 +143,7 @@ class LeaderPenaltyTest {
     int leaderCount = 4;
     for (int second = 0; second < 3600; second += 5) {
       LeaderLoad own = createLoad(leaderCount, 0.32, leaderCount > 2 ? 100 : 5);
-      int nextCount = Math.min(4, 7 - penalty.recordInterval(own, others));
+      int nextCount = Math.min(4, 7 - penalty.recordInterval(own, others, PARTITION_COUNT));
       if (nextCount != leaderCount) {
         transferSeconds.add(second);
       }
@@ -119,7 +154,9 @@ class LeaderPenaltyTest {
   }
 
   private List<Integer> recordIntervals(LeaderLoad own, int count) {
-    return Stream.generate(() -> penalty.recordInterval(own, others)).limit(count).toList();
+    return Stream.generate(() -> penalty.recordInterval(own, others, PARTITION_COUNT))
+        .limit(count)
+        .toList();
   }
 
   private static LeaderLoad createLoad(int leaderCount, double busyShare, int commitMs) {

@@ -45,7 +45,7 @@ final class LeaderBalancer {
 
   void balanceLeaders(ClusterMetadata metadata, long nowNs) {
     trackHealth(nowNs);
-    loads.sampleLoads(nowNs);
+    loads.sampleLoads(metadata.getPartitionsCount(), nowNs);
     if (nowNs - lastTransferNs < TRANSFER_INTERVAL_NS) {
       return;
     }

@@ -46,7 +46,7 @@ final class LoadMonitor {
   }
 
   /** Does nothing until an interval has passed since the last sample. */
-  void sampleLoads(long nowNs) {
+  void sampleLoads(int partitionCount, long nowNs) {
     if (!sampledStatuses.isEmpty() && nowNs - sampledNs < LeaderPenalty.INTERVAL_NS) {
       return;
     }
@@ -62,7 +62,7 @@ final class LoadMonitor {
     sampledNs = nowNs;
     LeaderLoad own = otherLoads.remove(nodeId);
     if (own != null) {
-      setPenalty(penaltyRule.recordInterval(own, otherLoads.values()), own);
+      setPenalty(penaltyRule.recordInterval(own, otherLoads.values(), partitionCount), own);
     }
   }
 

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.surety.core.metadata.LeaderPolicy.Weight;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.NodeStatus;
+import dev.surety.protocol.Placement;
 import dev.surety.protocol.ReplicaStatus;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -17,6 +19,10 @@ class LoadMonitorTest {
   private static final List<String> NODE_IDS = List.of("a", "b", "c");
   private static final long STEP_NS = INTERVAL_NS / 10;
   private static final Set<Integer> OWN_PARTITIONS = Set.of(0, 1, 2, 3);
+  private static final ClusterMetadata METADATA =
+      ClusterMetadata.newBuilder()
+          .addAllPartitions(Collections.nCopies(12, Placement.getDefaultInstance()))
+          .build();
 
   private final ClusterView view = new ClusterView("a", _ -> true);
   private final LoadMonitor monitor = new LoadMonitor("a", view);
@@ -80,7 +86,7 @@ class LoadMonitorTest {
             .setCommitNs(leader.getCommitNs() + STEP_NS);
       }
       NODE_IDS.forEach(this::recordStatus);
-      balancer.balanceLeaders(ClusterMetadata.getDefaultInstance(), nowNs);
+      balancer.balanceLeaders(METADATA, nowNs);
     }
   }
 
