@@ -34,7 +34,7 @@ final class LeaderBalancer {
   private final ReplicaSet replicas;
   private final LoadMonitor loads;
   private final Map<String, HealthyRun> healthyRuns = new HashMap<>();
-  private long lastTransferNs;
+  private long intervalStartNs;
 
   LeaderBalancer(String nodeId, ClusterView view, ReplicaSet replicas, LoadMonitor loads) {
     this.nodeId = nodeId;
@@ -44,27 +44,35 @@ final class LeaderBalancer {
   }
 
   void balanceLeaders(ClusterMetadata metadata, long nowNs) {
+    pollTransfer(metadata, nowNs)
+        .ifPresent(transfer -> transferLeadership(transfer.partition(), transfer.nodeId()));
+  }
+
+  /** Returns the transfer that is due at {@code nowNs}, which the caller must start. */
+  Optional<LeaderPolicy.Transfer> pollTransfer(ClusterMetadata metadata, long nowNs) {
     trackHealth(nowNs);
     loads.sampleLoads(metadata.getPartitionsCount(), nowNs);
-    if (nowNs - lastTransferNs < TRANSFER_INTERVAL_NS) {
-      return;
+    if (nowNs - intervalStartNs < TRANSFER_INTERVAL_NS) {
+      return Optional.empty();
     }
     Map<Integer, String> leaderIds = new HashMap<>();
     for (int partition = 0; partition < metadata.getPartitionsCount(); partition++) {
       leaderIds.put(partition, view.getLeaderId(partition));
     }
-    LeaderPolicy.planTransfer(
+    Optional<LeaderPolicy.Transfer> transfer =
+        LeaderPolicy.planTransfer(
             nodeId,
             metadata.getPartitionsList(),
             leaderIds,
             loads.getWeights(),
             (id, partition) ->
-                isSteady(id, nowNs) && canLead(id, partition) && !isCatchingUp(metadata, partition))
-        .ifPresent(
-            transfer -> {
-              lastTransferNs = nowNs;
-              transferLeadership(transfer.partition(), transfer.nodeId());
-            });
+                isSteady(id, nowNs)
+                    && canLead(id, partition)
+                    && !isCatchingUp(metadata, partition));
+    if (transfer.isPresent()) {
+      intervalStartNs = nowNs;
+    }
+    return transfer;
   }
 
   /** Starts a transfer of each group that this node leads. Returns whether it started any. */
@@ -124,6 +132,10 @@ final class LeaderBalancer {
         }
         healthyRuns.put(node.getNodeId(), run);
       }
+    }
+    if (!healthyRuns.keySet().containsAll(previous.keySet())) {
+      // A transfer during a failover would interrupt the same requests a second time.
+      intervalStartNs = nowNs;
     }
   }
 
