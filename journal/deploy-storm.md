@@ -101,3 +101,15 @@ In each sitting, one run missed two floors. In the first, its vCPUs waited 404 s
 |---|---|---|---|---|
 | `baseline` | 4,377, 4,653, 3,539 | 3.60, 3.47, 4.00 | 6.81, 6.74, 19.30 | 15, 11, 184 |
 | `a866b69` | 2,289, 2,278, 2,311 | 4.36, 2.60, 4.06 | 11.20, 4.61, 17.18 | 50, 0, 140 |
+
+## Promoting objects sooner
+
+Each node has two to five young collections in the storm, of up to 234 ms. `-XX:MaxTenuringThreshold=1` copies a survivor only once before promoting it. At `a866b69`, alternately:
+
+| | p99, ms |
+|---|---|
+| Default | 2,534, 2,721, 2,605, 2,638, 1,824 |
+| Threshold 1 | 2,440, 2,324, 2,385, 2,547, 2,247 |
+
+It won four of five pairs, but the means differ by 3%, and the fastest run had the default. In one sustained hold each at 26,000 events/s, it gave 2,769 events for each CPU second
+against 2,810. A second hold failed with each setting, while a fault test shared the disk. Not kept.

@@ -58,10 +58,29 @@ With 4 partitions a node, a successor gets 25% more load, and then sets the rate
 Not transferring a partition with an open wait would be exact, but a slow node could then keep all its leaders. A node that restarts forgets its backoff.
 The first step ignores the penalties of other nodes, so a second slow node may move its first leader 10 s late.
 
-## What the audit found afterwards
-Neither gives a wrong answer, and neither is fixed.
+## A starved node
+In one of an audit's six throttles, a node on a sixth of a core kept 5 leaders for 28 s without a penalty, while appends to it timed out. The guess was that a leader without a completed
+commit reports a commit time of zero. [starve-node.sh](experiments/scale/starve-node.sh) confines one of three nodes to a core with busy loops. One run each, with the loads logged:
 
-- During a rolling upgrade, the penalty rises although the other nodes ignore it, and a restarting node raises its cap. It reached 8, the slow node then led nothing, and its first leader
-  returned 162 s after its CPU did.
-- In one of six throttles, a node on a sixth of a core kept 5 leaders for 28 s without a penalty, while appends to it timed out. The cause was not isolated.
-  The rule does need commits: a leader that completes none in an interval has a commit time of zero.
+| Events/s, busy loops | Its commits, ms | What happened at `a866b69` | Append p99 at the end |
+|---|---|---|---|
+| 2,500, 5 | 8 to 76 | One leader moved, which was enough | 0.2 s |
+| 417, 20 | 43 to 172 | Three leaders moved in 30 s | 0.2 s |
+| 6,000, 12 | 146 to 2,110 | Three moved in 30 s. The last stayed, because a single leader never counts as slow | 11 s, after a peak of 28 |
+| 2,500, 30 | 369 to 1,140 | It lost all leaders in elections, was given them back 5 s later, and lost them again. The first penalty came after 42 s | 10 s |
+
+So the guess was right only indirectly: in the last row, leaders rarely lasted a whole interval, and each interval without a measurement reset the count of slow ones.
+Whether the audit's case was that one is unknown. Three changes:
+
+- Commits of 250 ms and 20 times the others' set the penalty that moves every leader. A node with half the cores, at 100 ms, stays below that.
+- Such a last leader counts, but only on a node that has a penalty. Otherwise a hot partition would empty one node after another.
+- An interval without commits leaves the count of slow intervals unchanged.
+
+With the first two, the third row's p99 was 125 ms from 20 s after the throttle on. In the last row, all leaders left only after 39 s. The third change would have made that 34 s.
+
+Not built: acting on one stalled interval, which could also empty a restarted node whose code is cold; and a doubling wait before a node that lost its leaders gets new ones.
+The other nodes did not notice every such loss.
+
+## A penalty that overshoots
+During a rolling upgrade, the penalty reached 8, because its cap was the other nodes' leader count, which a restart raises. The node's first leader returned 162 s after its CPU did.
+In each interval, the penalty is now limited to the partitions for each other reachable node, 6 in that cluster. That is the smallest penalty under which the node keeps no leader.

@@ -198,3 +198,14 @@ That was not confirmed. `rolling-deploy` misses its floor whenever cores are sho
   With the full 50M events at `05edb89`, the storms' ratios were 1.35, 0.96 and 1.05, and the node kills' 0.92, 0.97 and 0.94.
   At `a866b69`, beside other work, they were 1.21, 1.22 and 0.99, and **2.14**, 1.19 and 1.02. In the first run the median stream resumed after 270 ms and the slowest tenth after about 670,
   which fits one partition with a late leader. The nodes' logs were not kept, so the cause is unknown.
+
+## The late partition after a node kill
+
+In several timelines, three quarters of the streams were served 100 to 400 ms before the rest. The guess was a split vote. With JRaft's log on, in the two kills of one `long-history` run
+with 3M events, every election ended within 14 ms of the first pre-vote. Two other causes showed:
+
+- Both times, one survivor won three of the four partitions, and the balancer moved a leader 73 and 109 ms later, once that of a partition that had just failed over.
+  The balancer now waits 1 s after a node becomes unhealthy. The transfer and its pause still happen, but after the failover's backlog, and so also after what `node-kill` measures.
+- Young collections take up to 335 ms while the benchmark creates its hosts and 1M open obligations. One on the survivor with a single new partition would give the same timeline.
+
+The kill of 675 ms did not recur, so neither is proved to be its cause.
