@@ -1,20 +1,22 @@
 # The audit
 
 The harness and its checker were written together with the system, so they can share its blind spots. [`audit/`](../audit/README.md) is a
-second recorder, two processors, six providers and a checker, written from the documents by six models that wrote none of the system. They
-made runs 1 to 4, 5 to 7, 8 to 10, 11, 12 and 13. The second and third reviewed and extended the earlier work, and the last three changed no check. Runs 1 to 11 were on separate machines, and runs 12 and 13 on one.
+second recorder, two processors, six providers and a checker, written from the documents by seven models that wrote none of the system. They
+made runs 1 to 4, 5 to 7, 8 to 10, 11, 12, 13, and 14 to 16. The second and third reviewed and extended the earlier work, and the last four changed no check. Runs 1 to 11 were on separate machines, and runs 12 to 16 on one.
 In all but run 12, a power loss really drops unsynced writes. The code was also read: see [replication and storage](audit-replication.md),
 [connectors, gateway and scheduler](audit-connectors.md), and [the maintainer's review](maintainer-review.md).
 
-**On the final product code, `a866b69`, no event or effect was lost, duplicated or reordered** in [run 13](#run-13-on-one-machine): 407,872 events and
-1,039,717 obligations, under partitions, power loss and a rolling upgrade. The checker had no objection, and 3 obligations needed an operator.
-**That run was on one machine, with one kernel and one wall clock. The final code has not been audited on separate machines.**
-The run also found [three weaknesses](#what-run-13-found) that cost availability or speed.
+**On the final product code, `36ca2d8`, no event or effect was lost, duplicated or reordered** in [runs 14 to 16](#runs-14-to-16-on-one-machine): 750,379 events and
+1,909,120 obligations, under partitions, power loss, rolling upgrades, membership changes and clock skew. 10 obligations needed an operator.
+Runs 14 and 15 passed the checker. **Run 16, with clock skew, failed it with 38 `early_expiry` objections.** [Each has evidence](#the-objections-of-run-16) that the TTL had elapsed,
+or that a leader's clock had passed the deadline.
+**These runs were on one machine, with one kernel. The final code has not been audited on separate machines.**
+They also found that [a node that is starved of CPU](#what-runs-14-to-16-found) can still stop most appends.
 
 The last code audited on separate machines is `b49eb52`, which lacks the leader penalty, shared delivery messages, the variable token lease,
-the single large change buffer and pipelined attempts.
+the single large change buffer, pipelined attempts and frame checksums.
 **There, no event or effect was lost, duplicated or reordered** in run 11: 252,639 events and 637,464 obligations.
-The checker had no objection, and 4 obligations needed an operator. [Some faults](#what-only-earlier-runs-cover), clock skew among them, ran only on earlier code.
+The checker had no objection, and 4 obligations needed an operator. [Some faults](#what-only-earlier-runs-cover) ran only on earlier code.
 
 Nor was any on `2bc6c33`, which differs from it only in the assignment of replicas to event loops, in runs 8 to 10: 796,879 events and 1,527,964
 obligations. Runs 8 and 10 passed the checker. **Run 9 did not: it has two `early_expiry` objections**, from a check that is
@@ -87,47 +89,48 @@ name in one of 1,000 installed values, a run of 30 s passed every other check, a
 
 ## Promises that the runs check
 
-The promises are those of the design, the README and `docs/`. Each check ran under all the faults of its run. **Only the column of run 13 is of the final code, and only the other two are of
+The promises are those of the design, the README and `docs/`. Each check ran under all the faults of its run. **Only the column of runs 14 to 16 is of the final code, and only the last two are of
 separate machines.** The last column sums runs 8 to 10, of which
 the first 92 s are of `10a2e81` alone. In runs 8 to 11, everything had settled 12, 8, 28 and 17 s after the load ended.
 
-| Promise | Check | Run 13, on `a866b69`, one machine | Run 11, on `b49eb52` | Runs 8 to 10, on `2bc6c33` |
-|---|---|---|---|---|
-| 1. An acknowledged event is never lost, also with one destroyed disk or a power loss on every machine | Each acknowledged id is at its acknowledged offset in the final read, with its data | Held: 385,850 acknowledged appends, 23,602 of them after a retry | Held: 237,590 acknowledged appends, 47,285 of them after a retry | 751,875 acknowledged appends, 59,809 of them after a retry. Held |
-| Offsets have no gaps, a batch is atomic, a repeat gets the first offset, other content gets 409, and nothing unsent or refused is stored | `check-streams.ts` | Held: the same, 1,936 appends without an answer, and 1,010 refused conditional appends | Held: the same, 4,021 appends without an answer, and 520 refused conditional appends | The same, 5,213 appends without an answer, and 1,592 refused conditional appends. No other append was only refused. Held |
-| `expected_offset` stores at that offset or not at all | `ignored_condition`, `refused_event_stored` | Held: 2,363 acknowledged, 1,010 refused, 56 without an answer | Held: 1,153 acknowledged, 520 refused, 119 without an answer | 4,825 acknowledged, 1,592 refused, 161 without an answer. Held |
-| One total order; appends and reads are linearizable | No operation sees a shorter stream than one that had ended before it started. Every record read equals the final one | Held: 153,607 reads; 45,709 streams read at the end | Held: 84,266 reads; 38,168 streams read at the end | 295,427 reads on random nodes; 109,334 streams read at the end. Held |
-| The replicas agree | `diverged_replica`: records and both processors' states equal the final read, after a repeat of the first append | Held: 137,127 rereads, with each node stopped in turn | Held: 114,504 rereads, with each node stopped in turn. 24 of the 36 replicas led for a whole pass | 518,562 rereads in runs 8 and 9. 25 and 24 of the 36 replicas led for a whole pass as they were, and all 36 after a rebuild from their own snapshot and log. Held |
-| A live tail resumes without a gap or a repeat | Consecutive offsets up to the stream's end, equal to the final read | Held: 296,654 records | Held: 184,252 records | 587,301 records on 8 tails a run, each reconnected at least every 10 s. Held |
-| Every processor sees that order, outcomes included, and nothing is skipped | The observer's hashes equal those of the final records | Held: 407,872 events, 19,925 emitted events, 1,039,717 outcomes | Held: 252,639 events, 12,317 emitted events, 637,464 outcomes | 796,879 events, 39,637 emitted events, 1,527,964 outcomes. Held |
-| Exactly one call commits, atomically; SIGKILL of a worker is safe, and parks nothing | The obligations and emitted events are exactly the events', in order, numbered from the processor's state, which never goes back. There is no record of another type | Held: the same; 16,936 state reads | Held: the same; 9,056 state reads | The same; 32,609 state reads. Held |
-| A timer is durable, fires once and not early, and not after it was replaced or cancelled | `check-processors.ts` replays the commits, and compares the processor's count | Held: 23,410 fired timers | Held: 14,390 fired timers | 45,819 fired timers. Held |
-| 2. Exactly one recorded outcome | One outcome each, none `outcome_unknown`; `failed` only after a refusal | Held: 1,039,717 obligations. 3 needed an operator, as documented | Held: 637,464 obligations. 4 needed an operator, as documented | 1,527,964 obligations. Held. 13 needed an operator, as documented |
-| A TTL counts from the source event, and ends by the leaders' wall clocks | `wrong_obligation`; `early_expiry`: the outcome's time or the provider's clock shows that the deadline had passed | Held: 86,772 expiries, but **without clock skew** | Held: 51,884 expiries, but **without clock skew** | 138,066 expiries. **2 objections**, [below](#the-early_expiry-objections) |
-| 3. A fulfilled effect is observed once, any other never; a key belongs to one obligation | The providers' log by key, with body and result, kept for at least 16 s after the last outcome | Held: 932,307 fulfilled, 93,314 expired, 14,096 failed; 950,689 sends, 207,438 lookups, 86 aborts | Held: 573,389 fulfilled, 55,395 expired, 8,680 failed; 584,720 sends, 48,330 lookups, 44 aborts | 1,360,402 fulfilled, 146,883 expired, 20,679 failed; 1,389,970 sends, 209,732 lookups, 231 aborts. Held |
-| A supersede or cancel withdraws its obligation and no other, and an operator's is recorded | `check-withdrawals.ts`: each such outcome has its request, and one withdrawn behind the head of its lane is never sent | Held: 4,320 superseded, 2,222 cancelled; 1,189 acknowledged cancels by the operator | Held: 2,450 superseded, 1,061 cancelled; 481 acknowledged cancels by the operator | 5,883 superseded, 2,934 cancelled; 1,627 acknowledged cancels by the operator. Held |
-| 4. Effects of a lane are in order | The provider's own sequence numbers | Held: 932,307 effects | Held: 573,389 effects | 1,360,402 effects. Held |
-| 5. A stream without a leader never acknowledges and loses an append | As promise 1 | Held in every partition, pause and power loss | Held in every partition, pause and power loss | Every partition, pause and power loss. Held |
-| An ambiguous timeout ends in no duplicate and no loss | As promises 2 and 3 | Held: 1% of calls, and those in flight at each fault | Held: up to 698 doubts at once | 1% of calls, and those in flight at each fault: up to 4,253 doubts at once. Held |
-| A recovery does not flood providers | At most 300 arrivals in any second and 2,100 in any 10 s, at the five providers with a limit | Held in 3 full restarts, the other outages and the slow round trips: at most 210 and 1,992 | Held in 3 full restarts and the other outages: at most 203 and 1,946 | 8 full restarts, and other outages, each followed by a backlog. Held: at most 205 and 1,978 at a limit of 200/s |
-| The default permit limit grows past 1,024 while commits are slower than calls | One node's sends in 390 ms at a round trip of 400 ms, read apart from the checker. Each needs a commit after its permit, so all held one at the same time | **Not measured** | **Not covered** | 4 backlogs of run 8. Held: at most 1,022 on the earlier build. On the final one, 1,536 and 1,517 on a node that then lost power, and 1,745 on one that was then wiped |
-| A destroyed machine's calls wait `max_sender_pause`, and block only their lanes | The obligations' attempts, read apart from the checker | Seen only in the count of open obligations: after the last power loss, 2,635 stayed open until 65 s after it, while the others settled | **Not covered** | 1,021 open attempts in run 10. Held. A lookup settled 439 within 5 s. The other 582 were resent or expired after 57 to 78 s; the lease, the pause, the lifetime and the lag add up to 55.5 s |
-| A token appends only within its scope and prefix, and not after its revocation | `accepted_token`, `phantom_event` | Held: 3,755 appends, of which 3,436 got 401 or 403, the others 503 or no answer | Held: 2,272 appends, of which 1,702 got 401 or 403, the others 503 or no answer | 7,199 appends: 6,476 got 401 or 403, the others 503 or no answer. Held |
-| A full restart, and a wiped, old, full or corrupt disk, need only the usual command; members change under load | Every node becomes ready, by its log, `/health/ready` and `cluster status` | Held for 3 full restarts, and wiped, old and full disks. **Corrupt disks and member changes are not covered** | Held for 3 full restarts, and wiped and old disks. **The rest is not covered** | The faults above. Held |
-| A rolling upgrade keeps the data and the service | Every check above; the counts for each 5 s | Held, from `10a2e81`, with TLS and 699 MiB of filler from that build. At least 1,500 of 2,085 events were acknowledged in each 5 s | **Not covered** | Run 8, with 700 MiB of filler from the earlier build. Held. At least 1,502 of 2,085 events were acknowledged in each 5 s |
-| Appends and effects continue during a deploy, and while a majority is connected | The counts for each 5 s, read apart from the checker | Held for deploys, partitions and the loss of one node. **Most appends and calls [failed](#what-run-13-found) at round trips of 300 and 400 ms, and once while a node was starved of CPU** | Appends stopped only without a running majority, and for about 12 s while a restarted node waited for one that was cut off, as [documented](../docs/replication.md#the-disk-check). No slow network | The faults above. Appends stopped only without a majority, or while a restarted node waited for a stopped one, as documented. **Effects with a rate limit stop on a [slow network](#what-runs-8-to-10-found)** |
+| Promise | Check | Runs 14 to 16, on `36ca2d8`, one machine | Run 13, on `a866b69`, one machine | Run 11, on `b49eb52` | Runs 8 to 10, on `2bc6c33` |
+|---|---|---|---|---|---|
+| 1. An acknowledged event is never lost, also with one destroyed disk or a power loss on every machine | Each acknowledged id is at its acknowledged offset in the final read, with its data | Held: 708,001 acknowledged appends, 58,920 of them after a retry | Held: 385,850 acknowledged appends, 23,602 of them after a retry | Held: 237,590 acknowledged appends, 47,285 of them after a retry | 751,875 acknowledged appends, 59,809 of them after a retry. Held |
+| Offsets have no gaps, a batch is atomic, a repeat gets the first offset, other content gets 409, and nothing unsent or refused is stored | `check-streams.ts` | Held: the same, 5,323 appends without an answer, and 2,066 refused conditional appends | Held: the same, 1,936 appends without an answer, and 1,010 refused conditional appends | Held: the same, 4,021 appends without an answer, and 520 refused conditional appends | The same, 5,213 appends without an answer, and 1,592 refused conditional appends. No other append was only refused. Held |
+| `expected_offset` stores at that offset or not at all | `ignored_condition`, `refused_event_stored` | Held: 3,839 acknowledged, 2,066 refused, 223 without an answer | Held: 2,363 acknowledged, 1,010 refused, 56 without an answer | Held: 1,153 acknowledged, 520 refused, 119 without an answer | 4,825 acknowledged, 1,592 refused, 161 without an answer. Held |
+| One total order; appends and reads are linearizable | No operation sees a shorter stream than one that had ended before it started. Every record read equals the final one | Held: 276,372 reads; 106,757 streams read at the end | Held: 153,607 reads; 45,709 streams read at the end | Held: 84,266 reads; 38,168 streams read at the end | 295,427 reads on random nodes; 109,334 streams read at the end. Held |
+| The replicas agree | `diverged_replica`: records and both processors' states equal the final read, after a repeat of the first append | Held: 357,403 rereads, with each node stopped in turn | Held: 137,127 rereads, with each node stopped in turn | Held: 114,504 rereads, with each node stopped in turn. 24 of the 36 replicas led for a whole pass | 518,562 rereads in runs 8 and 9. 25 and 24 of the 36 replicas led for a whole pass as they were, and all 36 after a rebuild from their own snapshot and log. Held |
+| A live tail resumes without a gap or a repeat | Consecutive offsets up to the stream's end, equal to the final read | Held: 549,698 records | Held: 296,654 records | Held: 184,252 records | 587,301 records on 8 tails a run, each reconnected at least every 10 s. Held |
+| Every processor sees that order, outcomes included, and nothing is skipped | The observer's hashes equal those of the final records | Held: 750,379 events, 36,999 emitted events, 1,909,120 outcomes | Held: 407,872 events, 19,925 emitted events, 1,039,717 outcomes | Held: 252,639 events, 12,317 emitted events, 637,464 outcomes | 796,879 events, 39,637 emitted events, 1,527,964 outcomes. Held |
+| Exactly one call commits, atomically; SIGKILL of a worker is safe, and parks nothing | The obligations and emitted events are exactly the events', in order, numbered from the processor's state, which never goes back. There is no record of another type | Held: the same; 30,386 state reads | Held: the same; 16,936 state reads | Held: the same; 9,056 state reads | The same; 32,609 state reads. Held |
+| A timer is durable, fires once and not early, and not after it was replaced or cancelled | `check-processors.ts` replays the commits, and compares the processor's count | Held: 42,841 fired timers | Held: 23,410 fired timers | Held: 14,390 fired timers | 45,819 fired timers. Held |
+| 2. Exactly one recorded outcome | One outcome each, none `outcome_unknown`; `failed` only after a refusal | Held: 1,909,120 obligations. 10 needed an operator, as documented | Held: 1,039,717 obligations. 3 needed an operator, as documented | Held: 637,464 obligations. 4 needed an operator, as documented | 1,527,964 obligations. Held. 13 needed an operator, as documented |
+| A TTL counts from the source event, and ends by the leaders' wall clocks | `wrong_obligation`; `early_expiry`: the outcome's time or the provider's clock shows that the deadline had passed | 162,511 expiries. Held without clock skew. **38 objections** among the 25,216 of run 16, [below](#the-objections-of-run-16) | Held: 86,772 expiries, but **without clock skew** | Held: 51,884 expiries, but **without clock skew** | 138,066 expiries. **2 objections**, [below](#the-early_expiry-objections) |
+| 3. A fulfilled effect is observed once, any other never; a key belongs to one obligation | The providers' log by key, with body and result, kept for at least 16 s after the last outcome | Held: 1,710,754 fulfilled, 172,783 expired, 25,583 failed; 1,748,600 sends, 186,743 lookups, 177 aborts | Held: 932,307 fulfilled, 93,314 expired, 14,096 failed; 950,689 sends, 207,438 lookups, 86 aborts | Held: 573,389 fulfilled, 55,395 expired, 8,680 failed; 584,720 sends, 48,330 lookups, 44 aborts | 1,360,402 fulfilled, 146,883 expired, 20,679 failed; 1,389,970 sends, 209,732 lookups, 231 aborts. Held |
+| A supersede or cancel withdraws its obligation and no other, and an operator's is recorded | `check-withdrawals.ts`: each such outcome has its request, and one withdrawn behind the head of its lane is never sent | Held: 7,071 superseded, 3,201 cancelled; 1,437 acknowledged cancels by the operator | Held: 4,320 superseded, 2,222 cancelled; 1,189 acknowledged cancels by the operator | Held: 2,450 superseded, 1,061 cancelled; 481 acknowledged cancels by the operator | 5,883 superseded, 2,934 cancelled; 1,627 acknowledged cancels by the operator. Held |
+| 4. Effects of a lane are in order | The provider's own sequence numbers | Held: 1,710,754 effects | Held: 932,307 effects | Held: 573,389 effects | 1,360,402 effects. Held |
+| 5. A stream without a leader never acknowledges and loses an append | As promise 1 | Held in every partition, pause and power loss | Held in every partition, pause and power loss | Held in every partition, pause and power loss | Every partition, pause and power loss. Held |
+| An ambiguous timeout ends in no duplicate and no loss | As promises 2 and 3 | Held: 1% of calls, and those in flight at each fault | Held: 1% of calls, and those in flight at each fault | Held: up to 698 doubts at once | 1% of calls, and those in flight at each fault: up to 4,253 doubts at once. Held |
+| A recovery does not flood providers | At most 300 arrivals in any second and 2,100 in any 10 s, at the five providers with a limit | Held in 5 full restarts, 57 starts of a metadata leader, the slow round trips and the clock steps: at most 211 and 1,999 | Held in 3 full restarts, the other outages and the slow round trips: at most 210 and 1,992 | Held in 3 full restarts and the other outages: at most 203 and 1,946 | 8 full restarts, and other outages, each followed by a backlog. Held: at most 205 and 1,978 at a limit of 200/s |
+| The default permit limit grows past 1,024 while commits are slower than calls | One node's sends in 390 ms at a round trip of 400 ms, read apart from the checker. Each needs a commit after its permit, so all held one at the same time | **Not measured** | **Not measured** | **Not covered** | 4 backlogs of run 8. Held: at most 1,022 on the earlier build. On the final one, 1,536 and 1,517 on a node that then lost power, and 1,745 on one that was then wiped |
+| A destroyed machine's calls wait `max_sender_pause`, and block only their lanes | The obligations' attempts, read apart from the checker | Seen only in the count of open obligations: the last of run 14 settled 68 s after its last power loss. **No call of run 15's two destroyed machines was resent to a provider without keys or deadlines** | Seen only in the count of open obligations: after the last power loss, 2,635 stayed open until 65 s after it, while the others settled | **Not covered** | 1,021 open attempts in run 10. Held. A lookup settled 439 within 5 s. The other 582 were resent or expired after 57 to 78 s; the lease, the pause, the lifetime and the lag add up to 55.5 s |
+| A token appends only within its scope and prefix, and not after its revocation | `accepted_token`, `phantom_event` | Held: 6,689 appends, of which 5,984 got 401 or 403, the others 503 or no answer | Held: 3,755 appends, of which 3,436 got 401 or 403, the others 503 or no answer | Held: 2,272 appends, of which 1,702 got 401 or 403, the others 503 or no answer | 7,199 appends: 6,476 got 401 or 403, the others 503 or no answer. Held |
+| A full restart, and a wiped, old, full or corrupt disk, need only the usual command; members change under load | Every node becomes ready, by its log, `/health/ready` and `cluster status` | Held for 5 full restarts; wiped, old and full disks; and 3 joins, 3 drains and 3 removals. **Corrupt disks are not covered** | Held for 3 full restarts, and wiped, old and full disks. **Corrupt disks and member changes are not covered** | Held for 3 full restarts, and wiped and old disks. **The rest is not covered** | The faults above. Held |
+| A rolling upgrade keeps the data and the service | Every check above; the counts for each 5 s | Held twice, from `10a2e81`, with TLS. The counts do not isolate the upgrade from the filler and the other faults | Held, from `10a2e81`, with TLS and 699 MiB of filler from that build. At least 1,500 of 2,085 events were acknowledged in each 5 s | **Not covered** | Run 8, with 700 MiB of filler from the earlier build. Held. At least 1,502 of 2,085 events were acknowledged in each 5 s |
+| Appends and effects continue during a deploy, and while a majority is connected | The counts for each 5 s, read apart from the checker | Held for deploys, partitions, clock steps and the loss of one node. **Most appends [failed](#what-runs-14-to-16-found) at round trips of 300 and 400 ms, and for 15 s each during the filler and while a node was starved of CPU** | Held for deploys, partitions and the loss of one node. **Most appends and calls [failed](#what-run-13-found) at round trips of 300 and 400 ms, and once while a node was starved of CPU** | Appends stopped only without a running majority, and for about 12 s while a restarted node waited for one that was cut off, as [documented](../docs/replication.md#the-disk-check). No slow network | The faults above. Appends stopped only without a majority, or while a restarted node waited for a stopped one, as documented. **Effects with a rate limit stop on a [slow network](#what-runs-8-to-10-found)** |
 
 ### What only earlier runs cover
 
 None of these ran on the final code. Their last runs, 8 to 11, were on separate machines:
 
-- Separate kernels, disks and network interfaces.
-- Skew of wall clocks. So runs 11 to 13 neither reproduce nor answer the `early_expiry` objections.
-- A destroyed machine that stays away while its doubts settle.
-- A node that joins, is drained or is removed. Since then, such a node uses other event loops, and its member record has a lease.
+- Separate kernels, disks and network interfaces, and skew of a kernel's own wall clock.
+- A destroyed machine with calls that must wait `max_sender_pause`.
+- Nodes without TLS. Run 12 also had none.
 - The rereads after a forced recovery.
 - Slow and corrupt disks.
 - Random loss, reordering and duplication of packets, and the measurement of the permit limit.
+
+A clock more than 60 s ahead ran only in run 2. No run corrupted bytes in transit, or downgraded a node.
 
 ## Promises that the project's tests check
 
@@ -149,6 +152,8 @@ The runs cannot cover these. Each test was read, to see that it asserts the prom
 | `not_before` delays an effect | `ProcessorTestKitTest.notBeforeDelaysTheEffect` | The effect's time |
 | Limits of targets and of concurrency hold for the cluster | `NestedLimitTest.targetRateHoldsAcrossNodesAndIsSharedByThem` and `providerConcurrencyIsClusterWide` | Peak counts, in virtual time |
 | The default permit limit stays within 1,024 to 4,096, and one stalled commit causes no burst | `RateLimitTest.defaultLimitGrowsOnlyWhileCommitsTakeLongerThanCalls` and `oneStalledCommitRaisesTheDefaultLimitByAnEighthAtMost` | Peaks of 4,096, then 1,024; at most 1,152 after a stall |
+| A burst at the end of an issuer's lease shares no rate window with its successor, and a delayed write cannot shorten the recorded lease | `RateLimitTest.burstAtTheEndOfALeaseSharesNoWindowWithTheSuccessor`, `MetadataReplicaTest` | At most 200 calls in any second; the later lease after both commits |
+| A corrupted frame between nodes is never used | `FrameCodecTest`, `ReplicationTest.entryCorruptedInTransitIsSentAgain` | A rejection of each flipped bit, and of a lost or repeated frame; equal replicas |
 | A provider's outage ends without a burst, and a large stream delays only itself | `ProviderFaultTest.outageGetsSingleProbesAndEndsWithoutABurst`, `FairnessTest.oneLargeStreamDelaysOnlyItself` | One probe at a time and at most 200 calls a second; 1,000 small streams are done in 5.5 s |
 | Every route needs its scope, a revocation ends connections, and peers need the authority's certificate | `AuthorizationTest`, `PeerNetworkTest.mutualTlsAcceptsOnlyTheAuthoritysCertificates` | 401 and 403 on each route, closed sockets, refused peers |
 | The API's size limits | `EventApiTest.acceptsEachLimitAndRefusesOneMore` | Both sides of six limits of an append |
@@ -189,9 +194,103 @@ The first deadline came from the fast clock, and had passed in real time too. Th
 So this is no fault of the product: wall clocks decide when an obligation expires, and [the guarantees](../docs/guarantees.md#clocks) now name this case.
 The check is unchanged. A history does not show which clock withdrew an obligation, so a check that accepted these would also accept a real early expiry.
 
+### The objections of run 16
+
+Run 16 steps the clocks back by an hour while calls are in doubt, so it provokes this case. **The checker fails it.** A separate script,
+[`classify-expiries.ts`](experiments/audit/classify-expiries.ts), then uses the driver's log of the clock offsets to bound the real time of each record.
+Where a time is ambiguous, it takes the one that is worse for the product.
+
+| Evidence | Run 16 | Rehearsal |
+|---|---|---|
+| The whole TTL had elapsed in real time, and a slower clock dated the outcome | 36 | 111 |
+| That is not shown, but the partition committed a record dated past the deadline while the obligation was open | 2 | 3 |
+| None | 0 | 0 |
+
+As a control, the script got 6,484 obligations of the rehearsal that were fulfilled before their deadlines. It found no evidence for 6,428, so it would
+report about 99% of such obligations if they had expired instead. It has had no second reader.
+
+## Runs 14 to 16, on one machine
+
+These use [the driver of run 13](#run-13-on-one-machine), which now has three scenarios. Each had one attempt, with TLS and Balsa's peak with bursts, and chosen fault times.
+Runs 15 and 16 followed each other beside run 14, on other cores but the same disk. Benchmarks and a soak test used the rest of the machine.
+
+```sh
+run="journal/experiments/audit/run.sh PREVIOUS/cli/target/surety cli/target/surety"
+$run run14 0 faults         # 27 minutes, 10 cores
+$run run15 10 membership    # 20 minutes, 6 cores
+$run run16 10 clocks        # 9 minutes, 6 cores; exits with 1 on any early_expiry
+```
+
+| | Run 14, `faults`, 960 s | Run 15, `membership`, 570 s | Run 16, `clocks`, 240 s |
+|---|---|---|---|
+| Violations | 0 | 0 | **38 `early_expiry`** |
+| Events | 407,320 | 241,071 | 101,988 |
+| Obligations | 1,036,935 | 606,763 | 265,422 |
+| Doubts that the recorder resolved | 7 | 3 | 0 |
+| All settled, after the load | 39 s | 8 s | 32 s |
+| Filler, written by `10a2e81` | 449 MiB | 571 MiB | None |
+| Starts of a partition's leader; snapshot copies started | 454; 34 | 495; 155, for 159 moves | 148; 0 |
+| Errors in a log | The full disk | The removed node's refusal to start | None |
+
+**Run 14** has all the faults of run 13, on the same schedule.
+
+**[Run 15](experiments/audit/membership-schedule.ts)** starts with four nodes of `10a2e81`, 16 partitions and `--replace-after 30s`. Each change must end with ready members
+that hold equal shares of all replicas. All did, under load.
+
+| Change | Fault during it |
+|---|---|
+| Three nodes are upgraded. One of them is drained, stopped and removed | A rotation. The removed node then boots from a copy of its disk on which it is still a voter, and must refuse to run |
+| A node joins, while one member still runs `10a2e81`. That member is then upgraded | The new node loses power during the first move |
+| A node is drained, and activated again | It is cut off for 6 s. All nodes then lose power during a move |
+| A node is cut off until it counts as dead | It returns when the first of its replicas starts to move |
+| A machine is destroyed. A new one joins at the first removed node's address, and gets replicas. The dead one is removed after `--replace-after` | None besides |
+| Another node joins, at the destroyed machine's address | A second machine is destroyed during a move, and then drained and removed |
+
+**[Run 16](experiments/audit/clock-schedule.ts)** sets the wall clock of each node and its worker with libfaketime. The providers and the recorder keep the real time.
+As a control, each lasting offset must appear in a new event's `committed_at`. All did.
+
+| Clocks | Faults meanwhile |
+|---|---|
+| -7 s, +7 s and 0, for 60 s | A rotation, a partition of the slow node, SIGKILL of the fast one |
+| Each alternates between -1 h and 0 every 2.5 s, for 15 s | A one-way cut from the providers, during a burst |
+| +60 s, -1 h and 0, for 79 s | A rotation, a pause of the slow node for 12 s, power loss on all nodes during a burst |
+| -1 h, 0 and +60 s, for 15 s | None |
+
+Four rehearsals preceded these runs, three on the code of run 13 and one on `145b636`. The two that ran to the end had no violation besides the 114 objections above.
+In the first of `membership`, no filler was acknowledged under load, so it now precedes the load. The second was stopped before its check, to start the final runs.
+The first of `clocks` hung and was not checked: its launching shell exited while a node was paused, and the kernel sent SIGHUP. Start a background run with `setsid`.
+
+### What runs 14 to 16 found
+
+None of these gave a wrong answer, and none is fixed.
+
+- **A node that is starved of CPU can still keep its leaders.** `5ad5ac9` moves all leaders off a node whose commits stall, but that rule never applied in run 14. In the last slow
+  period, the node kept its 4 leaders and its penalty of 2, and lost its workers' connections. In three successive periods of 5 s, 5, 650 and 764 of 2,085 events were acknowledged.
+  Run 13 had 25 s of this. The rule needs intervals in which every node that leads has commits, which may be the cause. It was not isolated.
+- **A penalty can last long after its cause.** A node kept its penalty of 4 for 376 s after it had its cores back.
+- **Round trips of 300 and 400 ms still stop most work**, for [a cause that is now known](leader-stability.md). For each 5 s after the first, the providers with a limit got 58 to 584 calls/s at 200 ms,
+  1 to 299 at 300 ms, and none at 400 ms.
+- **The filler stalled other appends on `10a2e81`.** In its last 15 s, 521 of 6,255 events were acknowledged, before any node was upgraded. Run 13 had no such stall. Run 15 wrote its filler to the same disk meanwhile.
+- **Appends needed about 70 s to recover from the power loss during a drain**, and leaders kept losing their quorum meanwhile. Four nodes and four workers restarted on four cores there, and copied snapshots.
+- **SIGTERM under load can log stack traces**, such as `Failed to register an accepted channel`, for connections that arrive during the shutdown. This was seen in the rehearsals, where the exit status was 0.
+
+### The review of the final changes
+
+The product's changes from `a7b3bb7` to `36ca2d8` were read, with their tests. No wrong answer and no fault between versions was found. Runs 14 and 15 connected nodes with and without frame checksums, over TLS.
+
+`66c852a` makes a rate-limited scope wait 1 s more after a failover, and three tests now allow a stall or a start that is 1 s longer. That was accepted: each also asserts the strict rate, the new bound of 1.7 s is below the
+1.9 s of the shortest extended lease, and a scope without a rate limit keeps the bound of 0.7 s. No other test became less strict.
+
+| Finding, from reading alone | State |
+|---|---|
+| The lease record needs proposals to keep their order across threads. The code did that, but its interface promised it only for one thread | Comment corrected |
+| A step that should raise a penalty is capped by the other nodes' leader count. It lowers the penalty of a node that had stalled, is still slow and could not transfer its leaders | Open |
+| Two slow intervals count as consecutive across any number of intervals without commits, and the second alone decides that the node has stalled | Open |
+| Each node that leaves the healthy set restarts the wait of 1 s, so a view that changes faster than that prevents every transfer for balance | Open |
+
 ## Run 13, on one machine
 
-[The driver](experiments/audit/run.sh) gives each node and its worker a host of their own: network, pid, mount and time namespaces, an ext4 image on a loop
+This run was on `a866b69`. [The driver](experiments/audit/run.sh) gives each node and its worker a host of their own: network, pid, mount and time namespaces, an ext4 image on a loop
 device, and two cores for the node. A router between the hosts drops packets by rule. The load was 960 s of Balsa's peak with bursts, over TLS. There was one
 attempt, and [the fault times](experiments/audit/schedule.ts) were chosen. To repeat it, build `10a2e81` (release 0.1.0) and the current code, and run as root:
 
@@ -222,7 +321,7 @@ system's dirty pages. Each run starts with a control: a synced overwrite must su
 | Obligations | All had settled 65 s after the load, and 95 s after the last power loss |
 | Starts of a partition's leader; snapshot copies | 440; 36 started |
 
-Four rehearsals had no violation either: 840 s on `539e126`, and 960 s and twice 150 s on the final product code. In the one of 960 s, a wrong argument in the driver
+Four rehearsals had no violation either: 840 s on `539e126`, and 960 s and twice 150 s on `a866b69`. In the one of 960 s, a wrong argument in the driver
 prevented the delay, and its rereads were cut short. The short ones had only the slow round trips with partitions, and no rereads.
 
 **What one machine leaves out.** The kernel's boot id never changes, so only `ProcessHistoryTest` shows that another boot id alone voids a proof of exit. The monotonic
@@ -231,7 +330,7 @@ clocks have different origins but one rate. A write that has reached the loop de
 
 ### What run 13 found
 
-None of these gave a wrong answer, and none is fixed.
+None of these gave a wrong answer. `5ad5ac9` later capped the penalty, and [the other two remain](#what-runs-14-to-16-found).
 
 - **Leaders are unstable from a round trip of 300 ms.** The variable token lease was meant to keep calls going at 400 ms, and the documents first claimed 300 ms.
   They now say 200 ms. Each row is 24 s without another fault, with one burst and a demand of about 495 calls/s:
@@ -242,7 +341,7 @@ None of these gave a wrong answer, and none is fixed.
   | 300 ms | 34 | 426 before the burst, and then 29 to 72 |
   | 400 ms | 27 | 0 to 27 |
 
-  Two rehearsals agree at 400 ms. The cause was not isolated. One guess is JRaft's quorum check, which dates a follower's reply by the time of its request.
+  Two rehearsals agree at 400 ms. The cause was [later confirmed](leader-stability.md) to be JRaft's quorum check, which dates a follower's reply by the time of its request.
 - **A node that is starved of CPU can keep its leaders.** In the last of the three slow periods, the node's workers lost their connections, but no follower
   took over its 5 partitions, and its penalty did not rise. Requests that timed out filled the recorder's slots, so for 25 s only 2 to 16% of the
   appends were acknowledged. The workers reconnected 1 s after the node had its cores back. The cause was not isolated.
@@ -256,15 +355,15 @@ Both fixes of [run 12's review](#the-review-of-these-changes) were observed:
 - After a premature decrease, the next took 120 s instead of 60. **That was in the rehearsal on `539e126`**, whose `LeaderPenalty` is the same. In run 13, the
   increase that was to cause the backoff did not happen.
 
-### The review of the last changes
+### The review before run 13
 
 `c93f9f4` to `a866b69` was read, with its tests. No wrong answer was found, and no test became less strict.
 
 | Finding | State |
 |---|---|
 | `PermitLeaseRecordTest` timed the retention from the cluster's first start, so it could pass without the retention on slow cores | Fixed |
-| Only a node itself lowers its recorded lease. If it is lost under a long one, each later failover of the issuer waits up to 9.1 s | [Documented](../docs/scheduling.md#slow-networks) |
-| A write that lowers the lease can time out and commit after a later increase. A failover just then can exceed a rate limit | Documented there |
+| Only a node itself lowers its recorded lease. If it is lost under a long one, each later failover of the issuer waits up to 9.1 s | Fixed in `a6762e1` |
+| A write that lowers the lease can time out and commit after a later increase. A failover just then can exceed a rate limit | Fixed in `a6762e1` |
 
 ## Run 12, on one machine
 
