@@ -272,7 +272,7 @@ None of these gave a wrong answer, and none is fixed.
   1 to 299 at 300 ms, and none at 400 ms.
 - **The filler stalled other appends on `10a2e81`.** In its last 15 s, 521 of 6,255 events were acknowledged, before any node was upgraded. Run 13 had no such stall. Run 15 wrote its filler to the same disk meanwhile.
 - **Appends needed about 70 s to recover from the power loss during a drain**, and leaders kept losing their quorum meanwhile. Four nodes and four workers restarted on four cores there, and copied snapshots.
-- **SIGTERM under load can log stack traces**, such as `Failed to register an accepted channel`, for connections that arrive during the shutdown. The exit status was still 0.
+- **SIGTERM under load can log stack traces**, such as `Failed to register an accepted channel`, for connections that arrive during the shutdown. The exit status was still 0. These runs saw it on `10a2e81`, and a rehearsal on the code of run 13.
 
 ### The review of the final changes
 
