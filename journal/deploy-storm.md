@@ -112,4 +112,5 @@ Each node has two to five young collections in the storm, of up to 234 ms. `-XX:
 | Threshold 1 | 2,440, 2,324, 2,385, 2,547, 2,247 |
 
 It won four of five pairs, but the means differ by 3%, and the fastest run had the default. In one sustained hold each at 26,000 events/s, it gave 2,769 events for each CPU second
-against 2,810. A second hold failed with each setting, while a fault test shared the disk. Not kept.
+against 2,810. Not kept. A second hold with each setting failed on a gap of 11 s, in minutes in which the machine's wall clock, which the benchmark reads,
+stepped ahead of its monotonic clock by 38 s in all.

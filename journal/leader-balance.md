@@ -81,6 +81,10 @@ With the first two, the third row's p99 was 125 ms from 20 s after the throttle 
 Not built: acting on one stalled interval, which could also empty a restarted node whose code is cold; and a doubling wait before a node that lost its leaders gets new ones.
 The other nodes did not notice every such loss.
 
+A review found three imperfections by reading, which remain. If a stalled node's transfers are blocked and it becomes merely slow, the next step lowers its penalty to a slow node's cap.
+Two slow intervals count as consecutive however long the idle time between them. A node whose health flapped more than once a second would block all balancing, by the
+[wait after a failure](recovery-tuning.md#the-late-partition-after-a-node-kill).
+
 ## A penalty that overshoots
 During a rolling upgrade, the penalty reached 8, because its cap was the other nodes' leader count, which a restart raises. The node's first leader returned 162 s after its CPU did.
 In each interval, the penalty is now limited to the partitions for each other reachable node, 6 in that cluster. That is the smallest penalty under which the node keeps no leader.
