@@ -70,13 +70,16 @@ commit reports a commit time of zero. [starve-node.sh](experiments/scale/starve-
 | 2,500, 30 | 369 to 1,140 | It lost all leaders in elections, was given them back 5 s later, and lost them again. The first penalty came after 42 s | 10 s |
 
 So the guess was right only indirectly: in the last row, leaders rarely lasted a whole interval, and each interval without a measurement reset the count of slow ones.
-Whether the audit's case was that one is unknown. Three changes:
+Three changes:
 
 - Commits of 250 ms and 20 times the others' set the penalty that moves every leader. A node with half the cores, at 100 ms, stays below that.
 - Such a last leader counts, but only on a node that has a penalty. Otherwise a hot partition would empty one node after another.
 - An interval without commits leaves the count of slow intervals unchanged.
 
 With the first two, the third row's p99 was 125 ms from 20 s after the throttle on. In the last row, all leaders left only after 39 s. The third change would have made that 34 s.
+
+**They did not fix the audit's case.** At `36ca2d8`, the same throttle again left the node with its leaders, and most appends failed for 15 s. That case has TLS, a client that
+opens its connections at the throttle, and a second node with a penalty. The script has none of those. Its cause is still not isolated.
 
 Not built: acting on one stalled interval, which could also empty a restarted node whose code is cold; and a doubling wait before a node that lost its leaders gets new ones.
 The other nodes did not notice every such loss.
