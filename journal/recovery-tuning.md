@@ -209,3 +209,22 @@ with 3M events, every election ended within 14 ms of the first pre-vote. Two oth
 - Young collections take up to 335 ms while the benchmark creates its hosts and 1M open obligations. One on the survivor with a single new partition would give the same timeline.
 
 The kill of 675 ms did not recur, so neither is proved to be its cause.
+
+## Recovery on oversubscribed cores
+
+Chaos seed 1 **failed** at `36ca2d8` with `NO_RECOVERY`: 133 s after a node was killed, it still reported a partition without a leader. Its history was therefore not checked.
+The other 19 seeds and 10 vendor seeds passed. Three chaos runs, each with its own cluster and load, shared 8 cores with the simulation. That had been started with `nice`,
+but in another scheduler autogroup, so it competed with them on equal terms.
+
+The restarted node needed about 60 s to open its port and 25 more to catch up. It then got leaders, and three of its event loops waited for 8 s at their first use of `EvidenceMessages`,
+presumably for that class's initialization, which creates an `ObjectMapper`. In the last 40 s the logs show a leader for every partition and no election. The message
+means only that a partition's statistics did not arrive.
+
+| Build | Cores | Seeds | Longest recovery, s | Result |
+|---|---|---|---|---|
+| `36ca2d8` | 8 for three runs and the simulation | 1, 2, 3 | Over 133, 73, 83 | Seed 1 failed |
+| `a866b69` | 8 for three runs and 8 busy loops | 1, 2, 3 | 131, 129, 79 | Passed |
+| `36ca2d8` | 8 for one run | 1 | 8 | Passed |
+
+So the earlier build is about as slow when starved, and no regression shows. The third row is a control, and does not undo the failure. Nothing was changed: under such overload,
+a cold node gets its leaders back 5 s after it is healthy, whether or not it can serve them.
