@@ -114,3 +114,25 @@ Each node has two to five young collections in the storm, of up to 234 ms. `-XX:
 It won four of five pairs, but the means differ by 3%, and the fastest run had the default. In one sustained hold each at 26,000 events/s, it gave 2,769 events for each CPU second
 against 2,810. Not kept. A second hold with each setting failed on a gap of 11 s, in minutes in which the machine's wall clock, which the benchmark reads,
 stepped ahead of its monotonic clock by 38 s in all.
+
+## On a slow host
+
+`36ca2d8` missed several floors in one sitting, so it ran alternately with earlier builds. The earlier build always ran first. All runs had zero violations.
+
+| Figure | Earlier build | Its runs | `36ca2d8` |
+|---|---|---|---|
+| `deploy-storm` p99, ms, beside other benchmarks | `baseline` | 5,718, 5,931, 5,508 | 3,168, 3,792, 4,004 |
+| The same, later, with at most 1 s of steal time | `a866b69` | 2,403, 2,348, 2,845 | 2,124, 2,297, 1,871 |
+| `latency` p50, ms | `baseline` | 5.11, 5.24, 9.07 | 6.24, 5.18, 5.54 |
+| `latency` p99, ms | `baseline` | 8.15, 11.65, 20.64 | 15.41, 9.16, 12.10 |
+| Steal time of those, s | | 9, 34, 153 | 81, 27, 38 |
+| `throughput`, events/s | `baseline` | 17,306, 18,588, 20,998 | 26,603, 32,305, 18,316 |
+| Steal time of those, s | | 131, 104, 426 | 252, 10, 600 |
+| `rolling-deploy`, ms | `a866b69` | 211, 136, 75 | 133, 83, 102 |
+| `full-restart` p99, ms | `a866b69` | 12,267, 11,220, 9,297 | 13,187, 11,765, 10,698 |
+
+Earlier builds missed the floors too. **But `full-restart` was 0.5 to 1.4 s slower in every pair, which may be a regression.** It was not isolated. Two waits of 1 s are new:
+the balancer's after a node becomes unhealthy, and that of rate-limited providers after a start. The measured provider has no limit, so test the balancer's first.
+
+Two hours earlier, with 107 to 156 s of steal time a run on an otherwise idle machine, `latency` had a p99 of 26.1 and 23.6 ms at `baseline`, and 28.5 and 23.8 at `a866b69`.
+`deploy-quiet` took 369 and 583 ms at `539e126`, and 396 and 372 at `a866b69`, so its suspected rise does not show. Its p99 before the kill ranged from 26 to 1,149 ms.
