@@ -19,7 +19,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 
-/** A gateway on its own event loop, and a scripted provider. The fields describe the next call. */
+/**
+ * A gateway on its own event loop, and a scripted provider. The fields describe the next call. Only
+ * the test advances the monotonic clock, but the timer of call_timeout runs in real time.
+ */
 final class GatewayFixture implements Clock, AutoCloseable {
   static final String KEY = "0123456789abcdef0123456789abcdef";
 
@@ -39,7 +42,7 @@ final class GatewayFixture implements Clock, AutoCloseable {
   BooleanSupplier tryStartPermit = () -> true;
   Runnable afterStart = () -> {};
   ProviderDefinition provider;
-  volatile long clockOffsetNs;
+  volatile long monotonicNs;
 
   private final ConnectorRegistry registry;
   private final Context context = vertx.getOrCreateContext();
@@ -63,8 +66,8 @@ final class GatewayFixture implements Clock, AutoCloseable {
 
   /** Takes effect after the previous call has released its connection. */
   void advanceClock(long durationNs) {
-    long offsetNs = clockOffsetNs + durationNs;
-    context.runOnContext(ignored -> clockOffsetNs = offsetNs);
+    long nextNs = monotonicNs + durationNs;
+    context.runOnContext(ignored -> monotonicNs = nextNs);
   }
 
   CompletableFuture<Evidence> startCall(CallKind kind) {
@@ -123,7 +126,7 @@ final class GatewayFixture implements Clock, AutoCloseable {
 
   @Override
   public long getMonotonicNs() {
-    return System.nanoTime() + clockOffsetNs;
+    return monotonicNs;
   }
 
   @Override

@@ -95,6 +95,7 @@ class HttpProviderGatewayTest {
     fixture.runCall(CALL_KIND_SEND, 200, "{}");
     fixture.configure(PROVIDER + "connection_idle_timeout: 10ms");
     fixture.runCall(CALL_KIND_SEND, 200, "{}");
+    fixture.advanceClock(TimeUnit.MILLISECONDS.toNanos(10));
 
     assertThat(fixture.server.endedConnections.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
     assertThat(fixture.server.requests)
@@ -123,12 +124,24 @@ class HttpProviderGatewayTest {
   @Test
   void writesNothingIfTheLeaseEndsWhileConnecting() throws InterruptedException {
     fixture.leaseNs = TimeUnit.SECONDS.toNanos(5);
-    fixture.afterStart = () -> fixture.clockOffsetNs = fixture.leaseNs;
+    fixture.afterStart = () -> fixture.monotonicNs = fixture.leaseNs;
 
     Evidence evidence = fixture.runCall(CALL_KIND_SEND);
 
     assertThat(getKindName(evidence)).isEqualTo("NOT_SENT");
     assertThat(evidence.getMessage()).contains("lease");
+    assertThat(fixture.server.endedConnections.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
+    assertThat(fixture.server.requests).isEmpty();
+  }
+
+  @Test
+  void writesNothingIfConnectingTakesOverHalfOfTheCallTimeout() throws InterruptedException {
+    fixture.afterStart = () -> fixture.monotonicNs = TimeUnit.MILLISECONDS.toNanos(15_001);
+
+    Evidence evidence = fixture.runCall(CALL_KIND_SEND);
+
+    assertThat(getKindName(evidence)).isEqualTo("NOT_SENT");
+    assertThat(evidence.getMessage()).contains("half of call_timeout");
     assertThat(fixture.server.endedConnections.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
     assertThat(fixture.server.requests).isEmpty();
   }
@@ -179,19 +192,24 @@ class HttpProviderGatewayTest {
   @ParameterizedTest
   @ValueSource(ints = {100_000, 16_000_000})
   void deliversNoMoreOfARequestAfterItsTimeout(int payloadLength) throws IOException {
-    fixture.runCall(CALL_KIND_SEND, 200, "{}");
     try (var listener = new ServerSocket()) {
       listener.setReceiveBufferSize(4096);
       listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-      fixture.configure(
-          HTTP + "call_timeout: 2s, url: 'http://127.0.0.1:" + listener.getLocalPort() + "'");
-      // The smaller payload waits in the kernel's send buffer, and the larger also in Netty's.
-      fixture.setPayload('"' + "x".repeat(payloadLength) + '"');
-
-      assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("UNKNOWN");
-
+      String provider = HTTP + "url: 'http://127.0.0.1:" + listener.getLocalPort() + "', ";
+      // The first call leaves an open connection, so the second writes before its timeout can fire.
+      fixture.configure(provider + "call_timeout: 30s");
+      CompletableFuture<Evidence> firstCall = fixture.startCall(CALL_KIND_SEND);
       try (Socket socket = listener.accept()) {
         InputStream input = socket.getInputStream();
+        input.skipNBytes(1);
+        socket.getOutputStream().write("HTTP/1.1 204 No Content\r\n\r\n".getBytes(UTF_8));
+        assertThat(getKindName(firstCall.join())).isEqualTo("APPLIED");
+        fixture.configure(provider + "call_timeout: 2s");
+        // The smaller payload waits in the kernel's send buffer, and the larger also in Netty's.
+        fixture.setPayload('"' + "x".repeat(payloadLength) + '"');
+
+        assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("UNKNOWN");
+
         var received = new ByteArrayOutputStream();
         assertThatThrownBy(() -> input.transferTo(received)).isInstanceOf(SocketException.class);
         assertThat(received.size()).as("bytes beyond the receive buffer").isLessThan(32_768);
