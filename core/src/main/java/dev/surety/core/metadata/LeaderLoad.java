@@ -35,10 +35,13 @@ public record LeaderLoad(int leaderCount, double busyShare, double commitNs) {
     return loads.isEmpty() ? new LeaderLoad(leaders.size(), 0, 0) : computeMedians(loads);
   }
 
-  /** Returns the lower median of each component. {@code loads} must not be empty. */
+  /**
+   * Returns the lower median of each time, and the upper one of the leader count, because the lower
+   * may be that of a node with a penalty. {@code loads} must not be empty.
+   */
   static LeaderLoad computeMedians(Collection<LeaderLoad> loads) {
     return new LeaderLoad(
-        (int) computeMedian(loads, LeaderLoad::leaderCount),
+        (int) -computeMedian(loads, load -> -load.leaderCount()),
         computeMedian(loads, LeaderLoad::busyShare),
         computeMedian(loads, LeaderLoad::commitNs));
   }

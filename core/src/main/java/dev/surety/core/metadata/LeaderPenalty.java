@@ -43,8 +43,8 @@ public final class LeaderPenalty {
     // A node that reports no commits may be slower still.
     boolean comparable = leading.stream().allMatch(load -> load.commitNs() > 0);
     boolean slow = comparable && isSlow(own, typical);
-    // An interval without commits shows no recovery: a starved node also loses elections.
-    if (own.commitNs() > 0) {
+    // A few intervals without commits show no recovery: a starved node also loses elections.
+    if (own.commitNs() > 0 || spareCount >= MIN_SPARE_INTERVAL_COUNT) {
       slowCount = slow ? slowCount + 1 : 0;
     }
     spareCount = !slow && hasSpareCapacity(own, typical) ? spareCount + 1 : 0;
@@ -71,7 +71,8 @@ public final class LeaderPenalty {
 
   private int computeNextPenalty(LeaderLoad own, LeaderLoad typical) {
     int effectivePenalty = typical.leaderCount() + LeaderPolicy.MIN_COUNT_GAP - own.leaderCount();
-    return Math.min(Math.max(penalty + 1, effectivePenalty), typical.leaderCount());
+    int limit = Math.max(penalty, typical.leaderCount());
+    return Math.min(Math.max(penalty + 1, effectivePenalty), limit);
   }
 
   private static boolean isStalled(LeaderLoad own, LeaderLoad typical) {

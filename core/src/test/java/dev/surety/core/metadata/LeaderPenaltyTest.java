@@ -61,6 +61,25 @@ class LeaderPenaltyTest {
   }
 
   @Test
+  void forgetsASlowIntervalAfterAnIdleMinute() {
+    recordIntervals(SLOW, 1);
+    recordIntervals(createLoad(4, 0, 0), 13);
+    assertThat(recordIntervals(SLOW, 2)).containsExactly(0, 2);
+  }
+
+  @Test
+  void doesNotFallWhileTheNodeIsSlow() {
+    assertThat(recordIntervals(createLoad(4, 0.5, 500), 2)).endsWith(6);
+    assertThat(recordIntervals(SLOW, 4)).containsOnly(6);
+  }
+
+  @Test
+  void risesWhileAnotherNodeHasGivenUpItsLeaders() {
+    others = List.of(createLoad(6, 0.2, 4), createLoad(1, 0.2, 4));
+    assertThat(recordIntervals(createLoad(5, 0.32, 100), 4)).containsExactly(0, 3, 3, 4);
+  }
+
+  @Test
   void ignoresShortBursts() {
     for (int burst = 0; burst < 5; burst++) {
       assertThat(recordIntervals(SLOW, 1)).containsExactly(0);

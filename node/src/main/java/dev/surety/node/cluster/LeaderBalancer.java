@@ -123,6 +123,7 @@ final class LeaderBalancer {
 
   private void trackHealth(long nowNs) {
     Map<String, HealthyRun> previous = Map.copyOf(healthyRuns);
+    List<String> steadyIds = previous.keySet().stream().filter(id -> isSteady(id, nowNs)).toList();
     healthyRuns.clear();
     for (NodeStatus node : view.listReachable()) {
       if (isHealthy(node)) {
@@ -133,7 +134,7 @@ final class LeaderBalancer {
         healthyRuns.put(node.getNodeId(), run);
       }
     }
-    if (!healthyRuns.keySet().containsAll(previous.keySet())) {
+    if (!healthyRuns.keySet().containsAll(steadyIds)) {
       // A transfer during a failover would interrupt the same requests a second time.
       intervalStartNs = nowNs;
     }

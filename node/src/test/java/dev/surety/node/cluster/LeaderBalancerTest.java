@@ -44,6 +44,21 @@ class LeaderBalancerTest {
     assertThat(pollSuccessor(12_000)).contains("b");
   }
 
+  @Test
+  void doesNotWaitForAFlappingNode() {
+    recordLeaders("a", Set.of(0, 1, 4, 5));
+    recordLeaders("b", Set.of(2, 3));
+    recordLeaders("c", Set.of());
+    for (int nowMs = 0; nowMs < 5_000; nowMs += 500) {
+      reachableIds.add("c");
+      assertThat(pollSuccessor(nowMs)).isEmpty();
+      reachableIds.remove("c");
+      assertThat(pollSuccessor(nowMs + 250)).isEmpty();
+    }
+
+    assertThat(pollSuccessor(5_000)).contains("b");
+  }
+
   private Optional<String> pollSuccessor(long nowMs) {
     return balancer
         .pollTransfer(METADATA, TimeUnit.MILLISECONDS.toNanos(nowMs))
