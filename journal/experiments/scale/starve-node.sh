@@ -2,33 +2,8 @@
 # Makes the first of three nodes share one core with busy loops, from 15 s into a load of 60 s.
 # Prints the append latency of each 5 s, and the checker's verdict. Uses cores 0 to 15.
 # Usage: starve-node.sh DISTRIBUTION OUTPUT_DIRECTORY EVENTS_PER_SECOND BUSY_LOOP_COUNT
-set -u
-distribution=$1 driver=$(realpath "$(dirname "$0")/ScaleDriver.java")
-mkdir "$2" && cd "$2" || exit
-trap 'kill -KILL $(jobs -p) 2>/dev/null; wait 2>/dev/null; rm -rf data-* surety-providers*.log' EXIT
-echo scale-experiment-token-0123456789abcdef >token
-peers=n0=127.0.0.1:7510,n1=127.0.0.1:7511,n2=127.0.0.1:7512
-
-start_node() {
-  local index=$1 host=127.0.0.$(($1 + 1))
-  SURETY_JAVA_OPTS=-XX:ActiveProcessorCount=8 taskset -c "$((3 * index))-$((3 * index + 2))" "$distribution/bin/surety" node --id "n$index" \
-    --data "data-$index" --listen "$host:7410" --peer-listen "127.0.0.1:751$index" --peers "$2" --token-file token \
-    --config "providers-$index.yaml" >"node-$index.log" 2>&1 &
-}
-
-taskset -pc 12-15 $$ >/dev/null
-for index in 0 1 2; do
-  SURETY_JAVA_OPTS=-Djava.io.tmpdir=. "$distribution/bin/surety" mock-providers --host "127.0.0.$((index + 1))" >"mock-$index.log" 2>&1 &
-  curl --silent --retry 10 --retry-connrefused http://127.0.0.1:9001/control/configuration >"providers-$index.yaml"
-done
-for index in 2 1 0; do start_node "$index" "$peers"; done
-first_pid=$!
-"$distribution/bin/surety" worker --nodes http://127.0.0.2:7410 --token-file token --processors "$distribution/examples/surety-examples.jar" >worker.log 2>&1 &
-"$JAVA_HOME/bin/javac" -proc:none -cp "$distribution/lib/*" -d classes "$driver"
-curl --silent --fail --retry 60 --retry-delay 1 --retry-all-errors --output /dev/null http://127.0.0.1:7410/health/ready || exit
-"$JAVA_HOME/bin/java" -Djava.io.tmpdir=. -cp "classes:$distribution/lib/*" dev.surety.harness.check.ScaleDriver \
-  "$(printf 'http://127.0.0.%s:7410\n' 1 2 3 | paste -sd,)" token 60000 "$3x60" check 2>driver.log &
-driver_pid=$!
+host_count=3 events_per_second=$3
+source "$(dirname "$0")/three-nodes.sh"
 sleep 15
 taskset -apc 0 "$first_pid" >/dev/null
 for _ in $(seq "$4"); do timeout 50 taskset -c 0 sha256sum /dev/zero & done
