@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -185,12 +186,13 @@ class DiskTrustTest extends ClusterTestBase {
   void leaderThatReadsCorruptEntryFailsInsteadOfSendingIt() throws Exception {
     cluster.startNodes("a", "b", "c");
     cluster.verifyReplicas("a", "b", "c");
-    cluster.moveLeadership("a");
+    cluster.pinLeader("a");
     cluster.crashNode("c");
     cluster.commitEntries(200, 10);
     cluster.corruptEntry("a", "wal", cluster.acknowledged.get(10));
     cluster.startNodes("c");
     waitUntil("a fails", () -> cluster.getListener("a").failure instanceof CorruptLogException);
+    cluster.unpinLeader();
     cluster.discardAndReopen("a");
     cluster.verifyReplicas("a", "b", "c");
   }
@@ -200,20 +202,20 @@ class DiskTrustTest extends ClusterTestBase {
     cluster.policy = SMALL_LOG;
     cluster.startNodes("a", "b", "c");
     cluster.verifyReplicas("a", "b", "c");
-    cluster.moveLeadership("a");
+    cluster.pinLeader("a");
     cluster.crashNode("c");
-    for (int i = 0; i < 15; i++) {
-      cluster.commitEntries(1, 20_000);
-    }
+    cluster.commitUntilCompacted(15);
     waitUntil(
         "the log is compacted",
         () ->
             cluster.listFiles("a", "wal").size() <= 6
                 && cluster.listFiles("a", "snapshots").size() == 2
-                && cluster.getListener("a").savedEntryCount == cluster.acknowledged.size());
+                && cluster.getListener("a").savedEntryCount
+                    == cluster.getListener("a").getEntries().size());
     cluster.corruptEntry("a", "snapshots", cluster.acknowledged.getFirst());
     cluster.startNodes("c");
     waitUntil("a fails", () -> cluster.getListener("a").failure instanceof CorruptLogException);
+    cluster.unpinLeader();
     cluster.discardAndReopen("a");
     cluster.verifyReplicas("a", "b", "c");
   }
@@ -223,17 +225,27 @@ class DiskTrustTest extends ClusterTestBase {
     cluster.policy = SMALL_LOG;
     cluster.startNodes("a", "b", "c");
     cluster.verifyReplicas("a", "b", "c");
-    cluster.moveLeadership("a");
+    cluster.pinLeader("a");
     cluster.crashNode("c");
     // With its directory gone, b cannot start another segment.
     Path wal = cluster.getDirectory("b").resolve("wal");
     Files.move(wal, wal.resolveSibling("moved"));
     String entry = "x".repeat(20_000);
-    while (cluster
-        .getListener("a")
-        .proposeEntry(cluster.acknowledged.size() + entry)
-        .handle((_, error) -> error == null)
-        .join()) {
+    while (true) {
+      CompletableFuture<Void> result =
+          cluster.getListener("a").proposeEntry(cluster.acknowledged.size() + entry);
+      waitUntil(
+          "the proposal ends",
+          () -> {
+            // Only the election timeout ends a proposal that has no quorum.
+            if (cluster.getListener("b").failure != null) {
+              cluster.unpinLeader();
+            }
+            return result.isDone();
+          });
+      if (result.isCompletedExceptionally()) {
+        break;
+      }
       cluster.acknowledged.add(cluster.acknowledged.size() + entry);
       assertThat(cluster.acknowledged).hasSizeLessThan(5);
     }

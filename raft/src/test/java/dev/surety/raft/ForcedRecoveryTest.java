@@ -89,8 +89,12 @@ class ForcedRecoveryTest extends ClusterTestBase {
     cluster.startNodes("a", "b", "c");
     cluster.verifyReplicas("a", "b", "c");
     cluster.crashNode("a");
-    for (int i = 0; i < 15; i++) {
-      cluster.commitEntries(1, needsSnapshot ? 20_000 : 0);
+    if (needsSnapshot) {
+      cluster.commitUntilCompacted(15);
+    } else {
+      for (int i = 0; i < 15; i++) {
+        cluster.commitEntries(1, 0);
+      }
     }
     waitUntil("the log is compacted", () -> cluster.listFiles("b", "wal").size() <= 6);
     cluster.stopNodes("c", "b");

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.FSMCaller;
 import com.alipay.sofa.jraft.core.NodeImpl;
-import dev.surety.raft.replica.Replica;
 import dev.surety.raft.replica.Replica.StartMode;
 import dev.surety.raft.wal.DurableFiles;
 import java.io.IOException;
@@ -80,11 +79,12 @@ class ReplicationTest extends ClusterTestBase {
   void readBarrierCoversCommittedEntriesAndNeedsQuorum() throws Exception {
     cluster.startNodes("a", "b", "c");
     cluster.verifyReplicas("a", "b", "c");
-    cluster.moveLeadership("a");
+    cluster.pinLeader("a");
     cluster.commitEntries(10, 0);
     cluster.getListener("b").log.awaitReadBarrier().join();
     assertThat(cluster.getListener("b").getEntries()).containsSubsequence(cluster.acknowledged);
     cluster.stopNodes("b", "c");
+    cluster.unpinLeader();
     assertThatThrownBy(() -> cluster.getListener("a").log.awaitReadBarrier().join())
         .hasMessageContaining("group");
     assertThatThrownBy(() -> cluster.getListener("a").proposeEntry("alone").join())
@@ -157,9 +157,7 @@ class ReplicationTest extends ClusterTestBase {
     cluster.startNodes("a", "b", "c");
     cluster.verifyReplicas("a", "b", "c");
     cluster.stopNodes("c");
-    for (int i = 0; i < 30; i++) {
-      cluster.commitEntries(2, 20_000);
-    }
+    cluster.commitUntilCompacted(60);
     waitUntil(
         "the logs are compacted", () -> countFiles("a", "wal") <= 7 && countFiles("b", "wal") <= 7);
     cluster.startNodes("c");
@@ -245,7 +243,7 @@ class ReplicationTest extends ClusterTestBase {
     cluster.verifyReplicas("a", "b", "c");
     long term = cluster.getListener("a").leaderTerm;
     if (isRoleRestoredLate) {
-      pauseAfterTransferTimeout(cluster.getListener("a").log);
+      pauseAfterTransferTimeout(cluster.getJRaftNode("a"));
     }
     cluster.getListener("c").log.close();
     cluster.getListener("a").log.transferLeadership("c");
@@ -274,12 +272,9 @@ class ReplicationTest extends ClusterTestBase {
    * When a transfer times out, JRaft queues {@code onLeaderStart} and then restores its role. This
    * pauses it between the two, so that the handler always runs while the role is not the leader's.
    */
-  private static void pauseAfterTransferTimeout(ReplicatedLog log) throws Exception {
-    Field nodeField = Replica.class.getDeclaredField("node");
+  private static void pauseAfterTransferTimeout(NodeImpl node) throws Exception {
     Field callerField = NodeImpl.class.getDeclaredField("fsmCaller");
-    nodeField.setAccessible(true);
     callerField.setAccessible(true);
-    Object node = nodeField.get(log);
     Object caller = callerField.get(node);
     InvocationHandler handler =
         (_, method, arguments) -> {

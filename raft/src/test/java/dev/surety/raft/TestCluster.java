@@ -3,12 +3,15 @@ package dev.surety.raft;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.raft.jraft.JRaftNode;
+import dev.surety.raft.replica.Replica;
 import dev.surety.raft.replica.Replica.StartMode;
 import dev.surety.raft.snapshot.SnapshotStore;
 import dev.surety.raft.wal.DurableFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -42,6 +45,7 @@ final class TestCluster implements AutoCloseable {
       new SnapshotPolicy(16 << 10, Duration.ofHours(1), 64 << 10, 100 << 20);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final int LARGE_ENTRY_BYTES = 20_000;
   private static final int FIRST_PORT = 12_000;
   private static final int PORT_COUNT = 2_000;
   private static final AtomicInteger NEXT_PORT_INDEX =
@@ -212,6 +216,55 @@ final class TestCluster implements AutoCloseable {
         });
   }
 
+  /**
+   * Moves the leadership to {@code nodeId}, and suspends the election timeout of the running
+   * replicas until {@link #unpinLeader}, so that a stall of this process starts no election.
+   */
+  void pinLeader(String nodeId) {
+    waitUntil(
+        nodeId + " leads without an election timeout",
+        () -> {
+          unpinLeader();
+          moveLeadership(nodeId);
+          setElectionTimeout(Duration.ofHours(1));
+          // Shows that no election started before the timeout was suspended.
+          return getListener(nodeId)
+                  .log
+                  .awaitReadBarrier()
+                  .handle((_, error) -> error == null)
+                  .join()
+              && listeners.values().stream()
+                  .allMatch(each -> nodeId.equals(each.log.getLeaderId()));
+        });
+  }
+
+  void unpinLeader() {
+    setElectionTimeout(electionTimeout);
+  }
+
+  /** JRaft reads this option at each check. Its timers and heartbeats keep their intervals. */
+  private void setElectionTimeout(Duration timeout) {
+    for (String nodeId : listeners.keySet()) {
+      JRaftNode node = getJRaftNode(nodeId);
+      node.getLock().lock();
+      try {
+        node.getOptions().setElectionTimeoutMs(Math.toIntExact(timeout.toMillis()));
+      } finally {
+        node.getLock().unlock();
+      }
+    }
+  }
+
+  JRaftNode getJRaftNode(String nodeId) {
+    try {
+      Field nodeField = Replica.class.getDeclaredField("node");
+      nodeField.setAccessible(true);
+      return (JRaftNode) nodeField.get(getListener(nodeId).log);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot read Replica.node", e);
+    }
+  }
+
   /** Commits new entries of at least {@code entryBytes}, and records them as acknowledged. */
   void commitEntries(int entryCount, int entryBytes) {
     int targetCount = acknowledged.size() + entryCount;
@@ -239,6 +292,36 @@ final class TestCluster implements AutoCloseable {
           }
           return acknowledged.size() == targetCount;
         });
+  }
+
+  /**
+   * Commits {@code minEntryCount} large entries, and more until every running replica has released
+   * the first, so that a stopped replica needs a snapshot. A small count of segments does not show
+   * that: a compaction that runs before the snapshot copies the entries into one new segment.
+   */
+  void commitUntilCompacted(int minEntryCount) {
+    List<JRaftNode> replicas = listeners.keySet().stream().map(this::getJRaftNode).toList();
+    long firstIndex =
+        1
+            + replicas.stream()
+                .mapToLong(node -> node.getLastLogPosition().getIndex())
+                .max()
+                .orElseThrow();
+    for (int i = 1; i < minEntryCount; i++) {
+      commitEntries(1, LARGE_ENTRY_BYTES);
+    }
+    waitUntil(
+        "entry " + firstIndex + " is released",
+        () -> {
+          commitEntries(1, LARGE_ENTRY_BYTES);
+          return holdsWithin(
+              Duration.ofMillis(500),
+              () -> replicas.stream().allMatch(node -> hasReleasedEntry(node, firstIndex)));
+        });
+  }
+
+  private static boolean hasReleasedEntry(JRaftNode node, long index) {
+    return node.getLastLogPosition().getIndex() > index && node.getPositionAt(index).getTerm() == 0;
   }
 
   void discardAndReopen(String nodeId) throws IOException {
