@@ -178,9 +178,10 @@ class OperatorCommandsIT {
   @Test
   void refusesWhatIsNotSecure() throws Exception {
     runCommand("certificates --output other node-0=127.0.0.1");
-    assertFailure("cluster status --timeout 0s --ca-file other/ca.pem", "TLS handshake failed");
+    // In a new JVM, the first handshake can exceed the connect timeout, which is another error.
+    assertFailure("cluster status --timeout 6s --ca-file other/ca.pem", "TLS handshake failed");
     assertFailure(
-        "cluster status --timeout 0s --nodes " + urls.getFirst().replace("127.0.0.1", "localhost"),
+        "cluster status --timeout 6s --nodes " + urls.getFirst().replace("127.0.0.1", "localhost"),
         "TLS handshake failed");
     assertFailure("cluster status --token-file worker-token", "lacks the scope \"read\"");
     assertFailure("certificates --output tls node-0=127.0.0.1", "--renew");

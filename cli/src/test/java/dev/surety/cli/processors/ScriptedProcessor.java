@@ -55,7 +55,8 @@ public abstract class ScriptedProcessor implements Processor {
     String eventId = event.timer().map(Timer::name).orElse(event.id());
     context.recordObligation(Obligation.of("instant", "target", Map.of("event_id", eventId)));
     if (event.type().equals("set-timer")) {
-      context.setTimer("timer-of-" + event.id(), event.time().plusSeconds(5));
+      // The test has to see the first effect and kill every process before the timer is due.
+      context.setTimer("timer-of-" + event.id(), event.time().plusSeconds(30));
     } else if (faulty) {
       injectFault(event);
     }
