@@ -262,7 +262,7 @@ The first of `clocks` hung and was not checked: its launching shell exited while
 
 ### What runs 14 to 16 found
 
-None of these gave a wrong answer, and none is fixed.
+None of these gave a wrong answer, and none was fixed in `36ca2d8`.
 
 - **A node that is starved of CPU can still keep its leaders.** `5ad5ac9` moves all leaders off a node whose commits stall, but that rule never applied in run 14. In the last slow
   period, the node kept its 4 leaders and its penalty of 2, and lost its workers' connections. In three successive periods of 5 s, 5, 650 and 764 of 2,085 events were acknowledged.
@@ -272,7 +272,7 @@ None of these gave a wrong answer, and none is fixed.
   1 to 299 at 300 ms, and none at 400 ms.
 - **The filler stalled other appends on `10a2e81`.** In its last 15 s, 521 of 6,255 events were acknowledged, before any node was upgraded. Run 13 had no such stall. Run 15 wrote its filler to the same disk meanwhile.
 - **Appends needed about 70 s to recover from the power loss during a drain**, and leaders kept losing their quorum meanwhile. Four nodes and four workers restarted on four cores there, and copied snapshots.
-- **SIGTERM under load can log stack traces**, such as `Failed to register an accepted channel`, for connections that arrive during the shutdown. The exit status was still 0. These runs saw it on `10a2e81`, and a rehearsal on the code of run 13.
+- **SIGTERM under load can log stack traces**, such as `Failed to register an accepted channel`, for connections that arrive during the shutdown. The exit status was still 0. These runs saw it on `10a2e81`, and a rehearsal on the code of run 13. [Fixed since](bugs/node.md#sigterm-under-load-logged-stack-traces).
 
 ### The review of the final changes
 

@@ -4,21 +4,25 @@ import dev.surety.node.auth.Authenticator;
 import dev.surety.node.auth.TokenFile;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.channel.Channel;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.impl.HttpServerConnection;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +43,9 @@ public final class ApiServer implements AutoCloseable {
   private final List<HttpServer> servers = new ArrayList<>();
   private final Router router;
   private final long tokenTimerId;
+
+  /** Null before the first connection: Vert.x exposes it only as the parent of a connection. */
+  private volatile @Nullable Channel listeningChannel;
 
   private ApiServer(Vertx vertx, ApiOptions options, ApiBackend backend) {
     this.vertx = vertx;
@@ -93,6 +100,12 @@ public final class ApiServer implements AutoCloseable {
   @Override
   public void close() {
     vertx.cancelTimer(tokenTimerId);
+    // HttpServer.close detaches the event loops first, and the port would accept connections that
+    // no event loop can register until the first event loop has run its queued tasks.
+    Channel channel = listeningChannel;
+    if (channel != null) {
+      channel.close().awaitUninterruptibly();
+    }
     awaitResult(Future.join(servers.stream().map(HttpServer::close).toList()));
   }
 
@@ -112,10 +125,7 @@ public final class ApiServer implements AutoCloseable {
                 .requestHandler(router)
                 .invalidRequestHandler(ApiServer::refuseInvalidRequest)
                 .exceptionHandler(failure -> LOG.debug("Connection failed", failure))
-                .connectionHandler(
-                    connection ->
-                        connection.exceptionHandler(
-                            failure -> LOG.debug("Connection failed", failure)))
+                .connectionHandler(this::handleConnection)
                 .listen(port, options.host())
                 .onComplete(listening);
           } catch (RuntimeException e) {
@@ -123,6 +133,12 @@ public final class ApiServer implements AutoCloseable {
           }
         });
     return listening.future();
+  }
+
+  private void handleConnection(HttpConnection connection) {
+    listeningChannel =
+        ((HttpServerConnection) connection).channelHandlerContext().channel().parent();
+    connection.exceptionHandler(failure -> LOG.debug("Connection failed", failure));
   }
 
   private static HttpServerOptions createServerOptions(ApiOptions options) {
