@@ -17,6 +17,7 @@ import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.impl.HttpServerConnection;
+import io.vertx.core.net.JdkSSLEngineOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -156,6 +157,8 @@ public final class ApiServer implements AutoCloseable {
     if (tls != null) {
       server
           .setSsl(true)
+          // On an event loop, a burst of handshakes would stall the partitions that share it.
+          .setSslEngineOptions(new JdkSSLEngineOptions().setUseWorkerThread(true))
           .setKeyCertOptions(
               new PemKeyCertOptions()
                   .setCertPath(tls.certificateFile().toAbsolutePath().toString())

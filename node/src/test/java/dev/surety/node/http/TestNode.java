@@ -137,6 +137,11 @@ final class TestNode implements AutoCloseable, WorkerLink {
 
   /** Starts another API server for this node. */
   ApiServer startServer(ApiOptions.Capacity capacity, Interceptor interceptor) throws IOException {
+    return startServer(null, capacity, interceptor);
+  }
+
+  ApiServer startServer(ApiOptions.Tls tls, ApiOptions.Capacity capacity, Interceptor interceptor)
+      throws IOException {
     NodeContext context = node.getContext();
     RequestRouter real = context.router();
     var router =
@@ -165,7 +170,7 @@ final class TestNode implements AutoCloseable, WorkerLink {
     return ApiServer.start(
         context.vertx(),
         context.eventLoops(),
-        new ApiOptions("127.0.0.1", 0, TokenFile.open(tokenFile), null, capacity),
+        new ApiOptions("127.0.0.1", 0, TokenFile.open(tokenFile), tls, capacity),
         new ApiBackend(
             "node-1",
             router,

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.surety.core.port.WorkerLink;
+import dev.surety.node.TestCertificate;
+import dev.surety.node.http.ApiOptions;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.DeliveredEvent;
 import dev.surety.protocol.Delivery;
@@ -29,7 +31,7 @@ import dev.surety.worker.WorkerOptions;
 import dev.surety.worker.host.LoadedProcessor;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerOptions;
-import io.vertx.core.net.KeyStoreOptions;
+import io.vertx.core.net.PemKeyCertOptions;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -184,16 +186,13 @@ class WorkerGatewayTest {
 
   @Test
   void connectsOverTlsOnlyToTheCertifiedHostName() throws Exception {
-    String store = directory.resolve("node.p12").toString();
-    String caFile = directory.resolve("ca.pem").toString();
-    runKeytool(
-        store, "-genkeypair", "-keyalg", "EC", "-dname", "CN=n", "-ext", "san=dns:localhost");
-    runKeytool(store, "-exportcert", "-rfc", "-file", caFile);
+    ApiOptions.Tls tls = TestCertificate.createFiles(directory);
+    String caFile = tls.certificateFile().toString();
     var options =
         new HttpServerOptions()
             .setSsl(true)
             .setKeyCertOptions(
-                new KeyStoreOptions().setType("PKCS12").setPath(store).setPassword("password"));
+                new PemKeyCertOptions().setCertPath(caFile).setKeyPath(tls.keyFile().toString()));
     var secure = new FakeNode("node-2", vertx, options);
 
     startWorker(FakeNode.TOKEN, "https://127.0.0.1:" + secure.port, "--ca-file", caFile);
@@ -287,14 +286,6 @@ class WorkerGatewayTest {
     var output = new DataOutputStream(socket.getOutputStream());
     output.writeInt(message.build().getSerializedSize());
     message.build().writeTo(output);
-  }
-
-  private static void runKeytool(String store, String... arguments) throws Exception {
-    List<String> command =
-        new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/keytool"));
-    command.addAll(List.of(arguments));
-    command.addAll(List.of("-keystore", store, "-storepass", "password"));
-    assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
   }
 
   private static Delivery.Builder createDelivery(long epoch, int textLength) {
