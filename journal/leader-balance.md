@@ -79,14 +79,19 @@ Three changes:
 With the first two, the third row's p99 was 125 ms from 20 s after the throttle on. In the last row, all leaders left only after 39 s. The third change would have made that 34 s.
 
 **They did not fix the audit's case.** At `36ca2d8`, the same throttle again left the node with its leaders, and most appends failed for 15 s. That case has TLS, a client that
-opens its connections at the throttle, and a second node with a penalty. The script has none of those. Its cause is still not isolated.
+opens its connections at the throttle, and a second node with a penalty. The script has none of those. Its cause was [TLS handshakes on the event loops](tls-handshakes.md).
 
 Not built: acting on one stalled interval, which could also empty a restarted node whose code is cold; and a doubling wait before a node that lost its leaders gets new ones.
 The other nodes did not notice every such loss.
 
-A review found three imperfections by reading, which remain. If a stalled node's transfers are blocked and it becomes merely slow, the next step lowers its penalty to a slow node's cap.
-Two slow intervals count as consecutive however long the idle time between them. A node whose health flapped more than once a second would block all balancing, by the
-[wait after a failure](recovery-tuning.md#the-late-partition-after-a-node-kill).
+A review found three faults by reading, and the experiment with TLS a fourth. Each has a unit test that failed before its fix.
+
+| Fault | Fix |
+|---|---|
+| The next step of a slow node could lower its penalty, to the others' leader count | A step never lowers it |
+| Of two other nodes, that count was the lower one. With 6 and 1 leaders on them, a starved node's penalty went from 2 to 1, and it kept 5 leaders | The upper median |
+| Two slow intervals counted as consecutive, however long the idle time between them | An idle minute resets the count |
+| A node whose health flapped more than once a second would block all balancing, by the [wait after a failure](recovery-tuning.md#the-late-partition-after-a-node-kill) | Only the loss of a node that was healthy for 5 s starts the wait |
 
 ## A penalty that overshoots
 During a rolling upgrade, the penalty reached 8, because its cap was the other nodes' leader count, which a restart raises. The node's first leader returned 162 s after its CPU did.
