@@ -17,3 +17,52 @@ One suspicion was wrong: the property tests draw a new seed in each run, but two
 The process tests took 8 of the suite's 11 minutes on 32 cores. They now run one class for every 10 cores. With three classes at once on
 an 8-core virtual machine, `bin/test` took 522 to 631 s, against 909 and 915 s in series with fewer tests and some other load.
 On 2 cores it took 18 to 31 minutes, depending on the machine and its load.
+
+## A machine that stalls
+
+CI failed in a connector test because its host stalled. The search in the other modules ran the tests under
+[stall.py](../experiments/flaky-tests/stall.py), which stops every process, or a random subset, for 1 to 2 s. The mean interval was
+0.3 to 5 s, and up to eight suites shared 10 cores. A stall of 1 s exceeds the election timeout, so most stalls start an election.
+
+| Fault | Found by | Fix |
+|---|---|---|
+| Two `DiskTrustTest` tests corrupted the leader's files, and an election then made another node the leader | 3 failures in 22 runs of the two | `pinLeader` suspends the election timeout until the test needs it. Two more tests had the same assumption |
+| One of them waited for a snapshot of exactly the acknowledged entries. An election can commit an entry that was not acknowledged | 1 failure in 11; the cause by reading | It compares with the delivered entries |
+| Three Raft tests took few segments for a compacted log. A compaction that precedes the snapshot copies the entries into one segment, so the follower needed no snapshot | 1 failure in 16 with a pinned leader | They commit until the entry that the follower needs is released |
+| The vendor scenarios' wait for balanced leaders, the fix in the table above, timed out | 3 failures in 4 runs of the class | The wait is gone. The two scenarios that need a constant leader run on one node |
+| A vendor scenario looked for the leader during an election | 1 failure in the same runs | It waits for a leader |
+| Two vendor scenarios expected one send. The mock discards a late request that a stall delays past its lifetime, and a second send is then correct | Reading | They allow a second send only after the lifetime and before the effect |
+| The conformance test counted effects 1 s after a mock started a timer of 400 ms | Reading | The count waits for the mocks' timers |
+| An event had to exhaust the heap within the event timeout of 3 s | Reading | 60 s, except in the tests of a hung event and of absent workers |
+| A new cluster had to deliver its first effect before a timer of 5 s | Reading | 30 s |
+| A new JVM had one attempt to fail a TLS handshake within the connect timeout of 2 s | Reading | The command has `--timeout 6s` |
+
+One guess was wrong: that elections explained every failure of the corrupt-snapshot test. The files of a failed run with a pinned leader
+showed the copied entries. The node, worker, HTTP and npm tests never failed.
+
+After the fixes, every test outside the connectors passed once with a stall every 5 s on average, and the changed classes passed once on 2 cores.
+
+### What can still fail
+
+`surety demo` fails if more than 5% of its obligations expire, which is about 75, and a tenth of them have a TTL of 5 s. That is a
+limit on speed, and `HarnessIT` inherits it. The test failed in 1 of 5 runs with stalls, with 81 expiries and no other violation. The command alone:
+
+| Cores | Mean interval of stalls | Expired in three runs |
+|---|---|---|
+| 8 | 10 s | 0, 0, 1 |
+| 2 | No stalls | 16, 21, 0 |
+| 2 | 10 s | 79, 82, 83 |
+
+`ChaosIT` failed in 1 of 5 runs: a doubt at a provider with only a timing contract was still open after 5 minutes. `LapseClock` starts its
+wait of `request_lifetime` plus `lookup_lag`, here 6 s, again in each term, and the partition had an election every 1.6 to 7.3 s, stall
+included. A copy of the data settled about 9 s after a restart without stalls. The test is unchanged.
+
+Some tests depend on fixed timeouts of the product. None was seen to fail, also in one run of the HTTP, worker gateway and Raft cluster tests with
+stalls of 2 to 4 s:
+
+| Test | Fails if a stall exceeds |
+|---|---|
+| A read barrier in `ReplicationTest`; statistics in the HTTP and console tests | 2 s, during that call |
+| `failedTransferEndsTheTerm` | 1 s, just before the transfer |
+| The slow reader in `FlowControlTest` | 2 s, before its second read |
+| `WorkerGatewayTest` | 2.5 to 3 s, while a worker is connected |
