@@ -271,7 +271,7 @@ None of these gave a wrong answer, and none was fixed in `36ca2d8`.
 - **Round trips of 300 and 400 ms still stop most work**, for [a cause that is now known](leader-stability.md). For each 5 s after the first, the providers with a limit got 58 to 584 calls/s at 200 ms,
   1 to 299 at 300 ms, and none at 400 ms.
 - **The filler stalled other appends on `10a2e81`.** In its last 15 s, 521 of 6,255 events were acknowledged, before any node was upgraded. Run 13 had no such stall. Run 15 wrote its filler to the same disk meanwhile.
-- **Appends needed about 70 s to recover from the power loss during a drain**, and leaders kept losing their quorum meanwhile. Four nodes and four workers restarted on four cores there, and copied snapshots.
+- **Appends needed about 70 s to recover from the power loss during a drain**, and leaders kept losing their quorum meanwhile. Four nodes and four workers restarted on four cores there. [The cause is that lack of CPU](cold-restart.md), and not the drain.
 - **SIGTERM under load can log stack traces**, such as `Failed to register an accepted channel`, for connections that arrive during the shutdown. The exit status was still 0. These runs saw it on `10a2e81`, and a rehearsal on the code of run 13. [Fixed since](bugs/node.md#sigterm-under-load-logged-stack-traces).
 
 ### The review of the final changes
