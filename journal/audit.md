@@ -2,19 +2,19 @@
 
 The harness and its checker were written together with the system, so they can share its blind spots. [`audit/`](../audit/README.md) is a
 second recorder, two processors, six providers and a checker, written from the documents by seven models that wrote none of the system. They
-made runs 1 to 4, 5 to 7, 8 to 10, 11, 12, 13, and 14 to 16. The second and third reviewed and extended the earlier work, and the last four changed no check. Runs 1 to 11 were on separate machines, and runs 12 to 16 on one.
+made runs 1 to 4, 5 to 7, 8 to 10, 11, 12, 13, and 14 to 16. The second and third reviewed and extended the earlier work, and the last four changed no check. Runs 1 to 11 were on separate machines, and runs 12 to 19 on one.
+Runs 17 to 19 repeat 14 to 16 with the driver and the checker unchanged, but an author of the system started and read them.
 In all but run 12, a power loss really drops unsynced writes. The code was also read: see [replication and storage](audit-replication.md),
 [connectors, gateway and scheduler](audit-connectors.md), and [the maintainer's review](maintainer-review.md).
 
-**On the final product code, `36ca2d8`, no event or effect was lost, duplicated or reordered** in [runs 14 to 16](#runs-14-to-16-on-one-machine): 750,379 events and
-1,909,120 obligations, under partitions, power loss, rolling upgrades, membership changes and clock skew. 10 obligations needed an operator.
-Runs 14 and 15 passed the checker. **Run 16, with clock skew, failed it with 38 `early_expiry` objections.** [Each has evidence](#the-objections-of-run-16) that the TTL had elapsed,
+**On the final product code, `52c2ca0`, no event or effect was lost, duplicated or reordered** in [runs 17 to 19](#runs-17-to-19-on-one-machine): 748,163 events and
+1,887,125 obligations, under partitions, power loss, rolling upgrades, membership changes and clock skew. 14 obligations needed an operator.
+Runs 17 and 18 passed the checker. **Run 19, with clock skew, failed it with 46 `early_expiry` objections.** Each has [evidence](#the-objections-of-run-16) that the TTL had elapsed,
 or that a leader's clock had passed the deadline.
 **These runs were on one machine, with one kernel. The final code has not been audited on separate machines.**
-They also found that [a node that is starved of CPU](#what-runs-14-to-16-found) can still stop most appends.
 
 The last code audited on separate machines is `b49eb52`, which lacks the leader penalty, shared delivery messages, the variable token lease,
-the single large change buffer, pipelined attempts and frame checksums.
+the single large change buffer, pipelined attempts, frame checksums and TLS handshakes outside the event loops.
 **There, no event or effect was lost, duplicated or reordered** in run 11: 252,639 events and 637,464 obligations.
 The checker had no objection, and 4 obligations needed an operator. [Some faults](#what-only-earlier-runs-cover) ran only on earlier code.
 
@@ -93,31 +93,31 @@ The promises are those of the design, the README and `docs/`. Each check ran und
 separate machines.** The last column sums runs 8 to 10, of which
 the first 92 s are of `10a2e81` alone. In runs 8 to 11, everything had settled 12, 8, 28 and 17 s after the load ended.
 
-| Promise | Check | Runs 14 to 16, on `36ca2d8`, one machine | Run 13, on `a866b69`, one machine | Run 11, on `b49eb52` | Runs 8 to 10, on `2bc6c33` |
+| Promise | Check | Runs 17 to 19, on `52c2ca0`, one machine | Run 13, on `a866b69`, one machine | Run 11, on `b49eb52` | Runs 8 to 10, on `2bc6c33` |
 |---|---|---|---|---|---|
-| 1. An acknowledged event is never lost, also with one destroyed disk or a power loss on every machine | Each acknowledged id is at its acknowledged offset in the final read, with its data | Held: 708,001 acknowledged appends, 58,920 of them after a retry | Held: 385,850 acknowledged appends, 23,602 of them after a retry | Held: 237,590 acknowledged appends, 47,285 of them after a retry | 751,875 acknowledged appends, 59,809 of them after a retry. Held |
-| Offsets have no gaps, a batch is atomic, a repeat gets the first offset, other content gets 409, and nothing unsent or refused is stored | `check-streams.ts` | Held: the same, 5,323 appends without an answer, and 2,066 refused conditional appends | Held: the same, 1,936 appends without an answer, and 1,010 refused conditional appends | Held: the same, 4,021 appends without an answer, and 520 refused conditional appends | The same, 5,213 appends without an answer, and 1,592 refused conditional appends. No other append was only refused. Held |
-| `expected_offset` stores at that offset or not at all | `ignored_condition`, `refused_event_stored` | Held: 3,839 acknowledged, 2,066 refused, 223 without an answer | Held: 2,363 acknowledged, 1,010 refused, 56 without an answer | Held: 1,153 acknowledged, 520 refused, 119 without an answer | 4,825 acknowledged, 1,592 refused, 161 without an answer. Held |
-| One total order; appends and reads are linearizable | No operation sees a shorter stream than one that had ended before it started. Every record read equals the final one | Held: 276,372 reads; 106,757 streams read at the end | Held: 153,607 reads; 45,709 streams read at the end | Held: 84,266 reads; 38,168 streams read at the end | 295,427 reads on random nodes; 109,334 streams read at the end. Held |
-| The replicas agree | `diverged_replica`: records and both processors' states equal the final read, after a repeat of the first append | Held: 357,403 rereads, with each node stopped in turn | Held: 137,127 rereads, with each node stopped in turn | Held: 114,504 rereads, with each node stopped in turn. 24 of the 36 replicas led for a whole pass | 518,562 rereads in runs 8 and 9. 25 and 24 of the 36 replicas led for a whole pass as they were, and all 36 after a rebuild from their own snapshot and log. Held |
-| A live tail resumes without a gap or a repeat | Consecutive offsets up to the stream's end, equal to the final read | Held: 549,698 records | Held: 296,654 records | Held: 184,252 records | 587,301 records on 8 tails a run, each reconnected at least every 10 s. Held |
-| Every processor sees that order, outcomes included, and nothing is skipped | The observer's hashes equal those of the final records | Held: 750,379 events, 36,999 emitted events, 1,909,120 outcomes | Held: 407,872 events, 19,925 emitted events, 1,039,717 outcomes | Held: 252,639 events, 12,317 emitted events, 637,464 outcomes | 796,879 events, 39,637 emitted events, 1,527,964 outcomes. Held |
-| Exactly one call commits, atomically; SIGKILL of a worker is safe, and parks nothing | The obligations and emitted events are exactly the events', in order, numbered from the processor's state, which never goes back. There is no record of another type | Held: the same; 30,386 state reads | Held: the same; 16,936 state reads | Held: the same; 9,056 state reads | The same; 32,609 state reads. Held |
-| A timer is durable, fires once and not early, and not after it was replaced or cancelled | `check-processors.ts` replays the commits, and compares the processor's count | Held: 42,841 fired timers | Held: 23,410 fired timers | Held: 14,390 fired timers | 45,819 fired timers. Held |
-| 2. Exactly one recorded outcome | One outcome each, none `outcome_unknown`; `failed` only after a refusal | Held: 1,909,120 obligations. 10 needed an operator, as documented | Held: 1,039,717 obligations. 3 needed an operator, as documented | Held: 637,464 obligations. 4 needed an operator, as documented | 1,527,964 obligations. Held. 13 needed an operator, as documented |
-| A TTL counts from the source event, and ends by the leaders' wall clocks | `wrong_obligation`; `early_expiry`: the outcome's time or the provider's clock shows that the deadline had passed | 162,511 expiries. Held without clock skew. **38 objections** among the 25,216 of run 16, [below](#the-objections-of-run-16) | Held: 86,772 expiries, but **without clock skew** | Held: 51,884 expiries, but **without clock skew** | 138,066 expiries. **2 objections**, [below](#the-early_expiry-objections) |
-| 3. A fulfilled effect is observed once, any other never; a key belongs to one obligation | The providers' log by key, with body and result, kept for at least 16 s after the last outcome | Held: 1,710,754 fulfilled, 172,783 expired, 25,583 failed; 1,748,600 sends, 186,743 lookups, 177 aborts | Held: 932,307 fulfilled, 93,314 expired, 14,096 failed; 950,689 sends, 207,438 lookups, 86 aborts | Held: 573,389 fulfilled, 55,395 expired, 8,680 failed; 584,720 sends, 48,330 lookups, 44 aborts | 1,360,402 fulfilled, 146,883 expired, 20,679 failed; 1,389,970 sends, 209,732 lookups, 231 aborts. Held |
-| A supersede or cancel withdraws its obligation and no other, and an operator's is recorded | `check-withdrawals.ts`: each such outcome has its request, and one withdrawn behind the head of its lane is never sent | Held: 7,071 superseded, 3,201 cancelled; 1,437 acknowledged cancels by the operator | Held: 4,320 superseded, 2,222 cancelled; 1,189 acknowledged cancels by the operator | Held: 2,450 superseded, 1,061 cancelled; 481 acknowledged cancels by the operator | 5,883 superseded, 2,934 cancelled; 1,627 acknowledged cancels by the operator. Held |
-| 4. Effects of a lane are in order | The provider's own sequence numbers | Held: 1,710,754 effects | Held: 932,307 effects | Held: 573,389 effects | 1,360,402 effects. Held |
+| 1. An acknowledged event is never lost, also with one destroyed disk or a power loss on every machine | Each acknowledged id is at its acknowledged offset in the final read, with its data | Held: 705,458 acknowledged appends, 83,532 of them after a retry | Held: 385,850 acknowledged appends, 23,602 of them after a retry | Held: 237,590 acknowledged appends, 47,285 of them after a retry | 751,875 acknowledged appends, 59,809 of them after a retry. Held |
+| Offsets have no gaps, a batch is atomic, a repeat gets the first offset, other content gets 409, and nothing unsent or refused is stored | `check-streams.ts` | Held: the same, 7,436 appends without an answer, and 2,280 refused conditional appends | Held: the same, 1,936 appends without an answer, and 1,010 refused conditional appends | Held: the same, 4,021 appends without an answer, and 520 refused conditional appends | The same, 5,213 appends without an answer, and 1,592 refused conditional appends. No other append was only refused. Held |
+| `expected_offset` stores at that offset or not at all | `ignored_condition`, `refused_event_stored` | Held: 3,323 acknowledged, 2,280 refused, 252 without an answer | Held: 2,363 acknowledged, 1,010 refused, 56 without an answer | Held: 1,153 acknowledged, 520 refused, 119 without an answer | 4,825 acknowledged, 1,592 refused, 161 without an answer. Held |
+| One total order; appends and reads are linearizable | No operation sees a shorter stream than one that had ended before it started. Every record read equals the final one | Held: 264,764 reads; 106,282 streams read at the end | Held: 153,607 reads; 45,709 streams read at the end | Held: 84,266 reads; 38,168 streams read at the end | 295,427 reads on random nodes; 109,334 streams read at the end. Held |
+| The replicas agree | `diverged_replica`: records and both processors' states equal the final read, after a repeat of the first append | Held: 355,882 rereads, with each node stopped in turn | Held: 137,127 rereads, with each node stopped in turn | Held: 114,504 rereads, with each node stopped in turn. 24 of the 36 replicas led for a whole pass | 518,562 rereads in runs 8 and 9. 25 and 24 of the 36 replicas led for a whole pass as they were, and all 36 after a rebuild from their own snapshot and log. Held |
+| A live tail resumes without a gap or a repeat | Consecutive offsets up to the stream's end, equal to the final read | Held: 545,381 records | Held: 296,654 records | Held: 184,252 records | 587,301 records on 8 tails a run, each reconnected at least every 10 s. Held |
+| Every processor sees that order, outcomes included, and nothing is skipped | The observer's hashes equal those of the final records | Held: 748,163 events, 36,966 emitted events, 1,887,125 outcomes | Held: 407,872 events, 19,925 emitted events, 1,039,717 outcomes | Held: 252,639 events, 12,317 emitted events, 637,464 outcomes | 796,879 events, 39,637 emitted events, 1,527,964 outcomes. Held |
+| Exactly one call commits, atomically; SIGKILL of a worker is safe, and parks nothing | The obligations and emitted events are exactly the events', in order, numbered from the processor's state, which never goes back. There is no record of another type | Held: the same; 29,343 state reads | Held: the same; 16,936 state reads | Held: the same; 9,056 state reads | The same; 32,609 state reads. Held |
+| A timer is durable, fires once and not early, and not after it was replaced or cancelled | `check-processors.ts` replays the commits, and compares the processor's count | Held: 42,603 fired timers | Held: 23,410 fired timers | Held: 14,390 fired timers | 45,819 fired timers. Held |
+| 2. Exactly one recorded outcome | One outcome each, none `outcome_unknown`; `failed` only after a refusal | Held: 1,887,125 obligations. 14 needed an operator, as documented | Held: 1,039,717 obligations. 3 needed an operator, as documented | Held: 637,464 obligations. 4 needed an operator, as documented | 1,527,964 obligations. Held. 13 needed an operator, as documented |
+| A TTL counts from the source event, and ends by the leaders' wall clocks | `wrong_obligation`; `early_expiry`: the outcome's time or the provider's clock shows that the deadline had passed | 174,852 expiries. Held without clock skew. **46 objections** among the 25,327 of run 19, [below](#runs-17-to-19-on-one-machine) | Held: 86,772 expiries, but **without clock skew** | Held: 51,884 expiries, but **without clock skew** | 138,066 expiries. **2 objections**, [below](#the-early_expiry-objections) |
+| 3. A fulfilled effect is observed once, any other never; a key belongs to one obligation | The providers' log by key, with body and result, kept for at least 16 s after the last outcome | Held: 1,676,038 fulfilled, 185,631 expired, 25,456 failed; 1,713,411 sends, 214,761 lookups, 159 aborts | Held: 932,307 fulfilled, 93,314 expired, 14,096 failed; 950,689 sends, 207,438 lookups, 86 aborts | Held: 573,389 fulfilled, 55,395 expired, 8,680 failed; 584,720 sends, 48,330 lookups, 44 aborts | 1,360,402 fulfilled, 146,883 expired, 20,679 failed; 1,389,970 sends, 209,732 lookups, 231 aborts. Held |
+| A supersede or cancel withdraws its obligation and no other, and an operator's is recorded | `check-withdrawals.ts`: each such outcome has its request, and one withdrawn behind the head of its lane is never sent | Held: 7,597 superseded, 3,182 cancelled; 1,198 acknowledged cancels by the operator | Held: 4,320 superseded, 2,222 cancelled; 1,189 acknowledged cancels by the operator | Held: 2,450 superseded, 1,061 cancelled; 481 acknowledged cancels by the operator | 5,883 superseded, 2,934 cancelled; 1,627 acknowledged cancels by the operator. Held |
+| 4. Effects of a lane are in order | The provider's own sequence numbers | Held: 1,676,038 effects | Held: 932,307 effects | Held: 573,389 effects | 1,360,402 effects. Held |
 | 5. A stream without a leader never acknowledges and loses an append | As promise 1 | Held in every partition, pause and power loss | Held in every partition, pause and power loss | Held in every partition, pause and power loss | Every partition, pause and power loss. Held |
 | An ambiguous timeout ends in no duplicate and no loss | As promises 2 and 3 | Held: 1% of calls, and those in flight at each fault | Held: 1% of calls, and those in flight at each fault | Held: up to 698 doubts at once | 1% of calls, and those in flight at each fault: up to 4,253 doubts at once. Held |
-| A recovery does not flood providers | At most 300 arrivals in any second and 2,100 in any 10 s, at the five providers with a limit | Held in 5 full restarts, 57 starts of a metadata leader, the slow round trips and the clock steps: at most 211 and 1,999 | Held in 3 full restarts, the other outages and the slow round trips: at most 210 and 1,992 | Held in 3 full restarts and the other outages: at most 203 and 1,946 | 8 full restarts, and other outages, each followed by a backlog. Held: at most 205 and 1,978 at a limit of 200/s |
+| A recovery does not flood providers | At most 300 arrivals in any second and 2,100 in any 10 s, at the five providers with a limit | Held in 5 full restarts, the slow round trips and the clock steps: at most 207 and 1,978 | Held in 3 full restarts, the other outages and the slow round trips: at most 210 and 1,992 | Held in 3 full restarts and the other outages: at most 203 and 1,946 | 8 full restarts, and other outages, each followed by a backlog. Held: at most 205 and 1,978 at a limit of 200/s |
 | The default permit limit grows past 1,024 while commits are slower than calls | One node's sends in 390 ms at a round trip of 400 ms, read apart from the checker. Each needs a commit after its permit, so all held one at the same time | **Not measured** | **Not measured** | **Not covered** | 4 backlogs of run 8. Held: at most 1,022 on the earlier build. On the final one, 1,536 and 1,517 on a node that then lost power, and 1,745 on one that was then wiped |
-| A destroyed machine's calls wait `max_sender_pause`, and block only their lanes | The obligations' attempts, read apart from the checker | Seen only in the count of open obligations: the last of run 14 settled 68 s after its last power loss. **No call of run 15's two destroyed machines was resent to a provider without keys or deadlines** | Seen only in the count of open obligations: after the last power loss, 2,635 stayed open until 65 s after it, while the others settled | **Not covered** | 1,021 open attempts in run 10. Held. A lookup settled 439 within 5 s. The other 582 were resent or expired after 57 to 78 s; the lease, the pause, the lifetime and the lag add up to 55.5 s |
-| A token appends only within its scope and prefix, and not after its revocation | `accepted_token`, `phantom_event` | Held: 6,689 appends, of which 5,984 got 401 or 403, the others 503 or no answer | Held: 3,755 appends, of which 3,436 got 401 or 403, the others 503 or no answer | Held: 2,272 appends, of which 1,702 got 401 or 403, the others 503 or no answer | 7,199 appends: 6,476 got 401 or 403, the others 503 or no answer. Held |
+| A destroyed machine's calls wait `max_sender_pause`, and block only their lanes | The obligations' attempts, read apart from the checker | **Not measured.** Every obligation settled | Seen only in the count of open obligations: after the last power loss, 2,635 stayed open until 65 s after it, while the others settled | **Not covered** | 1,021 open attempts in run 10. Held. A lookup settled 439 within 5 s. The other 582 were resent or expired after 57 to 78 s; the lease, the pause, the lifetime and the lag add up to 55.5 s |
+| A token appends only within its scope and prefix, and not after its revocation | `accepted_token`, `phantom_event` | Held: 6,685 appends, of which 5,697 got 401 or 403, the others 503 or no answer | Held: 3,755 appends, of which 3,436 got 401 or 403, the others 503 or no answer | Held: 2,272 appends, of which 1,702 got 401 or 403, the others 503 or no answer | 7,199 appends: 6,476 got 401 or 403, the others 503 or no answer. Held |
 | A full restart, and a wiped, old, full or corrupt disk, need only the usual command; members change under load | Every node becomes ready, by its log, `/health/ready` and `cluster status` | Held for 5 full restarts; wiped, old and full disks; and 3 joins, 3 drains and 3 removals. **Corrupt disks are not covered** | Held for 3 full restarts, and wiped, old and full disks. **Corrupt disks and member changes are not covered** | Held for 3 full restarts, and wiped and old disks. **The rest is not covered** | The faults above. Held |
 | A rolling upgrade keeps the data and the service | Every check above; the counts for each 5 s | Held twice, from `10a2e81`, with TLS. The counts do not isolate the upgrade from the filler and the other faults | Held, from `10a2e81`, with TLS and 699 MiB of filler from that build. At least 1,500 of 2,085 events were acknowledged in each 5 s | **Not covered** | Run 8, with 700 MiB of filler from the earlier build. Held. At least 1,502 of 2,085 events were acknowledged in each 5 s |
-| Appends and effects continue during a deploy, and while a majority is connected | The counts for each 5 s, read apart from the checker | Held for deploys, partitions, clock steps and the loss of one node. **Most appends [failed](#what-runs-14-to-16-found) at round trips of 300 and 400 ms, and for 15 s each during the filler and while a node was starved of CPU** | Held for deploys, partitions and the loss of one node. **Most appends and calls [failed](#what-run-13-found) at round trips of 300 and 400 ms, and once while a node was starved of CPU** | Appends stopped only without a running majority, and for about 12 s while a restarted node waited for one that was cut off, as [documented](../docs/replication.md#the-disk-check). No slow network | The faults above. Appends stopped only without a majority, or while a restarted node waited for a stopped one, as documented. **Effects with a rate limit stop on a [slow network](#what-runs-8-to-10-found)** |
+| Appends and effects continue during a deploy, and while a majority is connected | The counts for each 5 s, read apart from the checker | Held for deploys. **Appends [fell below half](#runs-17-to-19-on-one-machine) at round trips of 300 and 400 ms, while a starved node was needed for a majority or penalties were disabled, and during upgrades on shared cores** | Held for deploys, partitions and the loss of one node. **Most appends and calls [failed](#what-run-13-found) at round trips of 300 and 400 ms, and once while a node was starved of CPU** | Appends stopped only without a running majority, and for about 12 s while a restarted node waited for one that was cut off, as [documented](../docs/replication.md#the-disk-check). No slow network | The faults above. Appends stopped only without a majority, or while a restarted node waited for a stopped one, as documented. **Effects with a rate limit stop on a [slow network](#what-runs-8-to-10-found)** |
 
 ### What only earlier runs cover
 
@@ -209,6 +209,26 @@ Where a time is ambiguous, it takes the one that is worse for the product.
 As a control, the script got 6,484 obligations of the rehearsal that were fulfilled before their deadlines. It found no evidence for 6,428, so it would
 report about 99% of such obligations if they had expired instead. It has had no second reader.
 
+## Runs 17 to 19, on one machine
+
+The three scenarios of [runs 14 to 16](#runs-14-to-16-on-one-machine) on `52c2ca0`, with one attempt each. Chaos runs and the test suite used the rest of the machine.
+
+| | Run 17, `faults` | Run 18, `membership` | Run 19, `clocks` |
+|---|---|---|---|
+| Violations | 0 | 0 | **46 `early_expiry`** |
+| Events | 406,787 | 239,784 | 101,592 |
+| Obligations | 1,038,039 | 603,966 | 245,120 |
+| Doubts that the recorder resolved | 8 | 2 | 4 |
+
+- Of the 46 objections, the TTL of 44 had elapsed in real time, and 2 were overdue by a leader's clock.
+- In the throttle that stopped most appends of run 14, at least 1,700 of 2,085 events were acknowledged in each 5 s, and the node got the full penalty after 15 s.
+- **The first throttle was worse than in run 14:** two periods of 5 s had 601 and 402, against at least 1,088, and the filler had 130,845 acknowledgements against 196,473.
+  In the first of them, another node was stopped, so every commit needed the starved one. In the second, that node ran `10a2e81`, which disables penalties.
+  Run 14 had the same conditions, and the cause of the difference was not isolated.
+- Once, a node deleted a replica that had moved away during that replica's early election, and printed JRaft's `Client service is uninitialized` with a stack trace.
+  The node continued. This was not fixed.
+- Only nodes of `10a2e81` logged stack traces at SIGTERM.
+
 ## Runs 14 to 16, on one machine
 
 These use [the driver of run 13](#run-13-on-one-machine), which now has three scenarios. Each had one attempt, with TLS and Balsa's peak with bursts, and chosen fault times.
@@ -266,7 +286,7 @@ None of these gave a wrong answer, and none was fixed in `36ca2d8`.
 
 - **A node that is starved of CPU can still keep its leaders.** `5ad5ac9` moves all leaders off a node whose commits stall, but that rule never applied in run 14. In the last slow
   period, the node kept its 4 leaders and its penalty of 2, and lost its workers' connections. In three successive periods of 5 s, 5, 650 and 764 of 2,085 events were acknowledged.
-  Run 13 had 25 s of this. The rule needs intervals in which every node that leads has commits, which may be the cause. It was not isolated.
+  Run 13 had 25 s of this. The rule needs intervals in which every node that leads has commits, which was the first guess. The cause was [TLS handshakes](tls-handshakes.md), fixed since.
 - **A penalty can last long after its cause.** A node kept its penalty of 4 for 376 s after it had its cores back.
 - **Round trips of 300 and 400 ms still stop most work**, for [a cause that is now known](leader-stability.md). For each 5 s after the first, the providers with a limit got 58 to 584 calls/s at 200 ms,
   1 to 299 at 300 ms, and none at 400 ms.

@@ -48,7 +48,7 @@ Leaders lost their quorum 27 times during the recovery of run 15, but never duri
 | Snapshot copies delay appends | The second row has none. Nor had a rehearsal whose filler failed: its drain ended after 20 s, and its backlog after 89 s |
 | Client timeouts cause ever more TLS handshakes | In the second run, the nodes had accepted 971 connections after 43 s, and only 17 more after 117 s. Appends stayed below the offered rate until 70 s. The cost of the first 971 is unknown |
 | The nodes' start-up cache removes the delay | Not in one rehearsal: nodes were ready after 30 s and the backlog grew until 54 s, against 18 and 44 s without it. A build shared the cores from about 75 s, which invalidated the rest of it and the next rehearsal |
-| A profile shows the event loops' work | Flight Recorder took only 326 samples in 70 s on three nodes. That run recovered after 174 s |
+| A profile shows the event loops' work | Flight Recorder took only 326 samples in 70 s on three nodes. That run recovered after 174 s, but is not comparable: the recorder also triggered JRaft's [SIGUSR2 handler](audit-replication.md), which wrote about 380 MB |
 
 ## Open
 
