@@ -136,3 +136,30 @@ the balancer's after a node becomes unhealthy, and that of rate-limited provider
 
 Two hours earlier, with 107 to 156 s of steal time a run on an otherwise idle machine, `latency` had a p99 of 26.1 and 23.6 ms at `baseline`, and 28.5 and 23.8 at `a866b69`.
 `deploy-quiet` took 369 and 583 ms at `539e126`, and 396 and 372 at `a866b69`, so its suspected rise does not show. Its p99 before the kill ranged from 26 to 1,149 ms.
+
+## `52c2ca0` against `baseline`
+
+All runs had zero violations. The storms and `latency` ran alternately on an otherwise idle machine. The two builds ran `throughput` side by side, and swapped cores for the second round.
+
+| Figure | `baseline` | `52c2ca0` |
+|---|---|---|
+| `deploy-storm` p99, ms | 5,785, 6,311, 5,867 | 3,354, 3,020, 2,841 |
+| `latency` p50, ms | 4.08, 5.15, 4.68 | 4.56, 4.89, 4.84 |
+| `latency` p99, ms | 6.54, 9.80, 6.84 | 6.90, 7.25, 7.33 |
+| `throughput`, events/s | 17,251, 17,365, 18,483 | 26,061, 25,324, 28,930 |
+
+The storms of `52c2ca0` had 2 or 3 s of steal time, and still took 0.9 s longer than the 2.1 s above. So steal time was the wrong measure of a quiet host.
+`baseline` was as slow as in the busy sitting. With TLS, `36ca2d8` and `52c2ca0` were [equal within their spread](tls-handshakes.md#with-enough-cpu).
+
+## Did `full-restart` regress?
+
+No regression shows once both builds have a new AOT cache. Each build's cache had been trained once, hours apart, and reused in every pair, so the pairs were not independent.
+
+| Caches | Other work | `a866b69`, p99 in ms | Later build | Its p99 |
+|---|---|---|---|---|
+| The same two as above | Stress tests | 9,674, 10,870, 10,165, 10,724 | `36ca2d8` | 11,231, 21,223, 10,414, 11,225 |
+| Trained one after the other | Stress tests | 12,691, 11,171, 13,081, 10,993 | `52c2ca0` | 12,103, 12,820, 11,275, 11,961 |
+| Those again | None | 11,177, 12,260, 10,548 | `52c2ca0` | 10,838, 12,103, 10,107 |
+
+With the old caches, the later build was slower in all seven pairs, and with the new ones in two of seven. `52c2ca0` also narrows the balancer's wait,
+so these runs do not tell whether the cache or that wait was the cause. Both builds miss the floor of 10 s.

@@ -36,3 +36,8 @@ Not tried: refusing P-384, which some clients require; and a native TLS library,
 Netty holds back a connection's writes while a handshake task of it is on another thread, and TLS 1.3 has handshake messages after the connection is established.
 If one of those became such a task, a request could be written some time after its lease was checked. That was not examined, so the gateway is unchanged.
 It opens at most 64 connections at once for each origin and event loop, which bounds the stall.
+
+## With enough CPU
+
+`deploy-storm --tls` on 12 cores, whose load generator opens at most 16 connections at once from each event loop to each node, shows no change.
+Alternately, its p99 was 4,800, 3,927, 4,133 ms before, and 4,323, 3,869, 4,458 ms after.
