@@ -15,7 +15,7 @@ import sys
 import time
 
 
-def list_process_tree(pid):
+def list_process_tree(pid: int) -> list[int]:
     pids = [pid]
     for path in glob.glob(f"/proc/{pid}/task/*/children"):
         try:
@@ -27,7 +27,7 @@ def list_process_tree(pid):
     return pids
 
 
-def suspend_process(pid):
+def suspend_process(pid: int) -> bool:
     """Returns False if the process has exited or a test has suspended it."""
     try:
         with open(f"/proc/{pid}/stat") as stat:

@@ -17,7 +17,7 @@ TIMEOUT_SECONDS = 60
 TOKEN = secrets.token_hex(24)
 
 
-def append_events(port, stop_event, acknowledged_ids):
+def append_events(port: int, stop_event: threading.Event, acknowledged_ids: list[str]) -> None:
     """Reconnects without a delay after a closed connection, as a client with queued requests does."""
     connection = http.client.HTTPConnection("127.0.0.1", port, timeout=10)
     headers = {"authorization": f"Bearer {TOKEN}", "content-type": "application/json"}
@@ -36,13 +36,14 @@ def append_events(port, stop_event, acknowledged_ids):
                 time.sleep(0.1)
 
 
-def measure_shutdown(distribution, port, directory):
+def measure_shutdown(distribution: pathlib.Path, port: int, directory: pathlib.Path) -> None:
     (directory / "token").write_text(TOKEN)
     command = [f"{distribution}/bin/surety", "node", "--id=node-1", "--data=data", "--token-file=token"]
     command += [f"--listen=127.0.0.1:{port}", "--partitions=4", "--threads=2"]
     with open(directory / "log", "w") as log_file:
         node = subprocess.Popen(command, cwd=directory, stdout=log_file, stderr=log_file)
-    stop_event, acknowledged_ids = threading.Event(), []
+    stop_event = threading.Event()
+    acknowledged_ids: list[str] = []
     try:
         for _ in range(CLIENT_COUNT):
             threading.Thread(target=append_events, args=(port, stop_event, acknowledged_ids)).start()
