@@ -5,6 +5,7 @@ import dev.surety.core.port.LeaderLog;
 import dev.surety.core.state.CommandResult;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
+import dev.surety.protocol.FeatureVersions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -81,7 +82,10 @@ public final class CommandBatcher {
 
   public void proposeBatches() {
     while (!queue.isEmpty() && inFlight.size() < getInFlightLimit()) {
-      CommandBatch.Builder batch = CommandBatch.newBuilder().setTimeMs(clock.getWallMs());
+      CommandBatch.Builder batch =
+          CommandBatch.newBuilder()
+              .setTimeMs(clock.getWallMs())
+              .setFeatureVersion(FeatureVersions.LATEST);
       List<Submission> submissions = new ArrayList<>();
       long batchBytes = 0;
       while (!queue.isEmpty()

@@ -13,6 +13,7 @@ import dev.surety.core.store.Key;
 import dev.surety.protocol.Backfill;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.LaneEnds;
 import dev.surety.protocol.OffsetValue;
 import dev.surety.protocol.OpenObligation;
@@ -43,6 +44,7 @@ public final class PartitionState {
   private final HeadCache heads;
   private PartitionHeader header = PartitionHeader.getDefaultInstance();
   private long appliedIndex;
+  private int entryFeatureVersion = FeatureVersions.LATEST;
 
   PartitionState(BaseStore base, long hashSeed) {
     store = new BufferedStore(base, hashSeed);
@@ -52,6 +54,14 @@ public final class PartitionState {
 
   public long getAppliedIndex() {
     return appliedIndex;
+  }
+
+  /**
+   * Whether the entry that is being applied predates feature versions. Another replica may have
+   * applied it before its upgrade, so it must have the result that it had then.
+   */
+  public boolean isApplyingUnversionedEntry() {
+    return entryFeatureVersion == FeatureVersions.UNVERSIONED;
   }
 
   public ClusterConfiguration getConfiguration() {
@@ -219,6 +229,10 @@ public final class PartitionState {
 
   ProviderCounts.Builder editCounts(String provider) {
     return requireStored(counts.get(provider), "provider", provider);
+  }
+
+  void setEntryFeatureVersion(int version) {
+    entryFeatureVersion = version;
   }
 
   void setAppliedIndex(long index) {

@@ -5,6 +5,7 @@ import dev.surety.core.store.BaseStore;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.FlushedChanges;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,10 +49,12 @@ public final class StateMachine {
       throw new IllegalArgumentException(
           "index: expected more than " + state.getAppliedIndex() + ", actual " + index);
     }
+    state.setEntryFeatureVersion(batch.getFeatureVersion());
     List<CommandResult> results = new ArrayList<>(batch.getCommandsCount());
     for (Command command : batch.getCommandsList()) {
       results.add(applyCommand(command, observer, batch.getTimeMs()));
     }
+    state.setEntryFeatureVersion(FeatureVersions.LATEST);
     state.setAppliedIndex(index);
     lastBatch = batch;
     state.store.releaseWrittenChanges();
