@@ -126,6 +126,7 @@ final class EvidenceMessages {
       case DECLINED_PENDING_ABORT -> EvidenceKind.EVIDENCE_KIND_DECLINED_PENDING_ABORT;
       case ABORTED -> EvidenceKind.EVIDENCE_KIND_ABORTED;
       case INVALID -> EvidenceKind.EVIDENCE_KIND_INVALID;
+      case REFUSED -> EvidenceKind.EVIDENCE_KIND_REFUSED;
       case THROTTLED -> EvidenceKind.EVIDENCE_KIND_THROTTLED;
       case MISCONFIGURED -> EvidenceKind.EVIDENCE_KIND_MISCONFIGURED;
       case NOT_APPLIED -> EvidenceKind.EVIDENCE_KIND_NOT_APPLIED;

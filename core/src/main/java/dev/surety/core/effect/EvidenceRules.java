@@ -31,6 +31,7 @@ public final class EvidenceRules {
           EvidenceKind.EVIDENCE_KIND_DECLINED,
           EvidenceKind.EVIDENCE_KIND_ABORTED,
           EvidenceKind.EVIDENCE_KIND_INVALID,
+          EvidenceKind.EVIDENCE_KIND_REFUSED,
           EvidenceKind.EVIDENCE_KIND_THROTTLED,
           EvidenceKind.EVIDENCE_KIND_NOT_SENT,
           EvidenceKind.EVIDENCE_KIND_MISCONFIGURED,
@@ -89,7 +90,10 @@ public final class EvidenceRules {
                   : answered);
       case EVIDENCE_KIND_NOT_SENT ->
           keepOpen(awaited ? resetUnusedKeyWindow(answered, evidence) : obligation);
-      case EVIDENCE_KIND_THROTTLED, EVIDENCE_KIND_MISCONFIGURED, EVIDENCE_KIND_NOT_APPLIED ->
+      case EVIDENCE_KIND_REFUSED,
+          EVIDENCE_KIND_THROTTLED,
+          EVIDENCE_KIND_MISCONFIGURED,
+          EVIDENCE_KIND_NOT_APPLIED ->
           keepOpen(answered);
       case EVIDENCE_KIND_PENDING ->
           keepOpen(contract.hasLookupLagMs() ? markAccepted(answered, evidence) : answered);

@@ -13,7 +13,7 @@ import java.util.OptionalLong;
  * @param handle the provider's object for PREPARED and PENDING, the cursor for MORE_PAGES
  * @param providerTimeMs the provider's clock, read no later than the state that a lookup reports
  * @param retryAfter if empty, the runtime uses the response's Retry-After header
- * @param scope what a THROTTLED or MISCONFIGURED refusal applies to
+ * @param scope what a THROTTLED, MISCONFIGURED or REFUSED reply applies to
  */
 public record Evidence(
     Kind kind,
@@ -38,10 +38,11 @@ public record Evidence(
     PENDING,
     ABSENT,
     PREPARED,
-    MORE_PAGES
+    MORE_PAGES,
+    REFUSED
   }
 
-  /** The calls that a refusal delays. */
+  /** The calls that a refusal applies to. */
   public enum Scope {
     /** The obligation's account, which is the whole provider if it names none. */
     ACCOUNT,
@@ -75,9 +76,24 @@ public record Evidence(
     return create(Kind.ABORTED, "", "");
   }
 
-  /** This request was rejected for its content. Says nothing about earlier requests. */
+  /**
+   * This request was rejected for its content, and no change of configuration can make it valid.
+   * The obligation fails at once. Says nothing about earlier requests.
+   */
   public static Evidence invalid(String message) {
     return create(Kind.INVALID, message, "");
+  }
+
+  /**
+   * This request was not applied, and the reply does not show whether its content or a correctable
+   * condition is the reason, such as a rotated signing secret or an admission policy. The runtime
+   * retries the obligation and pauses no other. It fails as invalid only if the refusal repeats
+   * after other work has succeeded in its {@link #withScope scope}, or after the provider's
+   * refusal_timeout. Use the narrowest scope that such a condition can have: TARGET if one target
+   * can be misconfigured alone. Says nothing about earlier requests.
+   */
+  public static Evidence refused(String message) {
+    return create(Kind.REFUSED, message, "");
   }
 
   /** This request was refused by a rate limit. Says nothing about earlier requests. */
