@@ -18,5 +18,10 @@
       <groupId>dev.surety</groupId>
       <artifactId>surety-worker</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-launcher</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,60 @@
+package dev.surety.simulation.mutant;
+
+import java.io.File;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The check that has to fail for a mutant.
+ *
+ * @param searchMethod the method of {@link ViolationSearch} that gets {@code argument}
+ */
+record Detector(String searchMethod, String argument, List<Path> additionalClassPath) {
+  static final String WRONG_RESULT = "duplicate effect|untrue outcome|effect after|effects after";
+
+  /** The exploration reports a violation that matches {@code violationPattern}. */
+  static Detector explore(String violationPattern) {
+    return new Detector("exploreStates", violationPattern, List.of());
+  }
+
+  /** One of the first 5,000 seeds reports a violation that matches {@code violationPattern}. */
+  static Detector simulate(String violationPattern) {
+    return new Detector("simulateSeeds", violationPattern, List.of());
+  }
+
+  /**
+   * A Jupiter test of this module or of one that it depends on fails.
+   *
+   * @param testName relative to dev.surety, such as core.TimerTest#firesOnce
+   */
+  static Detector runTest(String testName) {
+    Path testClasses = Mutant.getModuleDirectory(testName).resolve("target/test-classes");
+    return new Detector("runTest", "dev.surety." + testName, List.of(testClasses));
+  }
+
+  /** Runs the check in a class loader in which {@code mutantClasses} hide the production ones. */
+  boolean findsViolation(Path mutantClasses) throws Exception {
+    List<URL> urls = new ArrayList<>(List.of(mutantClasses.toUri().toURL()));
+    for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
+      urls.add(Path.of(entry).toUri().toURL());
+    }
+    for (Path entry : additionalClassPath) {
+      urls.add(entry.toUri().toURL());
+    }
+    ClassLoader previousLoader = Thread.currentThread().getContextClassLoader();
+    try (var loader =
+        new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
+      Thread.currentThread().setContextClassLoader(loader);
+      return (boolean)
+          loader
+              .loadClass(ViolationSearch.class.getName())
+              .getMethod(searchMethod, String.class)
+              .invoke(null, argument);
+    } finally {
+      Thread.currentThread().setContextClassLoader(previousLoader);
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package dev.surety.simulation.mutant;
+
+import static dev.surety.simulation.mutant.Detector.WRONG_RESULT;
+
+import java.util.List;
+
+class EffectMutantTest extends MutantTest {
+  @Override
+  List<Mutant> listMutants() {
+    return List.of(
+        new Mutant(
+            "SEND_BEFORE_COMMIT",
+            "core.reconcile.Reconciler",
+            "if (kind == CallKind.CALL_KIND_SEND) {",
+            "if (false) {",
+            Detector.simulate("send without an attempt")),
+        new Mutant(
+            "REFUSAL_CLEARS_DOUBT",
+            "core.effect.EvidenceRules",
+            "EVIDENCE_KIND_NOT_APPLIED -> keepOpen(answered);",
+            "EVIDENCE_KIND_NOT_APPLIED -> keepOpen(answered.toBuilder()"
+                + ".setHistory(answered.getHistory().toBuilder().clearAttempts()).build());",
+            Detector.explore(WRONG_RESULT)),
+        new Mutant(
+            "PASS_HEAD_IN_DOUBT",
+            "core.state.EffectApplier",
+            "ObligationWriter.updateObligation(stream, offset, result);",
+            """
+        ObligationWriter.updateObligation(stream, offset, result);
+        if (EffectRules.mayHaveEffect(result) && result.hasNextOffset()) {
+          long nextOffset = result.getNextOffset();
+          var lane = stream.state.findLane(stream.keys, result.getProvider(), result.getTarget());
+          stream.store.put(
+              stream.keys.createKey(Table.LANES, result.getProvider(), result.getTarget()),
+              lane.toBuilder().setHeadOffset(nextOffset).build());
+          var next = stream.state.getOpenObligation(stream.keys, nextOffset);
+          ObligationWriter.updateObligation(
+              stream, nextOffset, next.toBuilder().clearPreviousOffset().build());
+        }
+        """,
+            Detector.simulate("reordered effect")),
+        new Mutant(
+            "IGNORE_KEY_WINDOW",
+            "core.effect.EffectRules",
+            "contract.hasKeyRetentionMs() && !obligation.getKeyWindowClosed();",
+            "contract.hasKeyRetentionMs();",
+            Detector.explore("duplicate effect")),
+        new Mutant(
+            "TRUST_EARLY_LOOKUP",
+            "core.reconcile.LapseClock",
+            "long lapseNs = stopNs + waitNs;",
+            "long lapseNs = nowNs;",
+            Detector.simulate(WRONG_RESULT)),
+        new Mutant(
+            "ACCEPT_STALE_LOOKUP",
+            "core.effect.EvidenceRules",
+            "for (int number : evidence.getLapsedAttemptNumbersList()) {",
+            "for (int number : evidence.getLapsedAttemptNumbersCount() == 0"
+                + " ? new int[0] : new int[] {1, 2, 3}) {",
+            Detector.explore(WRONG_RESULT)),
+        new Mutant(
+            "ACCEPT_STALE_DECLINE",
+            "core.effect.EvidenceRules",
+            "answersSend ? awaited :",
+            "answersSend ? true :",
+            Detector.explore(WRONG_RESULT)),
+        new Mutant(
+            "ACCEPT_STALE_LOOKUP_DECLINE",
+            "core.effect.EvidenceRules",
+            "evidence.getAttemptNumber() == obligation.getHistory().getAttemptCount();",
+            "true;",
+            Detector.explore(WRONG_RESULT)),
+        new Mutant(
+            "LEADER_CHANGE_STOPS_SENDER",
+            "core.reconcile.LapseClock",
+            "seenNs + maxSendDelayNs",
+            "seenNs",
+            Detector.simulate(WRONG_RESULT)),
+        new Mutant(
+            "REPLACEMENT_STOPS_SENDER",
+            "core.Partition",
+            "ports.process().hasExited().test(sender)",
+            "true",
+            Detector.simulate(WRONG_RESULT)),
+        new Mutant(
+            "IGNORE_PINNED_PROVIDER",
+            "core.state.PartitionState",
+            "version == current.getVersion() ||",
+            "true ||",
+            Detector.simulate(WRONG_RESULT)));
+  }
+}

@@ -1,0 +1,69 @@
+package dev.surety.simulation.mutant;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.surety.simulation.cluster.SimulatedCluster;
+import dev.surety.simulation.explore.Explorer;
+import java.util.Arrays;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import org.junit.platform.engine.discovery.DiscoverySelectors;
+import org.junit.platform.launcher.core.LauncherDiscoveryRequestBuilder;
+import org.junit.platform.launcher.core.LauncherFactory;
+import org.junit.platform.launcher.listeners.SummaryGeneratingListener;
+
+/** Runs in a mutant's class loader. Each method returns whether it found a violation. */
+public final class ViolationSearch {
+  private ViolationSearch() {}
+
+  public static boolean exploreStates(String violationPattern) {
+    Pattern expected = Pattern.compile(violationPattern);
+    return Explorer.listContracts().stream()
+        .filter(
+            contract ->
+                !contract.getPrepare() && !contract.getAbort() && !contract.getCachesErrors())
+        .map(contract -> new Explorer(contract, new Explorer.Bounds(2, 2)).explore().violation())
+        .anyMatch(violation -> violation != null && expected.matcher(violation).find());
+  }
+
+  public static boolean simulateSeeds(String violationPattern) {
+    Pattern expected = Pattern.compile(violationPattern);
+    return LongStream.range(0, 5_000)
+        .anyMatch(
+            seed -> {
+              try {
+                SimulatedCluster.runSeed(seed);
+                return false;
+              } catch (AssertionError e) {
+                return expected.matcher(e.getMessage()).find();
+              }
+            });
+  }
+
+  /** A missing test or class is an error of the mutant's definition, and not a violation. */
+  public static boolean runTest(String testName) throws ClassNotFoundException {
+    String[] classAndMethod = testName.split("#", 2);
+    Class<?> testClass = Class.forName(classAndMethod[0]);
+    var selectors =
+        Arrays.stream(testClass.getDeclaredMethods())
+            .filter(method -> method.getName().equals(classAndMethod[1]))
+            .map(method -> DiscoverySelectors.selectMethod(testClass, method))
+            .toList();
+    var listener = new SummaryGeneratingListener();
+    LauncherFactory.create()
+        .execute(
+            LauncherDiscoveryRequestBuilder.request()
+                .selectors(selectors)
+                .enableImplicitConfigurationParameters(false)
+                .build(),
+            listener);
+    var summary = listener.getSummary();
+    assertThat(summary.getTestsStartedCount()).as("runs of " + testName).isPositive();
+    for (var failure : summary.getFailures()) {
+      if (failure.getException() instanceof LinkageError error) {
+        throw error;
+      }
+    }
+    return summary.getTestsFailedCount() > 0;
+  }
+}
