@@ -16,7 +16,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** One node and one worker on a fixture's data directory. {@link #main} writes a new fixture. */
 final class FixtureCluster implements AutoCloseable {
@@ -51,16 +53,16 @@ final class FixtureCluster implements AutoCloseable {
           directory.resolve(EXPECTED_FILE_NAME), cluster.readContent().toPrettyString());
       cluster.processes.getNodes().getFirst().kill();
     }
+    archiveDirectory(directory, 1, Path.of(arguments[0]));
+  }
+
+  /** Archives the nodes' directories and the expected content, and deletes {@code directory}. */
+  static void archiveDirectory(Path directory, int nodeCount, Path archive) {
     // RocksDB's LOG files are diagnostics, with the paths of this machine.
-    Commands.run(
-        "tar",
-        "-czf",
-        arguments[0],
-        "--exclude=LOG*",
-        "-C",
-        directory.toString(),
-        "node-1",
-        EXPECTED_FILE_NAME);
+    var command = new ArrayList<>(List.of("tar", "-czf", archive.toString(), "--exclude=LOG*"));
+    command.addAll(List.of("-C", directory.toString(), EXPECTED_FILE_NAME));
+    IntStream.range(0, nodeCount).mapToObj(LocalCluster::getNodeId).forEach(command::add);
+    Commands.run(command.toArray(String[]::new));
     Directories.deleteRecursively(directory);
   }
 

@@ -1,0 +1,140 @@
+package dev.surety.cli.format;
+
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.surety.cli.format.MockLedger.Effect;
+import dev.surety.cli.format.ReleaseCluster.Append;
+import dev.surety.cli.format.ReleaseCluster.Observations;
+import dev.surety.harness.cluster.Commands;
+import dev.surety.harness.cluster.PortRange;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Starts this build on the directories of three nodes of a release that were killed under load,
+ * with a processor jar and a connector jar of that release. See docs/storage-format.md.
+ */
+class ReleaseUpgradeIT {
+  private static final Path FIXTURE = Path.of("src/test/resources/releases/f51b94a");
+
+  @Test
+  void keepsAllDataAndSettlesOpenWorkExactlyOnce(@TempDir Path directory) throws IOException {
+    Commands.run(
+        "tar",
+        "-xzf",
+        FIXTURE.resolve(ReleaseCluster.ARCHIVE_NAME).toString(),
+        "-C",
+        directory.toString());
+    Observations expected =
+        MockLedger.MAPPER.readValue(
+            directory.resolve(FixtureCluster.EXPECTED_FILE_NAME).toFile(), Observations.class);
+    try (var ledger = new MockLedger(expected.ledger(), false);
+        var cluster = new ReleaseCluster(FIXTURE, directory, PortRange.findFreeRange())) {
+      cluster.processes.start();
+      assertDataIsComplete(cluster, expected);
+
+      cluster.postJson("parked", "/processors/billing/skip", "{\"event_offset\":0}");
+      cluster.appendEvent("scheduled", "cancel", "charge.cancelled", "{}");
+      cluster.appendProfileEvents("verify-again", "profile.verified");
+      cluster.requestCharge("load-0", "after-upgrade", "keyless", "customer");
+      cluster.waitUntil(
+          "timers", () -> !cluster.readData("timers", "surety.timer.fired").isEmpty());
+      List<String> streams = expected.appends().stream().map(Append::stream).distinct().toList();
+      streams.forEach(cluster::waitUntilIdle);
+
+      var effectsByStream =
+          ledger.getContent().effects().stream().collect(groupingBy(Effect::stream));
+      for (String stream : streams) {
+        List<Effect> effects = effectsByStream.getOrDefault(stream, List.of());
+        if (stream.equals("scheduled")) {
+          assertThat(effects).isEmpty();
+          assertThat(getAuditCount(cluster, stream, "CANCELLED")).isOne();
+          continue;
+        }
+        assertFulfilledOnceInOrder(cluster, stream, effects);
+        if (ReleaseCluster.HISTORY_SIZES_BY_STREAM.containsKey(stream)) {
+          // The release sent the first payload, and this build the second.
+          assertThat(effects).hasSize(2);
+          assertThat(effects.getLast().payloadJson()).isEqualTo(effects.getFirst().payloadJson());
+          assertThat(getAuditCount(cluster, stream, "profile")).isEqualTo(2);
+        } else {
+          assertOneChargePerRequest(cluster, stream, effects);
+        }
+      }
+      assertThat(effectsByStream.get("timers")).extracting(Effect::target).containsExactly("due");
+    }
+  }
+
+  private static void assertDataIsComplete(ReleaseCluster cluster, Observations expected) {
+    // As text, because the client's parser and the fixture's represent decimals differently.
+    expected
+        .recordsByStream()
+        .forEach(
+            (stream, records) ->
+                assertThat(cluster.readRecords(stream).stream().map(JsonNode::toString))
+                    .startsWith(records.stream().map(JsonNode::toString).toArray(String[]::new)));
+    expected.appends().stream()
+        .collect(groupingBy(Append::stream))
+        .forEach(
+            (stream, appends) -> {
+              List<JsonNode> records = cluster.readRecords(stream);
+              for (Append append : appends) {
+                assertThat(records.get((int) append.offset()).at("/event/id").asText())
+                    .isEqualTo(append.id());
+                assertThat(
+                        cluster.appendEvent(stream, append.id(), append.type(), append.dataJson()))
+                    .isEqualTo(append);
+              }
+            });
+    assertThat(cluster.processes.getClient().getJson("/v1/failures").findValuesAsText("stream"))
+        .containsExactly("parked");
+    assertThat(cluster.readData("parked", "surety.obligation.recorded")).isEmpty();
+  }
+
+  private static void assertFulfilledOnceInOrder(
+      ReleaseCluster cluster, String stream, List<Effect> effects) {
+    List<JsonNode> obligations = cluster.readData(stream, "surety.obligation.recorded");
+    List<String> effectKeys = effects.stream().map(Effect::key).toList();
+    assertThat(effectKeys).as(stream).containsExactlyInAnyOrderElementsOf(getKeys(obligations));
+    obligations.stream()
+        .collect(groupingBy(data -> List.of(data.required("provider"), data.required("target"))))
+        .values()
+        .forEach(lane -> assertThat(effectKeys).as(stream).containsSubsequence(getKeys(lane)));
+    List<JsonNode> outcomes = cluster.readData(stream, "surety.obligation.settled");
+    assertThat(getKeys(outcomes)).as(stream).containsExactlyInAnyOrderElementsOf(effectKeys);
+    assertThat(outcomes).allMatch(data -> data.required("outcome").asText().equals("fulfilled"));
+    assertThat(getAuditCount(cluster, stream, "fulfilled")).as(stream).isEqualTo(effects.size());
+  }
+
+  private static void assertOneChargePerRequest(
+      ReleaseCluster cluster, String stream, List<Effect> effects) {
+    int requestCount =
+        cluster.readData(stream, "charge.requested").size()
+            + cluster.readData(stream, "surety.timer.fired").size();
+    assertThat(effects)
+        .as(stream)
+        .extracting(Effect::payloadJson)
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.rangeClosed(1, requestCount)
+                .mapToObj("{\"sequence\":%d}"::formatted)
+                .toList());
+  }
+
+  private static List<String> getKeys(List<JsonNode> records) {
+    return records.stream().map(data -> data.required("idempotency_key").asText()).toList();
+  }
+
+  private static int getAuditCount(ReleaseCluster cluster, String stream, String kind) {
+    return cluster
+        .getJson(stream, "/processors/audit/state")
+        .path("state")
+        .path("count/" + kind)
+        .asInt();
+  }
+}
