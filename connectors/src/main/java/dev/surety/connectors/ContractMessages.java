@@ -18,6 +18,7 @@ public final class ContractMessages {
             .setEnforcesDeadline(contract.enforcesDeadline())
             .setCachesErrors(contract.cachesErrors())
             .setPrepare(contract.prepare())
+            .setCleanup(contract.cleanup())
             .addAllNotAppliedStatuses(new TreeSet<>(contract.notAppliedStatuses()));
     contract.keyRetention().ifPresent(value -> message.setKeyRetentionMs(value.toMillis()));
     contract.lookupLag().ifPresent(value -> message.setLookupLagMs(value.toMillis()));
@@ -32,6 +33,7 @@ public final class ContractMessages {
             .enforcesDeadline(message.getEnforcesDeadline())
             .cachesErrors(message.getCachesErrors())
             .prepare(message.getPrepare())
+            .cleanup(message.getCleanup())
             .notAppliedStatuses(Set.copyOf(message.getNotAppliedStatusesList()));
     if (message.hasKeyRetentionMs()) {
       contract.keyRetention(Duration.ofMillis(message.getKeyRetentionMs()));

@@ -13,6 +13,7 @@ import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.RefusalScope;
+import dev.surety.sdk.connector.Evidence.Kind;
 import dev.surety.sdk.connector.ProviderResponse;
 import io.netty.handler.codec.DateFormatter;
 import java.time.Duration;
@@ -49,6 +50,7 @@ final class EvidenceMessages {
     Evidence.Builder message =
         createEvidence(toMessage(evidence.kind()), evidence.message(), redactor)
             .setHandle(handle)
+            .setMisconfigured(evidence.kind() == Kind.APPLIED_BUT_MISCONFIGURED)
             .setResultJson(encodeResult(evidence.result(), redactor))
             .setScope(toMessage(evidence.scope()));
     evidence.providerTimeMs().ifPresent(message::setProviderTimeMs);
@@ -118,10 +120,11 @@ final class EvidenceMessages {
     return redacted.equals(text) ? node : TextNode.valueOf(redacted);
   }
 
-  private static EvidenceKind toMessage(dev.surety.sdk.connector.Evidence.Kind kind) {
+  private static EvidenceKind toMessage(Kind kind) {
     return switch (kind) {
       case UNKNOWN -> EvidenceKind.EVIDENCE_KIND_UNKNOWN;
-      case APPLIED -> EvidenceKind.EVIDENCE_KIND_APPLIED;
+      case UNTRACEABLE -> EvidenceKind.EVIDENCE_KIND_UNTRACEABLE;
+      case APPLIED, APPLIED_BUT_MISCONFIGURED -> EvidenceKind.EVIDENCE_KIND_APPLIED;
       case DECLINED -> EvidenceKind.EVIDENCE_KIND_DECLINED;
       case DECLINED_PENDING_ABORT -> EvidenceKind.EVIDENCE_KIND_DECLINED_PENDING_ABORT;
       case ABORTED -> EvidenceKind.EVIDENCE_KIND_ABORTED;
@@ -140,6 +143,7 @@ final class EvidenceMessages {
   private static RefusalScope toMessage(dev.surety.sdk.connector.Evidence.Scope scope) {
     return switch (scope) {
       case ACCOUNT -> RefusalScope.REFUSAL_SCOPE_ACCOUNT;
+      case CALL -> RefusalScope.REFUSAL_SCOPE_CALL;
       case TARGET -> RefusalScope.REFUSAL_SCOPE_TARGET;
       case PROVIDER -> RefusalScope.REFUSAL_SCOPE_PROVIDER;
     };

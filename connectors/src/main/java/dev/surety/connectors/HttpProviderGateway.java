@@ -21,6 +21,7 @@ import io.vertx.core.Future;
 import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.internal.ContextInternal;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
@@ -108,6 +109,7 @@ public final class HttpProviderGateway implements ProviderGateway {
             providerCall.handle(),
             providerCall.pageCursor(),
             providerCall.notAfterMs(),
+            providerCall.sendAges().map(ages -> convertAges(ages, providerCall.provider())),
             endpoint.contract(),
             endpoint.settings());
     Connector connector = endpoint.connector();
@@ -116,8 +118,17 @@ public final class HttpProviderGateway implements ProviderGateway {
       case CALL_KIND_PREPARE -> connector.buildPrepare(call);
       case CALL_KIND_LOOKUP -> connector.buildLookup(call);
       case CALL_KIND_ABORT -> connector.buildAbort(call);
+      case CALL_KIND_CLEANUP -> connector.buildCleanup(call);
       case UNRECOGNIZED -> throw new IllegalArgumentException("kind: unrecognized");
     };
+  }
+
+  /** The provider answers up to call_timeout after the ages were measured. */
+  private static Call.SendAges convertAges(
+      ProviderCall.SendAges ages, ProviderDefinition provider) {
+    return new Call.SendAges(
+        Duration.ofMillis(ages.minMs()),
+        Duration.ofMillis(ages.maxMs() + provider.getCallTimeoutMs()));
   }
 
   private static Evidence createRefusal(ProviderCall call, Throwable error, Redactor redactor) {

@@ -13,6 +13,7 @@ import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -37,6 +38,7 @@ final class GatewayFixture implements Clock, AutoCloseable {
   String stream = "s";
   String handle = "";
   String pageCursor = "";
+  Optional<ProviderCall.SendAges> sendAges = Optional.empty();
   OptionalLong notAfterMs = OptionalLong.empty();
   long leaseNs = TimeUnit.MINUTES.toNanos(1);
   BooleanSupplier tryStartPermit = () -> true;
@@ -81,6 +83,7 @@ final class GatewayFixture implements Clock, AutoCloseable {
             handle,
             pageCursor,
             notAfterMs,
+            sendAges,
             getMonotonicNs() + leaseNs,
             tryStartPermit);
     var result = new CompletableFuture<Evidence>();

@@ -8,6 +8,7 @@ import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.leader.TimerRunner;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.core.query.RequestHandler;
+import dev.surety.core.reconcile.CleanupRunner;
 import dev.surety.core.reconcile.Reconciler;
 import dev.surety.core.state.StateObserver;
 import dev.surety.protocol.OpenObligation;
@@ -23,6 +24,7 @@ final class PartitionLeader implements StateObserver {
   final RequestHandler requests;
 
   private final TimerRunner timers;
+  private final CleanupRunner cleanups;
   private final BackfillRunner backfill;
 
   PartitionLeader(LeaderContext context, LeaderLog log) {
@@ -31,6 +33,7 @@ final class PartitionLeader implements StateObserver {
     dispatcher = new Dispatcher(context, reconciler::startAttemptsWithCommit);
     requests = new RequestHandler(context, log, dispatcher, reconciler);
     timers = new TimerRunner(context);
+    cleanups = new CleanupRunner(context);
     backfill = new BackfillRunner(context);
   }
 
@@ -54,6 +57,7 @@ final class PartitionLeader implements StateObserver {
 
   void close() {
     reconciler.close();
+    cleanups.close();
     requests.close();
     context.batcher().close();
   }
@@ -77,6 +81,13 @@ final class PartitionLeader implements StateObserver {
   public void onObligationSettled(String stream, long offset, OpenObligation obligation) {
     if (keepsMark()) {
       reconciler.markSettled(stream, offset, obligation);
+    }
+  }
+
+  @Override
+  public void onCleanupScheduled(String stream, long offset, long dueAtMs) {
+    if (keepsMark()) {
+      cleanups.markCleanup(stream, offset, dueAtMs);
     }
   }
 

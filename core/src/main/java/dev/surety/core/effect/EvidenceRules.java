@@ -74,6 +74,11 @@ public final class EvidenceRules {
           declineCounts
               ? new Transition(answered, createRejection(Cause.CAUSE_DECLINED, evidence))
               : keepOpen(obligation);
+      case EVIDENCE_KIND_UNTRACEABLE ->
+          // Without keys, another open attempt could still take effect after the outcome.
+          declineCounts && contract.hasKeyRetentionMs()
+              ? new Transition(answered, createRejection(Cause.CAUSE_OUTCOME_UNKNOWN, evidence))
+              : keepOpen(answered);
       case EVIDENCE_KIND_ABORTED ->
           // A key that somebody else barred is a refusal by the provider.
           new Transition(

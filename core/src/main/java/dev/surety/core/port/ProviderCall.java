@@ -4,6 +4,7 @@ import dev.surety.protocol.CallKind;
 import dev.surety.protocol.ObligationId;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ProviderDefinition;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 
@@ -15,6 +16,7 @@ import java.util.function.BooleanSupplier;
  * @param handle the prepared or accepted object at the provider, or empty
  * @param pageCursor for a lookup or prepare, the cursor that the previous call returned, or empty
  * @param notAfterMs for a send, the attempt's not-after time if the contract has request_lifetime
+ * @param sendAges for a lookup, if this leader has timed every open attempt
  * @param leaseEndNs no byte may be written once {@link Clock#getMonotonicNs} has reached this
  * @param tryStartPermit {@link Permit#tryStart}: called at most once, on an open connection and
  *     before the lease check
@@ -28,5 +30,14 @@ public record ProviderCall(
     String handle,
     String pageCursor,
     OptionalLong notAfterMs,
+    Optional<SendAges> sendAges,
     long leaseEndNs,
-    BooleanSupplier tryStartPermit) {}
+    BooleanSupplier tryStartPermit) {
+  /**
+   * How long before this call the requests of the open attempts were written, on a monotonic clock.
+   *
+   * @param minMs the time since the last of their calls ended
+   * @param maxMs the time since the first of them was proposed
+   */
+  public record SendAges(long minMs, long maxMs) {}
+}

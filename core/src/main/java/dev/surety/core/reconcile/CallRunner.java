@@ -27,16 +27,21 @@ import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.RecordEvidence;
+import dev.surety.protocol.RefusalScope;
 import dev.surety.protocol.Sender;
 import dev.surety.protocol.StartAttempt;
 import dev.surety.protocol.StreamRecord;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Spends permits: commits an attempt where one is needed, makes the call, commits its evidence. */
 final class CallRunner {
+  /** Bounds the delay from a wrong header. A limit that still applies refuses the call again. */
+  private static final long MAX_CALL_RETRY_AFTER_MS = 60_000;
+
   /** One call, with the state that it was made from. */
   private record Call(
       Lane lane,
@@ -186,14 +191,20 @@ final class CallRunner {
             attempt != null && attempt.hasNotAfterMs()
                 ? OptionalLong.of(attempt.getNotAfterMs())
                 : OptionalLong.empty(),
+            call.kind() == CallKind.CALL_KIND_LOOKUP
+                ? call.lane()
+                    .getProgress(call.offset())
+                    .lastSend
+                    .computeAges(call.obligation(), leaseStartNs, context.getWallMs())
+                : Optional.empty(),
             leaseStartNs + MILLISECONDS.toNanos(leaseMs),
             call.permit()::tryStart);
     call.lane().pendingCount++;
     call.lane().group.inFlightCount++;
-    context.ports().providers().startCall(request, reply -> handleReply(call, reply));
+    context.ports().providers().startCall(request, reply -> handleReply(call, leaseStartNs, reply));
   }
 
-  private void handleReply(Call call, Evidence reply) {
+  private void handleReply(Call call, long startNs, Evidence reply) {
     Lane lane = call.lane();
     lane.group.inFlightCount--;
     Evidence evidence = completeEvidence(call, reply);
@@ -215,6 +226,7 @@ final class CallRunner {
         submitEvidence(lane, command);
         startNextAttempt(lane, call.keys(), obligation);
       } else {
+        recordTimes(call, startNs, evidence);
         recordReply(call, evidence, obligation, transition.obligation());
         if (!transition.obligation().equals(obligation) || isNews(obligation, evidence)) {
           submitEvidence(lane, command);
@@ -280,6 +292,18 @@ final class CallRunner {
         ? List.of()
         : Attempts.listLapsedByProviderClock(
             lookup.obligation(), contract, providerTimeMs.getAsLong());
+  }
+
+  private void recordTimes(Call call, long startNs, Evidence evidence) {
+    HeadProgress progress = call.lane().getProgress(call.offset());
+    long nowNs = context.getMonotonicNs();
+    if (call.kind() == CallKind.CALL_KIND_SEND) {
+      progress.lastSend = new SendTimes(evidence.getAttemptNumber(), startNs, nowNs);
+    }
+    if (evidence.getScope() == RefusalScope.REFUSAL_SCOPE_CALL) {
+      long delayMs = Math.min(evidence.getRetryAfterMs(), MAX_CALL_RETRY_AFTER_MS);
+      progress.retryAfterEndNs = nowNs + MILLISECONDS.toNanos(delayMs);
+    }
   }
 
   private void recordReply(

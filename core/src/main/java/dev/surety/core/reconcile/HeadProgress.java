@@ -40,6 +40,11 @@ final class HeadProgress {
   /** The cursor from the last MORE_PAGES reply to a prepare call, or empty. */
   String prepareCursor = "";
 
+  SendTimes lastSend = SendTimes.NONE;
+
+  /** The end of a Retry-After that applies to this obligation alone. */
+  long retryAfterEndNs = Long.MIN_VALUE;
+
   @Nullable Lookup lookup;
   boolean lookedUp;
   boolean lastReplyWasPage;

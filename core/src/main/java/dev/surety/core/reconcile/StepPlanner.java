@@ -88,6 +88,7 @@ final class StepPlanner {
           && progress.lastLookupStartNs < lapses.lastLapseNs() - toleranceNs) {
         dueNs = Math.min(dueNs, lapses.lastLapseNs()); // The first lookup that can prove absence.
       }
+      dueNs = Math.max(dueNs, progress.retryAfterEndNs);
     }
     return new Decision(
         dueNs > nowNs ? Step.WAIT : step, Math.min(dueNs, lapses.nextLookNs()), lapsed, null);

@@ -4,6 +4,7 @@ import dev.surety.core.port.Permit;
 import dev.surety.core.port.PermitRequest;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.RefusalScope;
 import dev.surety.protocol.ScopeFault;
 import java.util.EnumSet;
 import java.util.Set;
@@ -102,7 +103,7 @@ final class GrantedPermit implements Permit {
     long nowNs = scheduler.getNowNs();
     EvidenceKind kind = evidence.getKind();
     boolean failed = FAILURE_KINDS.contains(kind);
-    boolean refused = REFUSAL_KINDS.contains(kind);
+    boolean refused = REFUSAL_KINDS.contains(kind) || evidence.getMisconfigured();
     if (state == State.GRANTED) {
       releaseTokens(); // No request was written, so the evidence is no reply from the provider.
     } else {
@@ -110,7 +111,7 @@ final class GrantedPermit implements Permit {
     }
     if (failed) {
       recordFailure(firstSend && kind == EvidenceKind.EVIDENCE_KIND_UNKNOWN, nowNs);
-    } else if (refused) {
+    } else if (refused && evidence.getScope() != RefusalScope.REFUSAL_SCOPE_CALL) {
       recordRefusal(evidence, nowNs);
     }
     // The target may have a scope now that it did not have at the grant.

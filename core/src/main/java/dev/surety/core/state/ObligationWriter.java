@@ -96,6 +96,7 @@ final class ObligationWriter {
   /** Removes the open entry, which is what makes a second outcome impossible. */
   static void settleObligation(
       StreamWriter stream, long offset, OpenObligation obligation, Outcome outcome) {
+    CleanupApplier.scheduleCleanup(stream, offset, obligation, outcome);
     stream.store.delete(stream.keys.createKey(Table.OPEN_OBLIGATIONS, offset));
     unlinkObligation(stream, obligation);
     stream.addOpenObligationCount(-1);

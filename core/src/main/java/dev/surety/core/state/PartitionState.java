@@ -18,6 +18,7 @@ import dev.surety.protocol.LaneEnds;
 import dev.surety.protocol.OffsetValue;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.PartitionHeader;
+import dev.surety.protocol.PendingCleanup;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProviderCounts;
 import dev.surety.protocol.ProviderDefinition;
@@ -90,6 +91,10 @@ public final class PartitionState {
     }
     Key key = Table.PROVIDER_VERSIONS.createKey(version, name.getBytes(UTF_8));
     return requireStored(store.get(key, ProviderDefinition.parser()), name + " version", version);
+  }
+
+  public @Nullable PendingCleanup findCleanup(StreamKeys keys, long offset) {
+    return store.get(keys.createKey(Table.CLEANUPS, offset), PendingCleanup.parser());
   }
 
   public Map<String, ProviderCounts> getProviderCounts() {

@@ -135,6 +135,8 @@ public final class StateMachine {
           case RECORD_EVIDENCE -> EffectApplier.applyEvidence(stream, command.getRecordEvidence());
           case REVIEW_OBLIGATION ->
               EffectApplier.applyReview(stream, command.getReviewObligation());
+          case FINISH_CLEANUP ->
+              CleanupApplier.applyFinishCleanup(stream, command.getFinishCleanup());
           case FIRE_TIMER -> TimerApplier.applyFire(stream, command.getFireTimer());
           case OPERATOR -> new OperatorApplier(stream, command.getOperator()).applyRequest();
           case CONFIGURE ->

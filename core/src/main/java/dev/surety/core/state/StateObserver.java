@@ -18,5 +18,7 @@ public interface StateObserver {
 
   default void onObligationSettled(String stream, long offset, OpenObligation obligation) {}
 
+  default void onCleanupScheduled(String stream, long offset, long dueAtMs) {}
+
   default void onTimerSet(long dueAtMs) {}
 }

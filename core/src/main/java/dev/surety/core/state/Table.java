@@ -29,6 +29,8 @@ public enum Table {
   TIMERS('T'),
   /** The streams with a processor that is behind. */
   BEHIND_STREAMS('b'),
+  /** Stream and offset to PendingCleanup. */
+  CLEANUPS('c'),
   /** Due time, then the key in TIMERS. */
   DUE_TIMERS('d'),
   /** The streams and processors whose checkpoint has a failure. */

@@ -1,7 +1,9 @@
 package dev.surety.sdk.connector;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -15,6 +17,7 @@ import java.util.OptionalLong;
  * @param handle from {@link Evidence#prepared} or {@link Evidence#pending}, or empty
  * @param pageCursor for a lookup or prepare, the cursor from {@link Evidence#morePages}, or empty
  * @param notAfterMs for a send, its deadline if the contract has a request lifetime
+ * @param sendAges for a lookup, if this node has timed every request that is in doubt
  * @param settings the account's settings over the provider's, with secrets resolved
  */
 public record Call(
@@ -28,8 +31,15 @@ public record Call(
     String handle,
     String pageCursor,
     OptionalLong notAfterMs,
+    Optional<SendAges> sendAges,
     Contract contract,
     Map<String, String> settings) {
+
+  /**
+   * Bounds how long before the provider answers this call the requests in doubt were written. A
+   * step of a wall clock cannot narrow the range.
+   */
+  public record SendAges(Duration minimum, Duration maximum) {}
 
   public JsonNode parsePayload() {
     return Json.parse(payloadJson);

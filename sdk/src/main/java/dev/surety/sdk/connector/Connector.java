@@ -50,4 +50,13 @@ public interface Connector {
   default Exchange buildAbort(Call call) {
     throw new UnsupportedOperationException("connector " + getName() + " has no abort call");
   }
+
+  /**
+   * Builds the request that releases what a send created, if the contract has {@code cleanup}. The
+   * runtime makes it once the outcome is committed, and repeats it until it is read as {@link
+   * Evidence#applied}. It must succeed also if it is repeated, or if no send arrived.
+   */
+  default Exchange buildCleanup(Call call) {
+    throw new UnsupportedOperationException("connector " + getName() + " has no cleanup call");
+  }
 }

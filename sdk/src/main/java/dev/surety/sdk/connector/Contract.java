@@ -15,6 +15,7 @@ import java.util.Set;
  * @param cachesErrors a repeated key replays an error, so a lookup precedes each resend
  * @param prepare an inert object is created first, and every later call gets its handle
  * @param notAppliedStatuses the statuses among 409 and 5xx that prove that nothing was applied
+ * @param cleanup the provider retains what a send created until a cleanup call
  */
 public record Contract(
     Optional<Duration> keyRetention,
@@ -24,7 +25,8 @@ public record Contract(
     boolean enforcesDeadline,
     boolean cachesErrors,
     boolean prepare,
-    Set<Integer> notAppliedStatuses) {
+    Set<Integer> notAppliedStatuses,
+    boolean cleanup) {
   public static final Contract NONE = builder().build();
 
   public Contract {
@@ -44,6 +46,7 @@ public record Contract(
     private boolean enforcesDeadline;
     private boolean cachesErrors;
     private boolean prepare;
+    private boolean cleanup;
     private Set<Integer> notAppliedStatuses = Set.of();
 
     private Builder() {}
@@ -83,6 +86,11 @@ public record Contract(
       return this;
     }
 
+    public Builder cleanup(boolean value) {
+      cleanup = value;
+      return this;
+    }
+
     public Builder notAppliedStatuses(Set<Integer> value) {
       notAppliedStatuses = value;
       return this;
@@ -97,7 +105,8 @@ public record Contract(
           enforcesDeadline,
           cachesErrors,
           prepare,
-          notAppliedStatuses);
+          notAppliedStatuses,
+          cleanup);
     }
   }
 }

@@ -39,7 +39,9 @@ public record Evidence(
     ABSENT,
     PREPARED,
     MORE_PAGES,
-    REFUSED
+    REFUSED,
+    UNTRACEABLE,
+    APPLIED_BUT_MISCONFIGURED
   }
 
   /** The calls that a refusal applies to. */
@@ -47,7 +49,9 @@ public record Evidence(
     /** The obligation's account, which is the whole provider if it names none. */
     ACCOUNT,
     TARGET,
-    PROVIDER
+    PROVIDER,
+    /** Only this obligation's next call, as for a limit on lookups that sends do not share. */
+    CALL
   }
 
   /** The request may or may not have taken effect, or may still. */
@@ -59,6 +63,30 @@ public record Evidence(
   public static Evidence applied(JsonNode result) {
     return new Evidence(
         Kind.APPLIED, result, "", "", OptionalLong.empty(), Optional.empty(), Scope.ACCOUNT);
+  }
+
+  /**
+   * The effect happened, but the reply shows a condition under which a lost reply could not be
+   * resolved. The obligation is fulfilled, and its scope pauses as for {@link #misconfigured}.
+   */
+  public static Evidence appliedButMisconfigured(JsonNode result, String message) {
+    return new Evidence(
+        Kind.APPLIED_BUT_MISCONFIGURED,
+        result,
+        message,
+        "",
+        OptionalLong.empty(),
+        Optional.empty(),
+        Scope.ACCOUNT);
+  }
+
+  /**
+   * The provider accepted the key and has finished with it, but no call can ever show whether it
+   * took effect. The obligation fails as outcome_unknown at once, which releases its lane. Needs a
+   * contract with key retention.
+   */
+  public static Evidence untraceable(String message) {
+    return create(Kind.UNTRACEABLE, message, "");
   }
 
   /** No request with this key and body, earlier or later, can ever take effect. */

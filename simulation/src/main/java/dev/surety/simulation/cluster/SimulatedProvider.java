@@ -78,7 +78,7 @@ final class SimulatedProvider {
       case CALL_KIND_SEND -> handleSend(call, operation);
       case CALL_KIND_LOOKUP -> handleLookup(call, operation, reply);
       case CALL_KIND_ABORT -> handleAbort(operation);
-      case CALL_KIND_PREPARE, UNRECOGNIZED ->
+      case CALL_KIND_PREPARE, CALL_KIND_CLEANUP, UNRECOGNIZED ->
           throw new IllegalArgumentException("kind: unexpected " + call.kind());
     };
   }

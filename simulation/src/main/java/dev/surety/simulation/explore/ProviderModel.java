@@ -43,7 +43,8 @@ final class ProviderModel {
               world.addMessage(new Reply(request.index(), prepared.build())));
         }
       }
-      case UNRECOGNIZED -> throw new IllegalArgumentException("kind: " + request.kind());
+      case CALL_KIND_CLEANUP, UNRECOGNIZED ->
+          throw new IllegalArgumentException("kind: " + request.kind());
     }
   }
 
@@ -111,6 +112,9 @@ final class ProviderModel {
   private static void listLookupReplies(Remote remote, BiConsumer<EvidenceKind, Remote> answer) {
     KeyRecord state = remote.effectCount() > 0 ? KeyRecord.APPLIED : remote.key();
     answer.accept(toEvidenceKind(state), remote);
+    if (state == KeyRecord.APPLIED || state == KeyRecord.DECLINED) {
+      answer.accept(EvidenceKind.EVIDENCE_KIND_UNTRACEABLE, remote);
+    }
     if (!remote.visible() && state != KeyRecord.NONE) {
       answer.accept(EvidenceKind.EVIDENCE_KIND_ABSENT, remote);
     }

@@ -17,6 +17,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Function;
@@ -181,6 +182,7 @@ final class TrialObligation {
         handle,
         pageCursor,
         notAfterMs,
+        Optional.empty(),
         contract,
         settings);
   }

@@ -1,0 +1,171 @@
+package dev.surety.core.reconcile;
+
+import dev.surety.core.leader.IndexScanner;
+import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.port.Permit;
+import dev.surety.core.port.PermitRequest;
+import dev.surety.core.port.PermitSource;
+import dev.surety.core.port.ProviderCall;
+import dev.surety.core.state.StreamKeys;
+import dev.surety.core.state.Table;
+import dev.surety.core.store.BufferedStore;
+import dev.surety.protocol.CallKind;
+import dev.surety.protocol.Command;
+import dev.surety.protocol.Evidence;
+import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.FinishCleanup;
+import dev.surety.protocol.ObligationId;
+import dev.surety.protocol.OpenObligation;
+import dev.surety.protocol.PendingCleanup;
+import dev.surety.protocol.ProviderDefinition;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/** Repeats each settled obligation's cleanup call until the provider acknowledges it. */
+public final class CleanupRunner {
+  private static final int MAX_TRACKED_COUNT = 1_024;
+  private static final long FIRST_RETRY_MS = 1_000;
+
+  /** After this many failures, a cleanup yields to others until a rescan finds it again. */
+  private static final int MAX_FAILURE_COUNT = 5;
+
+  private final LeaderContext context;
+  private final IndexScanner<PendingCleanup> scanner;
+  private final Set<ObligationId> trackedIds = new HashSet<>();
+  private final Map<ObligationId, PermitSource.Ticket> tickets = new LinkedHashMap<>();
+  private boolean closed;
+
+  public CleanupRunner(LeaderContext context) {
+    this.context = context;
+    scanner =
+        new IndexScanner<>(
+            context, Table.CLEANUPS, PendingCleanup.parser(), 0, this::rescanCleanup);
+  }
+
+  public void markCleanup(String stream, long offset, long dueAtMs) {
+    var id = new ObligationId(stream, offset);
+    if (context.isBeyondHorizon(dueAtMs) || trackedIds.contains(id)) {
+      return;
+    }
+    if (trackedIds.size() == MAX_TRACKED_COUNT) {
+      scanner.requestEarlyPass();
+      return;
+    }
+    trackedIds.add(id);
+    context.scheduleAfter(Math.max(0, dueAtMs - context.getWallMs()), () -> requestPermit(id, 0));
+  }
+
+  /** Starts no further call. The next leader repeats those in flight. */
+  public void close() {
+    closed = true;
+    tickets.values().forEach(PermitSource.Ticket::cancel);
+  }
+
+  private void rescanCleanup(BufferedStore.Entry<PendingCleanup> entry) {
+    markCleanup(
+        StreamKeys.parseStream(entry.key()),
+        StreamKeys.parseOffset(entry.key()),
+        entry.value().getDueAtMs());
+  }
+
+  private void requestPermit(ObligationId id, int failureCount) {
+    var keys = new StreamKeys(id.stream());
+    PendingCleanup cleanup = context.state().findCleanup(keys, id.offset());
+    if (cleanup == null) {
+      trackedIds.remove(id);
+      return;
+    }
+    OpenObligation obligation = cleanup.getObligation();
+    var request =
+        new PermitRequest(
+            obligation.getProvider(),
+            obligation.getAccount(),
+            id.stream(),
+            obligation.getTarget(),
+            PermitRequest.Purpose.POLL,
+            Long.MAX_VALUE,
+            0,
+            context.state().getHead(keys).getOpenObligationCount() + 1);
+    Permit available = context.ports().permits().tryAcquire(request);
+    if (available != null) {
+      handleGrant(id, cleanup, failureCount, available);
+      return;
+    }
+    tickets.put(
+        id,
+        context
+            .ports()
+            .permits()
+            .enqueue(request, permit -> handleGrant(id, cleanup, failureCount, permit)));
+  }
+
+  private void handleGrant(
+      ObligationId id, PendingCleanup cleanup, int failureCount, Permit permit) {
+    if (closed) {
+      permit.cancel();
+      return;
+    }
+    tickets.remove(id);
+    ProviderCall call;
+    try {
+      call = createCall(id, cleanup, permit);
+    } catch (RuntimeException e) {
+      permit.cancel(); // The provider's budget outlives a replica with an unreadable record.
+      throw e;
+    }
+    context
+        .ports()
+        .providers()
+        .startCall(
+            call,
+            reply -> {
+              permit.complete(reply.toBuilder().setCallKind(call.kind()).build());
+              if (!closed) {
+                handleReply(id, failureCount, reply);
+              }
+            });
+  }
+
+  private ProviderCall createCall(ObligationId id, PendingCleanup cleanup, Permit permit) {
+    OpenObligation obligation = cleanup.getObligation();
+    ProviderDefinition provider = context.state().getProvider(obligation);
+    if (context.getWallMs() - cleanup.getDueAtMs() > provider.getDoubtTimeoutMs()) {
+      // The pinned url or credentials may never work again.
+      provider = Objects.requireNonNull(context.state().findProvider(obligation.getProvider()));
+    }
+    return new ProviderCall(
+        CallKind.CALL_KIND_CLEANUP,
+        provider,
+        id,
+        context.state().getRecord(new StreamKeys(id.stream()), id.offset()).getObligationRecorded(),
+        obligation.getRecordedAtMs(),
+        obligation.getHandle(),
+        "",
+        OptionalLong.empty(),
+        Optional.empty(),
+        Long.MAX_VALUE,
+        permit::tryStart);
+  }
+
+  private void handleReply(ObligationId id, int failureCount, Evidence reply) {
+    if (reply.getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED) {
+      FinishCleanup.Builder finish = FinishCleanup.newBuilder().setOffset(id.offset());
+      context
+          .batcher()
+          .submit(
+              Command.newBuilder().setStream(id.stream()).setFinishCleanup(finish),
+              result -> trackedIds.remove(id));
+      return;
+    }
+    context.scheduleAfter(
+        FIRST_RETRY_MS << (2 * failureCount),
+        failureCount + 1 < MAX_FAILURE_COUNT
+            ? () -> requestPermit(id, failureCount + 1)
+            : () -> trackedIds.remove(id));
+  }
+}

@@ -1,0 +1,69 @@
+package dev.surety.core.state;
+
+import dev.surety.core.effect.Contracts;
+import dev.surety.core.effect.EffectRules;
+import dev.surety.core.store.Key;
+import dev.surety.protocol.AttemptHistory;
+import dev.surety.protocol.Cause;
+import dev.surety.protocol.FinishCleanup;
+import dev.surety.protocol.OpenObligation;
+import dev.surety.protocol.Outcome;
+import dev.surety.protocol.OutcomeKind;
+import dev.surety.protocol.PendingCleanup;
+import dev.surety.protocol.ProviderDefinition;
+
+/** Maintains the index of settled obligations whose provider still needs a cleanup call. */
+final class CleanupApplier {
+  private CleanupApplier() {}
+
+  /** Runs in the command that records {@code outcome}, before the open entry is deleted. */
+  static void scheduleCleanup(
+      StreamWriter stream, long offset, OpenObligation settled, Outcome outcome) {
+    if (!settled.hasHistory()) {
+      return;
+    }
+    // The reply that settles an obligation also unpins its provider version.
+    OpenObligation stored = stream.state.getOpenObligation(stream.keys, offset);
+    ProviderDefinition provider = stream.state.getProvider(stored);
+    if (!provider.getContract().getCleanup() || !EffectRules.mayHaveEffect(stored)) {
+      return;
+    }
+    long delayMs = hasOutstandingRequest(settled.getHistory(), outcome) ? getDelayMs(provider) : 0;
+    stream.store.insert(
+        stream.keys.createKey(Table.CLEANUPS, offset),
+        PendingCleanup.newBuilder()
+            .setObligation(stored)
+            .setDueAtMs(stream.nowMs + delayMs)
+            .build());
+    stream.observer.onCleanupScheduled(stream.keys.getStream(), offset, stream.nowMs + delayMs);
+  }
+
+  static CommandResult applyFinishCleanup(StreamWriter stream, FinishCleanup command) {
+    Key key = stream.keys.createKey(Table.CLEANUPS, command.getOffset());
+    if (stream.store.get(key, PendingCleanup.parser()) == null) {
+      return CommandResult.STALE;
+    }
+    stream.store.delete(key);
+    return CommandResult.APPLIED;
+  }
+
+  /** Whether a request may still arrive. An only attempt that decided the outcome has arrived. */
+  private static boolean hasOutstandingRequest(AttemptHistory history, Outcome outcome) {
+    boolean arrived =
+        outcome.getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED
+            || outcome.getCause() == Cause.CAUSE_DECLINED;
+    return history.getAttemptsList().stream()
+        .anyMatch(
+            attempt ->
+                attempt.getOpen()
+                    && !(arrived && attempt.getNumber() == history.getAttemptCount()));
+  }
+
+  /** Returns for how long the retained object has to bar an outstanding request. */
+  private static long getDelayMs(ProviderDefinition provider) {
+    long delayMs = provider.getMaxSenderPauseMs();
+    return provider.getContract().hasKeyRetentionMs()
+        ? Math.min(delayMs, Contracts.getKeyWindowMs(provider.getContract()))
+        : delayMs;
+  }
+}

@@ -1,0 +1,75 @@
+package dev.surety.core;
+
+import static dev.surety.core.PartitionFixture.createEvent;
+import static dev.surety.protocol.CallKind.CALL_KIND_CLEANUP;
+import static dev.surety.protocol.CallKind.CALL_KIND_SEND;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_APPLIED;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_UNKNOWN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.surety.core.port.ProviderCall;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class CleanupTest {
+  private final PartitionFixture fixture =
+      new PartitionFixture(PartitionFixture.KEYS_ONLY.toBuilder().setCleanup(true).build());
+
+  @Test
+  void cleansUpOnceAndOnlyAfterTheOutcomeIsCommitted() {
+    fixture.stallsCall = call -> call.kind() == CALL_KIND_SEND;
+    fixture.append("stream", createEvent("1", "target"));
+    fixture.commitsStalled = true;
+    fixture.finishStalledCalls();
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(fixture.calls).extracting(ProviderCall::kind).containsExactly(CALL_KIND_SEND);
+
+    fixture.resumeCommits();
+    fixture.advanceTime(Duration.ofSeconds(1));
+    fixture.restart();
+    fixture.advanceTime(Duration.ofMinutes(10));
+
+    assertThat(fixture.calls)
+        .extracting(ProviderCall::kind)
+        .containsExactly(CALL_KIND_SEND, CALL_KIND_CLEANUP);
+    assertThat(fixture.heldPermitCount).isZero();
+  }
+
+  @Test
+  void repeatsAFailedCleanupWithBackoffAndAcrossARestart() {
+    fixture.provider =
+        call -> call.kind() == CALL_KIND_SEND ? EVIDENCE_KIND_APPLIED : EVIDENCE_KIND_UNKNOWN;
+    fixture.append("stream", createEvent("1", "target"));
+    fixture.advanceTime(Duration.ofHours(1));
+    assertThat(fixture.calls).hasSizeBetween(20, 60);
+
+    fixture.calls.clear();
+    fixture.provider = call -> EVIDENCE_KIND_APPLIED;
+    fixture.restart();
+    fixture.advanceTime(Duration.ofHours(1));
+
+    assertThat(fixture.calls).extracting(ProviderCall::kind).containsExactly(CALL_KIND_CLEANUP);
+  }
+
+  @Test
+  void delaysTheCleanupWhileAnUnansweredSendCanStillArrive() {
+    fixture.configure(
+        configuration ->
+            configuration.setProviders(
+                0,
+                configuration.getProviders(0).toBuilder()
+                    .setVersion(2)
+                    .setMaxSenderPauseMs(20_000)));
+    fixture.provider =
+        call -> fixture.calls.size() == 1 ? EVIDENCE_KIND_UNKNOWN : EVIDENCE_KIND_APPLIED;
+    fixture.append("stream", createEvent("1", "target"));
+    fixture.advanceTime(Duration.ofSeconds(19));
+    assertThat(fixture.calls)
+        .extracting(ProviderCall::kind)
+        .containsExactly(CALL_KIND_SEND, CALL_KIND_SEND);
+
+    fixture.advanceTime(Duration.ofSeconds(2));
+
+    assertThat(fixture.calls.getLast().kind()).isEqualTo(CALL_KIND_CLEANUP);
+  }
+}
