@@ -1,5 +1,6 @@
 package dev.surety.core;
 
+import dev.surety.core.memory.PartitionMemory;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
@@ -9,13 +10,26 @@ import java.util.function.BooleanSupplier;
  * @param rescanInterval the pause between two passes over the indexes, which repair lost marks
  * @param flushInterval how long changes wait in the write-back buffer, unless it fills first
  * @param dropMark asked for each notification from the state machine; true loses it
+ * @param memory shared by all partitions of the node
  */
 public record PartitionSettings(
-    Duration rescanInterval, Duration flushInterval, BooleanSupplier dropMark) {
+    Duration rescanInterval,
+    Duration flushInterval,
+    BooleanSupplier dropMark,
+    PartitionMemory memory) {
   public static final PartitionSettings DEFAULT =
       new PartitionSettings(Duration.ofSeconds(30), () -> false);
 
   public PartitionSettings(Duration rescanInterval, BooleanSupplier dropMark) {
     this(rescanInterval, Duration.ofSeconds(5), dropMark);
+  }
+
+  public PartitionSettings(
+      Duration rescanInterval, Duration flushInterval, BooleanSupplier dropMark) {
+    this(rescanInterval, flushInterval, dropMark, PartitionMemory.createUnlimited());
+  }
+
+  public PartitionSettings withMemory(PartitionMemory newMemory) {
+    return new PartitionSettings(rescanInterval, flushInterval, dropMark, newMemory);
   }
 }

@@ -59,11 +59,15 @@ class CorruptReadTest {
             .setAppend(AppendRequest.newBuilder().addEvents(createEvent("b", "x")))
             .build();
 
-    // The attempt, whose send reads the record, is between two appends in one entry.
+    // A command whose callback reads the record is between two appends in one entry.
     fixture.partition.handleRequest(append, responses::add);
-    fixture.permitsAvailable = true;
-    var queued = fixture.queuedRequests.values().iterator().next();
-    queued.onGrant().accept(fixture.tryAcquire(queued.request()));
+    fixture.partition.handleRequest(
+        append,
+        response -> {
+          if (!response.hasError()) {
+            fixture.partition.getState().getRecord(new StreamKeys("s"), 1);
+          }
+        });
     fixture.partition.handleRequest(append, responses::add);
     assertThatIllegalStateException().isThrownBy(fixture::runUntilIdle);
     fixture.partition.stopLeading();

@@ -6,6 +6,7 @@ import dev.surety.core.state.CommandResult;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.FeatureVersions;
+import dev.surety.protocol.ResourceBudget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -30,18 +31,27 @@ public final class CommandBatcher {
   private static final int OVERLOAD_BYTES = 32 << 20;
   private static final int OVERLOAD_COMMAND_COUNT = 32_768;
 
+  /** Smaller commands are bounded by their count, and skip the shared counter. */
+  private static final int MIN_BUDGETED_BYTES = 4 << 10;
+
   private record Submission(Command command, Consumer<CommandResult> onResult) {}
 
   private final LeaderLog log;
   private final Clock clock;
+  private final ResourceBudget budget;
   private final Deque<Submission> queue = new ArrayDeque<>();
   private final Deque<List<Submission>> inFlight = new ArrayDeque<>();
   private long queuedBytes;
+  private long budgetedBytes;
   private double meanCommandCount;
   private boolean expedited;
   private boolean closed;
 
-  public CommandBatcher(LeaderLog log, Clock clock) {
+  /**
+   * @param budget counts the commands other than appends, which the node counts as requests
+   */
+  public CommandBatcher(LeaderLog log, Clock clock, ResourceBudget budget) {
+    this.budget = budget;
     this.log = log;
     this.clock = clock;
   }
@@ -58,6 +68,9 @@ public final class CommandBatcher {
     Command command = builder.build();
     queue.addLast(new Submission(command, onResult));
     queuedBytes += command.getSerializedSize();
+    if (isBudgeted(command)) {
+      addBudgetedBytes(command.getSerializedSize());
+    }
   }
 
   /** Lets the queued commands be proposed beside an entry in flight, up to a moderate load. */
@@ -111,6 +124,11 @@ public final class CommandBatcher {
       return;
     }
     List<Submission> submissions = inFlight.removeFirst();
+    for (Submission submission : submissions) {
+      if (isBudgeted(submission.command())) {
+        addBudgetedBytes(-submission.command().getSerializedSize());
+      }
+    }
     int index = 0;
     try {
       for (; index < submissions.size(); index++) {
@@ -124,11 +142,21 @@ public final class CommandBatcher {
 
   public void close() {
     closed = true;
+    addBudgetedBytes(-budgetedBytes);
     inFlight.addLast(new ArrayList<>(queue));
     queue.clear();
     while (!inFlight.isEmpty()) {
       inFlight.removeFirst().forEach(each -> each.onResult().accept(CommandResult.UNKNOWN));
     }
+  }
+
+  private static boolean isBudgeted(Command command) {
+    return command.getSerializedSize() >= MIN_BUDGETED_BYTES && !command.hasAppend();
+  }
+
+  private void addBudgetedBytes(long byteCount) {
+    budgetedBytes += byteCount;
+    budget.forceReserve(byteCount);
   }
 
   private int getInFlightLimit() {

@@ -15,6 +15,9 @@ import java.util.TreeSet;
  */
 final class DeadlineQueue {
 
+  /** The latest deadlines beyond this count are left to a later rescan. */
+  private static final int MAX_DEADLINE_COUNT = 500_000;
+
   private record Deadline(long timeMs, long offset, String stream) {}
 
   private final LeaderContext context;
@@ -34,6 +37,9 @@ final class DeadlineQueue {
         && !EffectRules.isWithdrawn(obligation)
         && !context.isBeyondHorizon(obligation.getExpiresAtMs())) {
       deadlines.add(new Deadline(obligation.getExpiresAtMs(), offset, stream));
+      if (deadlines.size() > context.settings().memory().scaleLimit(MAX_DEADLINE_COUNT)) {
+        deadlines.removeLast();
+      }
     }
   }
 

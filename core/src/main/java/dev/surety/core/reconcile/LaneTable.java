@@ -1,5 +1,7 @@
 package dev.surety.core.reconcile;
 
+import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.ProviderStatistics;
@@ -20,13 +22,20 @@ final class LaneTable {
 
   private static final int MAX_SMALL_STREAM_OPEN_COUNT = 1_000;
 
+  /** A lane counts once more against the limits for each time its names have this length. */
+  private static final int NAME_LENGTH_PER_LANE = 256;
+
+  final CallAdmission admission;
   private final PartitionState state;
+  private final PartitionMemory memory;
   private final Map<Lane.Id, Lane> lanes = new LinkedHashMap<>();
   private final Map<String, ProviderLanes> groups = new HashMap<>();
   private final Deque<Lane> markedLanes = new ArrayDeque<>();
 
-  LaneTable(PartitionState state) {
-    this.state = state;
+  LaneTable(LeaderContext context) {
+    memory = context.settings().memory();
+    state = context.state();
+    admission = new CallAdmission(context, this::markLane);
   }
 
   @Nullable Lane findLane(String stream, String provider, String target) {
@@ -35,7 +44,9 @@ final class LaneTable {
 
   /** Returns null if the lane is not tracked and there is no room for it. */
   @Nullable Lane trackLane(String stream, String provider, String account, String target) {
-    ProviderLanes group = groups.computeIfAbsent(provider, ProviderLanes::new);
+    ProviderLanes group =
+        groups.computeIfAbsent(
+            provider, name -> new ProviderLanes(name, memory.scaleLimit(OverflowQuota.SLOT_COUNT)));
     var id = new Lane.Id(stream, group.provider, target);
     Lane lane = lanes.get(id);
     if (lane != null) {
@@ -49,6 +60,7 @@ final class LaneTable {
     lane = new Lane(id, group, owner);
     lanes.put(id, lane);
     group.laneCount++;
+    group.nameWeight += computeNameWeight(id);
     return lane;
   }
 
@@ -57,6 +69,7 @@ final class LaneTable {
     lane.setInDoubt(false);
     if (lanes.remove(lane.id, lane)) {
       lane.group.laneCount--;
+      lane.group.nameWeight -= computeNameWeight(lane.id);
       if (lane.overflowOwner != null) {
         lane.group.overflow.releaseSlot(lane.overflowOwner);
       }
@@ -107,10 +120,14 @@ final class LaneTable {
     markedLanes.clear();
   }
 
+  private static int computeNameWeight(Lane.Id id) {
+    return (id.stream().length() + id.target().length()) / NAME_LENGTH_PER_LANE;
+  }
+
   private boolean hasRoom(ProviderLanes group, String stream) {
-    int laneCount = group.laneCount - group.overflow.getUsedCount();
-    return laneCount < MAX_LANE_COUNT_PER_PROVIDER
-        || (laneCount < MAX_LANE_COUNT_PER_PROVIDER + RESERVED_LANE_COUNT
+    int laneCount = group.laneCount + group.nameWeight - group.overflow.getUsedCount();
+    return laneCount < memory.scaleLimit(MAX_LANE_COUNT_PER_PROVIDER)
+        || (laneCount < memory.scaleLimit(MAX_LANE_COUNT_PER_PROVIDER + RESERVED_LANE_COUNT)
             && state.getHead(new StreamKeys(stream)).getOpenObligationCount()
                 <= MAX_SMALL_STREAM_OPEN_COUNT);
   }

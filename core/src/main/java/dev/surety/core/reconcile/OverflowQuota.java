@@ -17,14 +17,19 @@ final class OverflowQuota {
 
   private final Map<String, Integer> countsByAccount = new HashMap<>();
   private final Map<Owner, Integer> countsByOwner = new HashMap<>();
+  private final int slotCount;
   private int usedCount;
+
+  OverflowQuota(int slotCount) {
+    this.slotCount = slotCount;
+  }
 
   int getUsedCount() {
     return usedCount;
   }
 
   boolean tryAcquireSlot(Owner owner) {
-    int accountLimit = Math.ceilDiv(SLOT_COUNT - usedCount, SHARE_DIVISOR);
+    int accountLimit = Math.ceilDiv(slotCount - usedCount, SHARE_DIVISOR);
     int accountFreeCount = accountLimit - countsByAccount.getOrDefault(owner.account(), 0);
     if (countsByOwner.getOrDefault(owner, 0) >= Math.ceilDiv(accountFreeCount, SHARE_DIVISOR)) {
       return false;

@@ -34,12 +34,16 @@ public final class Reconciler {
   /** Lanes that one call looks at, before other work gets a turn. */
   private static final int LANE_BUDGET = 512;
 
+  /** The same for the payloads that it reads. */
+  private static final int PAYLOAD_BUDGET_BYTES = 8 << 20;
+
   /** Serves the requests that have waited for the election before a backlog of obligations. */
   private static final long TAKEOVER_PAGE_INTERVAL_MS = 50;
 
   private final LeaderContext context;
   private final PartitionState state;
   private final LaneTable lanes;
+  private final CallAdmission admission;
   private final CallRunner calls;
   private final StepPlanner planner;
   private final DeadlineQueue deadlines;
@@ -48,7 +52,8 @@ public final class Reconciler {
   public Reconciler(LeaderContext context) {
     this.context = context;
     state = context.state();
-    lanes = new LaneTable(state);
+    lanes = new LaneTable(context);
+    admission = lanes.admission;
     calls = new CallRunner(context, lanes);
     planner = new StepPlanner(context);
     deadlines = new DeadlineQueue(context);
@@ -105,7 +110,8 @@ public final class Reconciler {
 
   /** Looks at marked lanes. Returns whether it stopped only to give other work a turn. */
   public boolean reconcileLanes() {
-    for (int count = 0; count < LANE_BUDGET; count++) {
+    long maxReadBytes = admission.getReadBytes() + PAYLOAD_BUDGET_BYTES;
+    for (int count = 0; count < LANE_BUDGET && admission.getReadBytes() < maxReadBytes; count++) {
       Lane lane = lanes.pollMarkedLane();
       if (lane == null) {
         return false;
@@ -130,6 +136,9 @@ public final class Reconciler {
     }
     if (lane != null && lane.permitWait != null && lane.permitWait.ticket != null) {
       return lane.permitWait.ticket.getWaitReason();
+    }
+    if (lane != null && admission.isWaiting(lane)) {
+      return WaitReason.WAIT_REASON_CONCURRENCY_LIMIT;
     }
     if (EffectRules.mayHaveEffect(obligation)) {
       return obligation.getAccepted()
@@ -188,7 +197,8 @@ public final class Reconciler {
     }
     PermitRequest permitRequest =
         calls.createPermitRequest(lane, new StreamKeys(stream), expected.build());
-    Permit permit = context.ports().permits().tryAcquire(permitRequest);
+    Permit permit =
+        admission.admitCall(lane, request, context.ports().permits().tryAcquire(permitRequest));
     if (permit != null) {
       calls.startAttempt(lane, StartAttempt.newBuilder().setAccount(request.getAccount()), permit);
     } else {
@@ -243,6 +253,7 @@ public final class Reconciler {
     } else {
       permit = acquirePermit(lane, request);
     }
+    permit = admission.admitCall(lane, keys, offset, permit);
     if (permit != null) {
       startCall(lane, offset, obligation, decision, permit);
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.store.ChangeSet.Change;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -32,7 +33,11 @@ public final class BufferedStore {
    */
   public record Page<T>(List<Entry<T>> entries, @Nullable Key nextKey) {}
 
+  /** A written change set is reused unless its arrays exceed this many write buffers. */
+  private static final int MAX_REUSED_BUFFER_COUNT = 3;
+
   private final BaseStore base;
+  private final PartitionMemory memory;
   private final long hashSeed;
 
   /** The open change set, then the flushed ones that the base store may lack, newest first. */
@@ -46,6 +51,11 @@ public final class BufferedStore {
    * @param hashSeed keeps clients from choosing keys that collide; no result depends on it
    */
   public BufferedStore(BaseStore base, long hashSeed) {
+    this(base, hashSeed, PartitionMemory.createUnlimited());
+  }
+
+  public BufferedStore(BaseStore base, long hashSeed, PartitionMemory memory) {
+    this.memory = memory;
     this.base = base;
     this.hashSeed = hashSeed;
     current = new ChangeSet(hashSeed);
@@ -178,7 +188,11 @@ public final class BufferedStore {
   /** Frees the change sets that the base store now has. */
   public void releaseWrittenChanges() {
     while (layers.getLast().isWritten()) {
-      spare = layers.removeLast();
+      ChangeSet written = layers.removeLast();
+      if (written.getCapacityBytes() > (long) MAX_REUSED_BUFFER_COUNT * memory.getBufferBytes()) {
+        continue;
+      }
+      spare = written;
       spare.clear();
       // The spare then needs capacity only for the changes that arrive during one write.
       current.takeLargerArrays(spare);

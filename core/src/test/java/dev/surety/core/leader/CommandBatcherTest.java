@@ -8,13 +8,15 @@ import dev.surety.core.port.LeaderLog;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.FlushedChanges;
+import dev.surety.protocol.ResourceBudget;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CommandBatcherTest {
   private final StalledLog log = new StalledLog();
-  private final CommandBatcher batcher = new CommandBatcher(log, new FixedClock(0, 0));
+  private final CommandBatcher batcher =
+      new CommandBatcher(log, new FixedClock(0, 0), new ResourceBudget(1));
 
   private record FixedClock(long getWallMs, long getMonotonicNs) implements Clock {}
 

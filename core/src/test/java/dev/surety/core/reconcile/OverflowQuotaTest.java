@@ -7,7 +7,7 @@ import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 class OverflowQuotaTest {
-  private final OverflowQuota quota = new OverflowQuota();
+  private final OverflowQuota quota = new OverflowQuota(OverflowQuota.SLOT_COUNT);
 
   @Test
   void admitsAnAccountAfterFiftyOthersHaveReachedTheirLimits() {

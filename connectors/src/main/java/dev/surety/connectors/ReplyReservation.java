@@ -1,0 +1,58 @@
+package dev.surety.connectors;
+
+import dev.surety.protocol.ResourceBudget;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpHeaders;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The memory of one reply's body. It is reserved whole, so that every admitted reply can finish. A
+ * body of unknown length counts as a medium one at first, and then as one of the maximum size.
+ */
+final class ReplyReservation {
+  /** This much is part of every call's reservation. */
+  private static final int MAX_SMALL_BYTES = 16 << 10;
+
+  private static final int MAX_MEDIUM_BYTES = 256 << 10;
+
+  /** The growing buffer, and the body as text. */
+  private static final int BYTES_PER_BODY_BYTE = 3;
+
+  private final ProviderBudgets budgets;
+  private @Nullable ResourceBudget reservedBudget;
+  private long admittedBytes = MAX_SMALL_BYTES;
+
+  ReplyReservation(ProviderBudgets budgets) {
+    this.budgets = budgets;
+  }
+
+  /** Returns whether {@code response} may be read beyond {@code receivedBytes}. */
+  boolean tryAdmit(HttpClientResponse response, int receivedBytes) {
+    if (receivedBytes <= admittedBytes) {
+      return true;
+    }
+    // The decoder has validated the header, and removes it from a chunked response.
+    String contentLength = response.getHeader(HttpHeaders.CONTENT_LENGTH);
+    long bodyBytes =
+        contentLength != null
+            ? Math.clamp(
+                Long.parseLong(contentLength), receivedBytes, ActiveCall.MAX_RESPONSE_BYTES)
+            : receivedBytes <= MAX_MEDIUM_BYTES ? MAX_MEDIUM_BYTES : ActiveCall.MAX_RESPONSE_BYTES;
+    ResourceBudget budget =
+        bodyBytes <= MAX_MEDIUM_BYTES ? budgets.mediumReplies() : budgets.largeReplies();
+    if (!budget.tryReserve(BYTES_PER_BODY_BYTE * bodyBytes)) {
+      return false;
+    }
+    releaseMemory();
+    reservedBudget = budget;
+    admittedBytes = bodyBytes;
+    return true;
+  }
+
+  void releaseMemory() {
+    if (reservedBudget != null) {
+      reservedBudget.release(BYTES_PER_BODY_BYTE * admittedBytes);
+      reservedBudget = null;
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package dev.surety.core.memory;
+
+import dev.surety.protocol.ResourceBudget;
+
+/** The budgets that a node's partitions share, and the limits of each replica. Thread-safe. */
+public final class PartitionMemory {
+  public static final int MAX_BUFFER_BYTES = 8 << 20;
+  private static final int MIN_BUFFER_BYTES = 32 << 10;
+
+  public final ResourceBudget calls;
+  public final ResourceBudget commands;
+  public final ResourceBudget deliveries;
+  private final long heapBytes;
+  private volatile int bufferBytes = MAX_BUFFER_BYTES;
+
+  public PartitionMemory(long heapBytes) {
+    this.heapBytes = heapBytes;
+    calls = HeapShare.PROVIDER_CALLS.createBudget(heapBytes);
+    commands = HeapShare.COMMANDS.createBudget(heapBytes);
+    deliveries = HeapShare.DELIVERIES.createBudget(heapBytes);
+  }
+
+  public static PartitionMemory createUnlimited() {
+    return new PartitionMemory(Long.MAX_VALUE);
+  }
+
+  public void setReplicaCount(int replicaCount) {
+    long shareBytes = HeapShare.WRITE_BUFFERS.getBytes(heapBytes) / replicaCount;
+    bufferBytes = Math.clamp(shareBytes, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+  }
+
+  /** Returns the size at which a replica flushes its write buffer. */
+  public int getBufferBytes() {
+    return bufferBytes;
+  }
+
+  /** Reduces a replica's {@code maxLimit} by the same factor as its write buffer. */
+  public int scaleLimit(int maxLimit) {
+    return (int) ((long) maxLimit * bufferBytes / MAX_BUFFER_BYTES);
+  }
+}
