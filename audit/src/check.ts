@@ -3,11 +3,11 @@ import { checkEffects, getSettlement } from './check-effects.ts';
 import { checkProcessors } from './check-processors.ts';
 import { checkStream } from './check-streams.ts';
 import { checkWithdrawals } from './check-withdrawals.ts';
-import { groupBy, type History, type Obligation, RECORDED_TYPE, SETTLED_TYPE } from './history.ts';
+import { type FinalStream, groupBy, type History, type Obligation, RECORDED_TYPE, SETTLED_TYPE } from './history.ts';
 import { hasRateLimit, RATE_LIMIT_PER_SECOND } from './providers.ts';
 
-/** The limit is on writes. Delays in the network and a change of the issuer can add arrivals to a window. */
-const MAX_EXCESS_REQUEST_COUNT = RATE_LIMIT_PER_SECOND / 2;
+/** Each of three nodes may keep one permit through a pause; see docs/scheduling.md. */
+const MAX_EXCESS_REQUEST_COUNT = 3;
 const FLOOD_WINDOWS_SECONDS = [1, 10];
 
 export type Violation = { kind: string; subject: string; detail: string };
@@ -56,14 +56,15 @@ export function checkHistory(history: History): Violation[] {
   return violations;
 }
 
-/** Returns each provider's largest request count in any window of `windowSeconds`. */
+/** Returns each provider's largest count of requests that were certainly written in one window of `windowSeconds`. */
 function getPeakRequestCounts(history: History, windowSeconds: number): Record<string, number> {
   const requests = history.provider.filter((entry) => entry.kind === 'request');
   const peaks: Record<string, number> = {};
   for (const [provider, arrivals] of groupBy(requests, (request) => request.provider)) {
+    const earliestTimesMs = arrivals.map((request) => request.earliestTimeMs ?? request.timeMs);
     let firstIndex = 0;
     arrivals.forEach(({ timeMs }, index) => {
-      while (arrivals[firstIndex].timeMs <= timeMs - windowSeconds * 1000) firstIndex++;
+      while (firstIndex <= index && earliestTimesMs[firstIndex] <= timeMs - windowSeconds * 1000) firstIndex++;
       peaks[provider] = Math.max(peaks[provider] ?? 0, index - firstIndex + 1);
     });
   }
@@ -74,11 +75,35 @@ export function countBy<Item>(items: Item[], getKey: (item: Item) => string): Re
   return Object.fromEntries([...groupBy(items, getKey)].map(([key, group]) => [key, group.length]));
 }
 
-export function summarizeHistory(history: History): object {
+/** Returns each outcome of a stream, and whether it waited for an operator: its own, or that of its lane's head. */
+function classifySettlements(final: FinalStream) {
+  const lanesByOpenId = new Map<string, string>();
+  const blockedIds = new Set<string>();
+  return final.records.flatMap((record) => {
+    if (record.event.type === RECORDED_TYPE) {
+      const { obligation_id, provider, target } = record.event.data as Obligation;
+      lanesByOpenId.set(obligation_id, `${provider}/${target}`);
+    }
+    if (record.event.type !== SETTLED_TYPE) return [];
+    const { obligation_id: id, operator, reason, cause, outcome } = getSettlement(record);
+    if (operator) {
+      for (const [openId, lane] of lanesByOpenId) if (lane === lanesByOpenId.get(id)) blockedIds.add(openId);
+    }
+    lanesByOpenId.delete(id);
+    const settledBy = operator ? 'resolved_by_operator' : blockedIds.has(id) ? 'blocked_until_resolution' : 'system';
+    return [{ outcome: reason ?? cause ?? outcome, settledBy }];
+  });
+}
+
+export function summarizeHistory(history: History) {
   const appends = history.client.filter((entry) => entry.kind === 'append');
   const records = history.client.flatMap((entry) => (entry.kind === 'final' ? entry.records : []));
-  const settlements = records.filter((record) => record.event.type === SETTLED_TYPE).map(getSettlement);
+  const settlements = history.client.flatMap((entry) => (entry.kind === 'final' ? classifySettlements(entry) : []));
   return {
+    not_settled_by_system: countBy(
+      settlements.filter(({ settledBy }) => settledBy !== 'system'),
+      ({ settledBy }) => settledBy,
+    ),
     client_entries: countBy(history.client, (entry) => entry.kind),
     appends: countBy(appends, (append) => (append.requestCount > 1 ? `${append.status}_after_retry` : append.status)),
     conditional_appends: countBy(
@@ -90,8 +115,10 @@ export function summarizeHistory(history: History): object {
       (entry) => `${entry.restriction}_${entry.status}`,
     ),
     records: countBy(records, (record) => record.event.type),
-    outcomes: countBy(settlements, (settlement) => settlement.reason ?? settlement.cause ?? settlement.outcome),
-    resolved_by_operator: settlements.filter((settlement) => settlement.operator).length,
+    outcomes: countBy(
+      settlements.filter(({ settledBy }) => settledBy === 'system'),
+      ({ outcome }) => outcome,
+    ),
     provider_entries: countBy(history.provider, (entry) => (entry.kind === 'request' ? entry.method : entry.kind)),
     peak_requests_per_second: getPeakRequestCounts(history, 1),
     peak_requests_per_10_seconds: getPeakRequestCounts(history, 10),

@@ -88,6 +88,8 @@ export type ProviderRequest = {
   key: string;
   sender?: string;
   timeMs: number;
+  /** The request may have been written as early as this, because the providers did not run meanwhile. */
+  earliestTimeMs?: number;
 };
 export type ProviderBody = { stream: string; target: string; payload: RelayPayload };
 

@@ -13,6 +13,9 @@ const REQUEST_LIFETIME_MS = 5000;
 /** No run may pause a node for this long. The default of 10 minutes would outlast a run. */
 const MAX_SENDER_PAUSE = '45s';
 const AMBIGUOUS_SHARE = 0.01;
+const TICK_INTERVAL_MS = 5;
+/** The event loop accepts a connection and reads its request within this many ticks. */
+const MAX_READ_TICK_COUNT = 4;
 
 type Contract = {
   hasKeys?: boolean;
@@ -81,12 +84,16 @@ class Provider {
   }
 
   /** Returns null for a request that gets no reply. */
-  async handleRequest(request: IncomingMessage, pathKey: string | undefined): Promise<Reply | null> {
+  async handleRequest(
+    request: IncomingMessage,
+    pathKey: string | undefined,
+    earliestTimeMs: number,
+  ): Promise<Reply | null> {
     const bodyText = await text(request);
     const key = pathKey ?? JSON.parse(String(request.headers['idempotency-key']));
     const method = pathKey === undefined ? 'send' : request.method === 'GET' ? 'lookup' : 'abort';
     const sender = request.socket.remoteAddress;
-    this.#log({ kind: 'request', provider: this.#name, method, key, sender, timeMs: Date.now() });
+    this.#log({ kind: 'request', provider: this.#name, method, key, sender, timeMs: Date.now(), earliestTimeMs });
     const isLimited = !this.#contract.isUnlimited;
     if (isLimited && !this.#takeToken()) return { status: 429, body: {} };
     const execute = () => {
@@ -166,11 +173,18 @@ export function createProviderServer(log: (entry: ProviderEntry) => void): Serve
   const providers = new Map(
     Object.entries(CONTRACTS).map(([name, contract]) => [name, new Provider(name, contract, log)]),
   );
+  const tickTimesMs: number[] = Array(MAX_READ_TICK_COUNT).fill(Date.now());
+  setInterval(() => {
+    tickTimesMs.shift();
+    tickTimesMs.push(Date.now());
+  }, TICK_INTERVAL_MS).unref();
   return createServer(async (request, response) => {
     const [, name, pathKey] = String(request.url).split('/').map(decodeURIComponent);
     const provider = providers.get(name);
     try {
-      const reply = provider ? await provider.handleRequest(request, pathKey) : { status: 404, body: {} };
+      const reply = provider
+        ? await provider.handleRequest(request, pathKey, tickTimesMs[0])
+        : { status: 404, body: {} };
       if (reply)
         response.writeHead(reply.status, { 'content-type': 'application/json' }).end(JSON.stringify(reply.body));
     } catch (error) {

@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { checkHistory } from '../src/check.ts';
+import { checkHistory, summarizeHistory } from '../src/check.ts';
 import {
   type Append,
   type ClientEvent,
@@ -117,6 +117,15 @@ function stepClockBack(run: Run, intervalMs: number): void {
   );
 }
 
+/** Logs evenly spaced requests, each of which may have waited `delayMs` to be read. */
+function addRequests(run: Run, count: number, startMs: number, durationMs: number, delayMs = 20): void {
+  for (let index = 0; index < count; index++) {
+    const timeMs = startMs + (index * durationMs) / count;
+    const times = { timeMs, earliestTimeMs: timeMs - delayMs };
+    run.history.provider.push({ kind: 'request', provider: 'chat', method: 'send', key: 'key-0', ...times });
+  }
+}
+
 const CORRUPTIONS: [kind: string, description: string, corrupt: (run: Run) => unknown][] = [
   ['lost_event', 'a missing event', (run) => Object.assign(run.appends[2].events[0], { id: 'lost' })],
   ['lost_event', 'a moved event', (run) => Object.assign(run.appends[2], { offsets: [4] })],
@@ -186,25 +195,26 @@ const CORRUPTIONS: [kind: string, description: string, corrupt: (run: Run) => un
     'no record',
     (run) => run.history.client.push({ kind: 'cancel', stream, obligationId: 'obligation-2' }),
   ],
-  [
-    'flood',
-    '250 requests a second for 10 s',
-    (run) => {
-      for (let timeMs = 0; timeMs < 10_000; timeMs += 4) {
-        run.history.provider.push({ kind: 'request', provider: 'chat', method: 'send', key: 'key-0', timeMs });
-      }
-    },
-  ],
-  [
-    'flood',
-    '301 requests in one second',
-    (run) => {
-      for (let timeMs = 800; timeMs <= 1100; timeMs++) {
-        run.history.provider.push({ kind: 'request', provider: 'chat', method: 'send', key: 'key-0', timeMs });
-      }
-    },
-  ],
+  ['flood', '201 requests a second for 10 s', (run) => addRequests(run, 2010, 0, 10_000)],
+  ['flood', '218 requests in one second', (run) => addRequests(run, 218, 800, 1000)],
+  ['flood', '204 requests at once', (run) => addRequests(run, 204, 800, 0)],
 ];
+
+test('accepts the whole rate limit, also when a stall of the provider bunches it', () => {
+  const run = createValidRun();
+  addRequests(run, 60, 300, 0, 300);
+  addRequests(run, 4000, 300, 20_000);
+  assert.deepEqual(checkHistory(run.history), []);
+});
+
+test('counts a resolved doubt and the obligations behind it as not settled by the system', () => {
+  const run = createValidRun();
+  assert.deepEqual(summarizeHistory(run.history).not_settled_by_system, {});
+  Object.assign(run.settlements[1], { outcome: 'failed', reason: 'invalid', operator: 'root' });
+  const summary = summarizeHistory(run.history);
+  assert.deepEqual(summary.not_settled_by_system, { resolved_by_operator: 1, blocked_until_resolution: 2 });
+  assert.deepEqual(summary.outcomes, { fulfilled: 1 });
+});
 
 test('accepts a valid history', () => {
   assert.deepEqual(checkHistory(createValidRun().history), []);

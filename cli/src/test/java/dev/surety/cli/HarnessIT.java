@@ -14,25 +14,23 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/**
- * Short runs of the demo and of a benchmark, on real processes, at rates that suit a small machine.
- */
+/** Short runs of the demo and of benchmarks, on real processes. */
 class HarnessIT {
   @TempDir Path directory;
 
   @Test
   void demoFindsNoViolation() throws IOException {
-    JsonNode report = runCommand("demo", "--seconds=30", "--rate=100");
+    JsonNode report = runCommand("demo", "--seconds=30");
 
     assertThat(report.required("violations").asLong()).isZero();
-    assertThat(report.at("/checked/acknowledged_event_count").asLong()).isEqualTo(3000);
-    assertThat(report.at("/checked/fulfilled_count").asLong()).isGreaterThan(1200);
+    assertThat(report.at("/checked/acknowledged_event_count").asLong()).isEqualTo(30 * 417);
+    assertThat(report.at("/checked/fulfilled_count").asLong()).isGreaterThan(5000);
     assertThat(report.at("/checked/open_count").asLong()).isZero();
   }
 
   @Test
   void deployStormResumesEveryStream() throws IOException {
-    JsonNode report = runCommand("bench", "deploy-storm", "--streams=1000", "--rate=50");
+    JsonNode report = runCommand("bench", "deploy-storm", "--streams=1000");
 
     assertThat(report.required("violations").asLong()).isZero();
     assertThat(report.required("resume_max_ms").asDouble()).isPositive();

@@ -22,15 +22,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A bad event parks its own stream and no other, visibly, and nothing is skipped unasked. */
 class BadProcessorIT {
   private static final List<String> ALL_EVENT_IDS = List.of("e0", "e1", "e2");
-  private static final String SHORT_EVENT_TIMEOUT = "3s";
-  private static final String LONG_EVENT_TIMEOUT = "60s";
 
   @TempDir Path directory;
   private ProcessorCluster cluster;
 
   @BeforeEach
-  void createCluster() throws IOException {
+  void startCluster() throws IOException {
     cluster = new ProcessorCluster(directory, 1, ScriptedProcessor.Faulty.class);
+    cluster.processes.start();
   }
 
   @AfterEach
@@ -49,8 +48,6 @@ class BadProcessorIT {
   })
   void parksOnlyTheStreamOfTheBadEventUntilANewVersion(String fault, String expectedError)
       throws IOException {
-    // On a slow machine, a short timeout would end the event before it has filled the heap.
-    startProcesses(fault.equals("hang") ? SHORT_EVENT_TIMEOUT : LONG_EVENT_TIMEOUT);
     cluster.append("bad", "e", List.of("ok", fault, "ok"), "");
     List<String> healthyStreams = new ArrayList<>();
     cluster.waitUntil(
@@ -78,7 +75,6 @@ class BadProcessorIT {
 
   @Test
   void operatorRetriesOneEventAndSkipsAnother() throws IOException {
-    startProcesses(LONG_EVENT_TIMEOUT);
     Path file = directory.resolve("required");
     cluster.append("retried", "e", List.of("ok", "require-file", "ok"), file.toString());
     cluster.append("skipped", "e", List.of("ok", "throw", "ok"), "");
@@ -99,7 +95,6 @@ class BadProcessorIT {
 
   @Test
   void absentWorkersDelayEventsButSkipNone() {
-    startProcesses(SHORT_EVENT_TIMEOUT);
     // The events go to workers that are connected but silent, and then there is no worker at all.
     cluster.processes.getWorkers().forEach(ManagedProcess::pause);
     cluster.append("waiting", "e", List.of("ok", "ok", "ok"), "");
@@ -112,12 +107,5 @@ class BadProcessorIT {
 
     cluster.awaitEffects("waiting", ALL_EVENT_IDS);
     assertThat(cluster.getCount("waiting")).isEqualTo(3);
-  }
-
-  private void startProcesses(String eventTimeout) {
-    for (ManagedProcess worker : cluster.processes.getWorkers()) {
-      worker.getSpec().setOption("--event-timeout", eventTimeout);
-    }
-    cluster.processes.start();
   }
 }

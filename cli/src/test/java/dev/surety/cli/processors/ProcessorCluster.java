@@ -57,6 +57,7 @@ final class ProcessorCluster implements AutoCloseable {
     for (ManagedProcess worker : processes.getWorkers()) {
       worker
           .getSpec()
+          .setOption("--event-timeout", "3s")
           .setEnvironment("SURETY_JAVA_OPTS", "-Xmx192m")
           .setEnvironment("SURETY_CACHE_DIR", "");
     }

@@ -3,6 +3,7 @@ package dev.surety.cli.processors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.harness.cluster.ManagedProcess;
+import dev.surety.harness.cluster.Waits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,15 +35,20 @@ class ProcessorDeployIT {
 
   @Test
   void timerWakesSilentStreamAfterEveryProcessWasKilled() {
+    cluster.append("s", "warm-up", List.of("ok"), "");
+    cluster.awaitEffects("s", List.of("warm-up0"));
     cluster.append("s", "e", List.of("set-timer"), "");
-    cluster.awaitEffects("s", List.of("e0"));
+    cluster.awaitEffects("s", List.of("warm-up0", "e0"));
 
     ManagedProcess.killAll(cluster.processes.getProcesses());
+    assertThat(cluster.getEffectEventIds("s")).doesNotContain("timer-of-e0");
+    // The timer falls due while no process runs.
+    Waits.sleep(Duration.ofSeconds(ScriptedProcessor.TIMER_DELAY_SECONDS));
     cluster.processes.getProcesses().forEach(ManagedProcess::start);
 
-    cluster.waitUntil("the timer", () -> cluster.getEffectEventIds("s").size() > 1);
-    cluster.awaitEffects("s", List.of("e0", "timer-of-e0"));
-    assertThat(cluster.getCount("s")).isEqualTo(2);
+    cluster.waitUntil("the timer", () -> cluster.getEffectEventIds("s").size() > 2);
+    cluster.awaitEffects("s", List.of("warm-up0", "e0", "timer-of-e0"));
+    assertThat(cluster.getCount("s")).isEqualTo(3);
   }
 
   @Test

@@ -17,6 +17,8 @@ import java.util.concurrent.Semaphore;
 
 /** Counts each event and records one obligation, and then does what the event's type says. */
 public abstract class ScriptedProcessor implements Processor {
+  static final int TIMER_DELAY_SECONDS = 5;
+
   private static final StateKey<Long> COUNT = StateKey.of("count", Long.class);
   private static final List<long[]> LEAKED = new ArrayList<>();
 
@@ -55,8 +57,7 @@ public abstract class ScriptedProcessor implements Processor {
     String eventId = event.timer().map(Timer::name).orElse(event.id());
     context.recordObligation(Obligation.of("instant", "target", Map.of("event_id", eventId)));
     if (event.type().equals("set-timer")) {
-      // The test has to see the first effect and kill every process before the timer is due.
-      context.setTimer("timer-of-" + event.id(), event.time().plusSeconds(30));
+      context.setTimer("timer-of-" + event.id(), event.time().plusSeconds(TIMER_DELAY_SECONDS));
     } else if (faulty) {
       injectFault(event);
     }

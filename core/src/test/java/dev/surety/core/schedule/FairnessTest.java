@@ -10,8 +10,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class FairnessTest extends SchedulingFixture {
   @ParameterizedTest
-  @CsvSource({"3,3", "3,1", "12,12", "50,50"})
-  void quietStreamsPassABacklogRightAfterARestart(int nodeCount, int busyNodeCount) {
+  @CsvSource({"3,3,0.4", "3,1,0.4", "12,12,0.4", "50,50,0.6"})
+  void quietStreamsPassABacklogRightAfterARestart(
+      int nodeCount, int busyNodeCount, double maxP99Seconds) {
     startCluster(nodeCount, createProvider(200));
     for (int index = 0; index < nodeCount; index++) {
       cluster.restartNode(index);
@@ -21,7 +22,7 @@ class FairnessTest extends SchedulingFixture {
     List<Lane> quiet = lanes.addArrivals(10, 30, nodeCount);
 
     assertThat(runFor(31).countCalls()).isGreaterThan((int) (0.98 * 31 * 200));
-    assertThat(SimulatedLanes.getLatencyQuantile(quiet, 0.99)).isLessThan(0.6);
+    assertThat(SimulatedLanes.getLatencyQuantile(quiet, 0.99)).isLessThan(maxP99Seconds);
     assertThat(lanes.log.getPeakCount(1)).isLessThanOrEqualTo(200);
   }
 

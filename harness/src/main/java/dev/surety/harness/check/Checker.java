@@ -9,6 +9,7 @@ import dev.surety.harness.provider.MockProviders;
 import dev.surety.harness.provider.MockStatus;
 import dev.surety.harness.provider.ProviderLogEntry;
 import dev.surety.harness.provider.ProviderLogEntry.Result;
+import dev.surety.harness.provider.Stall;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -41,6 +42,9 @@ public final class Checker {
   public interface Providers {
     /** Returns the configured limit of each provider that has one, in requests per second. */
     Map<String, Double> getLimits() throws IOException;
+
+    /** Returns when the providers could not read requests, so that they logged them late. */
+    List<Stall> listStalls() throws IOException;
 
     /** Reads the whole log, once no received request can still take effect. */
     void readLog(Consumer<ProviderLogEntry> consumer) throws IOException;
@@ -127,10 +131,13 @@ public final class Checker {
   private static void checkProviderLog(
       Providers providers, String streamPrefix, EffectCheck effects, Findings findings)
       throws IOException {
+    var writeTimes = new WriteTimes(providers.listStalls());
+    findings.addCount("provider_stall_ms", writeTimes.getStalledMicros() / 1000);
     Map<String, RateCheck> rates = new HashMap<>();
     providers
         .getLimits()
-        .forEach((name, limit) -> rates.put(name, new RateCheck(name, limit, findings)));
+        .forEach(
+            (name, limit) -> rates.put(name, new RateCheck(name, limit, writeTimes, findings)));
     providers.readLog(
         entry -> {
           if (entry.belongsTo(streamPrefix)) {
@@ -171,6 +178,11 @@ public final class Checker {
         }
       }
       return limits;
+    }
+
+    @Override
+    public List<Stall> listStalls() throws IOException {
+      return mocks.listStalls();
     }
 
     @Override

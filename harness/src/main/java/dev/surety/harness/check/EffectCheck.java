@@ -85,7 +85,7 @@ final class EffectCheck implements AutoCloseable {
       }
       case DECLINED -> setFlag(row, DECLINED);
       case INVALID -> setFlag(row, INVALID);
-      case ABORTED, THROTTLED, UNAVAILABLE, RECEIVED -> {}
+      case ABORTED, THROTTLED, UNAVAILABLE, DISCARDED, RECEIVED -> {}
     }
   }
 

@@ -4,6 +4,7 @@ import dev.surety.harness.digest.DigestTable;
 import dev.surety.harness.digest.Digests;
 import dev.surety.harness.provider.ProviderLogEntry;
 import dev.surety.harness.provider.ProviderLogEntry.Result;
+import dev.surety.harness.provider.Stall;
 import dev.surety.harness.provider.StandardMocks;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -50,6 +51,12 @@ public final class MergedProviders implements Checker.Providers {
   @Override
   public Map<String, Double> getLimits() {
     return Map.of();
+  }
+
+  /** Only the check of a limit uses stalls. */
+  @Override
+  public List<Stall> listStalls() {
+    return List.of();
   }
 
   @Override

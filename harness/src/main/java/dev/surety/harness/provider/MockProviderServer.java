@@ -7,6 +7,8 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.internal.VertxInternal;
+import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.SocketAddress;
 import java.io.IOException;
 import java.net.URI;
@@ -14,11 +16,16 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Serves a set of mocks on one port: each under {@code /NAME}, and controls under /control. */
 public final class MockProviderServer implements AutoCloseable {
+  /** The id under which {@code surety certificates} issues the certificate of the mocks. */
+  public static final String CERTIFICATE_ID = "providers";
+
   static final long MAX_LOG_PAGE_BYTES = 8 << 20;
   private static final String PROVIDER_CONTROL_PATH = "/providers/";
 
@@ -27,23 +34,42 @@ public final class MockProviderServer implements AutoCloseable {
   private final ProviderLog log;
   private final Map<String, ProviderMock> mocks = new LinkedHashMap<>();
   private final String host;
+  private final StallMonitor stallMonitor = new StallMonitor();
+  private final @Nullable Path tlsDirectory;
   private volatile int boundPort;
+  private volatile int boundTlsPort;
 
   /**
    * @param port zero for any free port
    * @param logFile is overwritten
+   * @param tlsDirectory the output of {@code surety certificates}. If set, the mocks are served
+   *     only over HTTPS on the next port, and {@code port} has only the controls
    */
-  public record Options(String host, int port, Path logFile, long seed, int threadCount) {}
+  public record Options(
+      String host,
+      int port,
+      Path logFile,
+      long seed,
+      int threadCount,
+      @Nullable Path tlsDirectory) {
+    /** A server without TLS. */
+    public Options(String host, int port, Path logFile, long seed, int threadCount) {
+      this(host, port, logFile, seed, threadCount, null);
+    }
+  }
 
   private MockProviderServer(Options options) throws IOException {
     this.logFile = options.logFile().toAbsolutePath();
     this.log = new ProviderLog(logFile);
     this.host = options.host();
+    this.tlsDirectory = options.tlsDirectory();
     this.vertx =
         Vertx.vertx(
             new VertxOptions()
                 .setEventLoopPoolSize(options.threadCount())
                 .setPreferNativeTransport(true));
+    ((VertxInternal) vertx).eventLoopGroup().forEach(stallMonitor::watchEventLoop);
+    ((VertxInternal) vertx).acceptorEventLoopGroup().forEach(stallMonitor::watchEventLoop);
   }
 
   /** Returns once the server accepts connections. */
@@ -78,12 +104,28 @@ public final class MockProviderServer implements AutoCloseable {
   }
 
   private void listen(Options options) {
+    if (tlsDirectory != null) {
+      var certificate =
+          new PemKeyCertOptions()
+              .setCertPath(tlsDirectory.resolve(CERTIFICATE_ID + ".pem").toString())
+              .setKeyPath(tlsDirectory.resolve(CERTIFICATE_ID + "-key.pem").toString());
+      boundTlsPort =
+          bindPort(
+              options.port() == 0 ? 0 : options.port() + 1,
+              new HttpServerOptions().setSsl(true).setKeyCertOptions(certificate),
+              options.threadCount());
+    }
+    boundPort = bindPort(options.port(), new HttpServerOptions(), options.threadCount());
+  }
+
+  /** Returns the port that was bound. */
+  private int bindPort(int port, HttpServerOptions serverOptions, int threadCount) {
     SocketAddress address =
-        options.port() == 0
-            ? SocketAddress.sharedRandomPort(1, host)
-            : SocketAddress.inetSocketAddress(options.port(), host);
-    HttpServerOptions serverOptions =
-        new HttpServerOptions().setAcceptBacklog(4_096).setHttp2ClearTextEnabled(false);
+        port == 0
+            ? SocketAddress.sharedRandomPort(serverOptions.isSsl() ? 2 : 1, host)
+            : SocketAddress.inetSocketAddress(port, host);
+    serverOptions.setAcceptBacklog(4_096).setHttp2ClearTextEnabled(false);
+    var actualPort = new AtomicInteger();
     Supplier<Deployable> listener =
         () ->
             _ ->
@@ -94,10 +136,9 @@ public final class MockProviderServer implements AutoCloseable {
                         request ->
                             request.body().onSuccess(body -> route(request, body.getBytes())))
                     .listen(address)
-                    .onSuccess(server -> boundPort = server.actualPort());
-    vertx
-        .deployVerticle(listener, new DeploymentOptions().setInstances(options.threadCount()))
-        .await();
+                    .onSuccess(server -> actualPort.set(server.actualPort()));
+    vertx.deployVerticle(listener, new DeploymentOptions().setInstances(threadCount)).await();
+    return actualPort.get();
   }
 
   private void route(HttpServerRequest request, byte[] body) {
@@ -107,7 +148,7 @@ public final class MockProviderServer implements AutoCloseable {
     String name = path.substring(1, nameEnd);
     ProviderMock mock = mocks.get(name);
     try {
-      if (mock != null) {
+      if (mock != null && (tlsDirectory == null || request.isSSL())) {
         mock.handle(request, path.substring(nameEnd), body);
       } else if (name.equals("control")) {
         handleControl(request, path.substring(nameEnd), body);
@@ -124,7 +165,9 @@ public final class MockProviderServer implements AutoCloseable {
     HttpServerResponse response = request.response();
     switch (request.method().name() + " " + path) {
       case "GET /providers" -> response.end(MockStatus.JSON.writeValueAsString(getStatuses()));
-      case "GET /configuration" -> response.end(getYaml("http://" + request.getHeader("host")));
+      case "GET /configuration" -> response.end(getYaml(request));
+      case "GET /stalls" ->
+          response.end(MockStatus.JSON.writeValueAsString(stallMonitor.listStalls()));
       case "GET /log" -> sendLogPage(response, Long.parseLong(request.getParam("from", "0")));
       default -> {
         ProviderMock mock =
@@ -163,11 +206,22 @@ public final class MockProviderServer implements AutoCloseable {
         .toList();
   }
 
-  private String getYaml(String url) {
+  private String getYaml(HttpServerRequest request) {
+    String url =
+        tlsDirectory == null
+            ? "http://" + request.getHeader("host")
+            : "https://" + request.authority().host() + ":" + boundTlsPort;
+    String caSetting =
+        tlsDirectory == null ? "" : "ca_file: " + tlsDirectory.toAbsolutePath().resolve("ca.pem");
     StringBuilder yaml = new StringBuilder("providers:\n");
     mocks.forEach(
         (name, mock) ->
-            yaml.append("  " + name + ":\n" + mock.getYaml(url + "/" + name).indent(4)));
+            yaml.append(
+                "  "
+                    + name
+                    + ":\n"
+                    + mock.getYaml(url + "/" + name).indent(4)
+                    + caSetting.indent(4)));
     return yaml.toString();
   }
 }

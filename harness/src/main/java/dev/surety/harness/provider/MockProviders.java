@@ -58,6 +58,10 @@ public final class MockProviders {
         MockStatus.JSON.readValue(send(createRequest("/providers")), MockStatus[].class));
   }
 
+  public List<Stall> listStalls() throws IOException {
+    return List.of(MockStatus.JSON.readValue(send(createRequest("/stalls")), Stall[].class));
+  }
+
   /** For example {@code updateBehavior("chat", b -> b.withOutage(Outage.STATUS_503))}. */
   public synchronized void updateBehavior(String provider, UnaryOperator<Behavior> change)
       throws IOException {

@@ -36,14 +36,31 @@ public final class MockProvidersCommand implements Callable<Integer> {
   @Option(names = "--vendor", description = "Also serve the mocks of vendors' APIs.")
   boolean vendor;
 
+  @Option(
+      names = "--tls",
+      paramLabel = "DIR",
+      description =
+          "Serve the mocks over HTTPS on the next port, with the files of `surety certificates --output DIR providers=HOST`.")
+  @Nullable Path tlsDirectory;
+
+  @Option(
+      names = "--instant-limit",
+      paramLabel = "N",
+      description = "Requests per second that the instant mock allows. 0 is no limit.")
+  int instantRequestsPerSecond;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (instantRequestsPerSecond < 0) {
+      throw new IllegalArgumentException(
+          "--instant-limit: expected at least 0, actual " + instantRequestsPerSecond);
+    }
     Path file = logFile;
     if (file == null) {
       file = Files.createTempFile("surety-providers", ".log");
       file.toFile().deleteOnExit();
     }
-    var options = new MockProviderServer.Options(host, port, file, seed, threadCount);
+    var options = new MockProviderServer.Options(host, port, file, seed, threadCount, tlsDirectory);
     try (MockProviderServer server = MockProviderServer.start(options, this::createMocks)) {
       System.out.println(
           "Mock providers are running. Cluster configuration: "
@@ -54,7 +71,14 @@ public final class MockProvidersCommand implements Callable<Integer> {
   }
 
   private List<ProviderMock> createMocks(MockContext.Factory contexts) {
-    List<ProviderMock> mocks = new ArrayList<>(StandardMocks.createAll(contexts));
+    MockContext.Factory limitedContexts =
+        (name, behavior) ->
+            contexts.create(
+                name,
+                name.equals(StandardMocks.INSTANT)
+                    ? behavior.withRequestsPerSecond(instantRequestsPerSecond)
+                    : behavior);
+    List<ProviderMock> mocks = new ArrayList<>(StandardMocks.createAll(limitedContexts));
     if (vendor) {
       mocks.addAll(VendorMocks.createAll(contexts));
     }

@@ -31,6 +31,8 @@ public record ProviderLogEntry(
     THROTTLED,
     /** Refused by an outage. */
     UNAVAILABLE,
+    /** An admitted send was dropped, because it outlived request_lifetime. */
+    DISCARDED,
     /** Admitted, with no change at this time. */
     RECEIVED
   }

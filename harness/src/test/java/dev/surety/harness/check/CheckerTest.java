@@ -13,6 +13,7 @@ import dev.surety.harness.cluster.ClusterException;
 import dev.surety.harness.provider.Effect;
 import dev.surety.harness.provider.ProviderLogEntry.Call;
 import dev.surety.harness.provider.ProviderLogEntry.Result;
+import dev.surety.harness.provider.Stall;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +21,8 @@ import java.util.Collections;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each test damages a correct run in one way and expects exactly the violations of that damage. */
 class CheckerTest {
@@ -289,10 +292,36 @@ class CheckerTest {
 
   @Test
   void findsABurstOfAnyKindOfRequest() throws IOException {
-    run.log.addAll(Collections.nCopies(197, createEntry(Call.LOOKUP, Result.RECEIVED, 0)));
+    run.log.addAll(Collections.nCopies(200, createEntry(Call.LOOKUP, Result.RECEIVED, 0)));
     assertViolations();
     run.log.add(createEntry(Call.ABORT, Result.THROTTLED, 0));
     assertViolations(Kind.RATE_LIMIT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"218, 1000", "208, 1000", "204, 900", "2010, 10000"})
+  void findsASmallExcessOverTheRateLimit(int requestCount, long durationMs) throws IOException {
+    run.addLookups(requestCount, getTimeMs(2), durationMs);
+    assertViolations(Kind.RATE_LIMIT);
+  }
+
+  @Test
+  void acceptsTheWholeRateLimit() throws IOException {
+    run.addLookups(12_000, getTimeMs(2), 60_000);
+    assertViolations();
+  }
+
+  @Test
+  void acceptsBunchedRequestsOnlyAfterARecordedStallOfTheProvider() throws IOException {
+    long startMs = getTimeMs(2);
+    run.addLookups(60, startMs + 300, 0);
+    run.addLookups(400, startMs + 300, 2000);
+    run.stalls.add(new Stall(1000 * (startMs - 400), 1000 * (startMs - 100)));
+    assertViolations(Kind.RATE_LIMIT);
+
+    run.stalls.add(new Stall(1000 * (startMs + 100), 1000 * (startMs + 300)));
+    run.stalls.add(new Stall(1000 * startMs, 1000 * (startMs + 200)));
+    assertViolations();
   }
 
   @Test

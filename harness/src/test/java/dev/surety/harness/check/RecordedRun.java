@@ -10,6 +10,7 @@ import dev.surety.harness.provider.Effect;
 import dev.surety.harness.provider.ProviderLogEntry;
 import dev.surety.harness.provider.ProviderLogEntry.Call;
 import dev.surety.harness.provider.ProviderLogEntry.Result;
+import dev.surety.harness.provider.Stall;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -39,6 +40,7 @@ final class RecordedRun implements Checker.Providers {
   final List<SentEvent> sent = new ArrayList<>();
   final List<ObjectNode> records = new ArrayList<>();
   final List<ProviderLogEntry> log = new ArrayList<>();
+  final List<Stall> stalls = new ArrayList<>();
   final ObjectNode state = JSON.createObjectNode().put("event_count", 4).put("padding", "s3");
   CheckOptions options = CheckOptions.DEFAULT.withSettleTimeout(Duration.ZERO).withOutage();
   Function<String, JsonNode> api = this::serveRequest;
@@ -71,6 +73,16 @@ final class RecordedRun implements Checker.Providers {
 
   static ProviderLogEntry createEntry(Call call, Result result, Effect effect) {
     return new ProviderLogEntry(START_MS * 1_000, "payments", call, result, effect);
+  }
+
+  /** Logs lookups that are evenly spaced over {@code durationMs} from {@code startMs}. */
+  void addLookups(int count, long startMs, long durationMs) {
+    for (int index = 0; index < count; index++) {
+      long timeMicros = 1000 * startMs + 1000 * durationMs * index / count;
+      log.add(
+          new ProviderLogEntry(
+              timeMicros, "payments", Call.LOOKUP, Result.RECEIVED, Effect.ofKey("key-0")));
+    }
   }
 
   ObjectNode getData(int offset) {
@@ -111,6 +123,11 @@ final class RecordedRun implements Checker.Providers {
   @Override
   public Map<String, Double> getLimits() {
     return Map.of("payments", 200.0);
+  }
+
+  @Override
+  public List<Stall> listStalls() {
+    return stalls;
   }
 
   @Override
