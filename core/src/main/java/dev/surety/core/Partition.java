@@ -9,6 +9,7 @@ import dev.surety.core.port.LeaderLog;
 import dev.surety.core.port.PartitionPorts;
 import dev.surety.core.port.WorkerLink;
 import dev.surety.core.query.Responses;
+import dev.surety.core.reconcile.EvidenceOutbox;
 import dev.surety.core.reconcile.Reconciler;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
@@ -46,6 +47,7 @@ public final class Partition {
   /** By term, the reconcilers that may still have a call in flight. */
   private final Map<Long, Reconciler> pastReconcilers = new HashMap<>();
 
+  private final EvidenceOutbox outbox;
   private StateMachine machine;
   private DeferredEntries deferred;
   private @Nullable PartitionLeader leader;
@@ -62,6 +64,7 @@ public final class Partition {
     this.index = index;
     this.ports = ports;
     this.settings = settings;
+    outbox = new EvidenceOutbox(ports);
     machine = new StateMachine(store, ports.process().bootId());
     deferred = createDeferredEntries(machine, settings);
     nextFlushNs = ports.clock().getMonotonicNs() + settings.flushInterval().toNanos();
@@ -139,7 +142,7 @@ public final class Partition {
     var batcher = new CommandBatcher(log, ports.clock(), settings.memory().commands);
     var context =
         new LeaderContext(index, term, getState(), batcher, new WakeQueue(), ports, settings);
-    var started = new PartitionLeader(context, log);
+    var started = new PartitionLeader(context, log, outbox);
     workers.forEach(
         (worker, draining) -> {
           started.dispatcher.addWorker(worker);
@@ -216,7 +219,17 @@ public final class Partition {
     }
   }
 
-  /** Whether {@code sender}, a leader with this node id, is proved to write no further request. */
+  /**
+   * Repeats {@code request}, which an earlier process of this node saved, until it is committed.
+   */
+  public void forwardEvidence(PartitionRequest request) {
+    outbox.forwardEvidence(request, () -> {});
+  }
+
+  /**
+   * Whether {@code sender}, a leader with this node id, is proved to write no further request, and
+   * this process holds no evidence of it.
+   */
   public boolean hasStopped(Sender sender) {
     if (sender.getBootId() != ports.process().bootId()) {
       return ports.process().hasExited().test(sender);
@@ -231,6 +244,10 @@ public final class Partition {
    * after each burst of inputs, port callbacks included, and at the returned monotonic time.
    */
   public long runPending() {
+    return Math.min(outbox.runDueRetries(), runReplicaWork());
+  }
+
+  private long runReplicaWork() {
     long nowNs = ports.clock().getMonotonicNs();
     if (nowNs >= nextFlushNs) {
       nextFlushNs = nowNs + settings.flushInterval().toNanos();

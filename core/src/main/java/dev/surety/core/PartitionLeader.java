@@ -9,6 +9,7 @@ import dev.surety.core.leader.TimerRunner;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.core.query.RequestHandler;
 import dev.surety.core.reconcile.CleanupRunner;
+import dev.surety.core.reconcile.EvidenceOutbox;
 import dev.surety.core.reconcile.Reconciler;
 import dev.surety.core.state.StateObserver;
 import dev.surety.protocol.OpenObligation;
@@ -27,9 +28,9 @@ final class PartitionLeader implements StateObserver {
   private final CleanupRunner cleanups;
   private final BackfillRunner backfill;
 
-  PartitionLeader(LeaderContext context, LeaderLog log) {
+  PartitionLeader(LeaderContext context, LeaderLog log, EvidenceOutbox outbox) {
     this.context = context;
-    reconciler = new Reconciler(context);
+    reconciler = new Reconciler(context, outbox);
     dispatcher = new Dispatcher(context, reconciler::startAttemptsWithCommit);
     requests = new RequestHandler(context, log, dispatcher, reconciler);
     timers = new TimerRunner(context);

@@ -284,6 +284,9 @@ class ObligationTest {
     fixture.stallsCall = call -> !isSend(call);
     fixture.append("s", createEvent("a", "t"));
     fixture.advanceTime(Duration.ofSeconds(7));
+    fixture.stallsCall = call -> false;
+    fixture.provider = call -> EVIDENCE_KIND_UNKNOWN;
+    fixture.changeLeader(); // The new leader does not know of the stalled lookup.
     var declined =
         Outcome.newBuilder()
             .setKind(OutcomeKind.OUTCOME_KIND_FAILED)
@@ -293,6 +296,7 @@ class ObligationTest {
         OperatorRequest.newBuilder()
             .setResolve(ResolveDoubt.newBuilder().setOffset(1).setOutcome(declined)));
 
+    fixture.provider = call -> EVIDENCE_KIND_APPLIED;
     fixture.finishStalledCalls();
     var repeat =
         RecordEvidence.newBuilder()

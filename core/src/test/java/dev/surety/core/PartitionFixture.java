@@ -10,7 +10,9 @@ import dev.surety.core.port.Permit;
 import dev.surety.core.port.PermitRequest;
 import dev.surety.core.port.PermitSource;
 import dev.surety.core.port.ProviderCall;
+import dev.surety.core.port.RefusalLog;
 import dev.surety.core.port.WorkerLink;
+import dev.surety.core.schedule.RefusalTracker;
 import dev.surety.core.store.BaseStore;
 import dev.surety.core.store.ChangeSet;
 import dev.surety.core.store.MemoryStore;
@@ -100,6 +102,7 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
 
   Partition partition;
 
+  private final RefusalTracker refusals = new RefusalTracker(this::getMonotonicNs);
   private final MemoryStore store = new MemoryStore();
   private final Deque<Runnable> tasks = new ArrayDeque<>();
   private final List<Runnable> stalledReplies = new ArrayList<>();
@@ -169,6 +172,20 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
     partition.addWorker(this);
     partition.startLeading(term, this);
     runUntilIdle();
+  }
+
+  /** Starts the next term in the same process, whose calls in flight still finish. */
+  void changeLeader() {
+    partition.startLeading(++term, this);
+    runUntilIdle();
+  }
+
+  void changeProvider(UnaryOperator<ProviderDefinition.Builder> change) {
+    configure(
+        next ->
+            next.setProviders(
+                0,
+                change.apply(next.getProviders(0).toBuilder()).setVersion(next.getVersion() + 1)));
   }
 
   void configure(UnaryOperator<ClusterConfiguration.Builder> change) {
@@ -297,6 +314,7 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
 
   @Override
   public Permit tryAcquire(PermitRequest request) {
+    long startNs = nowNs;
     heldPermitCount += permitsAvailable ? 1 : 0;
     return !permitsAvailable
         ? null
@@ -316,9 +334,16 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
 
           @Override
           public void complete(Evidence evidence) {
+            refusals.recordReply(
+                request.provider(), request.account(), request.target(), evidence, startNs);
             heldPermitCount--;
           }
         };
+  }
+
+  @Override
+  public RefusalLog getRefusalLog() {
+    return refusals;
   }
 
   @Override
@@ -347,8 +372,8 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
   }
 
   @Override
-  public void forwardToLeader(PartitionRequest request) {
-    tasks.add(() -> partition.handleRequest(request, response -> {}));
+  public void forwardToLeader(PartitionRequest request, Consumer<PartitionResponse> onResponse) {
+    tasks.add(() -> partition.handleRequest(request, onResponse));
   }
 
   @Override

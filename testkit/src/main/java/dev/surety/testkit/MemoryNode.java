@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The production partition as the only replica, with one worker, on virtual time. */
@@ -100,8 +101,8 @@ final class MemoryNode implements LeaderLog, PeerGateway {
   }
 
   @Override
-  public void forwardToLeader(PartitionRequest request) {
-    runSoon(() -> partition.handleRequest(request, response -> {}));
+  public void forwardToLeader(PartitionRequest request, Consumer<PartitionResponse> onResponse) {
+    runSoon(() -> partition.handleRequest(request, onResponse));
   }
 
   private void runSoon(Runnable action) {

@@ -3,6 +3,7 @@ package dev.surety.testkit;
 import dev.surety.core.port.Permit;
 import dev.surety.core.port.PermitRequest;
 import dev.surety.core.port.PermitSource;
+import dev.surety.core.port.RefusalLog;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.WaitReason;
 import java.time.Duration;
@@ -54,6 +55,11 @@ final class PausablePermits implements PermitSource {
       grantPermits();
     }
     return waiter;
+  }
+
+  @Override
+  public RefusalLog getRefusalLog() {
+    throw new IllegalStateException("reply: a FakeProvider never answers REFUSED");
   }
 
   void grantPermits() {

@@ -5,6 +5,7 @@ import dev.surety.protocol.AttemptHistory;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.RecordProgress;
 import dev.surety.protocol.Sender;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +46,34 @@ public final class Attempts {
         .toList();
   }
 
+  /** Starts doubt_timeout and the doubt watch again. */
+  public static OpenObligation.Builder startDoubt(OpenObligation.Builder obligation, long nowMs) {
+    return obligation.setDoubtStartedAtMs(nowMs).clearDoubtWatchedMs();
+  }
+
+  /** Each time is a lower bound that stays true, so the larger one wins. */
+  public static OpenObligation recordProgress(OpenObligation obligation, RecordProgress progress) {
+    OpenObligation.Builder result = obligation.toBuilder();
+    for (Attempt.Builder attempt : result.getHistoryBuilder().getAttemptsBuilderList()) {
+      for (Attempt timed : progress.getAttemptsList()) {
+        if (timed.getNumber() == attempt.getNumber()
+            && timed.getCallClosed() == attempt.getCallClosed()
+            && (!attempt.hasStoppedForMs()
+                || timed.getStoppedForMs() > attempt.getStoppedForMs())) {
+          attempt.setStoppedForMs(timed.getStoppedForMs());
+        }
+      }
+    }
+    if (progress.getDoubtStartedAtMs() == obligation.getDoubtStartedAtMs()) {
+      result.setDoubtWatchedMs(
+          Math.max(obligation.getDoubtWatchedMs(), progress.getDoubtWatchedMs()));
+    }
+    if (progress.hasLookup()) {
+      result.setLookup(progress.getLookup());
+    }
+    return result.build();
+  }
+
   private static OpenObligation.Builder addAttempt(
       OpenObligation obligation, ProviderDefinition provider, Attempt.Builder attempt, long nowMs) {
     AttemptHistory history = obligation.getHistory();
@@ -62,7 +91,7 @@ public final class Attempts {
             .setHistory(newHistory.addAttempts(attempt))
             .setPinnedProviderVersion(provider.getVersion());
     if (!EffectRules.mayHaveEffect(obligation)) {
-      result.setDoubtStartedAtMs(nowMs);
+      startDoubt(result, nowMs);
     }
     if (!obligation.hasKeyWindowOpenedAtMs()) {
       result.setKeyWindowOpenedAtMs(nowMs).setKeyWindowAttemptNumber(number);

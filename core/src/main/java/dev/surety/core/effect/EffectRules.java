@@ -21,7 +21,7 @@ public final class EffectRules {
    * Returns the next step for an obligation that {@link #advanceTime} was applied to.
    *
    * @param lapsedAttemptNumbers the attempts that have lapsed by the leader's monotonic clock
-   * @param lookedUp whether a lookup was answered since the last attempt
+   * @param lookedUp whether a lookup was answered since the last attempt or unanswered abort
    */
   public static Step decideStep(
       OpenObligation obligation,
@@ -29,6 +29,14 @@ public final class EffectRules {
       long nowMs,
       List<Integer> lapsedAttemptNumbers,
       boolean lookedUp) {
+    return shouldGiveUp(obligation, provider, nowMs, lapsedAttemptNumbers)
+        ? Step.GIVE_UP // R8
+        : decideStepWithoutGivingUp(obligation, provider, nowMs, lookedUp);
+  }
+
+  /** Like {@link #decideStep}, for a leader that has a reason to postpone R8. */
+  public static Step decideStepWithoutGivingUp(
+      OpenObligation obligation, ProviderDefinition provider, long nowMs, boolean lookedUp) {
     Contract contract = provider.getContract();
     boolean withdrawn = isWithdrawn(obligation);
     boolean unprepared = contract.getPrepare() && obligation.getHandle().isEmpty();
@@ -43,16 +51,14 @@ public final class EffectRules {
     if (obligation.hasPreviousOffset()) {
       return Step.WAIT; // Only a forced recovery puts a doubt behind the head.
     }
-    if (shouldGiveUp(obligation, provider, nowMs, lapsedAttemptNumbers)) {
-      return Step.GIVE_UP; // R8
-    }
     boolean abortable = withdrawn && contract.getAbort() && !unprepared;
     if (obligation.getAccepted()) {
-      return abortable ? Step.ABORT : Step.LOOKUP;
+      return abortable && lookedUp ? Step.ABORT : Step.LOOKUP;
     }
     boolean windowOpen = contract.hasKeyRetentionMs() && !obligation.getKeyWindowClosed();
+    boolean resendMayHideEffect = contract.getCachesErrors() || obligation.hasRefusal();
     Step resend =
-        contract.getCachesErrors() && contract.hasLookupLagMs() && !lookedUp ? Step.LOOKUP : send;
+        resendMayHideEffect && contract.hasLookupLagMs() && !lookedUp ? Step.LOOKUP : send;
     if (windowOpen && (!withdrawn || unprepared) && nowMs >= obligation.getNotBeforeMs()) {
       return resend; // R3
     }
@@ -151,6 +157,11 @@ public final class EffectRules {
     return false;
   }
 
+  /** An accepted obligation is not in doubt for as long as its provider answers pending. */
+  public static boolean isInDoubt(OpenObligation obligation) {
+    return obligation.getAccepted() ? obligation.getAcceptanceInDoubt() : mayHaveEffect(obligation);
+  }
+
   /** Whether later calls must use the pinned provider version instead of the current one. */
   public static boolean isPinned(OpenObligation obligation) {
     return mayHaveEffect(obligation) || !obligation.getHandle().isEmpty();
@@ -162,6 +173,9 @@ public final class EffectRules {
       long nowMs,
       List<Integer> lapsedAttemptNumbers) {
     Contract contract = provider.getContract();
+    if (!isInDoubt(obligation) || obligation.hasPreviousOffset()) {
+      return false;
+    }
     if (Contracts.offersEvidence(contract)
         && nowMs - obligation.getDoubtStartedAtMs() < provider.getDoubtTimeoutMs()) {
       return false;

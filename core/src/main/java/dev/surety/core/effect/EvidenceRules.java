@@ -11,6 +11,7 @@ import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.Outcome;
 import dev.surety.protocol.OutcomeKind;
+import dev.surety.protocol.Refusal;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -37,6 +38,13 @@ public final class EvidenceRules {
           EvidenceKind.EVIDENCE_KIND_MISCONFIGURED,
           EvidenceKind.EVIDENCE_KIND_NOT_APPLIED);
 
+  /** The provider would answer the call after a wait or a correction. */
+  private static final Set<EvidenceKind> CORRECTABLE_KINDS =
+      EnumSet.of(
+          EvidenceKind.EVIDENCE_KIND_THROTTLED,
+          EvidenceKind.EVIDENCE_KIND_MISCONFIGURED,
+          EvidenceKind.EVIDENCE_KIND_REFUSED);
+
   /**
    * The state after evidence.
    *
@@ -47,6 +55,42 @@ public final class EvidenceRules {
   private EvidenceRules() {}
 
   public static Transition applyEvidence(
+      OpenObligation obligation, Contract contract, Evidence evidence) {
+    Transition proven = applyProof(obligation, contract, evidence);
+    if (proven.outcome() != null) {
+      return proven;
+    }
+    OpenObligation.Builder result = proven.obligation().toBuilder();
+    switch (evidence.getCallKind()) {
+      case CALL_KIND_SEND -> {
+        if (isAwaitingReply(obligation, evidence.getAttemptNumber())) {
+          recordRefusal(result, evidence);
+          if (!EffectRules.mayHaveEffect(proven.obligation())) {
+            // The provider need not remember any request so far, so the next opens a new window.
+            result.clearKeyWindowOpenedAtMs().clearKeyWindowAttemptNumber().clearKeyWindowClosed();
+          }
+        }
+      }
+      case CALL_KIND_PREPARE -> {
+        if (result.getHandle().isEmpty()) {
+          recordRefusal(result, evidence);
+        } else if (obligation.getHandle().isEmpty()) {
+          result.clearRefusal();
+        }
+      }
+      default -> recordPoll(result, evidence);
+    }
+    if (result.getAccepted()) {
+      result.clearRefusal();
+    }
+    return keepOpen(result.build());
+  }
+
+  /**
+   * Applies only what {@code evidence} proves about the effect and the attempts. That is the whole
+   * rule for a log entry without a feature version.
+   */
+  public static Transition applyProof(
       OpenObligation obligation, Contract contract, Evidence evidence) {
     if (evidence.getCallKind() == CallKind.CALL_KIND_PREPARE) {
       return applyPrepareReply(obligation, evidence);
@@ -65,7 +109,7 @@ public final class EvidenceRules {
             ? updateAttempt(
                 obligation,
                 evidence.getAttemptNumber(),
-                attempt -> attempt.setCallClosed(true).setOpen(staysOpen))
+                attempt -> attempt.setCallClosed(true).setOpen(staysOpen).clearStoppedForMs())
             : obligation;
     return switch (evidence.getKind()) {
       case EVIDENCE_KIND_APPLIED ->
@@ -121,12 +165,44 @@ public final class EvidenceRules {
         .build();
   }
 
+  /** Whether the provider applied, accepted or prepared what the call was about. */
+  public static boolean isSuccess(Evidence evidence) {
+    EvidenceKind kind = evidence.getKind();
+    return kind == EvidenceKind.EVIDENCE_KIND_APPLIED
+        || kind == EvidenceKind.EVIDENCE_KIND_PENDING
+        || kind == EvidenceKind.EVIDENCE_KIND_PREPARED;
+  }
+
   public static Outcome createFulfilment(Evidence evidence, boolean late) {
     return Outcome.newBuilder()
         .setKind(OutcomeKind.OUTCOME_KIND_FULFILLED)
         .setResultJson(evidence.getResultJson())
         .setLate(late)
         .build();
+  }
+
+  private static void recordRefusal(OpenObligation.Builder obligation, Evidence evidence) {
+    if (evidence.getKind() == EvidenceKind.EVIDENCE_KIND_REFUSED) {
+      long elapsedMs = Math.max(obligation.getRefusal().getElapsedMs(), evidence.getRefusedForMs());
+      obligation.setRefusal(
+          Refusal.newBuilder()
+              .setMessage(
+                  InputValidator.truncateMessage(evidence.getMessage(), MAX_LISTED_MESSAGE_LENGTH))
+              .setElapsedMs(elapsedMs));
+    }
+  }
+
+  /** Records the reply to a lookup or an abort. */
+  private static void recordPoll(OpenObligation.Builder obligation, Evidence evidence) {
+    EvidenceKind kind = evidence.getKind();
+    obligation.setSettingsVersion(
+        Math.max(obligation.getSettingsVersion(), evidence.getSettingsVersion()));
+    if (kind != EvidenceKind.EVIDENCE_KIND_THROTTLED) {
+      obligation.clearLookup();
+    }
+    if (obligation.getAccepted() && !CORRECTABLE_KINDS.contains(kind)) {
+      obligation.setAcceptanceInDoubt(kind != EvidenceKind.EVIDENCE_KIND_PENDING);
+    }
   }
 
   /** A prepare call has no effect, so its rejection is final only while nothing else was tried. */

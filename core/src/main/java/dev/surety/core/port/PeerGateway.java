@@ -1,7 +1,9 @@
 package dev.surety.core.port;
 
 import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.Sender;
+import java.util.function.Consumer;
 
 /** Messages between the past and present leaders of one partition. Either may be lost. */
 public interface PeerGateway {
@@ -11,6 +13,9 @@ public interface PeerGateway {
    */
   void probeSender(Sender sender, Runnable onStopped);
 
-  /** Sends {@code request} to the partition's current leader and discards the response. */
-  void forwardToLeader(PartitionRequest request);
+  /**
+   * Sends {@code request} to the partition's current leader. Calls {@code onResponse} exactly once,
+   * later, on the partition's thread, with an error if there was no answer.
+   */
+  void forwardToLeader(PartitionRequest request, Consumer<PartitionResponse> onResponse);
 }

@@ -21,4 +21,6 @@ public interface PermitSource {
    * Queues {@code request}. Calls {@code onGrant} at most once, later, on the partition's thread.
    */
   Ticket enqueue(PermitRequest request, Consumer<Permit> onGrant);
+
+  RefusalLog getRefusalLog();
 }

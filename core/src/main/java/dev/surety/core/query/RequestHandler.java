@@ -121,6 +121,8 @@ public final class RequestHandler {
                 });
     if (isBulk) {
       bulkAppends.submitAppend(command, onResult);
+    } else if (command.getOperator().hasResolve()) {
+      reconciler.getResolutionGate().submitResolution(command, onResult);
     } else {
       context.batcher().submit(command, onResult);
     }

@@ -2,14 +2,15 @@ package dev.surety.core.reconcile;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.surety.core.effect.Attempts;
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.EvidenceRules;
+import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.Permit;
 import dev.surety.core.port.PermitRequest;
 import dev.surety.core.port.ProviderCall;
+import dev.surety.core.port.RefusalLog;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
@@ -27,12 +28,11 @@ import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.RecordEvidence;
+import dev.surety.protocol.RecordProgress;
 import dev.surety.protocol.RefusalScope;
 import dev.surety.protocol.Sender;
 import dev.surety.protocol.StartAttempt;
 import dev.surety.protocol.StreamRecord;
-import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +42,11 @@ final class CallRunner {
   /** Bounds the delay from a wrong header. A limit that still applies refuses the call again. */
   private static final long MAX_CALL_RETRY_AFTER_MS = 60_000;
 
-  /** One call, with the state that it was made from. */
+  /**
+   * One call, with the state that it was made from.
+   *
+   * @param triedVersion the provider version whose unverified settings a lookup uses, or 0
+   */
   private record Call(
       Lane lane,
       StreamKeys keys,
@@ -51,19 +55,27 @@ final class CallRunner {
       ProviderDefinition provider,
       CallKind kind,
       @Nullable Attempt attempt,
+      long triedVersion,
       Permit permit) {}
 
   private final LeaderContext context;
   private final PartitionState state;
   private final LaneTable lanes;
   private final Sender sender;
+  private final EvidenceOutbox outbox;
+  private int forwardingCount;
   private boolean closed;
 
-  CallRunner(LeaderContext context, LaneTable lanes) {
+  CallRunner(LeaderContext context, LaneTable lanes, EvidenceOutbox outbox) {
+    this.outbox = outbox;
     this.context = context;
     this.state = context.state();
     this.lanes = lanes;
     sender = context.ports().process().createSender(context.ports().nodeId(), context.term());
+  }
+
+  boolean isForwardingEvidence() {
+    return forwardingCount > 0;
   }
 
   void close() {
@@ -118,26 +130,27 @@ final class CallRunner {
       long offset,
       OpenObligation obligation,
       CallKind kind,
-      List<Integer> lapsedAttemptNumbers,
+      StepPlanner.Decision decision,
       Permit permit) {
     HeadProgress progress = lane.getProgress(offset);
     long nowNs = context.getMonotonicNs();
-    if (kind != CallKind.CALL_KIND_LOOKUP) {
-      progress.lookup = null;
-    } else if (progress.lookup == null) {
-      progress.lookup =
-          new HeadProgress.Lookup(obligation, lapsedAttemptNumbers, "", OptionalLong.empty());
-    }
+    String pageCursor = kind == CallKind.CALL_KIND_PREPARE ? progress.prepareCursor : "";
     if (kind == CallKind.CALL_KIND_LOOKUP) {
-      progress.lastLookupStartNs = nowNs;
+      pageCursor = LookupPages.startPage(progress, obligation, decision, nowNs);
+    } else {
+      progress.lookup = null;
     }
     var keys = new StreamKeys(lane.id.stream());
     ProviderDefinition provider = state.getProvider(obligation);
-    String lookupCursor = progress.lookup == null ? "" : progress.lookup.pageCursor();
-    String pageCursor = kind == CallKind.CALL_KIND_PREPARE ? progress.prepareCursor : lookupCursor;
+    long triedVersion = 0;
+    if (decision.verifiesSettings()) {
+      ProviderDefinition current = state.getCurrentProvider(lane.id.provider());
+      provider = ProviderSettings.replaceSettings(provider, current);
+      triedVersion = current.getVersion();
+    }
     try {
       startCall(
-          new Call(lane, keys, offset, obligation, provider, kind, null, permit),
+          new Call(lane, keys, offset, obligation, provider, kind, null, triedVersion, permit),
           pageCursor,
           nowNs);
     } catch (RuntimeException e) {
@@ -166,7 +179,7 @@ final class CallRunner {
     CallKind kind = CallKind.CALL_KIND_SEND;
     permit.recordCommit();
     startCall(
-        new Call(lane, keys, started.offset(), obligation, provider, kind, attempt, permit),
+        new Call(lane, keys, started.offset(), obligation, provider, kind, attempt, 0, permit),
         "",
         leaseStartNs);
     return true;
@@ -201,35 +214,49 @@ final class CallRunner {
             call.permit()::tryStart);
     call.lane().pendingCount++;
     call.lane().group.inFlightCount++;
-    context.ports().providers().startCall(request, reply -> handleReply(call, leaseStartNs, reply));
+    String key = record.getObligationRecorded().getIdempotencyKey();
+    context
+        .ports()
+        .providers()
+        .startCall(request, reply -> handleReply(call, key, leaseStartNs, reply));
   }
 
-  private void handleReply(Call call, long startNs, Evidence reply) {
+  private void handleReply(Call call, String idempotencyKey, long startNs, Evidence reply) {
     Lane lane = call.lane();
     lane.group.inFlightCount--;
     Evidence evidence = completeEvidence(call, reply);
     call.permit().complete(evidence);
+    if (call.triedVersion() != evidence.getSettingsVersion()) {
+      // The reply may come from another account, so it is no evidence.
+      if (!LookupPages.hasNextPage(evidence)) {
+        lane.getProgress(call.offset()).triedSettingsVersion = call.triedVersion();
+      }
+      recordTimes(call, startNs, evidence);
+      lanes.finishOperation(lane);
+      return;
+    }
+    evidence = watchRefusal(call, evidence, startNs);
     RecordEvidence command =
         RecordEvidence.newBuilder().setOffset(call.offset()).setEvidence(evidence).build();
     if (closed) {
-      forwardEvidence(lane, command);
+      forwardEvidence(lane, command, idempotencyKey);
       return;
     }
     OpenObligation obligation = state.findOpenObligation(call.keys(), call.offset());
     if (obligation == null) {
-      submitEvidence(lane, command); // It may be worth a note.
+      submitEvidence(lane, command, idempotencyKey); // It may be worth a note.
     } else {
       Contract contract = call.provider().getContract();
       EvidenceRules.Transition transition =
           EvidenceRules.applyEvidence(obligation, contract, evidence);
       if (transition.outcome() != null) {
-        submitEvidence(lane, command);
+        submitEvidence(lane, command, idempotencyKey);
         startNextAttempt(lane, call.keys(), obligation);
       } else {
         recordTimes(call, startNs, evidence);
         recordReply(call, evidence, obligation, transition.obligation());
         if (!transition.obligation().equals(obligation) || isNews(obligation, evidence)) {
-          submitEvidence(lane, command);
+          submitEvidence(lane, command, idempotencyKey);
         }
       }
     }
@@ -254,44 +281,56 @@ final class CallRunner {
         call.lane().getProgress(call.offset()).prepareCursor = reply.getHandle();
       }
     } else if (call.kind() == CallKind.CALL_KIND_LOOKUP) {
-      evidence.addAllLapsedAttemptNumbers(advanceLookup(call, reply));
+      HeadProgress progress = call.lane().getProgress(call.offset());
+      evidence.addAllLapsedAttemptNumbers(
+          LookupPages.finishPage(
+              progress, call.obligation(), call.provider().getContract(), reply));
+    }
+    if (call.triedVersion() == 0) {
+      ProviderDefinition current = state.getCurrentProvider(call.lane().id.provider());
+      evidence.setOutdatedSettings(
+          !ProviderSettings.haveSameSettings(
+              call.provider(), current, call.obligation().getAccount()));
+    } else if (ProviderSettings.provesSameAccount(call.obligation(), reply)) {
+      evidence.setSettingsVersion(call.triedVersion());
+    } else {
+      evidence.setOutdatedSettings(true);
     }
     return evidence.build();
   }
 
-  /** Returns the attempts that the reply proves to have had no effect. */
-  private static List<Integer> advanceLookup(Call call, Evidence reply) {
-    HeadProgress progress = call.lane().getProgress(call.offset());
-    HeadProgress.Lookup lookup = Objects.requireNonNull(progress.lookup);
-    OptionalLong providerTimeMs =
-        lookup.pageCursor().isEmpty() && reply.hasProviderTimeMs()
-            ? OptionalLong.of(reply.getProviderTimeMs())
-            : lookup.providerTimeMs();
-    EvidenceKind kind = reply.getKind();
-    progress.lastReplyWasPage =
-        kind == EvidenceKind.EVIDENCE_KIND_MORE_PAGES && !reply.getHandle().isEmpty();
-    if (progress.lastReplyWasPage) {
-      progress.lookup =
-          new HeadProgress.Lookup(
-              lookup.obligation(),
-              lookup.lapsedAttemptNumbers(),
-              reply.getHandle(),
-              providerTimeMs);
-    } else if (kind != EvidenceKind.EVIDENCE_KIND_THROTTLED || lookup.pageCursor().isEmpty()) {
-      progress.lookup = null;
+  private Evidence watchRefusal(Call call, Evidence evidence, long startNs) {
+    if (call.kind() != CallKind.CALL_KIND_SEND && call.kind() != CallKind.CALL_KIND_PREPARE) {
+      return evidence;
     }
-    if (kind != EvidenceKind.EVIDENCE_KIND_ABSENT) {
-      return List.of();
+    Lane lane = call.lane();
+    if (evidence.getKind() != EvidenceKind.EVIDENCE_KIND_REFUSED) {
+      HeadProgress progress = lane.progress;
+      if (progress != null
+          && progress.offset == call.offset()
+          && progress.refusal != null
+          && EvidenceRules.isSuccess(evidence)) {
+        progress.refusal.recordRecovery();
+        progress.refusal = null;
+      }
+      return evidence;
     }
-    progress.lookedUp = true;
-    Contract contract = call.provider().getContract();
-    if (!contract.getEnforcesDeadline()) {
-      return lookup.lapsedAttemptNumbers();
+    long nowNs = context.getMonotonicNs();
+    HeadProgress progress = lane.getProgress(call.offset());
+    var scope =
+        RefusalLog.Scope.of(
+            lane.id.provider(),
+            call.kind(),
+            call.obligation().getAccount(),
+            lane.id.target(),
+            evidence.getScope());
+    if (progress.refusal == null || !progress.refusal.scope.equals(scope)) {
+      RefusalLog log = context.ports().permits().getRefusalLog();
+      progress.refusal =
+          new RefusalWatch(log, scope, call.obligation().getRefusal().getElapsedMs(), nowNs);
     }
-    return providerTimeMs.isEmpty()
-        ? List.of()
-        : Attempts.listLapsedByProviderClock(
-            lookup.obligation(), contract, providerTimeMs.getAsLong());
+    return progress.refusal.classifyRefusal(
+        evidence, state.getCurrentProvider(lane.id.provider()), startNs, nowNs);
   }
 
   private void recordTimes(Call call, long startNs, Evidence evidence) {
@@ -309,17 +348,35 @@ final class CallRunner {
   private void recordReply(
       Call call, Evidence evidence, OpenObligation before, OpenObligation after) {
     EvidenceKind kind = evidence.getKind();
-    if (kind == EvidenceKind.EVIDENCE_KIND_MORE_PAGES && !evidence.getHandle().isEmpty()) {
+    HeadProgress progress = call.lane().getProgress(call.offset());
+    if (LookupPages.hasNextPage(evidence)) {
+      if (progress.lookup != null && EffectRules.isInDoubt(before)) {
+        var command =
+            RecordProgress.newBuilder().setOffset(call.offset()).setLookup(progress.lookup);
+        context
+            .batcher()
+            .submit(
+                Command.newBuilder().setStream(call.keys().getStream()).setRecordProgress(command),
+                result -> {});
+      }
       return;
+    }
+    if (ProviderSettings.isFailure(evidence)) {
+      progress.triedSettingsVersion = 0;
+    }
+    boolean abort = call.kind() == CallKind.CALL_KIND_ABORT;
+    progress.abortTried |= abort;
+    if (after.getAccepted()) {
+      progress.lookedUp = !abort || kind == EvidenceKind.EVIDENCE_KIND_PENDING;
+    } else if (kind == EvidenceKind.EVIDENCE_KIND_ABSENT) {
+      progress.lookedUp = true;
     }
     boolean madeProgress =
         (kind == EvidenceKind.EVIDENCE_KIND_PREPARED && !after.equals(before))
             || (kind == EvidenceKind.EVIDENCE_KIND_ABSENT && !EffectRules.mayHaveEffect(after))
             || EffectRules.isWithdrawn(after) != EffectRules.isWithdrawn(before);
-    call.lane()
-        .getProgress(call.offset())
-        .recordReply(
-            kind, madeProgress, context.getMonotonicNs(), context.ports().random().nextDouble());
+    progress.recordReply(
+        kind, madeProgress, context.getMonotonicNs(), context.ports().random().nextDouble());
   }
 
   /** A repeated poll that changes nothing costs no write. */
@@ -332,7 +389,7 @@ final class CallRunner {
         || history.getEvidenceList().getLast().getKind() != evidence.getKind();
   }
 
-  private void submitEvidence(Lane lane, RecordEvidence command) {
+  private void submitEvidence(Lane lane, RecordEvidence command, String idempotencyKey) {
     lane.pendingCount++;
     context
         .batcher()
@@ -340,7 +397,7 @@ final class CallRunner {
             Command.newBuilder().setStream(lane.id.stream()).setRecordEvidence(command),
             result -> {
               if (result.equals(CommandResult.UNKNOWN)) {
-                forwardEvidence(lane, command);
+                forwardEvidence(lane, command, idempotencyKey);
               }
               lane.emptying = false;
               lanes.finishOperation(lane);
@@ -349,7 +406,7 @@ final class CallRunner {
 
   /** Lets the lane's next attempt share an entry with the outcome that was just submitted. */
   private void startNextAttempt(Lane lane, StreamKeys keys, OpenObligation settling) {
-    lane.setInDoubt(false);
+    lane.clearConditions();
     if (!settling.hasNextOffset()) {
       lane.emptying = true;
       return;
@@ -369,11 +426,19 @@ final class CallRunner {
     }
   }
 
-  private void forwardEvidence(Lane lane, RecordEvidence command) {
+  private void forwardEvidence(Lane lane, RecordEvidence command, String idempotencyKey) {
     if (command.getEvidence().getKind() != EvidenceKind.EVIDENCE_KIND_MORE_PAGES) {
-      PartitionRequest.Builder request =
-          PartitionRequest.newBuilder().setStream(lane.id.stream()).setLateEvidence(command);
-      context.ports().peers().forwardToLeader(request.build());
+      RecordEvidence.Builder identified =
+          command.toBuilder()
+              .setIdempotencyKey(idempotencyKey)
+              .setRecoveryCount(state.getConfiguration().getRecoveryCount());
+      forwardingCount++;
+      outbox.forwardEvidence(
+          PartitionRequest.newBuilder()
+              .setStream(lane.id.stream())
+              .setLateEvidence(identified)
+              .build(),
+          () -> forwardingCount--);
     }
   }
 }

@@ -4,14 +4,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.Step;
+import dev.surety.protocol.Attempt;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.LookupProgress;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** What one leader has observed of a lane's head on its own monotonic clock. */
@@ -20,22 +21,20 @@ final class HeadProgress {
   private static final long MAX_RETRY_MS = 5_000;
   private static final long MAX_LOOKUP_INTERVAL_MS = 15_000;
 
-  /**
-   * A lookup that is under way. Absence counts as of its first page.
-   *
-   * @param obligation the state before the first page was requested
-   * @param lapsedAttemptNumbers the attempts that had lapsed by then on the monotonic clock
-   */
-  record Lookup(
-      OpenObligation obligation,
-      List<Integer> lapsedAttemptNumbers,
-      String pageCursor,
-      OptionalLong providerTimeMs) {}
+  /** The limit of the backoff for calls that wait for a correction. */
+  private static final long MAX_CORRECTION_RETRY_MS = 30_000;
+
+  private static final long MAX_POLL_INTERVAL_MS = 900_000;
+
+  /** The interval of polls is this fraction of the time for which the request has been pending. */
+  private static final int POLL_AGE_DIVISOR = 60;
+
+  private static final int REFUSAL_AGE_DIVISOR = 16;
 
   final long offset;
 
-  /** When each attempt was first seen. The number is negated for when it was first seen closed. */
-  final Map<Integer, Long> attemptSeenNs = new HashMap<>();
+  /** By when the sender of each open attempt has stopped, or will have. */
+  final Map<LapseClock.CallState, Long> senderStopsNs = new HashMap<>();
 
   /** The cursor from the last MORE_PAGES reply to a prepare call, or empty. */
   String prepareCursor = "";
@@ -45,11 +44,27 @@ final class HeadProgress {
   /** The end of a Retry-After that applies to this obligation alone. */
   long retryAfterEndNs = Long.MIN_VALUE;
 
-  @Nullable Lookup lookup;
+  /** No call starts before this, because an operator waits to resolve the doubt. */
+  long resolutionHoldEndNs = Long.MIN_VALUE;
+
+  /** Resolutions that were proposed and are not applied yet. */
+  int resolutionCount;
+
+  /** The provider version whose settings a lookup has tried since the last failed call, or 0. */
+  long triedSettingsVersion;
+
+  /** Whether {@link #lookup} tries the current settings instead of the pinned ones. */
+  boolean verifyingSettings;
+
+  boolean abortTried;
+  boolean timeCommitScheduled;
+  boolean pausedSinceLastReply;
+  @Nullable RefusalWatch refusal;
+  @Nullable LookupProgress lookup;
   boolean lookedUp;
   boolean lastReplyWasPage;
   long lastLookupStartNs = Long.MIN_VALUE;
-  int idleLookCount;
+  int idleReconcileCount;
 
   private int retryCount;
   private boolean accepted;
@@ -58,7 +73,8 @@ final class HeadProgress {
   private int keyWindowAttemptNumber = -1;
   private long keyWindowSeenNs;
   private long watchedDoubtStartMs = Long.MIN_VALUE;
-  private long doubtSeenNs;
+  private long doubtWatchStartNs;
+  private long settingsVersion;
 
   HeadProgress(long offset) {
     this.offset = offset;
@@ -76,13 +92,22 @@ final class HeadProgress {
     return nowNs - keyWindowSeenNs >= MILLISECONDS.toNanos(Contracts.getKeyWindowMs(contract));
   }
 
-  /** Returns for how long this leader has seen the obligation's current doubt. */
-  long getDoubtWatchNs(OpenObligation obligation, long nowNs) {
+  /** Returns when the watch of the current doubt began, counting that of earlier leaders. */
+  long getDoubtWatchStartNs(OpenObligation obligation, long nowNs) {
     if (watchedDoubtStartMs != obligation.getDoubtStartedAtMs()) {
       watchedDoubtStartMs = obligation.getDoubtStartedAtMs();
-      doubtSeenNs = nowNs;
+      doubtWatchStartNs = nowNs - MILLISECONDS.toNanos(obligation.getDoubtWatchedMs());
     }
-    return nowNs - doubtSeenNs;
+    return doubtWatchStartNs;
+  }
+
+  /** Discards the backoff and the lookup that belong to the obligation's previous settings. */
+  void applySettingsVersion(long version) {
+    if (version != settingsVersion) {
+      settingsVersion = version;
+      retryCount = 0;
+      lookup = null;
+    }
   }
 
   /** Counts a reply after which the obligation is still open, for the next call's backoff. */
@@ -93,21 +118,32 @@ final class HeadProgress {
     }
     retryCount = madeProgress ? 0 : retryCount + 1;
     lastReplyNs = nowNs;
+    pausedSinceLastReply = false;
     jitter = 1 + randomFraction / 4;
   }
 
   /** Returns when backoff allows {@code step}. */
-  long getNextCallNs(Step step, OpenObligation obligation, ProviderDefinition provider) {
+  long getNextCallNs(
+      Step step,
+      OpenObligation obligation,
+      ProviderDefinition provider,
+      boolean outdatedSettings,
+      long nowMs) {
     if (retryCount == 0 || (lookup != null && lastReplyWasPage)) {
       return Long.MIN_VALUE;
     }
     double delayMs;
-    if (step == Step.LOOKUP && obligation.getAccepted()) {
+    if (obligation.getAccepted() && (step == Step.LOOKUP || abortTried)) {
       long intervalMs = Math.max(provider.getPollIntervalMs(), FIRST_RETRY_MS);
-      double limitMs = Math.max(intervalMs, MAX_LOOKUP_INTERVAL_MS);
+      double limitMs = Math.max(intervalMs, getMaxPollIntervalMs(obligation, nowMs));
       delayMs = Math.min(intervalMs * Math.pow(1.5, retryCount - 1), limitMs);
     } else {
       double limitMs = step == Step.LOOKUP ? MAX_LOOKUP_INTERVAL_MS : MAX_RETRY_MS;
+      long refusalLimitMs = obligation.getRefusal().getElapsedMs() / REFUSAL_AGE_DIVISOR;
+      limitMs =
+          outdatedSettings
+              ? MAX_CORRECTION_RETRY_MS
+              : Math.clamp((double) refusalLimitMs, limitMs, MAX_CORRECTION_RETRY_MS);
       delayMs = Math.min(FIRST_RETRY_MS * Math.pow(3, retryCount - 1), limitMs);
       if (step == Step.LOOKUP) {
         // An earlier lookup could not show the effect yet.
@@ -116,5 +152,14 @@ final class HeadProgress {
       }
     }
     return lastReplyNs + (long) (delayMs * jitter * 1e6);
+  }
+
+  private static long getMaxPollIntervalMs(OpenObligation obligation, long nowMs) {
+    List<Attempt> attempts = obligation.getHistory().getAttemptsList();
+    if (obligation.getAcceptanceInDoubt() || attempts.isEmpty()) {
+      return MAX_LOOKUP_INTERVAL_MS;
+    }
+    long pendingMs = nowMs - attempts.getLast().getStartedAtMs();
+    return Math.clamp(pendingMs / POLL_AGE_DIVISOR, MAX_LOOKUP_INTERVAL_MS, MAX_POLL_INTERVAL_MS);
   }
 }

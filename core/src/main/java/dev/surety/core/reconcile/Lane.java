@@ -34,10 +34,13 @@ final class Lane {
   final OverflowQuota.@Nullable Owner overflowOwner;
 
   boolean marked;
-  boolean inDoubt;
   @Nullable PermitWait permitWait;
   WakeQueue.@Nullable Wake wake;
   @Nullable HeadProgress progress;
+
+  private boolean inDoubt;
+  private boolean refused;
+  private boolean outdatedSettings;
 
   Lane(Id id, ProviderLanes group, OverflowQuota.@Nullable Owner overflowOwner) {
     this.id = id;
@@ -52,9 +55,18 @@ final class Lane {
     return progress;
   }
 
-  void setInDoubt(boolean value) {
-    group.inDoubtCount += Boolean.compare(value, inDoubt);
-    inDoubt = value;
+  /** Counts the conditions of the lane's head in its provider's statistics. */
+  void setConditions(boolean inDoubt, boolean refused, boolean outdatedSettings) {
+    group.inDoubtCount += Boolean.compare(inDoubt, this.inDoubt);
+    group.refusedCount += Boolean.compare(refused, this.refused);
+    group.outdatedSettingsCount += Boolean.compare(outdatedSettings, this.outdatedSettings);
+    this.inDoubt = inDoubt;
+    this.refused = refused;
+    this.outdatedSettings = outdatedSettings;
+  }
+
+  void clearConditions() {
+    setConditions(false, false, false);
   }
 
   void cancelPermitWait() {

@@ -66,7 +66,7 @@ final class LaneTable {
 
   void removeLane(Lane lane) {
     lane.cancelPermitWait();
-    lane.setInDoubt(false);
+    lane.clearConditions();
     if (lanes.remove(lane.id, lane)) {
       lane.group.laneCount--;
       lane.group.nameWeight -= computeNameWeight(lane.id);
@@ -105,6 +105,8 @@ final class LaneTable {
     if (group != null) {
       statistics
           .setInDoubtCount(group.inDoubtCount)
+          .setRefusedCount(group.refusedCount)
+          .setOutdatedSettingsCount(group.outdatedSettingsCount)
           .setInFlightCount(group.inFlightCount)
           .setWaitingLaneCount(group.laneCount - group.inFlightCount);
     }

@@ -24,12 +24,16 @@ final class LapseClock {
   private static final long PROBE_INTERVAL_NS = MILLISECONDS.toNanos(250);
 
   /**
-   * @param nextLookNs when to look again, for the next lapse or the next probe of a sender
+   * @param nextReconcileNs when to reconcile again, for the next lapse or the next probe of a
+   *     sender
    * @param lastLapseNs when the last open attempt lapses, as far as is known
    */
-  record Reading(List<Integer> lapsedAttemptNumbers, long nextLookNs, long lastLapseNs) {
+  record Reading(List<Integer> lapsedAttemptNumbers, long nextReconcileNs, long lastLapseNs) {
     static final Reading NONE = new Reading(List.of(), Long.MAX_VALUE, Long.MAX_VALUE);
   }
+
+  /** The wait starts again if a call closes later than max_sender_pause had allowed for. */
+  record CallState(int attemptNumber, boolean closed) {}
 
   private final Clock clock;
   private final PeerGateway peers;
@@ -48,34 +52,37 @@ final class LapseClock {
       return Reading.NONE;
     }
     long nowNs = clock.getMonotonicNs();
-    long waitNs = MILLISECONDS.toNanos(contract.getRequestLifetimeMs() + contract.getLookupLagMs());
+    long waitNs = MILLISECONDS.toNanos(getWaitMs(contract));
     long maxSendDelayNs =
         MILLISECONDS.toNanos(Contracts.getSendLeaseMs(contract) + provider.getMaxSenderPauseMs());
     List<Integer> lapsed = new ArrayList<>();
-    long nextLookNs = Long.MAX_VALUE;
+    long nextReconcileNs = Long.MAX_VALUE;
     long lastLapseNs = Long.MIN_VALUE;
-    Map<Integer, Long> previouslySeenNs = new HashMap<>(progress.attemptSeenNs);
-    progress.attemptSeenNs.clear();
+    Map<CallState, Long> previousStopsNs = new HashMap<>(progress.senderStopsNs);
+    progress.senderStopsNs.clear();
     for (Attempt attempt : obligation.getHistory().getAttemptsList()) {
       if (!attempt.getOpen()) {
         continue;
       }
-      int seenKey = attempt.getCallClosed() ? -attempt.getNumber() : attempt.getNumber();
-      long seenNs = previouslySeenNs.getOrDefault(seenKey, nowNs);
-      progress.attemptSeenNs.put(seenKey, seenNs);
+      var call = new CallState(attempt.getNumber(), attempt.getCallClosed());
       long stopNs =
-          attempt.getCallClosed()
-              ? seenNs
-              : stoppedNs.getOrDefault(attempt.getSender(), seenNs + maxSendDelayNs);
+          call.closed()
+              ? nowNs
+              : stoppedNs.getOrDefault(attempt.getSender(), nowNs + maxSendDelayNs);
+      stopNs = Math.min(stopNs, previousStopsNs.getOrDefault(call, stopNs));
+      if (attempt.hasStoppedForMs()) {
+        stopNs = Math.min(stopNs, nowNs - MILLISECONDS.toNanos(attempt.getStoppedForMs()));
+      }
+      progress.senderStopsNs.put(call, stopNs);
       if (stopNs > nowNs) {
         probeSender(attempt.getSender(), nowNs);
-        nextLookNs = Math.min(nextLookNs, nowNs + PROBE_INTERVAL_NS);
+        nextReconcileNs = Math.min(nextReconcileNs, nowNs + PROBE_INTERVAL_NS);
       }
       long lapseNs = stopNs + waitNs;
       if (lapseNs <= nowNs) {
         lapsed.add(attempt.getNumber());
       } else {
-        nextLookNs = Math.min(nextLookNs, lapseNs);
+        nextReconcileNs = Math.min(nextReconcileNs, lapseNs);
       }
       if (contract.getEnforcesDeadline()) {
         // Only a hint for when to ask: the provider's clock decides.
@@ -84,7 +91,31 @@ final class LapseClock {
       }
       lastLapseNs = Math.max(lastLapseNs, lapseNs);
     }
-    return new Reading(lapsed, nextLookNs, lastLapseNs);
+    return new Reading(lapsed, nextReconcileNs, lastLapseNs);
+  }
+
+  /** Returns the time of each open attempt that a later leader would otherwise have to wait for. */
+  List<Attempt> listUncommittedTimes(
+      HeadProgress progress, OpenObligation obligation, Contract contract) {
+    List<Attempt> times = new ArrayList<>();
+    for (Attempt attempt : obligation.getHistory().getAttemptsList()) {
+      Long stopNs =
+          progress.senderStopsNs.get(new CallState(attempt.getNumber(), attempt.getCallClosed()));
+      if (attempt.getOpen() && stopNs != null && attempt.getStoppedForMs() < getWaitMs(contract)) {
+        times.add(
+            Attempt.newBuilder()
+                .setNumber(attempt.getNumber())
+                .setCallClosed(attempt.getCallClosed())
+                .setStoppedForMs(
+                    Math.floorDiv(clock.getMonotonicNs() - stopNs, MILLISECONDS.toNanos(1)))
+                .build());
+      }
+    }
+    return times;
+  }
+
+  private static long getWaitMs(Contract contract) {
+    return contract.getRequestLifetimeMs() + contract.getLookupLagMs();
   }
 
   private void probeSender(Sender sender, long nowNs) {

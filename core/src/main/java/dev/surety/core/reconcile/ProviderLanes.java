@@ -10,6 +10,8 @@ final class ProviderLanes {
   int nameWeight;
 
   int inDoubtCount;
+  int refusedCount;
+  int outdatedSettingsCount;
   int inFlightCount;
 
   ProviderLanes(String provider, int overflowSlotCount) {

@@ -45,16 +45,18 @@ public final class Reconciler {
   private final LaneTable lanes;
   private final CallAdmission admission;
   private final CallRunner calls;
+  private final ResolutionGate resolutions;
   private final StepPlanner planner;
   private final DeadlineQueue deadlines;
   private final IndexScanner<OpenObligation> scanner;
 
-  public Reconciler(LeaderContext context) {
+  public Reconciler(LeaderContext context, EvidenceOutbox outbox) {
     this.context = context;
     state = context.state();
     lanes = new LaneTable(context);
     admission = lanes.admission;
-    calls = new CallRunner(context, lanes);
+    calls = new CallRunner(context, lanes, outbox);
+    resolutions = new ResolutionGate(context, lanes);
     planner = new StepPlanner(context);
     deadlines = new DeadlineQueue(context);
     scanner =
@@ -68,6 +70,10 @@ public final class Reconciler {
 
   public IndexScanner<?> getScanner() {
     return scanner;
+  }
+
+  public ResolutionGate getResolutionGate() {
+    return resolutions;
   }
 
   public void markObligation(String stream, long offset, OpenObligation obligation) {
@@ -134,8 +140,20 @@ public final class Reconciler {
     if (lane != null && lane.pendingCount > 0) {
       return WaitReason.WAIT_REASON_CALL_IN_FLIGHT;
     }
-    if (lane != null && lane.permitWait != null && lane.permitWait.ticket != null) {
-      return lane.permitWait.ticket.getWaitReason();
+    WaitReason permitReason =
+        lane != null && lane.permitWait != null && lane.permitWait.ticket != null
+            ? lane.permitWait.ticket.getWaitReason()
+            : WaitReason.WAIT_REASON_NONE;
+    if (permitReason != WaitReason.WAIT_REASON_PAUSED) {
+      if (planner.isBlockedByOutdatedSettings(obligation, state.getProvider(obligation))) {
+        return WaitReason.WAIT_REASON_OUTDATED_SETTINGS;
+      }
+      if (obligation.hasRefusal()) {
+        return WaitReason.WAIT_REASON_REFUSED;
+      }
+    }
+    if (permitReason != WaitReason.WAIT_REASON_NONE) {
+      return permitReason;
     }
     if (lane != null && admission.isWaiting(lane)) {
       return WaitReason.WAIT_REASON_CONCURRENCY_LIMIT;
@@ -157,13 +175,15 @@ public final class Reconciler {
     lanes.addStatistics(provider, statistics);
   }
 
+  /** A call counts until its evidence is committed, by this leader or a later one. */
   public boolean hasCallInFlight() {
-    return lanes.hasCallInFlight();
+    return lanes.hasCallInFlight() || calls.isForwardingEvidence();
   }
 
   /** Starts no further call. Calls in flight finish, and their evidence goes to the next leader. */
   public void close() {
     calls.close();
+    resolutions.close();
     lanes.clear();
   }
 
@@ -175,7 +195,7 @@ public final class Reconciler {
         obligation.hasPreviousOffset()
             ? null
             : lanes.findLane(stream, obligation.getProvider(), obligation.getTarget());
-    if (lane != null && lane.permitWait != null && !EffectRules.mayHaveEffect(obligation)) {
+    if (lane != null && lane.permitWait != null && !EffectRules.isPinned(obligation)) {
       deadlines.addDeadline(stream, offset, obligation); // The grant brings the next look.
     } else {
       markObligation(stream, offset, obligation);
@@ -234,7 +254,6 @@ public final class Reconciler {
       markObligation(lane.id.stream(), offset, obligation);
       return;
     }
-    lane.setInDoubt(EffectRules.mayHaveEffect(obligation) && !obligation.getAccepted());
     Decision decision = planner.decideStep(lane, offset, obligation);
     if (decision.review() != null) {
       submitReview(lane, decision.review());
@@ -242,7 +261,7 @@ public final class Reconciler {
     }
     if (decision.step() == Step.WAIT) {
       lane.cancelPermitWait();
-      lane.wake = context.wakes().schedule(decision.nextLookNs(), () -> wakeLane(lane));
+      lane.wake = context.wakes().schedule(decision.nextReconcileNs(), () -> wakeLane(lane));
       return;
     }
     PermitRequest request = calls.createPermitRequest(lane, keys, obligation);
@@ -335,7 +354,7 @@ public final class Reconciler {
               .setExpectedAttemptCount(obligation.getHistory().getAttemptCount());
       calls.startAttempt(lane, command, permit);
     } else {
-      calls.startInertCall(lane, offset, obligation, kind, decision.lapsedAttemptNumbers(), permit);
+      calls.startInertCall(lane, offset, obligation, kind, decision, permit);
     }
   }
 

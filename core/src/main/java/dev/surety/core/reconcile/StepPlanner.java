@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
+import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.effect.Step;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.state.PartitionState;
@@ -16,33 +17,34 @@ import org.jspecify.annotations.Nullable;
 
 /** Feeds the effect rules with the leader's clocks, and delays their step by backoff. */
 final class StepPlanner {
-  private static final long FIRST_IDLE_LOOK_MS = 100;
-  private static final long MAX_IDLE_LOOK_MS = 30_000;
-
-  /** Short enough that frequent changes of leader cannot postpone outcome_unknown for ever. */
-  private static final long MAX_DOUBT_WATCH_MS = 600_000;
+  private static final long FIRST_IDLE_DELAY_MS = 100;
+  private static final long MAX_IDLE_DELAY_MS = 30_000;
 
   /** A lapse time that is derived from the wall clock varies with its resolution. */
   private static final long WALL_CLOCK_TOLERANCE_NS = MILLISECONDS.toNanos(2);
 
   /**
-   * @param nextLookNs if the step is WAIT, until when
+   * @param nextReconcileNs if the step is WAIT, until when
+   * @param verifiesSettings the step is a lookup that tries the provider's current settings
    * @param review a command that has to be committed before any call, or null
    */
   record Decision(
       Step step,
-      long nextLookNs,
+      long nextReconcileNs,
       List<Integer> lapsedAttemptNumbers,
+      boolean verifiesSettings,
       @Nullable ReviewObligation review) {}
 
   private final LeaderContext context;
   private final PartitionState state;
   private final LapseClock lapseClock;
+  private final DoubtWatch doubtWatch;
 
   StepPlanner(LeaderContext context) {
     this.context = context;
     state = context.state();
     lapseClock = new LapseClock(context.ports().clock(), context.ports().peers());
+    doubtWatch = new DoubtWatch(context, lapseClock);
   }
 
   Decision decideStep(Lane lane, long offset, OpenObligation obligation) {
@@ -50,59 +52,95 @@ final class StepPlanner {
     Contract contract = provider.getContract();
     long nowMs = context.getWallMs();
     long nowNs = context.getMonotonicNs();
+    boolean outdated = isBlockedByOutdatedSettings(obligation, provider);
+    boolean inDoubt = EffectRules.isInDoubt(obligation);
+    lane.setConditions(inDoubt && !obligation.getAccepted(), obligation.hasRefusal(), outdated);
+
     // A head that was never tried, which is nearly all of a backlog, needs no progress record.
     HeadProgress progress =
         obligation.hasHistory() || lane.progress != null ? lane.getProgress(offset) : null;
-    LapseClock.Reading lapses =
-        progress != null && EffectRules.mayHaveEffect(obligation)
-            ? lapseClock.readLapses(progress, obligation, provider)
-            : LapseClock.Reading.NONE;
+    LapseClock.Reading lapses = LapseClock.Reading.NONE;
+    long watchEndNs = Long.MAX_VALUE;
+    if (progress != null && inDoubt) {
+      lapses = lapseClock.readLapses(progress, obligation, provider);
+      watchEndNs = doubtWatch.watchDoubt(lane.id.stream(), progress, obligation, provider);
+      progress.pausedSinceLastReply |= isPaused(obligation);
+    }
     List<Integer> lapsed = lapses.lapsedAttemptNumbers();
     boolean windowOver = progress != null && progress.isKeyWindowOver(obligation, contract, nowNs);
     OpenObligation current = EffectRules.advanceTime(obligation, contract, nowMs, windowOver);
-    List<Integer> lapsedForGivingUp =
-        progress != null && hasWatchedDoubt(progress, obligation, provider, nowNs)
-            ? lapsed
-            : List.of();
-    Step step =
-        EffectRules.decideStep(
-            current, provider, nowMs, lapsedForGivingUp, progress != null && progress.lookedUp);
+    boolean lookedUp = progress != null && progress.lookedUp;
+    Step step = EffectRules.decideStepWithoutGivingUp(current, provider, nowMs, lookedUp);
+    // A pause must not cost the answer that the next call would get.
+    boolean callDelayed = progress != null && progress.pausedSinceLastReply && step != Step.WAIT;
+    boolean watched = context.getMonotonicNs() >= watchEndNs;
+    if (watched && !callDelayed) {
+      step = EffectRules.decideStep(current, provider, nowMs, lapsed, lookedUp);
+    }
     if (step == Step.SETTLE_WITHDRAWN || step == Step.GIVE_UP || !current.equals(obligation)) {
       ReviewObligation.Builder review =
           ReviewObligation.newBuilder()
               .setOffset(offset)
               .setCloseKeyWindow(windowOver)
-              .addAllLapsedAttemptNumbers(lapsedForGivingUp);
-      return new Decision(step, nowNs, lapsed, review.build());
+              .setMayGiveUp(step == Step.GIVE_UP)
+              .addAllLapsedAttemptNumbers(lapsed);
+      return new Decision(step, nowNs, lapsed, false, review.build());
     }
+
     long dueNs = Long.MIN_VALUE;
+    boolean verifiesSettings = false;
     if (step == Step.WAIT) {
       long delayMs = getIdleDelayMs(lane.getProgress(offset), obligation, nowMs);
       dueNs = nowNs + MILLISECONDS.toNanos(delayMs);
     } else if (progress != null) {
-      dueNs = progress.getNextCallNs(step, obligation, provider);
-      long toleranceNs = contract.getEnforcesDeadline() ? WALL_CLOCK_TOLERANCE_NS : 0;
-      if (step == Step.LOOKUP
-          && !obligation.getAccepted()
-          && Contracts.canProveAbsenceByLookup(contract)
-          && progress.lastLookupStartNs < lapses.lastLapseNs() - toleranceNs) {
-        dueNs = Math.min(dueNs, lapses.lastLapseNs()); // The first lookup that can prove absence.
+      progress.applySettingsVersion(obligation.getSettingsVersion());
+      verifiesSettings = outdated && shouldVerifySettings(progress, obligation, provider);
+      if (verifiesSettings) {
+        step = Step.LOOKUP;
+      } else {
+        dueNs = progress.getNextCallNs(step, obligation, provider, outdated, nowMs);
+        if (step == Step.LOOKUP && !obligation.getAccepted()) {
+          dueNs = Math.min(dueNs, getProvingLookupNs(progress, contract, lapses));
+        }
       }
-      dueNs = Math.max(dueNs, progress.retryAfterEndNs);
+      long holdEndNs = progress.resolutionCount > 0 ? Long.MAX_VALUE : progress.resolutionHoldEndNs;
+      dueNs = Math.max(dueNs, Math.max(progress.retryAfterEndNs, holdEndNs));
     }
+    long nextChangeNs = Math.min(lapses.nextReconcileNs(), watched ? Long.MAX_VALUE : watchEndNs);
     return new Decision(
-        dueNs > nowNs ? Step.WAIT : step, Math.min(dueNs, lapses.nextLookNs()), lapsed, null);
+        dueNs > nowNs ? Step.WAIT : step,
+        Math.min(dueNs, nextChangeNs),
+        lapsed,
+        verifiesSettings,
+        null);
   }
 
-  /**
-   * A step of the wall clock can end doubt_timeout at once, while the provider is still working. So
-   * the leader also has to have watched the doubt for a while on its monotonic clock.
-   */
-  private static boolean hasWatchedDoubt(
-      HeadProgress progress, OpenObligation obligation, ProviderDefinition provider, long nowNs) {
-    long watchMs = Math.min(provider.getDoubtTimeoutMs(), MAX_DOUBT_WATCH_MS);
-    return !Contracts.offersEvidence(provider.getContract())
-        || progress.getDoubtWatchNs(obligation, nowNs) >= MILLISECONDS.toNanos(watchMs);
+  boolean isBlockedByOutdatedSettings(OpenObligation obligation, ProviderDefinition pinned) {
+    return obligation.hasHistory()
+        && ProviderSettings.isBlockedByOutdatedSettings(
+            obligation, pinned, state.getCurrentProvider(obligation.getProvider()));
+  }
+
+  private boolean shouldVerifySettings(
+      HeadProgress progress, OpenObligation obligation, ProviderDefinition pinned) {
+    ProviderDefinition current = state.getCurrentProvider(obligation.getProvider());
+    return progress.triedSettingsVersion != current.getVersion()
+        && ProviderSettings.canVerifyByLookup(pinned, current, obligation.getAccount());
+  }
+
+  private boolean isPaused(OpenObligation obligation) {
+    ProviderDefinition current = state.getCurrentProvider(obligation.getProvider());
+    return current.getPaused() || current.getPausedAccountsList().contains(obligation.getAccount());
+  }
+
+  /** Returns the time of the first lookup that can prove absence, unless that has been made. */
+  private static long getProvingLookupNs(
+      HeadProgress progress, Contract contract, LapseClock.Reading lapses) {
+    long toleranceNs = contract.getEnforcesDeadline() ? WALL_CLOCK_TOLERANCE_NS : 0;
+    return Contracts.canProveAbsenceByLookup(contract)
+            && progress.lastLookupStartNs < lapses.lastLapseNs() - toleranceNs
+        ? lapses.lastLapseNs()
+        : Long.MAX_VALUE;
   }
 
   /** Nothing can be called, so only the passing of time can change the step. */
@@ -110,7 +148,7 @@ final class StepPlanner {
     long delayMs =
         obligation.getNotBeforeMs() > nowMs
             ? obligation.getNotBeforeMs() - nowMs
-            : FIRST_IDLE_LOOK_MS << Math.min(progress.idleLookCount++, 16);
-    return Math.min(delayMs, MAX_IDLE_LOOK_MS);
+            : FIRST_IDLE_DELAY_MS << Math.min(progress.idleReconcileCount++, 16);
+    return Math.min(delayMs, MAX_IDLE_DELAY_MS);
   }
 }

@@ -29,12 +29,15 @@ final class Budget extends TimerQueue.Element {
   private final long issuerStartNs;
   private final Map<String, Holder> holders = new LinkedHashMap<>();
   private final HolderSelector selector = new HolderSelector();
-  private final AdaptiveRate adaptiveRate = new AdaptiveRate();
   private final ProbeSchedule probes = new ProbeSchedule();
   private final RateWindow window;
+  private AdaptiveRate adaptiveRate = new AdaptiveRate();
   private ScopeLimit limit;
   private double ratePerSecond;
   private long recallEndNs = Timing.DISTANT_PAST;
+
+  /** A node with an older provider version still reports a Retry-After that has been ended. */
+  private long minRetryAfterVersion;
 
   /** Sums over the holders, valid during {@link #issueTokens}. */
   private int reservedCount;
@@ -58,6 +61,17 @@ final class Budget extends TimerQueue.Element {
     if (!newLimit.equals(limit)) {
       limit = newLimit;
       revokeTokens();
+    }
+  }
+
+  long getResumeNs() {
+    return adaptiveRate.getResumeNs();
+  }
+
+  void endRetryAfter(long providerVersion, long nowNs) {
+    minRetryAfterVersion = providerVersion;
+    if (nowNs < getResumeNs()) {
+      adaptiveRate = new AdaptiveRate();
     }
   }
 
@@ -164,7 +178,7 @@ final class Budget extends TimerQueue.Element {
       long startNs = nowNs - report.getThrottledStartAgeUs() * Timing.MICROSECOND_NS;
       adaptiveRate.recordThrottled(startNs, limit.ratePerSecond(), getStartsPerSecond(), nowNs);
     }
-    if (report.getRetryAfterUs() > 0) {
+    if (report.getRetryAfterUs() > 0 && report.getProviderVersion() >= minRetryAfterVersion) {
       if (!isThrottled()) { // A new issuer hears of the pause, but not of its cause.
         adaptiveRate.recordThrottled(nowNs, limit.ratePerSecond(), getStartsPerSecond(), nowNs);
       }

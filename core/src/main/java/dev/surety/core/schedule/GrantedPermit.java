@@ -108,10 +108,15 @@ final class GrantedPermit implements Permit {
       releaseTokens(); // No request was written, so the evidence is no reply from the provider.
     } else {
       endCall(failed, refused, nowNs);
+      scheduler.refusals.recordReply(
+          innermostScope.id.getProvider(), account, target, evidence, startNs);
     }
-    if (failed) {
+    // A replaced secret or URL must not pause the calls that use the current one.
+    boolean affectsScope =
+        !evidence.getOutdatedSettings() || kind == EvidenceKind.EVIDENCE_KIND_THROTTLED;
+    if (failed && affectsScope) {
       recordFailure(firstSend && kind == EvidenceKind.EVIDENCE_KIND_UNKNOWN, nowNs);
-    } else if (refused && evidence.getScope() != RefusalScope.REFUSAL_SCOPE_CALL) {
+    } else if (refused && affectsScope && evidence.getScope() != RefusalScope.REFUSAL_SCOPE_CALL) {
       recordRefusal(evidence, nowNs);
     }
     // The target may have a scope now that it did not have at the grant.

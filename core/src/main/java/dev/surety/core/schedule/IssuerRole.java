@@ -52,9 +52,9 @@ final class IssuerRole {
     }
   }
 
-  void updateLimits(ProviderDefinition definition) {
+  void updateLimits(@Nullable ProviderDefinition previous, ProviderDefinition definition) {
     if (issuer != null) {
-      issuer.updateLimits(definition, nowNsSupplier.getAsLong());
+      issuer.updateLimits(previous, definition, nowNsSupplier.getAsLong());
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Holds every budget of the cluster, in memory only. It works only when a request arrives. */
 final class PermitIssuer {
@@ -21,11 +22,15 @@ final class PermitIssuer {
 
   private static final int MAX_LISTED_ACCOUNT_COUNT = 16;
 
+  /** Bounds the work of computing a provider's totals. */
+  private static final int MAX_RETRY_AFTER_SCOPE_COUNT = 256;
+
   final IssuerLease lease;
   private final Map<String, ProviderDefinition> definitions;
   private final Map<String, IssuerSession> sessions = new LinkedHashMap<>();
   private final Map<PermitScope, Budget> budgets = new LinkedHashMap<>();
   private final Set<Budget> misconfiguredBudgets = new LinkedHashSet<>();
+  private final Set<Budget> retryAfterBudgets = new LinkedHashSet<>();
   private final Map<String, Set<Budget>> failingTargets = new LinkedHashMap<>();
   private final TimerQueue<Budget> timers = new TimerQueue<>();
 
@@ -37,9 +42,13 @@ final class PermitIssuer {
     this.lease = lease;
   }
 
-  void updateLimits(ProviderDefinition definition, long nowNs) {
+  void updateLimits(
+      @Nullable ProviderDefinition previous, ProviderDefinition definition, long nowNs) {
     for (Budget budget : budgets.values()) {
       if (budget.id.getProvider().equals(definition.getName())) {
+        if (ScopeLimit.endsRetryAfter(previous, definition, budget.id)) {
+          budget.endRetryAfter(definition.getVersion(), nowNs);
+        }
         budget.setLimit(ScopeLimit.of(definition, budget.id), nowNs);
         timers.setWakeNs(budget, nowNs);
       }
@@ -100,6 +109,9 @@ final class PermitIssuer {
                     ScopeLimit.of(definitions.get(id.getProvider()), id),
                     lease.getFenceEndNs()));
     budget.applyReport(session, report, nowNs);
+    if (report.getRetryAfterUs() > 0 && retryAfterBudgets.size() < MAX_RETRY_AFTER_SCOPE_COUNT) {
+      retryAfterBudgets.add(budget);
+    }
     if (budget.getFault() == ScopeFault.SCOPE_FAULT_MISCONFIGURED && !budget.id.hasTarget()) {
       misconfiguredBudgets.add(budget);
     } else {
@@ -143,6 +155,13 @@ final class PermitIssuer {
         .filter(other -> other.id.getProvider().equals(budget.id.getProvider()))
         .limit(MAX_LISTED_ACCOUNT_COUNT)
         .forEach(other -> totals.addMisconfiguredAccounts(other.id.getAccount()));
+    retryAfterBudgets.removeIf(other -> other.getResumeNs() <= nowNs);
+    for (Budget other : retryAfterBudgets) {
+      if (other.id.getProvider().equals(budget.id.getProvider())) {
+        long remainingUs = (other.getResumeNs() - nowNs) / Timing.MICROSECOND_NS;
+        totals.setRetryAfterUs(Math.max(totals.getRetryAfterUs(), remainingUs));
+      }
+    }
     return grant.setTotals(totals.setFailingTargetCount(getFailingTargets(budget).size()));
   }
 

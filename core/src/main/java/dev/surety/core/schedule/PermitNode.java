@@ -4,6 +4,7 @@ import dev.surety.core.port.Clock;
 import dev.surety.core.port.Permit;
 import dev.surety.core.port.PermitRequest;
 import dev.surety.core.port.PermitSource;
+import dev.surety.core.port.RefusalLog;
 import dev.surety.core.schedule.ProviderStatus.BreakerState;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.PermitSyncReply;
@@ -50,9 +51,10 @@ public final class PermitNode {
     }
     configurationVersion = configuration.getVersion();
     for (ProviderDefinition definition : configuration.getProvidersList()) {
-      if (!definition.equals(definitions.put(definition.getName(), definition))) {
+      ProviderDefinition previous = definitions.put(definition.getName(), definition);
+      if (!definition.equals(previous)) {
         scheduler.setDefinition(definition);
-        issuerRole.updateLimits(definition);
+        issuerRole.updateLimits(previous, definition);
       }
     }
   }
@@ -63,6 +65,11 @@ public final class PermitNode {
       @Override
       public @Nullable Permit tryAcquire(PermitRequest request) {
         return scheduler.tryAcquire(request);
+      }
+
+      @Override
+      public RefusalLog getRefusalLog() {
+        return scheduler.refusals;
       }
 
       @Override
@@ -111,7 +118,8 @@ public final class PermitNode {
             ? BreakerState.OPEN
             : BreakerState.CLOSED,
         List.copyOf(totals.getMisconfiguredAccountsList()),
-        totals.getFailingTargetCount());
+        totals.getFailingTargetCount(),
+        Math.ceilDiv(totals.getRetryAfterUs(), 1000));
   }
 
   private ProviderTotals createLocalTotals(Scope provider) {

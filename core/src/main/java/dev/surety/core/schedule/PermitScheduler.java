@@ -24,6 +24,8 @@ final class PermitScheduler {
   /** Waiters that one dispatch moves before the node's other callers get a turn. */
   private static final int MAX_DISPATCH_COUNT = 2048;
 
+  final RefusalTracker refusals = new RefusalTracker(this::getNowNs);
+
   private final Clock clock;
   private final long originNs;
   private final ReportQueue reports;

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param inFlightCount permits that were granted and have not ended
  * @param misconfiguredAccounts accounts that get probes only; "" is the default account
  * @param failingTargetCount targets that get probes only, while the breaker may be closed
+ * @param retryAfterMs what remains of the longest Retry-After in any scope
  */
 public record ProviderStatus(
     String provider,
@@ -22,7 +23,8 @@ public record ProviderStatus(
     long inFlightCount,
     BreakerState breakerState,
     List<String> misconfiguredAccounts,
-    long failingTargetCount) {
+    long failingTargetCount,
+    long retryAfterMs) {
   /** The state of the provider's circuit breaker. */
   public enum BreakerState {
     CLOSED,

@@ -104,10 +104,15 @@ final class Scope extends TimerQueue.Element {
 
   /** For a provider: applies {@code newDefinition} to each of its scopes. */
   void setDefinition(ProviderDefinition newDefinition) {
+    ProviderDefinition previous = definition;
     definition = newDefinition;
     targetsLimited = ScopeLimit.of(newDefinition.getTargetLimit(), false).isLimited();
     visitTree(
         scope -> {
+          if (scope.health.getRetryNs() != Timing.DISTANT_PAST
+              && ScopeLimit.endsRetryAfter(previous, newDefinition, scope.id)) {
+            scope.health.endRetryAfter();
+          }
           ScopeLimit newLimit = ScopeLimit.of(newDefinition, scope.id);
           if (!newLimit.equals(scope.limit)) {
             scope.limit = newLimit;
@@ -250,6 +255,9 @@ final class Scope extends TimerQueue.Element {
     }
     unreportedStartsNs.clear();
     health.addToReport(report, nowNs);
+    if (report.getRetryAfterUs() > 0 && root.definition != null) {
+      report.setProviderVersion(root.definition.getVersion());
+    }
     return report.build();
   }
 

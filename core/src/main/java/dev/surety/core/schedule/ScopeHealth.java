@@ -114,6 +114,10 @@ final class ScopeHealth {
     retryNs = Math.max(retryNs, retryAtNs);
   }
 
+  void endRetryAfter() {
+    retryNs = Timing.DISTANT_PAST;
+  }
+
   void setFault(ScopeFault newFault, long nowNs) {
     if (fault != newFault) {
       fault = newFault;

@@ -1,5 +1,6 @@
 package dev.surety.core.schedule;
 
+import dev.surety.core.effect.ProviderSettings;
 import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.CallLimit;
 import dev.surety.protocol.PermitScope;
@@ -38,6 +39,15 @@ record ScopeLimit(double ratePerSecond, int concurrency, boolean paused) {
             : Double.POSITIVE_INFINITY,
         limit.getConcurrency() > 0 ? limit.getConcurrency() : Integer.MAX_VALUE,
         paused);
+  }
+
+  /** An operator's resume, or new settings or limits, may have removed the cause. */
+  static boolean endsRetryAfter(
+      @Nullable ProviderDefinition previous, ProviderDefinition next, PermitScope scope) {
+    return previous != null
+        && (previous.getResumeCount() != next.getResumeCount()
+            || !of(previous, scope).equals(of(next, scope))
+            || !ProviderSettings.haveSameSettings(previous, next, scope.getAccount()));
   }
 
   boolean hasRate() {

@@ -12,6 +12,7 @@ import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderCounts;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.RecordEvidence;
+import dev.surety.protocol.RecordProgress;
 import dev.surety.protocol.ReviewObligation;
 import dev.surety.protocol.StartAttempt;
 import dev.surety.protocol.StreamRecord;
@@ -47,15 +48,23 @@ final class EffectApplier {
   static CommandResult applyEvidence(StreamWriter stream, RecordEvidence command) {
     long offset = command.getOffset();
     Evidence evidence = command.getEvidence();
+    if (!command.getIdempotencyKey().isEmpty() && !matchesHistory(stream, command)) {
+      return CommandResult.STALE;
+    }
     OpenObligation obligation = stream.state.findOpenObligation(stream.keys, offset);
     if (obligation == null) {
-      return applyEvidenceAfterOutcome(stream, offset, evidence);
+      return Findings.applyEvidenceAfterOutcome(stream, offset, evidence);
     }
     var contract = stream.state.getProvider(obligation).getContract();
     obligation = EffectRules.advanceTime(obligation, contract, stream.nowMs, false);
     EvidenceRules.Transition transition =
-        EvidenceRules.applyEvidence(obligation, contract, evidence);
+        stream.state.isApplyingUnversionedEntry()
+            ? EvidenceRules.applyProof(obligation, contract, evidence)
+            : EvidenceRules.applyEvidence(obligation, contract, evidence);
     OpenObligation result = transition.obligation();
+    if (result.getAcceptanceInDoubt() && !obligation.getAcceptanceInDoubt()) {
+      result = Attempts.startDoubt(result.toBuilder(), stream.nowMs).build();
+    }
     result =
         result.toBuilder()
             .setHistory(EvidenceRules.listEvidence(result.getHistory(), evidence, stream.nowMs))
@@ -78,8 +87,7 @@ final class EffectApplier {
     obligation =
         EffectRules.advanceTime(
             obligation, provider.getContract(), stream.nowMs, command.getCloseKeyWindow());
-    List<Integer> lapsed = command.getLapsedAttemptNumbersList();
-    if (EffectRules.decideStep(obligation, provider, stream.nowMs, lapsed, true) == Step.GIVE_UP) {
+    if (shouldGiveUp(stream, command, obligation, provider)) {
       String message = "The provider gave no proof of whether the request took effect";
       ObligationWriter.settleObligation(
           stream,
@@ -92,17 +100,36 @@ final class EffectApplier {
     return CommandResult.APPLIED;
   }
 
-  /** Proof of an effect that the stream does not show yet is noted, which bars a resubmission. */
-  private static CommandResult applyEvidenceAfterOutcome(
-      StreamWriter stream, long offset, Evidence evidence) {
-    StreamRecord record = stream.state.findRecord(stream.keys, offset);
-    if (evidence.getKind() != EvidenceKind.EVIDENCE_KIND_APPLIED
-        || record == null
-        || !record.hasObligationRecorded()
-        || ObligationWriter.isKnownToBeFulfilled(stream, record.getObligationRecorded())) {
+  static CommandResult applyProgress(StreamWriter stream, RecordProgress command) {
+    OpenObligation obligation = stream.state.findOpenObligation(stream.keys, command.getOffset());
+    if (obligation == null) {
       return CommandResult.STALE;
     }
-    ObligationWriter.appendNote(stream, offset, EvidenceRules.createFulfilment(evidence, true));
+    ObligationWriter.updateObligation(
+        stream, command.getOffset(), Attempts.recordProgress(obligation, command));
     return CommandResult.APPLIED;
+  }
+
+  private static boolean shouldGiveUp(
+      StreamWriter stream,
+      ReviewObligation command,
+      OpenObligation obligation,
+      ProviderDefinition provider) {
+    if (stream.state.isApplyingUnversionedEntry()) {
+      obligation = obligation.toBuilder().setAcceptanceInDoubt(true).build();
+    } else if (!command.getMayGiveUp()) {
+      return false;
+    }
+    List<Integer> lapsed = command.getLapsedAttemptNumbersList();
+    return EffectRules.decideStep(obligation, provider, stream.nowMs, lapsed, true) == Step.GIVE_UP;
+  }
+
+  /** A forced recovery reuses offsets and attempt numbers. An effect stays true for its key. */
+  private static boolean matchesHistory(StreamWriter stream, RecordEvidence command) {
+    StreamRecord record = stream.state.findRecord(stream.keys, command.getOffset());
+    return record != null
+        && record.getObligationRecorded().getIdempotencyKey().equals(command.getIdempotencyKey())
+        && (command.getRecoveryCount() == stream.state.getConfiguration().getRecoveryCount()
+            || command.getEvidence().getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED);
   }
 }

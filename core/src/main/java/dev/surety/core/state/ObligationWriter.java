@@ -5,14 +5,12 @@ import dev.surety.core.store.Key;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.LaneEnds;
-import dev.surety.protocol.ObligationNote;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ObligationRequest;
 import dev.surety.protocol.ObligationSettled;
 import dev.surety.protocol.OffsetValue;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.Outcome;
-import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.ProviderCounts;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.StreamRecord;
@@ -124,40 +122,6 @@ final class ObligationWriter {
     stream.observer.onObligationSettled(stream.keys.getStream(), offset, obligation);
   }
 
-  /** Whether the obligation settled as outcome_unknown and nobody has dealt with it since. */
-  static boolean needsPerson(StreamWriter stream, long offset) {
-    Key key = stream.keys.createKey(Table.UNKNOWN_OUTCOMES, offset);
-    return stream.store.get(key, OffsetValue.parser()) != null;
-  }
-
-  static void clearNeedsPerson(StreamWriter stream, long offset, String provider) {
-    if (needsPerson(stream, offset)) {
-      stream.store.delete(stream.keys.createKey(Table.UNKNOWN_OUTCOMES, offset));
-      ProviderCounts.Builder counts = stream.state.editCounts(provider);
-      counts.setOutcomeUnknownCount(counts.getOutcomeUnknownCount() - 1);
-    }
-  }
-
-  /** Whether the outcome of a settled obligation, or a later note, says that it took effect. */
-  static boolean isKnownToBeFulfilled(StreamWriter stream, ObligationRecorded recorded) {
-    StreamRecord settled = stream.state.getRecord(stream.keys, recorded.getSettledOffset());
-    return settled.getObligationSettled().getOutcome().getKind()
-            == OutcomeKind.OUTCOME_KIND_FULFILLED
-        || recorded.getNoteOffsetsList().stream()
-            .map(offset -> stream.state.getRecord(stream.keys, offset).getObligationNote())
-            .anyMatch(note -> note.getFinding().getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED);
-  }
-
-  /** Appends what was learned about a settled obligation. Its outcome stays as it is. */
-  static void appendNote(StreamWriter stream, long offset, Outcome finding) {
-    ObligationNote.Builder note =
-        ObligationNote.newBuilder().setObligationOffset(offset).setFinding(finding);
-    long noteOffset = stream.appendRecord(stream.createRecord().setObligationNote(note).build());
-    StreamRecord.Builder record = stream.state.getRecord(stream.keys, offset).toBuilder();
-    record.getObligationRecordedBuilder().addNoteOffsets(noteOffset);
-    stream.replaceRecord(offset, record);
-  }
-
   /** Returns -1 for no expiry. */
   private static long getTtlMs(StreamWriter stream, ObligationRequest request) {
     if (request.hasTtlMs()) {
@@ -264,9 +228,7 @@ final class ObligationWriter {
           throw new IllegalArgumentException("outcome: unexpected kind " + outcome.getKind());
     }
     if (outcome.getCause() == Cause.CAUSE_OUTCOME_UNKNOWN) {
-      counts.setOutcomeUnknownCount(counts.getOutcomeUnknownCount() + 1);
-      stream.store.insert(
-          stream.keys.createKey(Table.UNKNOWN_OUTCOMES, offset), StreamWriter.EMPTY_VALUE);
+      Findings.requireManualResolution(stream, offset, provider);
     }
   }
 

@@ -2,10 +2,13 @@ package dev.surety.core.state;
 
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
+import dev.surety.core.effect.ProviderSettings;
 import dev.surety.protocol.Attempt;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.Evidence;
+import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.OperatorAction;
@@ -33,6 +36,7 @@ final class OperatorApplier {
       case RESOLVE ->
           resolveDoubt(request.getResolve().getOffset(), request.getResolve().getOutcome());
       case RESUBMIT_OFFSET -> resubmitObligation(request.getResubmitOffset());
+      case REPIN_OFFSET -> repinObligation(request.getRepinOffset());
       case RETRY -> releaseParkedEvent(request.getRetry(), false);
       case SKIP -> releaseParkedEvent(request.getSkip(), true);
       case ACTION_NOT_SET -> createRejection(ErrorCode.ERROR_CODE_INVALID, "action: is required");
@@ -67,22 +71,54 @@ final class OperatorApplier {
     Outcome outcome = finding.toBuilder().setOperator(request.getOperator()).build();
     OpenObligation obligation = stream.state.findOpenObligation(stream.keys, offset);
     if (obligation == null) {
-      if (!ObligationWriter.needsPerson(stream, offset)) {
+      if (!Findings.requiresManualResolution(stream, offset)) {
         return rejectUnlessObligation(offset, "The obligation has no doubt left to resolve");
       }
+      if (!stream.state.isApplyingUnversionedEntry()
+          && Findings.isDisproved(stream, getRecorded(offset), outcome)) {
+        return rejectAsConflict(
+            "The provider's evidence, in the obligation's notes, contradicts this outcome");
+      }
       appendAction(createAction("resolve").setObligationOffset(offset));
-      ObligationWriter.appendNote(stream, offset, outcome);
-      ObligationWriter.clearNeedsPerson(
+      Findings.appendNote(stream, offset, outcome);
+      Findings.finishManualResolution(
           stream, offset, getRecorded(offset).getRequest().getProvider());
     } else if (!EffectRules.mayHaveEffect(obligation)) {
       return rejectAsConflict("The obligation is not in doubt: no request can have taken effect");
     } else if (hasCallInFlight(obligation)) {
       return rejectAsConflict(
           "A call for the obligation is in flight. Try again, or pause the provider first");
+    } else if (!stream.state.isApplyingUnversionedEntry()
+        && Findings.deniesEffect(outcome)
+        && isPending(obligation)) {
+      return rejectAsConflict(
+          "The provider reports the request as pending, so it can still take effect. Cancel the"
+              + " obligation, or resolve it as outcome_unknown");
     } else {
       appendAction(createAction("resolve").setObligationOffset(offset));
       ObligationWriter.settleObligation(stream, offset, obligation, outcome);
     }
+    return new CommandResult.Applied(List.of(offset));
+  }
+
+  private CommandResult repinObligation(long offset) {
+    OpenObligation obligation = stream.state.findOpenObligation(stream.keys, offset);
+    if (obligation == null) {
+      return rejectUnlessObligation(offset, "The obligation already has an outcome");
+    }
+    ProviderDefinition pinned = stream.state.getProvider(obligation);
+    ProviderDefinition current = stream.state.getCurrentProvider(obligation.getProvider());
+    if (ProviderSettings.haveSameSettings(pinned, current, obligation.getAccount())) {
+      return rejectAsConflict("The obligation already uses the provider's current settings");
+    }
+    if (!pinned.getConnector().equals(current.getConnector())) {
+      return rejectAsConflict(
+          "connector: expected \"%s\", which made the earlier calls, actual \"%s\""
+              .formatted(pinned.getConnector(), current.getConnector()));
+    }
+    appendAction(createAction("repin").setObligationOffset(offset));
+    ObligationWriter.updateObligation(
+        stream, offset, obligation.toBuilder().setSettingsVersion(current.getVersion()).build());
     return new CommandResult.Applied(List.of(offset));
   }
 
@@ -95,7 +131,7 @@ final class OperatorApplier {
       return rejectAsConflict(
           "The obligation was already resubmitted, at offset " + original.getResubmittedAsOffset());
     }
-    if (ObligationWriter.isKnownToBeFulfilled(stream, original)) {
+    if (Findings.isKnownToBeFulfilled(stream, original)) {
       return rejectAsConflict("The obligation took effect, so resubmitting it would duplicate it");
     }
     if (!ObligationWriter.isProviderAvailable(stream, original.getRequest().getProvider())) {
@@ -118,7 +154,7 @@ final class OperatorApplier {
         offset,
         record.toBuilder()
             .setObligationRecorded(original.toBuilder().setResubmittedAsOffset(newOffset)));
-    ObligationWriter.clearNeedsPerson(stream, offset, original.getRequest().getProvider());
+    Findings.finishManualResolution(stream, offset, original.getRequest().getProvider());
     return new CommandResult.Applied(List.of(newOffset));
   }
 
@@ -154,6 +190,12 @@ final class OperatorApplier {
       }
     }
     return false;
+  }
+
+  private static boolean isPending(OpenObligation obligation) {
+    List<Evidence> evidence = obligation.getHistory().getEvidenceList();
+    return obligation.getAccepted()
+        && evidence.getLast().getKind() == EvidenceKind.EVIDENCE_KIND_PENDING;
   }
 
   private static boolean isWellFormed(Outcome outcome) {

@@ -7,6 +7,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.surety.core.effect.Attempts;
 import dev.surety.core.effect.EffectRules;
+import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.store.BaseStore;
 import dev.surety.core.store.BufferedStore;
 import dev.surety.core.store.Key;
@@ -84,11 +85,23 @@ public final class PartitionState {
   /** Returns the definition that the obligation's next call uses. */
   public ProviderDefinition getProvider(OpenObligation obligation) {
     String name = obligation.getProvider();
-    ProviderDefinition current = requireStored(providers.get(name), "provider", name);
+    ProviderDefinition current = getCurrentProvider(name);
     long version = obligation.getPinnedProviderVersion();
     if (version == current.getVersion() || !EffectRules.isPinned(obligation)) {
       return current;
     }
+    ProviderDefinition pinned = getProviderVersion(name, version);
+    return obligation.getSettingsVersion() > version
+        ? ProviderSettings.replaceSettings(
+            pinned, getProviderVersion(name, obligation.getSettingsVersion()))
+        : pinned;
+  }
+
+  public ProviderDefinition getCurrentProvider(String name) {
+    return requireStored(providers.get(name), "provider", name);
+  }
+
+  private ProviderDefinition getProviderVersion(String name, long version) {
     Key key = Table.PROVIDER_VERSIONS.createKey(version, name.getBytes(UTF_8));
     return requireStored(store.get(key, ProviderDefinition.parser()), name + " version", version);
   }

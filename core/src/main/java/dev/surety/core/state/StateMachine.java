@@ -137,6 +137,7 @@ public final class StateMachine {
               EffectApplier.applyReview(stream, command.getReviewObligation());
           case FINISH_CLEANUP ->
               CleanupApplier.applyFinishCleanup(stream, command.getFinishCleanup());
+          case RECORD_PROGRESS -> EffectApplier.applyProgress(stream, command.getRecordProgress());
           case FIRE_TIMER -> TimerApplier.applyFire(stream, command.getFireTimer());
           case OPERATOR -> new OperatorApplier(stream, command.getOperator()).applyRequest();
           case CONFIGURE ->

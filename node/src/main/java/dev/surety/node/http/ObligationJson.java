@@ -125,6 +125,17 @@ final class ObligationJson {
           "Calls to " + provider + " or to this target keep failing, so only probes are sent.";
       case WAIT_REASON_MISCONFIGURED ->
           "The credentials or the URL of " + provider + " were rejected. Check its configuration.";
+      case WAIT_REASON_REFUSED ->
+          "The request is refused by "
+              + provider
+              + " ("
+              + view.getOpen().getRefusal().getMessage()
+              + "). It is retried until the cause is corrected, and fails as invalid if other work"
+              + " succeeds meanwhile or refusal_timeout passes.";
+      case WAIT_REASON_OUTDATED_SETTINGS ->
+          "Its calls fail under the earlier settings of "
+              + provider
+              + ". If the current settings reach the same account, repin the obligation.";
       case WAIT_REASON_THROTTLED ->
           "A call to " + provider + " was throttled, so calls wait for its Retry-After time.";
       case WAIT_REASON_CALL_IN_FLIGHT -> "A call to " + provider + " is in flight.";

@@ -8,6 +8,11 @@ import java.util.function.ToLongFunction;
 enum ProviderFigure {
   OPEN(false, "Obligations without an outcome", s -> s.getCounts().getOpenCount()),
   IN_DOUBT(false, "Obligations in doubt", ProviderStatistics::getInDoubtCount),
+  REFUSED(false, "Obligations that their provider refuses", ProviderStatistics::getRefusedCount),
+  OUTDATED_SETTINGS(
+      false,
+      "Obligations whose calls fail under outdated settings",
+      ProviderStatistics::getOutdatedSettingsCount),
   IN_FLIGHT(false, "Calls in flight", ProviderStatistics::getInFlightCount),
   WAITING_LANE(false, "Lanes that wait for a permit", ProviderStatistics::getWaitingLaneCount),
   OUTCOME_UNKNOWN(

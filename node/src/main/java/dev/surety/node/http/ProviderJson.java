@@ -45,6 +45,7 @@ final class ProviderJson {
     json.writeStringField("breaker_state", status.breakerState().name().toLowerCase(Locale.ROOT));
     Json.writeStrings(json, "misconfigured_accounts", status.misconfiguredAccounts());
     json.writeNumberField("failing_target_count", status.failingTargetCount());
+    json.writeNumberField("retry_after_ms", status.retryAfterMs());
     long openCount = ProviderFigure.OPEN.sumFigure(statistics, name);
     Json.writeNumber(
         json,
@@ -61,7 +62,7 @@ final class ProviderJson {
         .orElseGet(
             () ->
                 new ProviderStatus(
-                    name, 0, null, 0, 0, ProviderStatus.BreakerState.CLOSED, List.of(), 0));
+                    name, 0, null, 0, 0, ProviderStatus.BreakerState.CLOSED, List.of(), 0, 0));
   }
 
   private static void writeLimit(JsonGenerator json, CallLimit limit) throws IOException {

@@ -5,12 +5,14 @@ import dev.surety.node.Messages;
 import dev.surety.node.PeerServices;
 import dev.surety.node.RequestRouter;
 import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.Sender;
 import dev.surety.protocol.SenderProbe;
 import dev.surety.protocol.SenderProbeReply;
 import dev.surety.raft.PeerNetwork;
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /** Carries one partition's messages between its past and present leaders. */
 record SenderMessages(
@@ -33,7 +35,9 @@ record SenderMessages(
   }
 
   @Override
-  public void forwardToLeader(PartitionRequest request) {
-    router.routeRequest(partition, request);
+  public void forwardToLeader(PartitionRequest request, Consumer<PartitionResponse> onResponse) {
+    router
+        .routeRequest(partition, request)
+        .thenAccept(response -> partitionThread.execute(() -> onResponse.accept(response)));
   }
 }

@@ -6,6 +6,7 @@ import dev.surety.core.port.Clock;
 import dev.surety.core.port.Permit;
 import dev.surety.core.port.PermitRequest;
 import dev.surety.core.port.PermitSource;
+import dev.surety.core.port.RefusalLog;
 import dev.surety.core.schedule.PermitNode;
 import dev.surety.core.schedule.ProviderStatus;
 import dev.surety.protocol.ClusterConfiguration;
@@ -69,6 +70,11 @@ public final class PermitService implements AutoCloseable {
           updateTimer();
           return new LockedPermit(permit);
         }
+      }
+
+      @Override
+      public RefusalLog getRefusalLog() {
+        return new LockedRefusalLog(source.getRefusalLog());
       }
 
       @Override
@@ -175,6 +181,29 @@ public final class PermitService implements AutoCloseable {
     @Override
     public WaitReason getWaitReason() {
       return callLocked(ticket::getWaitReason);
+    }
+  }
+
+  private final class LockedRefusalLog implements RefusalLog {
+    private final RefusalLog log;
+
+    LockedRefusalLog(RefusalLog log) {
+      this.log = log;
+    }
+
+    @Override
+    public void recordFirstRefusal(Scope scope) {
+      runLocked(() -> log.recordFirstRefusal(scope));
+    }
+
+    @Override
+    public void recordRecovery(Scope scope) {
+      runLocked(() -> log.recordRecovery(scope));
+    }
+
+    @Override
+    public boolean acceptsOtherWork(Scope scope, long ageNs) {
+      return callLocked(() -> log.acceptsOtherWork(scope, ageNs));
     }
   }
 }

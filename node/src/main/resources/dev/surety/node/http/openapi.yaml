@@ -175,7 +175,7 @@ components:
         withdrawn: {type: [string, "null"], description: The cause for which an open obligation was withdrawn}
         waiting_reason:
           enum: [behind_earlier_obligation, not_before, rate_limit, concurrency_limit, paused, circuit_open, misconfigured,
-                 throttled, call_in_flight, retry_backoff, accepted, in_doubt, ready, none, null]
+                 throttled, call_in_flight, retry_backoff, accepted, in_doubt, refused, outdated_settings, ready, none, null]
         waiting_detail: {type: [string, "null"], description: The reason as a sentence}
         blocked_by: {type: [string, "null"], description: The head of its lane}
         attempt_count: {type: integer}
@@ -251,6 +251,9 @@ components:
             enforces_deadline: {type: boolean}
         open_count: {type: integer}
         in_doubt_count: {type: integer}
+        refused_count: {type: integer}
+        outdated_settings_count: {type: integer}
+        retry_after_ms: {type: integer, description: What remains of the longest Retry-After of the provider or one of its accounts or targets}
         in_flight_count: {type: integer}
         waiting_lane_count: {type: integer}
         outcome_unknown_count: {type: integer, description: Neither resolved nor resubmitted}

@@ -7,11 +7,13 @@ import dev.surety.core.port.LocalProcess;
 import dev.surety.core.port.PartitionPorts;
 import dev.surety.core.port.PeerGateway;
 import dev.surety.core.port.ProviderCall;
+import dev.surety.core.query.Responses;
 import dev.surety.core.schedule.PermitNode;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.Sender;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -244,7 +246,8 @@ final class NodeProcess implements Clock {
     }
 
     @Override
-    public void forwardToLeader(PartitionRequest request) {
+    public void forwardToLeader(PartitionRequest request, Consumer<PartitionResponse> onResponse) {
+      Consumer<PartitionResponse> finish = addTimeout(onResponse, 1_000, Responses.NOT_LEADER);
       // A retry can deliver it twice.
       for (int count = timeline.drawChance(0.2) ? 2 : 1; count > 0; count--) {
         timeline.schedule(
@@ -255,7 +258,11 @@ final class NodeProcess implements Clock {
                 leader.receiveFrom(
                     NodeProcess.this,
                     () ->
-                        leader.getPartition(partitionIndex).handleRequest(request, response -> {}));
+                        leader
+                            .getPartition(partitionIndex)
+                            .handleRequest(
+                                request,
+                                response -> receiveFrom(leader, () -> finish.accept(response))));
               }
             });
       }

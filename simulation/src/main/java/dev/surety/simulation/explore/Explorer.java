@@ -131,7 +131,11 @@ public final class Explorer {
     List<Integer> lapsed = IntStream.rangeClosed(1, item.lapsedThrough()).boxed().toList();
     int attemptCount = open.getHistory().getAttemptCount();
     // doubt_timeout, and without request_lifetime key_retention, outlast every request.
-    boolean quiet = item.lapsedThrough() == attemptCount && item.remote().workingCount() == 0;
+    // Work that the provider keeps reporting as pending can take longer than any timeout.
+    boolean reportedPending = open.getAccepted() && !open.getAcceptanceInDoubt();
+    boolean quiet =
+        item.lapsedThrough() == attemptCount
+            && (item.remote().workingCount() == 0 || reportedPending);
     if (EffectRules.decideStep(open, provider, quiet ? FAR_FUTURE_MS : 0, lapsed, true)
         == Step.GIVE_UP) {
       steps.accept(

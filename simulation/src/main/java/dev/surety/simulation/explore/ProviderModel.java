@@ -30,7 +30,13 @@ final class ProviderModel {
                 updateRemote(world, request.index(), after)
                     .addMessage(new Reply(request.index(), createEvidence(request, kind).build())));
     switch (request.kind()) {
-      case CALL_KIND_SEND -> listSendReplies(selectObject(remote, request), answer);
+      case CALL_KIND_SEND -> {
+        listSendReplies(selectObject(remote, request), answer);
+        if (request.number()
+            > 1) { // Without an earlier attempt, the rules treat it like THROTTLED.
+          answer.accept(EvidenceKind.EVIDENCE_KIND_REFUSED, selectObject(remote, request));
+        }
+      }
       case CALL_KIND_LOOKUP -> listLookupReplies(remote, answer);
       case CALL_KIND_ABORT -> listAbortReplies(selectObject(remote, request), answer);
       case CALL_KIND_PREPARE -> {

@@ -73,8 +73,8 @@ class EffectMutantTest extends MutantTest {
         new Mutant(
             "LEADER_CHANGE_STOPS_SENDER",
             "core.reconcile.LapseClock",
-            "seenNs + maxSendDelayNs",
-            "seenNs",
+            "nowNs + maxSendDelayNs",
+            "nowNs",
             Detector.simulate(WRONG_RESULT)),
         new Mutant(
             "REPLACEMENT_STOPS_SENDER",

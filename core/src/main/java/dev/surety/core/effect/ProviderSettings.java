@@ -1,0 +1,94 @@
+package dev.surety.core.effect;
+
+import dev.surety.protocol.AccountDefinition;
+import dev.surety.protocol.AttemptHistory;
+import dev.surety.protocol.Evidence;
+import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.OpenObligation;
+import dev.surety.protocol.ProviderDefinition;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * When a pinned obligation may use a provider's current settings. Another account knows none of its
+ * keys, so a resend there would repeat the effect, and a lookup would miss it.
+ */
+public final class ProviderSettings {
+  private static final Set<EvidenceKind> FAILURE_KINDS =
+      EnumSet.of(
+          EvidenceKind.EVIDENCE_KIND_UNKNOWN,
+          EvidenceKind.EVIDENCE_KIND_NOT_SENT,
+          EvidenceKind.EVIDENCE_KIND_NOT_APPLIED,
+          EvidenceKind.EVIDENCE_KIND_MISCONFIGURED,
+          EvidenceKind.EVIDENCE_KIND_REFUSED);
+
+  private ProviderSettings() {}
+
+  @SuppressWarnings("ReferenceEquality") // Nearly every call uses the current definition itself.
+  public static boolean haveSameSettings(
+      ProviderDefinition first, ProviderDefinition second, String account) {
+    return first == second
+        || (first.getConnector().equals(second.getConnector())
+            && getSettings(first, account).equals(getSettings(second, account)));
+  }
+
+  /** Whether the obligation's latest call failed, and its settings have been replaced. */
+  public static boolean isBlockedByOutdatedSettings(
+      OpenObligation obligation, ProviderDefinition pinned, ProviderDefinition current) {
+    AttemptHistory history = obligation.getHistory();
+    return history.getEvidenceCount() > 0
+        && isFailure(history.getEvidenceList().getLast())
+        && !haveSameSettings(pinned, current, obligation.getAccount());
+  }
+
+  public static boolean isFailure(Evidence evidence) {
+    return FAILURE_KINDS.contains(evidence.getKind());
+  }
+
+  /** Another URL may serve an old copy of the same data, so only an operator can vouch for it. */
+  public static boolean canVerifyByLookup(
+      ProviderDefinition pinned, ProviderDefinition current, String account) {
+    return pinned.getContract().hasLookupLagMs()
+        && pinned.getConnector().equals(current.getConnector())
+        && Objects.equals(
+            getSettings(pinned, account).get("url"), getSettings(current, account).get("url"));
+  }
+
+  /** Whether a lookup found the obligation's key or handle, which only the pinned account has. */
+  public static boolean provesSameAccount(OpenObligation obligation, Evidence reply) {
+    return switch (reply.getKind()) {
+      case EVIDENCE_KIND_APPLIED,
+          EVIDENCE_KIND_PENDING,
+          EVIDENCE_KIND_DECLINED,
+          EVIDENCE_KIND_DECLINED_PENDING_ABORT,
+          EVIDENCE_KIND_ABORTED ->
+          true;
+      case EVIDENCE_KIND_ABSENT ->
+          !reply.getHandle().isEmpty() && reply.getHandle().equals(obligation.getHandle());
+      default -> false;
+    };
+  }
+
+  /** Keeps the version, contract and timeouts under which the open attempts were made. */
+  public static ProviderDefinition replaceSettings(
+      ProviderDefinition pinned, ProviderDefinition source) {
+    return pinned.toBuilder()
+        .clearSettings()
+        .putAllSettings(source.getSettingsMap())
+        .clearAccounts()
+        .putAllAccounts(source.getAccountsMap())
+        .build();
+  }
+
+  private static Map<String, String> getSettings(ProviderDefinition provider, String account) {
+    Map<String, String> settings = new HashMap<>(provider.getSettingsMap());
+    settings.putAll(
+        provider
+            .getAccountsOrDefault(account, AccountDefinition.getDefaultInstance())
+            .getSettingsMap());
+    return settings;
+  }
+}

@@ -1,0 +1,32 @@
+package dev.surety.core.port;
+
+import dev.surety.protocol.CallKind;
+import dev.surety.protocol.RefusalScope;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares refusals with the other calls of the same node, which its permits report. Another node's
+ * success proves nothing, since it reads its own secrets.
+ */
+public interface RefusalLog {
+  /** The calls that one condition refuses together. A null account or target stands for all. */
+  record Scope(String provider, CallKind kind, @Nullable String account, @Nullable String target) {
+    public static Scope of(
+        String provider, CallKind kind, String account, String target, RefusalScope extent) {
+      return switch (extent) {
+        case REFUSAL_SCOPE_PROVIDER -> new Scope(provider, kind, null, null);
+        case REFUSAL_SCOPE_ACCOUNT -> new Scope(provider, kind, account, null);
+        default -> new Scope(provider, kind, account, target);
+      };
+    }
+  }
+
+  /** One more obligation is refused. */
+  void recordFirstRefusal(Scope scope);
+
+  /** An obligation that was refused has succeeded. */
+  void recordRecovery(Scope scope);
+
+  /** Whether the scope accepts work, as shown by a call that started in the last {@code ageNs}. */
+  boolean acceptsOtherWork(Scope scope, long ageNs);
+}

@@ -1,0 +1,55 @@
+package dev.surety.core.reconcile;
+
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.surety.core.port.RefusalLog;
+import dev.surety.protocol.Evidence;
+import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.ProviderDefinition;
+
+/** Decides when the repeated refusal of one obligation is about its content, and so is final. */
+final class RefusalWatch {
+  private static final long DEFAULT_TIMEOUT_MS = DAYS.toMillis(1);
+
+  /** Longer than the cache of secrets, through which one node can use two values at once. */
+  private static final long CONFIRMATION_NS = SECONDS.toNanos(3);
+
+  final RefusalLog.Scope scope;
+  private final RefusalLog log;
+  private final long firstRefusalNs;
+  private final long earlierElapsedMs;
+  private long confirmationEndNs = Long.MAX_VALUE;
+
+  /** Starts with the first refusal that this leader receives. */
+  RefusalWatch(RefusalLog log, RefusalLog.Scope scope, long earlierElapsedMs, long nowNs) {
+    this.log = log;
+    this.scope = scope;
+    this.earlierElapsedMs = earlierElapsedMs;
+    firstRefusalNs = nowNs;
+    log.recordFirstRefusal(scope);
+  }
+
+  /** Returns {@code refusal} with its duration, and as INVALID if it is final. */
+  Evidence classifyRefusal(
+      Evidence refusal, ProviderDefinition provider, long callStartNs, long nowNs) {
+    long elapsedMs = earlierElapsedMs + NANOSECONDS.toMillis(nowNs - firstRefusalNs);
+    long timeoutMs =
+        provider.getRefusalTimeoutMs() > 0 ? provider.getRefusalTimeoutMs() : DEFAULT_TIMEOUT_MS;
+    boolean othersSucceed = log.acceptsOtherWork(scope, nowNs - firstRefusalNs);
+    if (othersSucceed) {
+      confirmationEndNs = Math.min(confirmationEndNs, nowNs + CONFIRMATION_NS);
+    }
+    boolean isFinal = (othersSucceed && callStartNs >= confirmationEndNs) || elapsedMs >= timeoutMs;
+    Evidence.Builder result = refusal.toBuilder().setRefusedForMs(elapsedMs);
+    if (isFinal && !refusal.getOutdatedSettings()) {
+      result.setKind(EvidenceKind.EVIDENCE_KIND_INVALID);
+    }
+    return result.build();
+  }
+
+  void recordRecovery() {
+    log.recordRecovery(scope);
+  }
+}

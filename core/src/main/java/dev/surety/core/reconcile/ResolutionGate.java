@@ -1,0 +1,108 @@
+package dev.surety.core.reconcile;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.state.CommandResult;
+import dev.surety.core.state.StreamKeys;
+import dev.surety.protocol.Command;
+import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.OpenObligation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Commits an operator's resolution only between calls, because the reply to a call in flight could
+ * disprove it.
+ */
+public final class ResolutionGate {
+  private static final long POLL_INTERVAL_MS = 10;
+
+  /** Shorter than the timeouts of forwarding nodes and clients. */
+  private static final long MAX_WAIT_NS = SECONDS.toNanos(7);
+
+  /** After a timeout no new call starts for this long, so that a repeated request finds none. */
+  private static final long HOLD_NS = SECONDS.toNanos(30);
+
+  private static final CommandResult CALL_IN_FLIGHT =
+      new CommandResult.Rejected(
+          ErrorCode.ERROR_CODE_CONFLICT, "A call for the obligation is still in flight. Try again");
+  private static final CommandResult TERM_ENDED =
+      new CommandResult.Rejected(ErrorCode.ERROR_CODE_NOT_LEADER, "The partition's leader changed");
+
+  private record Resolution(
+      Command.Builder command, Consumer<CommandResult> onResult, long deadlineNs) {}
+
+  private final LeaderContext context;
+  private final LaneTable lanes;
+  private final List<Resolution> waiting = new ArrayList<>();
+
+  ResolutionGate(LeaderContext context, LaneTable lanes) {
+    this.context = context;
+    this.lanes = lanes;
+  }
+
+  /** Calls {@code onResult} exactly once. */
+  public void submitResolution(Command.Builder command, Consumer<CommandResult> onResult) {
+    var resolution = new Resolution(command, onResult, context.getMonotonicNs() + MAX_WAIT_NS);
+    if (!tryFinish(resolution)) {
+      waiting.add(resolution);
+      schedulePoll(resolution);
+    }
+  }
+
+  void close() {
+    waiting.forEach(resolution -> resolution.onResult().accept(TERM_ENDED));
+    waiting.clear();
+  }
+
+  private void schedulePoll(Resolution resolution) {
+    context.scheduleAfter(
+        POLL_INTERVAL_MS,
+        () -> {
+          if (tryFinish(resolution)) {
+            waiting.remove(resolution);
+          } else {
+            schedulePoll(resolution);
+          }
+        });
+  }
+
+  /** Returns false if {@code resolution} has to wait. */
+  private boolean tryFinish(Resolution resolution) {
+    String stream = resolution.command().getStream();
+    long offset = resolution.command().getOperator().getResolve().getOffset();
+    OpenObligation head = context.state().findOpenObligation(new StreamKeys(stream), offset);
+    Lane lane =
+        head == null || head.hasPreviousOffset()
+            ? null
+            : lanes.trackLane(stream, head.getProvider(), head.getAccount(), head.getTarget());
+    if (lane == null) {
+      context.batcher().submit(resolution.command(), resolution.onResult());
+      return true;
+    }
+    long nowNs = context.getMonotonicNs();
+    HeadProgress progress = lane.getProgress(offset);
+    progress.resolutionHoldEndNs = nowNs + HOLD_NS;
+    if (lane.pendingCount == 0) {
+      progress.resolutionCount++;
+      context
+          .batcher()
+          .submit(
+              resolution.command(),
+              result -> {
+                progress.resolutionCount--;
+                progress.resolutionHoldEndNs = Long.MIN_VALUE;
+                lanes.markLane(lane);
+                resolution.onResult().accept(result);
+              });
+      return true;
+    }
+    if (nowNs >= resolution.deadlineNs()) {
+      resolution.onResult().accept(CALL_IN_FLIGHT);
+      return true;
+    }
+    return false;
+  }
+}
