@@ -3,6 +3,7 @@ package dev.surety.node;
 import dev.surety.connectors.HttpProviderGateway;
 import dev.surety.connectors.ProviderConfiguration;
 import dev.surety.core.port.Clock;
+import dev.surety.core.time.ClusterClock;
 import dev.surety.node.cluster.ClusterAgent;
 import dev.surety.node.cluster.ProviderUpdater;
 import dev.surety.node.http.ApiBackend;
@@ -34,12 +35,16 @@ public final class Node implements AutoCloseable {
   private final ClusterAgent agent;
   private final NodeContext context;
 
-  private Node(NodeOptions options, FailureHandler failures, Deque<AutoCloseable> resources)
+  private Node(
+      NodeOptions options,
+      Clock localClock,
+      FailureHandler failures,
+      Deque<AutoCloseable> resources)
       throws IOException {
     this.resources = resources;
     String nodeId = options.cluster().getNodeId();
     long bootId = new SecureRandom().nextLong();
-    Clock clock = new SystemClock();
+    var clock = new ClusterClock(localClock);
     DataDirectory directory = registerResource(DataDirectory.open(options.dataDirectory(), nodeId));
     ProcessHistory history = ProcessHistory.recordStart(directory, bootId);
     RocksResources storage = registerResource(new RocksResources(options.storageMemoryBytes()));
@@ -94,9 +99,14 @@ public final class Node implements AutoCloseable {
 
   /** Returns once the ports are bound. The node joins its cluster in the background. */
   public static Node start(NodeOptions options, FailureHandler failures) throws IOException {
+    return start(options, new SystemClock(), failures);
+  }
+
+  static Node start(NodeOptions options, Clock localClock, FailureHandler failures)
+      throws IOException {
     Deque<AutoCloseable> resources = new ArrayDeque<>();
     try {
-      return new Node(options, failures, resources);
+      return new Node(options, localClock, failures, resources);
     } catch (IOException | RuntimeException e) {
       closeAll(resources);
       throw e;

@@ -4,6 +4,7 @@ import dev.surety.core.metadata.Groups;
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.LocalProcess;
 import dev.surety.core.schedule.IssuerLease;
+import dev.surety.core.time.ClusterClock;
 import dev.surety.node.FailureHandler;
 import dev.surety.node.MetadataService;
 import dev.surety.node.Replica;
@@ -86,7 +87,7 @@ public final class ClusterAgent implements AutoCloseable {
       LocalProcess process,
       DataDirectory directory,
       RaftNode raft,
-      Clock clock,
+      ClusterClock clock,
       EventLoops loops,
       RocksResources storage,
       FailureHandler failures)
@@ -107,8 +108,8 @@ public final class ClusterAgent implements AutoCloseable {
     replicas = new ReplicaSet(nodeId, raft, this::createReplica, this::requestGossip, failures);
     metadata = new MetadataClient(raft.getNetwork(), view, copy, replicas);
     var loads = new LoadMonitor(nodeId, view);
-    health = new NodeHealth(options, process.bootId(), view, copy, replicas, loads);
-    gossiper = new Gossiper(options, raft.getNetwork(), view, copy);
+    health = new NodeHealth(options, process.bootId(), view, copy, replicas, loads, clock);
+    gossiper = new Gossiper(options, raft.getNetwork(), view, copy, clock);
     var election = new MetadataElection(metadata, copy, replicas);
     permits = new PermitService(nodeId, raft.getNetwork(), clock, election);
     partitions =

@@ -1,5 +1,6 @@
 package dev.surety.node.cluster;
 
+import dev.surety.core.time.ClusterClock;
 import dev.surety.node.Messages;
 import dev.surety.node.PeerServices;
 import dev.surety.protocol.ClusterMetadata;
@@ -16,7 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Exchanges statuses with every other node, and fetches newer metadata from any that has it. */
+/** Exchanges statuses and clock readings with every other node, and fetches newer metadata. */
 final class Gossiper {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(1);
 
@@ -24,14 +25,21 @@ final class Gossiper {
   private final PeerNetwork network;
   private final ClusterView view;
   private final MetadataCopy copy;
+  private final ClusterClock clock;
   private final Set<String> peerIds = ConcurrentHashMap.newKeySet();
   private final Map<String, String> learnedAddresses = new HashMap<>();
 
-  Gossiper(ClusterOptions options, PeerNetwork network, ClusterView view, MetadataCopy copy) {
+  Gossiper(
+      ClusterOptions options,
+      PeerNetwork network,
+      ClusterView view,
+      MetadataCopy copy,
+      ClusterClock clock) {
     this.options = options;
     this.network = network;
     this.view = view;
     this.copy = copy;
+    this.clock = clock;
     peerIds.addAll(options.peerAddresses().keySet());
     copy.addListener(this::updateAddresses);
     network.registerHandler(PeerServices.EXCHANGE_GOSSIP, this::answerGossip);
@@ -40,22 +48,33 @@ final class Gossiper {
   /** Completes once every peer has replied or failed, and any newer metadata is adopted. */
   CompletableFuture<Void> sendStatus(NodeStatus status) {
     view.recordStatus(status);
+    clock.updateEstimate(isSoleVoter());
     byte[] request = Gossip.newBuilder().setStatus(status).build().toByteArray();
     List<CompletableFuture<Void>> exchanges = new ArrayList<>();
     for (String peerId : peerIds) {
       if (!peerId.equals(options.getNodeId())) {
+        long sentNs = clock.getMonotonicNs();
         exchanges.add(
             network
                 .sendRequest(peerId, PeerServices.EXCHANGE_GOSSIP, request, REPLY_TIMEOUT)
-                .thenCompose(this::readReply)
+                .thenCompose(reply -> readReply(peerId, sentNs, reply))
                 .exceptionally(_ -> null));
       }
     }
     return CompletableFuture.allOf(exchanges.toArray(CompletableFuture[]::new));
   }
 
-  private CompletableFuture<Void> readReply(byte[] bytes) {
+  private boolean isSoleVoter() {
+    List<String> ownIds = List.of(options.getNodeId());
+    return copy.get().getPartitionsList().stream()
+        .anyMatch(placement -> placement.getReplicaIdsList().equals(ownIds));
+  }
+
+  private CompletableFuture<Void> readReply(String peerId, long sentNs, byte[] bytes) {
     Gossip reply = Messages.parseMessage(Gossip.parser(), bytes);
+    if (reply.hasClock()) {
+      clock.recordReading(peerId, sentNs, reply.getClock());
+    }
     if (reply.hasStatus()) {
       view.recordStatus(reply.getStatus());
     }
@@ -67,7 +86,7 @@ final class Gossiper {
   private CompletableFuture<byte[]> answerGossip(String senderId, byte[] bytes) {
     NodeStatus sender = Messages.parseMessage(Gossip.parser(), bytes).getStatus();
     view.recordStatus(sender);
-    Gossip.Builder reply = Gossip.newBuilder();
+    Gossip.Builder reply = Gossip.newBuilder().setClock(clock.readLocalClocks());
     NodeStatus own = view.getStatus(options.getNodeId());
     if (own != null) {
       reply.setStatus(own);

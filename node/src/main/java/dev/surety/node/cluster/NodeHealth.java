@@ -1,6 +1,7 @@
 package dev.surety.node.cluster;
 
 import dev.surety.core.metadata.Groups;
+import dev.surety.core.time.ClusterClock;
 import dev.surety.node.StatusService;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.Member;
@@ -20,6 +21,7 @@ final class NodeHealth implements StatusService {
   private final MetadataCopy copy;
   private final ReplicaSet replicas;
   private final LoadMonitor loads;
+  private final ClusterClock clock;
   private volatile Supplier<List<WorkerStatus>> workers = List::of;
   private volatile @Nullable String startupStep = "The node is starting";
   private volatile boolean joined;
@@ -32,11 +34,13 @@ final class NodeHealth implements StatusService {
       ClusterView view,
       MetadataCopy copy,
       ReplicaSet replicas,
-      LoadMonitor loads) {
+      LoadMonitor loads,
+      ClusterClock clock) {
     this.view = view;
     this.copy = copy;
     this.replicas = replicas;
     this.loads = loads;
+    this.clock = clock;
     NodeStatus.Builder status =
         NodeStatus.newBuilder()
             .setNodeId(options.getNodeId())
@@ -81,6 +85,9 @@ final class NodeHealth implements StatusService {
             .setSequenceNumber(++sequenceNumber)
             .setJoined(joined)
             .setStopping(stopping)
+            .setClockOffsetMs(clock.getLocalOffsetMs())
+            .setClockOutlier(clock.isOutlier())
+            .setClockUncertaintyMs(clock.getTimeRange().getUncertaintyMs())
             .setLeaderPenalty(loads.getPenalty())
             .setNotReadyReason(Objects.requireNonNullElse(findNotReadyReason(statuses), ""))
             .setClusterId(metadata.getConfiguration().getClusterId())
@@ -129,6 +136,9 @@ final class NodeHealth implements StatusService {
     String step = startupStep;
     if (step != null) {
       return step;
+    }
+    if (!clock.isConfirmed()) {
+      return "No other node has confirmed the time yet";
     }
     for (int partition = 0; partition < metadata.getPartitionsCount(); partition++) {
       if (view.getLeader(partition) == null || view.getConfigurationVersion(partition) == 0) {

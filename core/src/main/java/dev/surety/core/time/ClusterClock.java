@@ -1,0 +1,191 @@
+package dev.surety.core.time;
+
+import dev.surety.core.port.Clock;
+import dev.surety.core.port.TimeRange;
+import dev.surety.protocol.ClockReading;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The time that a majority of the reachable nodes confirms. It is estimated anew at each exchange
+ * with a peer, and runs on the monotonic clock in between, so a read takes no lock.
+ *
+ * <p>An odd number of wall clocks gives their median. An even number can leave a range, as when one
+ * of three nodes is down and another is wrong. Each node therefore also keeps a holdover clock: the
+ * last confirmed time, continued on its monotonic clock. A majority of those narrows the range, but
+ * never leaves it, so corrected wall clocks always take effect. See journal/confirmed-time.md.
+ */
+public final class ClusterClock implements Clock {
+  /** How long a peer's reading counts. */
+  public static final long MAX_SAMPLE_AGE_MS = 3_000;
+
+  /** How long a starting node waits for a further peer to decide a disagreement. */
+  static final long STARTUP_TIMEOUT_MS = 5_000;
+
+  private static final long OUTLIER_THRESHOLD_MS = 1_000;
+
+  /** The rounding error of a difference between two clocks that count whole milliseconds. */
+  private static final long RESOLUTION_MS = 2;
+
+  /** Two clocks drift apart by at most 1 ms in this time: twice NTP's greatest slew rate. */
+  private static final long DRIFT_PERIOD_MS = 1_000;
+
+  /** One node's clocks, read after the monotonic time {@code sentMs}. */
+  private record Sample(long sentMs, OffsetRange wall, OffsetRange holdover) {}
+
+  /** {@code matchesLocal} is whether the local wall clock is itself the confirmed time. */
+  private record Estimate(OffsetRange offsets, boolean matchesLocal) {}
+
+  private final Clock local;
+  private final Map<String, Sample> peerSamples = new HashMap<>();
+  private @Nullable Sample localSample;
+  private long holdoverOffsetMs;
+  private long startupDeadlineMs = Long.MAX_VALUE;
+  private boolean soleVoter;
+  private volatile @Nullable Estimate estimate;
+  private volatile boolean outlier;
+
+  public ClusterClock(Clock local) {
+    this.local = local;
+  }
+
+  @Override
+  public long getMonotonicNs() {
+    return local.getMonotonicNs();
+  }
+
+  /** Returns the confirmed time that is nearest to the local wall clock. */
+  @Override
+  public long getWallMs() {
+    TimeRange range = getTimeRange();
+    return range.getUncertaintyMs() == 0 ? range.latestMs() : range.clampTime(local.getWallMs());
+  }
+
+  @Override
+  public boolean isConfirmed() {
+    return estimate != null;
+  }
+
+  @Override
+  public TimeRange getTimeRange() {
+    Estimate current = estimate;
+    if (current == null) {
+      return TimeRange.of(local.getWallMs());
+    }
+    long nowMs = toMillis(local.getMonotonicNs());
+    var range = new TimeRange(nowMs + current.offsets().minMs(), nowMs + current.offsets().maxMs());
+    if (current.matchesLocal()) {
+      long wallMs = local.getWallMs();
+      if (range.getMinDistanceMs(wallMs) <= 2 * RESOLUTION_MS) { // Otherwise it has just stepped.
+        return TimeRange.of(wallMs);
+      }
+    }
+    return range;
+  }
+
+  /** Returns how far the local wall clock was ahead of the confirmed time at the last estimate. */
+  public synchronized long getLocalOffsetMs() {
+    Estimate current = estimate;
+    if (current == null || localSample == null || current.matchesLocal()) {
+      return 0;
+    }
+    long confirmedMs = current.offsets().clampOffset(localSample.wall().minMs());
+    return localSample.wall().clampOffset(confirmedMs) - confirmedMs;
+  }
+
+  /** Whether a majority contradicts the local wall clock by over a second. */
+  public boolean isOutlier() {
+    return outlier;
+  }
+
+  /** Returns the reply to a peer's request. */
+  public synchronized ClockReading readLocalClocks() {
+    long wallMs = local.getWallMs();
+    return ClockReading.newBuilder()
+        .setWallMs(wallMs)
+        .setHoldoverMs(isConfirmed() ? toMillis(local.getMonotonicNs()) + holdoverOffsetMs : wallMs)
+        .build();
+  }
+
+  /** Takes the reply to a request that this node sent at the monotonic time {@code sentNs}. */
+  public synchronized void recordReading(String peerId, long sentNs, ClockReading reading) {
+    Sample previous = peerSamples.get(peerId);
+    if (previous == null || previous.sentMs() <= toMillis(sentNs)) {
+      peerSamples.put(peerId, createSample(previous, toMillis(sentNs), reading));
+      updateEstimate(soleVoter);
+    }
+  }
+
+  /**
+   * Reads the local wall clock again. Without enough readings, the last estimate runs on.
+   *
+   * @param isSoleVoter this node commits without any other, and so cannot wait for a second clock
+   */
+  public synchronized void updateEstimate(boolean isSoleVoter) {
+    soleVoter = isSoleVoter;
+    long nowMs = toMillis(local.getMonotonicNs());
+    Sample own = createSample(localSample, nowMs, readLocalClocks());
+    localSample = own;
+    peerSamples.values().removeIf(sample -> nowMs - sample.sentMs() > MAX_SAMPLE_AGE_MS);
+    if (peerSamples.isEmpty() && !soleVoter) {
+      return;
+    }
+    if (!isConfirmed()) {
+      holdoverOffsetMs = own.wall().minMs();
+      startupDeadlineMs = Math.min(startupDeadlineMs, nowMs + STARTUP_TIMEOUT_MS);
+    }
+    OffsetRange wall = combineSamples(own.wall(), Sample::wall);
+    OffsetRange holdover =
+        combineSamples(new OffsetRange(holdoverOffsetMs, holdoverOffsetMs), Sample::holdover);
+    OffsetRange offsets = wall.clampRange(holdover);
+    if (isConfirmed()
+        || offsets.getWidthMs() <= OUTLIER_THRESHOLD_MS
+        || nowMs >= startupDeadlineMs) {
+      publishEstimate(offsets, own.wall().addMargin(RESOLUTION_MS).contains(offsets));
+    }
+  }
+
+  private void publishEstimate(OffsetRange offsets, boolean matchesLocal) {
+    holdoverOffsetMs = offsets.clampOffset(holdoverOffsetMs);
+    estimate = new Estimate(offsets, matchesLocal);
+    // The hysteresis keeps an offset near the threshold from moving leaders back and forth.
+    outlier = Math.abs(getLocalOffsetMs()) > OUTLIER_THRESHOLD_MS / (outlier ? 2 : 1);
+  }
+
+  /** A peer's clock that cannot be told from {@code own} confirms it, whatever the round trip. */
+  private OffsetRange combineSamples(OffsetRange own, Function<Sample, OffsetRange> getClock) {
+    List<OffsetRange> ranges = new ArrayList<>(List.of(own));
+    for (Sample sample : peerSamples.values()) {
+      OffsetRange peer = getClock.apply(sample);
+      ranges.add(peer.addMargin(RESOLUTION_MS).overlaps(own) ? own : peer);
+    }
+    return OffsetRange.computeMajorityRange(ranges);
+  }
+
+  /** A slow exchange keeps the precision of {@code previous}, unless it contradicts it. */
+  private Sample createSample(@Nullable Sample previous, long sentMs, ClockReading reading) {
+    long receivedMs = toMillis(local.getMonotonicNs());
+    var wall = new OffsetRange(reading.getWallMs() - receivedMs, reading.getWallMs() - sentMs);
+    OffsetRange holdover = wall.addOffset(reading.getHoldoverMs() - reading.getWallMs());
+    if (previous == null) {
+      return new Sample(sentMs, wall, holdover);
+    }
+    long driftMs = Math.ceilDiv(receivedMs - previous.sentMs(), DRIFT_PERIOD_MS);
+    return new Sample(
+        sentMs,
+        narrowRange(wall, previous.wall().addMargin(driftMs)),
+        narrowRange(holdover, previous.holdover().addMargin(driftMs)));
+  }
+
+  private static OffsetRange narrowRange(OffsetRange measured, OffsetRange expected) {
+    return measured.overlaps(expected) ? measured.clampRange(expected) : measured;
+  }
+
+  private static long toMillis(long timeNs) {
+    return Math.floorDiv(timeNs, 1_000_000);
+  }
+}
