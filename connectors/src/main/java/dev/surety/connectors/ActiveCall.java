@@ -6,7 +6,9 @@ import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_UNKNOWN;
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.ProviderCall;
 import dev.surety.protocol.Evidence;
+import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.ObligationRecorded;
+import dev.surety.protocol.ResourceBudget;
 import dev.surety.sdk.connector.Exchange;
 import dev.surety.sdk.connector.ProviderRequest;
 import dev.surety.sdk.connector.ProviderResponse;
@@ -20,6 +22,8 @@ import io.vertx.core.http.HttpVersion;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.internal.ContextInternal;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -35,6 +39,8 @@ final class ActiveCall implements ConnectionPool.Waiter {
       Pattern.compile("[0-9a-f]{2}-[0-9a-f]{32}-[0-9a-f]{16}-[0-9a-f]{2}");
   private static final Pattern TRACESTATE = Pattern.compile("[!-~][ -~]{0,511}");
   private static final Pattern KEEP_ALIVE_TIMEOUT = Pattern.compile("(?i)\\btimeout=(\\d{1,9})");
+  private static final Set<EvidenceKind> NEGATIVE_KINDS =
+      Set.of(EvidenceKind.EVIDENCE_KIND_ABSENT, EvidenceKind.EVIDENCE_KIND_MORE_PAGES);
   private static final RequestOptions NO_REDIRECTS = new RequestOptions().setFollowRedirects(false);
 
   private final ContextInternal context;
@@ -45,10 +51,13 @@ final class ActiveCall implements ConnectionPool.Waiter {
   private final Exchange exchange;
   private final Consumer<Evidence> onEvidence;
   private final long startNs;
+  private final ReplyReservation reservation;
   private @Nullable ScheduledFuture<?> timeout;
   private @Nullable PooledConnection connection;
   private @Nullable Future<Void> requestWritten;
   private @Nullable Buffer responseBody;
+  private @Nullable JsonAbridger abridger;
+  private boolean readingPaused;
   private boolean writeStarted;
   private boolean finished;
 
@@ -67,10 +76,16 @@ final class ActiveCall implements ConnectionPool.Waiter {
     this.endpoint = endpoint;
     this.exchange = exchange;
     this.onEvidence = onEvidence;
+    reservation = new ReplyReservation(pool.getBudgets());
     startNs = clock.getMonotonicNs();
   }
 
   void start() {
+    startTimeout();
+    pool.acquireConnection(this, startNs);
+  }
+
+  private void startTimeout() {
     long timeoutMs = call.provider().getCallTimeoutMs();
     timeout =
         context
@@ -79,7 +94,6 @@ final class ActiveCall implements ConnectionPool.Waiter {
                 () -> failCall("call_timeout of " + timeoutMs + "ms elapsed"),
                 timeoutMs,
                 TimeUnit.MILLISECONDS);
-    pool.acquireConnection(this, startNs);
   }
 
   @Override
@@ -143,15 +157,54 @@ final class ActiveCall implements ConnectionPool.Waiter {
 
   private void readResponse(HttpClientResponse response) {
     response.exceptionHandler(this::onError);
-    response.handler(
-        chunk -> {
-          responseBody = responseBody == null ? chunk : responseBody.appendBuffer(chunk);
-          if (responseBody.length() > MAX_RESPONSE_BYTES) {
-            responseBody = null;
-            completeCall(response, false);
-          }
-        });
+    response.handler(chunk -> readChunk(response, chunk));
     response.endHandler(ignored -> completeCall(response, isConnectionReusable(response)));
+  }
+
+  private void readChunk(HttpClientResponse response, Buffer chunk) {
+    if (finished) {
+      return;
+    }
+    if (abridger != null) {
+      responseBody = abridger.appendChunk(chunk);
+    } else {
+      responseBody = responseBody == null ? chunk : responseBody.appendBuffer(chunk);
+      if (responseBody.length() > MAX_RESPONSE_BYTES) {
+        abridger = new JsonAbridger();
+        responseBody = abridger.appendChunk(responseBody);
+      }
+    }
+    if (responseBody.length() > MAX_RESPONSE_BYTES) {
+      failCall(
+          "the body of the HTTP %d response exceeds %d bytes"
+              .formatted(response.statusCode(), MAX_RESPONSE_BYTES));
+    } else if (!readingPaused && !reservation.tryAdmit(response, responseBody.length())) {
+      setReadingPaused(true);
+      awaitMemory(response);
+    }
+  }
+
+  private void awaitMemory(HttpClientResponse response) {
+    if (finished) {
+      return;
+    }
+    if (reservation.tryAdmit(response, Objects.requireNonNull(responseBody).length())) {
+      setReadingPaused(false);
+    } else {
+      context.setTimer(ResourceBudget.RETRY_INTERVAL_MS, id -> awaitMemory(response));
+    }
+  }
+
+  /** Once the request is written, a wait for this node's memory must not create a doubt. */
+  private void setReadingPaused(boolean paused) {
+    readingPaused = paused;
+    Objects.requireNonNull(connection).setReading(!paused);
+    ScheduledFuture<?> current = Objects.requireNonNull(timeout);
+    if (paused && requestWritten != null && requestWritten.succeeded()) {
+      current.cancel(false);
+    } else if (current.isCancelled() && !finished) {
+      startTimeout();
+    }
   }
 
   private boolean isConnectionReusable(HttpClientResponse response) {
@@ -168,6 +221,12 @@ final class ActiveCall implements ConnectionPool.Waiter {
       return;
     }
     Evidence evidence = readEvidence(response);
+    if (abridger != null && NEGATIVE_KINDS.contains(evidence.getKind())) {
+      String message = "a body over " + MAX_RESPONSE_BYTES + " bytes cannot prove an absence";
+      evidence =
+          EvidenceMessages.createEvidence(EVIDENCE_KIND_UNKNOWN, message, endpoint.redactor())
+              .build();
+    }
     if (!reusable || connection == null) {
       reportAfterAbort(evidence);
       return;
@@ -193,6 +252,7 @@ final class ActiveCall implements ConnectionPool.Waiter {
 
   private Evidence readEvidence(HttpClientResponse response) {
     String body = responseBody == null ? "" : responseBody.toString();
+    responseBody = null; // An idle connection may still refer to this call.
     var reply = new ProviderResponse(response.statusCode(), response::getHeader, body);
     try {
       return EvidenceMessages.toMessage(
@@ -236,6 +296,10 @@ final class ActiveCall implements ConnectionPool.Waiter {
     }
     boolean first = !finished;
     finished = true;
+    reservation.releaseMemory();
+    if (readingPaused) {
+      setReadingPaused(false);
+    }
     return first;
   }
 }

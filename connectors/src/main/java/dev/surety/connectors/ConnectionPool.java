@@ -32,6 +32,7 @@ final class ConnectionPool {
   private final ContextInternal context;
   private final HttpClientAgent client;
   private final Clock clock;
+  private final ProviderBudgets budgets;
   private final HttpConnectOptions options;
   private final long idleTimeoutNs;
   private final ArrayDeque<PooledConnection> idleConnections = new ArrayDeque<>();
@@ -40,7 +41,12 @@ final class ConnectionPool {
   private int connectingCount;
 
   ConnectionPool(
-      ContextInternal context, HttpClientAgent client, Clock clock, Endpoint.Origin origin) {
+      ContextInternal context,
+      HttpClientAgent client,
+      Clock clock,
+      Endpoint.Origin origin,
+      ProviderBudgets budgets) {
+    this.budgets = budgets;
     this.context = context;
     this.client = client;
     this.clock = clock;
@@ -54,6 +60,10 @@ final class ConnectionPool {
               .setTrustOptions(certificates)
               .setHostnameVerificationAlgorithm("HTTPS"));
     }
+  }
+
+  ProviderBudgets getBudgets() {
+    return budgets;
   }
 
   void acquireConnection(Waiter waiter, long nowNs) {
@@ -94,19 +104,25 @@ final class ConnectionPool {
     }
   }
 
+  /** Also passes descriptors from the pools with idle connections to those with waiters. */
   void closeIdleConnections(long nowNs) {
-    while (!idleConnections.isEmpty() && idleConnections.getFirst().isExpired(nowNs)) {
+    while (!idleConnections.isEmpty()
+        && (idleConnections.getFirst().isExpired(nowNs)
+            || !budgets.connections().hasCapacity(2L * openCount))) {
       idleConnections.removeFirst().close();
     }
+    openConnections();
   }
 
   boolean isUnused() {
-    return openCount == 0 && connectingCount == 0;
+    return openCount == 0 && connectingCount == 0 && waiters.isEmpty();
   }
 
+  /** Leaves as many descriptors free as it holds, so that a slow origin cannot take them all. */
   private void openConnections() {
     while (connectingCount < Math.min(waiters.size(), MAX_CONNECTING_COUNT)
-        && openCount + connectingCount < MAX_CONNECTION_COUNT) {
+        && openCount + connectingCount < MAX_CONNECTION_COUNT
+        && budgets.connections().tryReserve(1, (long) openCount + connectingCount)) {
       connectingCount++;
       // A task, so that the connection belongs to this context and a failure does not recurse.
       context.runOnContext(
@@ -126,6 +142,7 @@ final class ConnectionPool {
 
   private void onConnectFailed(Throwable error) {
     connectingCount--;
+    budgets.connections().release(1);
     if (!waiters.isEmpty()) {
       waiters.removeFirst().onConnectionFailure("cannot connect: " + error.getMessage());
     }
@@ -134,6 +151,7 @@ final class ConnectionPool {
 
   private void onClosed() {
     openCount--;
+    budgets.connections().release(1);
     openConnections();
   }
 }

@@ -42,6 +42,7 @@ public final class HttpProviderGateway implements ProviderGateway {
   private final ContextInternal context;
   private final ConnectorRegistry registry;
   private final Clock clock;
+  private final ProviderBudgets budgets;
   private final HttpClientAgent client;
   private final long evictionTimerId;
   private final Map<Endpoint.Origin, ConnectionPool> pools = new HashMap<>();
@@ -49,6 +50,12 @@ public final class HttpProviderGateway implements ProviderGateway {
       new IdentityHashMap<>();
 
   public HttpProviderGateway(Context context, ConnectorRegistry registry, Clock clock) {
+    this(context, registry, clock, ProviderBudgets.of(Long.MAX_VALUE, Integer.MAX_VALUE));
+  }
+
+  public HttpProviderGateway(
+      Context context, ConnectorRegistry registry, Clock clock, ProviderBudgets budgets) {
+    this.budgets = budgets;
     this.context = (ContextInternal) context;
     this.registry = registry;
     this.clock = clock;
@@ -79,7 +86,8 @@ public final class HttpProviderGateway implements ProviderGateway {
     }
     ConnectionPool pool =
         pools.computeIfAbsent(
-            endpoint.origin(), origin -> new ConnectionPool(context, client, clock, origin));
+            endpoint.origin(),
+            origin -> new ConnectionPool(context, client, clock, origin, budgets));
     new ActiveCall(context, clock, pool, call, endpoint, exchange, onEvidence).start();
   }
 

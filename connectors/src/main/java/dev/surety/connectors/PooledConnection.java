@@ -35,6 +35,11 @@ final class PooledConnection {
     return channel.isActive();
   }
 
+  /** Vert.x's own pause would first buffer more chunks. */
+  void setReading(boolean reading) {
+    channel.config().setAutoRead(reading);
+  }
+
   void setExpiryNs(long expiryNs) {
     this.expiryNs = expiryNs;
   }

@@ -239,9 +239,29 @@ class HttpProviderGatewayTest {
     String body = "{\"state\":\"absent\"}" + " ".repeat(ActiveCall.MAX_RESPONSE_BYTES);
 
     assertThat(getKindName(fixture.runCall(CALL_KIND_LOOKUP, 200, body))).isEqualTo("UNKNOWN");
-    Evidence evidence = fixture.runCall(CALL_KIND_SEND, 200, body);
+    Evidence evidence =
+        fixture.runCall(
+            CALL_KIND_SEND,
+            200,
+            "{\"text\":\"" + "x".repeat(ActiveCall.MAX_RESPONSE_BYTES) + "\"}");
     assertThat(getKindName(evidence)).isEqualTo("APPLIED");
     assertThat(evidence.getResultJson()).isEmpty();
+  }
+
+  @Test
+  void readsTheStateBehindAnOversizedString() {
+    String padding = "\\u0078\\\"".repeat(ActiveCall.MAX_RESPONSE_BYTES / 7);
+    String body = "{\"padding\":\"" + padding + "\",\"state\":\"declined\"}";
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 400, body))).isEqualTo("DECLINED");
+  }
+
+  @Test
+  void reportsAnOversizedStructureAsUnknown() {
+    String padding = "1,".repeat(ActiveCall.MAX_RESPONSE_BYTES / 2);
+    String body = "{\"padding\":[" + padding + "1],\"state\":\"declined\"}";
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 200, body))).isEqualTo("UNKNOWN");
   }
 
   @Test

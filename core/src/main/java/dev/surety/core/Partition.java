@@ -65,7 +65,7 @@ public final class Partition {
     this.ports = ports;
     this.settings = settings;
     outbox = new EvidenceOutbox(ports);
-    machine = new StateMachine(store, ports.process().bootId());
+    machine = new StateMachine(store, ports.process().bootId(), settings.memory());
     deferred = createDeferredEntries(machine, settings);
     nextFlushNs = ports.clock().getMonotonicNs() + settings.flushInterval().toNanos();
   }
@@ -127,7 +127,7 @@ public final class Partition {
   /** Continues from an installed snapshot, and discards the changes that were not flushed. */
   public void replaceStore(BaseStore store) {
     stopLeading();
-    machine = new StateMachine(store, ports.process().bootId());
+    machine = new StateMachine(store, ports.process().bootId(), settings.memory());
     deferred = createDeferredEntries(machine, settings);
   }
 

@@ -6,6 +6,7 @@ import dev.surety.core.dispatch.Dispatcher;
 import dev.surety.core.leader.BackfillRunner;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.leader.TimerRunner;
+import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.core.query.RequestHandler;
 import dev.surety.core.reconcile.CleanupRunner;
@@ -13,6 +14,7 @@ import dev.surety.core.reconcile.EvidenceOutbox;
 import dev.surety.core.reconcile.Reconciler;
 import dev.surety.core.state.StateObserver;
 import dev.surety.protocol.OpenObligation;
+import dev.surety.protocol.ResourceBudget;
 
 /** The parts that run on a partition's leader, for one term. A new term builds them anew. */
 final class PartitionLeader implements StateObserver {
@@ -48,10 +50,17 @@ final class PartitionLeader implements StateObserver {
     backfill.advanceBackfill();
     boolean unfinished = reconciler.reconcileLanes();
     context.batcher().proposeBatches();
-    unfinished |= dispatcher.dispatchEvents();
+    PartitionMemory memory = context.settings().memory();
+    boolean deliveriesPaused = memory.deliveries.isExhausted() || memory.commands.isExhausted();
+    if (!deliveriesPaused) {
+      unfinished |= dispatcher.dispatchEvents();
+    }
     context.batcher().proposeBatches();
     requests.answerWaiters();
     long waitMs = unfinished ? 0 : Math.min(nextMs, nowMs + MAX_WALL_WAIT_MS) - nowMs;
+    if (deliveriesPaused) {
+      waitMs = Math.min(waitMs, ResourceBudget.RETRY_INTERVAL_MS);
+    }
     return Math.max(
         nowNs, Math.min(nowNs + MILLISECONDS.toNanos(waitMs), context.wakes().getNextDueNs()));
   }

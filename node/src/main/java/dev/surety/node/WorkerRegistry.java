@@ -1,5 +1,6 @@
 package dev.surety.node;
 
+import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.port.WorkerLink;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.DeliveryStarted;
@@ -18,6 +19,9 @@ public interface WorkerRegistry {
    * for good, and with another exception if the worker should try again.
    */
   CompletableFuture<Void> registerProcessors(List<ProcessorDefinition> processors);
+
+  /** Returns the budgets that count deliveries and results. */
+  PartitionMemory getMemory();
 
   void addWorker(WorkerLink worker);
 

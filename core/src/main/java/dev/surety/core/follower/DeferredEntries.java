@@ -53,7 +53,7 @@ public final class DeferredEntries {
   public void addEntry(long index, ByteString batch, long nowNs) {
     entries.addLast(new Entry(index, batch, nowNs + timeoutNs));
     deferredBytes += batch.size() + ENTRY_OVERHEAD_BYTES;
-    while (deferredBytes > MAX_DEFERRED_BYTES) {
+    while (deferredBytes > machine.getMemory().scaleLimit(MAX_DEFERRED_BYTES)) {
       applyFirstEntry();
     }
   }

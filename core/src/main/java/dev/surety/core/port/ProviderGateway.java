@@ -7,8 +7,9 @@ import java.util.function.Consumer;
 public interface ProviderGateway {
   /**
    * Makes at most one request, and never resends it. Calls {@code onEvidence} exactly once, later,
-   * on the partition's thread, within the provider's call_timeout, and only when nothing more can
-   * be written for the request. The caller fills in call_kind and the attempt numbers.
+   * on the partition's thread, within the provider's call_timeout unless its reply waits for
+   * memory, and only when nothing more can be written for the request. The caller fills in
+   * call_kind and the attempt numbers.
    */
   void startCall(ProviderCall call, Consumer<Evidence> onEvidence);
 }

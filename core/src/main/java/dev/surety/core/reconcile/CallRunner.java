@@ -186,7 +186,7 @@ final class CallRunner {
   }
 
   private void startCall(Call call, String pageCursor, long leaseStartNs) {
-    StreamRecord record = state.getRecord(call.keys(), call.offset());
+    StreamRecord record = lanes.admission.loadRecord(call.permit(), call.keys(), call.offset());
     Attempt attempt = call.attempt();
     long leaseMs = Contracts.getSendLeaseMs(call.provider().getContract());
     var request =
@@ -418,6 +418,7 @@ final class CallRunner {
       return;
     }
     Permit permit = context.ports().permits().tryAcquire(createPermitRequest(lane, keys, next));
+    permit = lanes.admission.admitCall(lane, keys, settling.getNextOffset(), permit);
     if (permit != null) {
       startAttempt(lane, StartAttempt.newBuilder().setAccount(next.getAccount()), permit);
       if (next.hasNextOffset()) {

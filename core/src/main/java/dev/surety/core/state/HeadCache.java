@@ -1,5 +1,6 @@
 package dev.surety.core.state;
 
+import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.store.BufferedStore;
 import dev.surety.protocol.StreamHead;
 import java.nio.ByteBuffer;
@@ -30,6 +31,7 @@ final class HeadCache {
   }
 
   private final BufferedStore store;
+  private final PartitionMemory memory;
   private final LinkedHashMap<String, ParsedHead> parsedHeads =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
@@ -39,7 +41,8 @@ final class HeadCache {
   private long parsedBytes;
   private long encodedBytes;
 
-  HeadCache(BufferedStore store) {
+  HeadCache(BufferedStore store, PartitionMemory memory) {
+    this.memory = memory;
     this.store = store;
   }
 
@@ -87,7 +90,8 @@ final class HeadCache {
     parsedBytes += head.getSerializedSize() - parsed.head.getSerializedSize();
     parsed.head = head;
     parsed.dirty = dirty;
-    while (parsedBytes + (long) parsedHeads.size() * PARSED_OVERHEAD_BYTES > MAX_PARSED_BYTES) {
+    while (parsedBytes + (long) parsedHeads.size() * PARSED_OVERHEAD_BYTES
+        > Math.min(MAX_PARSED_BYTES, memory.getBufferBytes())) {
       ParsedHead eldest = parsedHeads.pollFirstEntry().getValue();
       parsedBytes -= eldest.head.getSerializedSize();
       writeIfDirty(eldest);
@@ -111,7 +115,7 @@ final class HeadCache {
     }
     encodedHeads.put(stream, encoded);
     encodedBytes += old == null ? estimateBytes(stream, encoded) : encoded.length - old.length;
-    while (encodedBytes > MAX_ENCODED_BYTES) {
+    while (encodedBytes > memory.scaleLimit(MAX_ENCODED_BYTES)) {
       var eldest = encodedHeads.pollFirstEntry();
       encodedBytes -= estimateBytes(eldest.getKey(), eldest.getValue());
     }

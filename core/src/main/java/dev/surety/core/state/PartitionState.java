@@ -8,6 +8,7 @@ import com.google.protobuf.Parser;
 import dev.surety.core.effect.Attempts;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.ProviderSettings;
+import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.store.BaseStore;
 import dev.surety.core.store.BufferedStore;
 import dev.surety.core.store.Key;
@@ -48,9 +49,9 @@ public final class PartitionState {
   private long appliedIndex;
   private int entryFeatureVersion = FeatureVersions.LATEST;
 
-  PartitionState(BaseStore base, long hashSeed) {
-    store = new BufferedStore(base, hashSeed);
-    heads = new HeadCache(store);
+  PartitionState(BaseStore base, long hashSeed, PartitionMemory memory) {
+    store = new BufferedStore(base, hashSeed, memory);
+    heads = new HeadCache(store, memory);
     loadCachedValues();
   }
 

@@ -1,6 +1,7 @@
 package dev.surety.core.state;
 
 import com.google.protobuf.ByteString;
+import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.store.BaseStore;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Command;
@@ -19,19 +20,28 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StateMachine {
   private static final int MAX_BUFFERED_KEY_COUNT = 32_768;
-  private static final int MAX_BUFFERED_BYTES = 8 << 20;
 
   /** Larger values cost more to send a second time than to apply. */
   private static final int MAX_SENT_BYTES_PER_KEY = 1024;
 
   private final PartitionState state;
+  private final PartitionMemory memory;
   private long flushedIndex;
   private CommandBatch lastBatch = CommandBatch.getDefaultInstance();
   private @Nullable Consumer<FlushedChanges> flushListener;
 
   public StateMachine(BaseStore store, long hashSeed) {
-    state = new PartitionState(store, hashSeed);
+    this(store, hashSeed, PartitionMemory.createUnlimited());
+  }
+
+  public StateMachine(BaseStore store, long hashSeed, PartitionMemory memory) {
+    this.memory = memory;
+    state = new PartitionState(store, hashSeed, memory);
     flushedIndex = state.getAppliedIndex();
+  }
+
+  public PartitionMemory getMemory() {
+    return memory;
   }
 
   public PartitionState getState() {
@@ -58,8 +68,8 @@ public final class StateMachine {
     state.setAppliedIndex(index);
     lastBatch = batch;
     state.store.releaseWrittenChanges();
-    if (state.store.getBufferedKeyCount() >= MAX_BUFFERED_KEY_COUNT
-        || state.store.getBufferedBytes() >= MAX_BUFFERED_BYTES) {
+    if (state.store.getBufferedKeyCount() >= memory.scaleLimit(MAX_BUFFERED_KEY_COUNT)
+        || state.store.getBufferedBytes() >= memory.getBufferBytes()) {
       flushChanges();
     }
     return results;
@@ -113,7 +123,7 @@ public final class StateMachine {
             .setAppliedIndex(state.getAppliedIndex());
     long maxBytes =
         Math.min(
-            2L * MAX_BUFFERED_BYTES,
+            2L * memory.getBufferBytes(),
             (long) MAX_SENT_BYTES_PER_KEY * state.store.getBufferedKeyCount());
     if (state.store.getBufferedBytes() <= maxBytes) {
       changes

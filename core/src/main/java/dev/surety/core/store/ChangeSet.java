@@ -139,7 +139,7 @@ public final class ChangeSet {
   }
 
   /** Includes the values that were overwritten. */
-  long getByteCount() {
+  public long getByteCount() {
     return hashedChanges.getByteCount() + sortedBytes;
   }
 

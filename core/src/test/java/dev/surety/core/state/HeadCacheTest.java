@@ -2,6 +2,7 @@ package dev.surety.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.store.BufferedStore;
 import dev.surety.core.store.MemoryStore;
 import dev.surety.protocol.Checkpoint;
@@ -18,7 +19,7 @@ class HeadCacheTest {
   void returnsAndStoresTheLatestHeadThroughEvictions(@ForAll long seed) {
     var random = new SplittableRandom(seed);
     var store = new BufferedStore(new MemoryStore(), seed);
-    var cache = new HeadCache(store);
+    var cache = new HeadCache(store, PartitionMemory.createUnlimited());
     Map<String, Long> expectedOffsets = new HashMap<>();
     for (long step = 1; step <= 2_000; step++) {
       var keys = new StreamKeys("stream-" + random.nextInt(1 + random.nextInt(300)));
@@ -40,7 +41,7 @@ class HeadCacheTest {
       }
     }
 
-    var emptyCache = new HeadCache(store);
+    var emptyCache = new HeadCache(store, PartitionMemory.createUnlimited());
     expectedOffsets.forEach(
         (stream, offset) ->
             assertThat(emptyCache.getHead(new StreamKeys(stream)).getNextOffset())

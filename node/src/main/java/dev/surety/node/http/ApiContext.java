@@ -6,6 +6,7 @@ import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.MetadataResponse;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.ResourceBudget;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -16,8 +17,8 @@ record ApiContext(
     ApiBackend backend,
     ApiOptions.Capacity capacity,
     Authenticator authenticator,
-    ByteBudget requestBudget,
-    ByteBudget responseBudget,
+    ResourceBudget requestBudget,
+    ResourceBudget responseBudget,
     PageReader pages) {
   private static final Logger AUDIT = LoggerFactory.getLogger("dev.surety.audit");
 
@@ -26,8 +27,8 @@ record ApiContext(
         backend,
         capacity,
         new Authenticator(System::currentTimeMillis),
-        new ByteBudget(capacity.requestBytes()),
-        new ByteBudget(capacity.responseBytes()),
+        new ResourceBudget(capacity.requestBytes()),
+        new ResourceBudget(capacity.responseBytes()),
         new PageReader(backend.router()));
   }
 

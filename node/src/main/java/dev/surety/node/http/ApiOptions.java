@@ -1,5 +1,7 @@
 package dev.surety.node.http;
 
+import dev.surety.core.memory.HeapShare;
+import dev.surety.node.ProcessLimits;
 import dev.surety.node.auth.TokenFile;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,7 +28,11 @@ public record ApiOptions(
   public record Capacity(
       long requestBytes, long responseBytes, int tailCount, Duration transferTimeout) {
     public static final Capacity DEFAULT =
-        new Capacity(96 << 20, 192 << 20, 20_000, Duration.ofSeconds(60));
+        new Capacity(
+            HeapShare.HTTP_REQUESTS.getBytes(ProcessLimits.HEAP_BYTES),
+            HeapShare.HTTP_RESPONSES.getBytes(ProcessLimits.HEAP_BYTES),
+            ProcessLimits.TAIL_COUNT,
+            Duration.ofSeconds(60));
   }
 
   public static ApiOptions of(String host, int port, TokenFile tokenFile, @Nullable Tls tls) {

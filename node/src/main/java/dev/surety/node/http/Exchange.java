@@ -5,6 +5,8 @@ import dev.surety.node.http.event.MediaTypes;
 import dev.surety.node.http.event.Refusals;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.ObligationId;
+import dev.surety.raft.net.ConnectionLimiter;
+import dev.surety.raft.net.ConnectionLimiter.Phase;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.vertx.core.Context;
@@ -62,6 +64,7 @@ final class Exchange {
 
   void setPrincipal(Principal principal) {
     this.principal = principal;
+    ConnectionLimiter.setPhase(getChannel(), Phase.REQUEST);
   }
 
   Principal getPrincipal() {
@@ -128,13 +131,18 @@ final class Exchange {
     }
   }
 
+  /** Whether the client sent this request without reading the responses to its earlier ones. */
+  boolean hasUnreadResponses() {
+    return !getChannel().isWritable();
+  }
+
   /** Holds {@code byteCount} of the node's request budget until the response is sent. */
   void reserveBytes(long byteCount) {
     if (!api.requestBudget().tryReserve(byteCount)) {
       throw new ApiException(
           429,
           "requests in flight: the limit is %d bytes for one node"
-              .formatted(api.requestBudget().getLimitBytes()));
+              .formatted(api.requestBudget().getLimit()));
     }
     reservedBytes += byteCount;
   }
@@ -192,7 +200,7 @@ final class Exchange {
       throw new ApiException(
           429,
           "responses in flight: the limit is %d bytes for one node"
-              .formatted(api.responseBudget().getLimitBytes()));
+              .formatted(api.responseBudget().getLimit()));
     }
     Future.fromCompletionStage(
             CompletableFuture.supplyAsync(() -> Json.renderObject(fields), BACKGROUND), context)
@@ -203,6 +211,10 @@ final class Exchange {
 
   Future<Void> sendBody(CharSequence contentType, Buffer body) {
     HttpServerResponse response = request.response();
+    if (ConnectionLimiter.isSaturated(getChannel())) {
+      // Gives the connections that wait to be accepted a turn.
+      response.putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
+    }
     Future<Void> written = response.putHeader(HttpHeaders.CONTENT_TYPE, contentType).end(body);
     finishRequest();
     return written;
@@ -238,6 +250,7 @@ final class Exchange {
   /** Ends the request's accounting. The connection lives on until its token is invalid. */
   void startSession() {
     finishRequest();
+    ConnectionLimiter.setPhase(getChannel(), Phase.SESSION);
     Runnable terminate = this::closeConnection;
     api.authenticator().addSession(getPrincipal(), terminate);
     whenClosed(() -> api.authenticator().removeSession(terminate));
@@ -259,6 +272,11 @@ final class Exchange {
     if (!finished) {
       finished = true;
       api.requestBudget().release(reservedBytes);
+      if (principal != null) {
+        // A large response may still be in transfer.
+        ConnectionLimiter.setPhase(
+            getChannel(), getChannel().isWritable() ? Phase.IDLE : Phase.REQUEST);
+      }
       recorder.recordRequest(request.response().getStatusCode(), System.nanoTime() - startNs);
     }
   }

@@ -120,8 +120,8 @@ final class MetricsRoute {
         "parked.hosts",
         "Pairs of stream and processor that are parked",
         () -> statistics.sumPartitions(PartitionStatistics::getParkedHostCount));
-    addGauge("http.request.bytes", "Bytes held for requests", api.requestBudget()::getUsedBytes);
-    addGauge("http.response.bytes", "Bytes held for responses", api.responseBudget()::getUsedBytes);
+    addGauge("http.request.bytes", "Bytes held for requests", api.requestBudget()::getUsed);
+    addGauge("http.response.bytes", "Bytes held for responses", api.responseBudget()::getUsed);
   }
 
   private void registerProviderMeters(String name) {

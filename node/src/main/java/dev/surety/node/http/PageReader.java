@@ -1,6 +1,8 @@
 package dev.surety.node.http;
 
+import dev.surety.core.memory.HeapShare;
 import dev.surety.core.query.Responses;
+import dev.surety.node.ProcessLimits;
 import dev.surety.node.RequestRouter;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.GetStreamRequest;
@@ -23,10 +25,12 @@ final class PageReader {
   /** The heap that a parsed state entry takes beyond its serialized size. */
   private static final long STATE_ENTRY_OVERHEAD_BYTES = 128;
 
-  /** Allows 96 full pages at once, and 2 from each partition. */
+  /** Allows 2 full pages at once from each partition. */
   private final ReadLimiter largeReads =
       new ReadLimiter(
-          96L * Responses.MAX_PAGE_BYTES, 2L * Responses.MAX_PAGE_BYTES, Exchange.BACKGROUND);
+          HeapShare.READS.getBytes(ProcessLimits.HEAP_BYTES),
+          2L * Responses.MAX_PAGE_BYTES,
+          Exchange.BACKGROUND);
 
   private final ReadLimiter smallReads =
       new ReadLimiter(192L * SMALL_PAGE_BYTES, 32L * SMALL_PAGE_BYTES, Exchange.BACKGROUND);

@@ -65,6 +65,10 @@ final class Router implements Handler<HttpServerRequest> {
     String[] path = (rawPath == null ? "" : rawPath).split("/", -1);
     Entry entry = findEntry(request, path);
     var exchange = new Exchange(api, request, entry == null ? unmatchedRecorder : entry.recorder);
+    if (exchange.hasUnreadResponses() && findPrincipal(request) == null) {
+      exchange.closeConnection(); // No budget counts the responses to anonymous requests.
+      return;
+    }
     try {
       if (entry == null || entry.route.access() != Route.Access.PUBLIC) {
         exchange.setPrincipal(authenticateRequest(request));
@@ -104,13 +108,19 @@ final class Router implements Handler<HttpServerRequest> {
     return new ApiException(405, "method: expected " + methods + ", actual " + request.method());
   }
 
+  private @Nullable Principal findPrincipal(HttpServerRequest request) {
+    String header = request.getHeader(HttpHeaders.AUTHORIZATION);
+    return header == null || header.length() < BEARER.length()
+        ? null
+        : api.authenticator().findPrincipal(header.substring(BEARER.length()).strip());
+  }
+
   private Principal authenticateRequest(HttpServerRequest request) {
     String header = request.getHeader(HttpHeaders.AUTHORIZATION);
     if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
       throw new ApiException(401, "authorization: expected the header \"Bearer TOKEN\"");
     }
-    Principal principal =
-        api.authenticator().findPrincipal(header.substring(BEARER.length()).strip());
+    Principal principal = findPrincipal(request);
     if (principal != null) {
       return principal;
     }

@@ -1,6 +1,8 @@
 package dev.surety.node.partition;
 
 import dev.surety.core.Partition;
+import dev.surety.core.PartitionSettings;
+import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.LocalProcess;
 import dev.surety.core.port.PartitionPorts;
@@ -11,6 +13,7 @@ import dev.surety.node.FailureHandler;
 import dev.surety.node.Messages;
 import dev.surety.node.PartitionThread;
 import dev.surety.node.PeerServices;
+import dev.surety.node.ProcessLimits;
 import dev.surety.node.Replica;
 import dev.surety.node.RequestRouter;
 import dev.surety.node.partition.EventLoops.Loop;
@@ -28,6 +31,7 @@ import dev.surety.protocol.SenderProbeReply;
 import dev.surety.raft.PeerNetwork;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +55,12 @@ public final class LocalPartitions implements LocalLeaders {
       FailureHandler failures) {}
 
   private final Dependencies dependencies;
+
+  /** Changes of more write buffers than this come from a leader with a larger heap. */
+  private static final int MAX_RECEIVED_BUFFER_COUNT = 3;
+
   private final ChangeAssembler changeAssembler = new ChangeAssembler();
+  private final PartitionMemory memory = new PartitionMemory(ProcessLimits.HEAP_BYTES);
   private final LongAdder openCallCount = new LongAdder();
   private volatile List<PartitionRuntime> runtimes = List.of();
 
@@ -64,6 +73,9 @@ public final class LocalPartitions implements LocalLeaders {
   /** Creates the partitions at the first call, and offers them the configuration. */
   public synchronized void applyMetadata(ClusterMetadata metadata, RequestRouter router) {
     dependencies.permits().applyConfiguration(metadata.getConfiguration());
+    int replicaCount = estimateReplicaCount(metadata);
+    memory.setReplicaCount(replicaCount);
+    dependencies.storage().setMaxOpenFileCount(ProcessLimits.STORAGE_FILE_COUNT / replicaCount);
     List<PartitionRuntime> current = runtimes.isEmpty() ? createAll(metadata, router) : runtimes;
     for (PartitionRuntime runtime : current) {
       runtime.postTask(partition -> partition.offerConfiguration(metadata.getConfiguration()));
@@ -81,6 +93,7 @@ public final class LocalPartitions implements LocalLeaders {
         runtimes.get(index),
         stateDirectory,
         dependencies.storage(),
+        memory,
         new ChangeSender(index, dependencies.nodeId(), dependencies.network()),
         observer);
   }
@@ -103,6 +116,10 @@ public final class LocalPartitions implements LocalLeaders {
     } else {
       onResponse.accept(Responses.NOT_LEADER);
     }
+  }
+
+  PartitionMemory getMemory() {
+    return memory;
   }
 
   /** Completes once every partition has run {@code task}. */
@@ -133,13 +150,33 @@ public final class LocalPartitions implements LocalLeaders {
   void postResults(WorkerLink worker, List<DeliveryResult> results) {
     Map<Integer, List<DeliveryResult>> resultsByPartition = new HashMap<>();
     for (DeliveryResult result : results) {
-      resultsByPartition.computeIfAbsent(result.getPartition(), _ -> new ArrayList<>()).add(result);
+      if (result.getPartition() >= 0 && result.getPartition() < getCount()) {
+        resultsByPartition
+            .computeIfAbsent(result.getPartition(), _ -> new ArrayList<>())
+            .add(result);
+      }
     }
     resultsByPartition.forEach(
-        (index, group) ->
-            postTask(
-                index,
-                partition -> group.forEach(each -> partition.handleDeliveryResult(worker, each))));
+        (index, group) -> {
+          long byteCount = group.stream().mapToLong(DeliveryResult::getSerializedSize).sum();
+          memory.commands.forceReserve(byteCount);
+          postTask(
+              index,
+              partition -> {
+                memory.commands.release(byteCount); // The batcher counts their commands.
+                group.forEach(each -> partition.handleDeliveryResult(worker, each));
+              });
+        });
+  }
+
+  /** Returns at least the mean of all nodes, because a new node has no replica yet. */
+  private int estimateReplicaCount(ClusterMetadata metadata) {
+    List<String> nodeIds =
+        metadata.getPartitionsList().stream()
+            .flatMap(placement -> placement.getReplicaIdsList().stream())
+            .toList();
+    int meanCount = Math.ceilDiv(nodeIds.size(), Math.max(1, metadata.getMembersCount()));
+    return Math.max(1, Math.max(meanCount, Collections.frequency(nodeIds, dependencies.nodeId())));
   }
 
   private List<PartitionRuntime> createAll(ClusterMetadata metadata, RequestRouter router) {
@@ -155,6 +192,7 @@ public final class LocalPartitions implements LocalLeaders {
         index,
         loop.context(),
         dependencies.clock(),
+        PartitionSettings.DEFAULT.withMemory(memory),
         thread ->
             new PartitionPorts(
                 dependencies.nodeId(),
@@ -188,7 +226,8 @@ public final class LocalPartitions implements LocalLeaders {
   /** Replies from the partition's thread, so that a leader has one large message queued there. */
   private CompletableFuture<byte[]> receiveChanges(String senderId, byte[] request) {
     FlushedChangesPart part = Messages.parseMessage(FlushedChangesPart.parser(), request);
-    FlushedChanges changes = changeAssembler.addPart(part);
+    boolean fits = part.getMessageSize() <= MAX_RECEIVED_BUFFER_COUNT * memory.getBufferBytes();
+    FlushedChanges changes = fits ? changeAssembler.addPart(part) : null;
     if (changes == null) {
       return CompletableFuture.completedFuture(new byte[0]);
     }

@@ -1,9 +1,11 @@
 package dev.surety.node.partition;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.surety.core.Partition;
+import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.port.LeaderLog;
-import dev.surety.node.Replica;
+import dev.surety.node.ScrubbedReplica;
 import dev.surety.node.storage.CorruptStateException;
 import dev.surety.node.storage.RocksResources;
 import dev.surety.node.storage.RocksStore;
@@ -17,6 +19,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -24,12 +27,13 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Connects a partition to its replicated log and its database. */
-final class PartitionReplica implements Replica {
+final class PartitionReplica implements ScrubbedReplica {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionReplica.class);
 
   /** The log's thread blocks while this much waits to be applied. */
@@ -45,7 +49,9 @@ final class PartitionReplica implements Replica {
   private final RocksResources resources;
   private final ChangeSender changeSender;
   private final Observer observer;
-  private final Semaphore queuedBytes = new Semaphore(MAX_QUEUED_BYTES);
+  private final PartitionMemory memory;
+  private final int maxQueuedBytes;
+  private final Semaphore queuedBytes;
   private final AtomicLong commitCount = new AtomicLong();
   private final AtomicLong commitNs = new AtomicLong();
   private volatile @Nullable RocksStore store;
@@ -61,6 +67,7 @@ final class PartitionReplica implements Replica {
       PartitionRuntime runtime,
       Path directory,
       RocksResources resources,
+      PartitionMemory memory,
       ChangeSender changeSender,
       Observer observer) {
     this.changeSender = changeSender;
@@ -68,6 +75,9 @@ final class PartitionReplica implements Replica {
     this.directory = directory;
     this.resources = resources;
     this.observer = observer;
+    this.memory = memory;
+    maxQueuedBytes = memory.scaleLimit(MAX_QUEUED_BYTES);
+    queuedBytes = new Semaphore(maxQueuedBytes);
   }
 
   @Override
@@ -79,6 +89,27 @@ final class PartitionReplica implements Replica {
   @Override
   public void verifyState() {
     Objects.requireNonNull(store).verifyChecksums();
+  }
+
+  @Override
+  public CompletableFuture<Capture> captureRange(LongPredicate isRequested, ByteString fromKey) {
+    return runtime.callTask(
+        partition -> {
+          RocksStore attached = getAttachedStore();
+          long appliedIndex = partition.getAppliedIndex();
+          if (!isRequested.test(appliedIndex)) {
+            return new Capture(appliedIndex, null);
+          }
+          partition.flushChanges();
+          return new Capture(appliedIndex, attached.digestRange(fromKey));
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<Path>> listTableFiles() {
+    return runtime
+        .callTask(_ -> getAttachedStore().listTableFiles())
+        .thenCompose(Function.identity());
   }
 
   @Override
@@ -142,12 +173,12 @@ final class PartitionReplica implements Replica {
       }
       return;
     }
-    int size = Math.min(data.remaining() + ENTRY_OVERHEAD_BYTES, MAX_QUEUED_BYTES);
+    int size = Math.min(data.remaining() + ENTRY_OVERHEAD_BYTES, maxQueuedBytes);
     Proposal proposal = (Proposal) attachment;
 
     RocksStore current = store;
     if (current != null) {
-      current.awaitCapacity();
+      current.awaitCapacity(memory.getBufferBytes());
     }
     queuedBytes.acquireUninterruptibly(size);
     runtime.postTask(
@@ -193,13 +224,11 @@ final class PartitionReplica implements Replica {
     return runtime
         .callTask(
             partition -> {
-              if (!runtime.isAttached(this)) {
-                throw new IllegalStateException("The replica in " + directory + " has stopped");
-              }
+              RocksStore attached = getAttachedStore();
               partition.flushChanges();
               long appliedIndex = partition.getAppliedIndex();
               boolean hasDeferredEntries = partition.getReceivedIndex() > appliedIndex;
-              return Objects.requireNonNull(store)
+              return attached
                   .saveSnapshot(snapshotDirectory, appliedIndex)
                   .thenApply(_ -> hasDeferredEntries ? appliedIndex : deliveredIndex);
             })
@@ -236,6 +265,14 @@ final class PartitionReplica implements Replica {
       configurationVersion = version;
       observer.onStatusChange();
     }
+  }
+
+  /** Called on the partition's thread. */
+  private RocksStore getAttachedStore() {
+    if (!runtime.isAttached(this)) {
+      throw new IllegalStateException("The replica in " + directory + " has stopped");
+    }
+    return Objects.requireNonNull(store);
   }
 
   private RocksStore openStore() {

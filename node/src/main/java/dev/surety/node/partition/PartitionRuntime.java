@@ -1,6 +1,7 @@
 package dev.surety.node.partition;
 
 import dev.surety.core.Partition;
+import dev.surety.core.PartitionSettings;
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.PartitionPorts;
 import dev.surety.core.query.Responses;
@@ -39,6 +40,7 @@ final class PartitionRuntime {
       int index,
       Context context,
       Clock clock,
+      PartitionSettings settings,
       Function<PartitionThread, PartitionPorts> createPorts,
       Consumer<ClusterConfiguration> onConfiguration,
       FailureHandler failures) {
@@ -46,7 +48,7 @@ final class PartitionRuntime {
     this.failures = failures;
     this.onConfiguration = onConfiguration;
     this.loop = new PartitionLoop(context, clock, this::runPending, this::handleFailure);
-    this.partition = new Partition(index, new MemoryStore(), createPorts.apply(loop));
+    this.partition = new Partition(index, new MemoryStore(), createPorts.apply(loop), settings);
   }
 
   /** Thread-safe, and possibly stale. */

@@ -1,5 +1,6 @@
 package dev.surety.node.partition;
 
+import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.port.WorkerLink;
 import dev.surety.node.WorkerRegistry;
 import dev.surety.protocol.DeliveryResult;
@@ -24,6 +25,11 @@ public final class WorkerFanOut implements WorkerRegistry {
   @Override
   public CompletableFuture<Void> registerProcessors(List<ProcessorDefinition> processors) {
     return registrar.apply(processors);
+  }
+
+  @Override
+  public PartitionMemory getMemory() {
+    return partitions.getMemory();
   }
 
   @Override

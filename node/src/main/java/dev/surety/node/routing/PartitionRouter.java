@@ -1,33 +1,35 @@
 package dev.surety.node.routing;
 
+import dev.surety.core.memory.HeapShare;
 import dev.surety.core.port.Clock;
 import dev.surety.core.query.Responses;
 import dev.surety.node.Messages;
 import dev.surety.node.PeerServices;
+import dev.surety.node.ProcessLimits;
 import dev.surety.node.RequestRouter;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.ForwardedRequests;
 import dev.surety.protocol.ForwardedResponses;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.ResourceBudget;
 import dev.surety.protocol.StreamHash;
 import dev.surety.raft.PeerNetwork;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Routes requests to this node's partitions or to other nodes, and retries through elections. */
 public final class PartitionRouter implements RequestRouter {
   private static final long RETRY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
-  private static final long MAX_IN_FLIGHT_BYTES = 192L << 20;
 
   /** Approximates the objects of a request, so that the limit also bounds small ones. */
   private static final int REQUEST_OVERHEAD_BYTES = 1024;
@@ -39,7 +41,7 @@ public final class PartitionRouter implements RequestRouter {
   private final IntFunction<@Nullable String> findLeader;
   private final Clock clock;
   private final Forwarder forwarder;
-  private final AtomicLong inFlightBytes = new AtomicLong();
+  private final ResourceBudget budget;
   private final Queue<RoutedRequest> retries = new ConcurrentLinkedQueue<>();
 
   /** The owner calls {@link #retryRequests} every few milliseconds. */
@@ -49,6 +51,17 @@ public final class PartitionRouter implements RequestRouter {
       IntFunction<@Nullable String> findLeader,
       PeerNetwork network,
       Clock clock) {
+    this(nodeId, local, findLeader, network, clock, ProcessLimits.HEAP_BYTES);
+  }
+
+  PartitionRouter(
+      String nodeId,
+      LocalLeaders local,
+      IntFunction<@Nullable String> findLeader,
+      PeerNetwork network,
+      Clock clock,
+      long heapBytes) {
+    budget = HeapShare.ROUTED_REQUESTS.createBudget(heapBytes);
     this.nodeId = nodeId;
     this.local = local;
     this.findLeader = findLeader;
@@ -66,16 +79,10 @@ public final class PartitionRouter implements RequestRouter {
   public CompletableFuture<PartitionResponse> routeRequest(
       int partition, PartitionRequest request) {
     var routed = new RoutedRequest(partition, request);
-    if (inFlightBytes.addAndGet(routed.size) > MAX_IN_FLIGHT_BYTES) {
-      routed.finishRequest(
-          Responses.createError(
-              ErrorCode.ERROR_CODE_OVERLOADED,
-              "This node has more than "
-                  + (MAX_IN_FLIGHT_BYTES >> 20)
-                  + " MiB of requests in flight"));
-    } else {
-      routed.dispatchRequest();
+    if (!budget.tryReserve(routed.size)) {
+      return CompletableFuture.completedFuture(createOverloadError());
     }
+    routed.dispatchRequest();
     return routed.result;
   }
 
@@ -99,6 +106,13 @@ public final class PartitionRouter implements RequestRouter {
     due.forEach(RoutedRequest::dispatchRequest);
   }
 
+  private PartitionResponse createOverloadError() {
+    return Responses.createError(
+        ErrorCode.ERROR_CODE_OVERLOADED,
+        "Node '%s' has more than %d MiB of requests in flight"
+            .formatted(nodeId, budget.getLimit() >> 20));
+  }
+
   private @Nullable String findRemoteLeader(int partition) {
     String leaderId = findLeader.apply(partition);
     return nodeId.equals(leaderId) ? null : leaderId;
@@ -107,6 +121,11 @@ public final class PartitionRouter implements RequestRouter {
   /** A forwarded request is never forwarded again. */
   private CompletableFuture<byte[]> serveForwardedRequests(String senderId, byte[] bytes) {
     ForwardedRequests batch = Messages.parseMessage(ForwardedRequests.parser(), bytes);
+    int byteCount = bytes.length;
+    if (!budget.tryReserve(byteCount)) {
+      return CompletableFuture.completedFuture(
+          encodeResponses(Collections.nCopies(batch.getRequestsCount(), createOverloadError())));
+    }
     var responses = new PartitionResponse[batch.getRequestsCount()];
     var remainingCount = new AtomicInteger(responses.length);
     var reply = new CompletableFuture<byte[]>();
@@ -118,15 +137,16 @@ public final class PartitionRouter implements RequestRouter {
           response -> {
             responses[position] = response;
             if (remainingCount.decrementAndGet() == 0) {
-              reply.complete(
-                  ForwardedResponses.newBuilder()
-                      .addAllResponses(Arrays.asList(responses))
-                      .build()
-                      .toByteArray());
+              budget.release(byteCount);
+              reply.complete(encodeResponses(Arrays.asList(responses)));
             }
           });
     }
     return reply;
+  }
+
+  private static byte[] encodeResponses(List<PartitionResponse> responses) {
+    return ForwardedResponses.newBuilder().addAllResponses(responses).build().toByteArray();
   }
 
   /** One thread at a time has it, and passes it on through a queue. */
@@ -200,7 +220,7 @@ public final class PartitionRouter implements RequestRouter {
     }
 
     void finishRequest(PartitionResponse response) {
-      inFlightBytes.addAndGet(-size);
+      budget.release(size);
       result.complete(response);
     }
   }

@@ -2,6 +2,8 @@ package dev.surety.node.storage;
 
 import java.util.List;
 import java.util.Properties;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -19,7 +21,9 @@ import org.rocksdb.WriteOptions;
 
 /** The memory budget and the settings that all of a node's databases share. */
 public final class RocksResources implements AutoCloseable {
-  private static final long WRITE_BUFFER_BYTES = 32L << 20;
+  /** RocksDB's own minimum, of which 10 are for files other than tables. */
+  static final int MIN_OPEN_FILE_COUNT = 20;
+
   private static final int BLOOM_BITS_PER_KEY = 10;
 
   static {
@@ -34,13 +38,24 @@ public final class RocksResources implements AutoCloseable {
   /** The Raft log is the write-ahead log. */
   final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
 
+  final ExecutorService verificationThread =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("snapshot-verifier").daemon().factory());
+
   private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
   private final WriteBufferManager writeBuffers;
+  private final long memtableBytes;
 
   /** Write buffers take up to half of {@code memoryBytes}, and the block cache has the rest. */
   public RocksResources(long memoryBytes) {
+    this(memoryBytes, new DiskLimits(Long.MAX_VALUE));
+  }
+
+  /** Also keeps the write buffers small enough for {@code disk}. */
+  public RocksResources(long memoryBytes, DiskLimits disk) {
+    memtableBytes = disk.getMemtableBytes();
     cache = new LRUCache(memoryBytes, /* numShardBits= */ 4, false, /* highPriPoolRatio= */ 0.5);
-    writeBuffers = new WriteBufferManager(memoryBytes / 2, cache);
+    writeBuffers = new WriteBufferManager(disk.limitMemtables(memoryBytes / 2), cache);
     databaseOptions =
         new DBOptions()
             .setCreateIfMissing(true)
@@ -76,8 +91,14 @@ public final class RocksResources implements AutoCloseable {
             .setMaxBytesForLevelBase(64L << 20);
   }
 
+  /** Applies to each database that is opened later. */
+  public void setMaxOpenFileCount(int fileCount) {
+    databaseOptions.setMaxOpenFiles(Math.max(MIN_OPEN_FILE_COUNT, fileCount));
+  }
+
   @Override
   public void close() {
+    verificationThread.close();
     List.of(writeOptions, indexOptions, recordOptions, databaseOptions, writeBuffers, filter, cache)
         .forEach(RocksObject::close);
   }
@@ -101,7 +122,7 @@ public final class RocksResources implements AutoCloseable {
     properties.setProperty("uncache_aggressiveness", "300");
     return ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)
         .setTableFormatConfig(table)
-        .setWriteBufferSize(WRITE_BUFFER_BYTES)
+        .setWriteBufferSize(memtableBytes)
         .setArenaBlockSize(512 << 10)
         .setMaxWriteBufferNumber(3)
         .setMemtableWholeKeyFiltering(true)

@@ -2,18 +2,20 @@ package dev.surety.node.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import dev.surety.core.store.BaseStore;
 import dev.surety.core.store.ChangeSet;
 import dev.surety.core.store.Key;
+import dev.surety.protocol.RangeDigest;
 import dev.surety.raft.wal.DurableFiles;
+import dev.surety.raft.wal.FullDisk;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -33,12 +35,12 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
-import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 
 /**
  * One partition's RocksDB database. Reads run on the caller's thread, and writes and checkpoints in
- * order on a thread of the store. A failed checksum is a {@link CorruptStateException}.
+ * order on a thread of the store. A failed checksum or an I/O error is a {@link
+ * CorruptStateException}. On a full disk, writes wait for space.
  */
 public final class RocksStore implements BaseStore, AutoCloseable {
   private static final int MAX_QUEUED_WRITE_COUNT = 3;
@@ -56,7 +58,9 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   private final ColumnFamilyHandle records;
   private final ColumnFamilyHandle indexes;
   private final ScheduledThreadPoolExecutor writer;
+  private final FileVerifier verifier = new FileVerifier();
   private int queuedWriteCount;
+  private long queuedWriteBytes;
   private volatile @Nullable Throwable writeFailure;
   private volatile long storedBytes;
 
@@ -67,7 +71,8 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   /**
    * Opens the database in {@code directory}, or creates an empty one.
    *
-   * @param onWriteFailure called once, on the store's thread; no later change is written
+   * @param onWriteFailure called if a write fails, after which no change is written, or if a
+   *     snapshot has a damaged file
    */
   public RocksStore(Path directory, RocksResources resources, Consumer<Throwable> onWriteFailure) {
     this.directory = directory;
@@ -78,11 +83,7 @@ public final class RocksStore implements BaseStore, AutoCloseable {
             new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, resources.recordOptions),
             new ColumnFamilyDescriptor("indexes".getBytes(UTF_8), resources.indexOptions));
     List<ColumnFamilyHandle> handles = new ArrayList<>();
-    try {
-      database = RocksDB.open(resources.databaseOptions, directory.toString(), families, handles);
-    } catch (RocksDBException e) {
-      throw translateException(e);
-    }
+    database = openDatabase(families, handles);
     records = handles.get(0);
     indexes = handles.get(1);
     writer =
@@ -162,14 +163,19 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   /** Never blocks. The thread that feeds the partition calls {@link #awaitCapacity} instead. */
   @Override
   public void write(ChangeSet changes) {
-    addQueuedWrites(1);
-    enqueueTask(() -> writeChanges(changes)).whenComplete((result, error) -> addQueuedWrites(-1));
+    long byteCount = changes.getByteCount();
+    addQueuedWrites(1, byteCount);
+    enqueueTask(() -> writeChanges(changes))
+        .whenComplete((result, error) -> addQueuedWrites(-1, -byteCount));
   }
 
-  /** Blocks while too many change sets wait to be written. */
-  public synchronized void awaitCapacity() {
+  /**
+   * Blocks while too many change sets of {@code bufferBytes}, or their size, wait to be written.
+   */
+  public synchronized void awaitCapacity(long bufferBytes) {
     try {
-      while (queuedWriteCount >= MAX_QUEUED_WRITE_COUNT) {
+      while (queuedWriteCount >= MAX_QUEUED_WRITE_COUNT
+          || queuedWriteBytes >= MAX_QUEUED_WRITE_COUNT * bufferBytes) {
         wait();
       }
     } catch (InterruptedException e) {
@@ -177,17 +183,46 @@ public final class RocksStore implements BaseStore, AutoCloseable {
     }
   }
 
-  /** Flushes all earlier writes, and links the resulting files into {@code snapshotDirectory}. */
+  /**
+   * Flushes all earlier writes, links the resulting files into {@code snapshotDirectory}, and
+   * verifies them, so that the checksums of a snapshot never cover damage.
+   */
   public CompletableFuture<Void> saveSnapshot(Path snapshotDirectory, long appliedIndex) {
     return enqueueTask(
+            () -> {
+              Path checkpointDirectory = StorageFiles.addSuffix(directory, ".checkpoint");
+              StorageFiles.deleteDirectory(checkpointDirectory);
+              try (Checkpoint checkpoint = Checkpoint.create(database)) {
+                checkpoint.createCheckpoint(checkpointDirectory.toString());
+              }
+              SnapshotFiles.publishCheckpoint(checkpointDirectory, snapshotDirectory, appliedIndex);
+            })
+        .thenRunAsync(() -> verifySnapshot(snapshotDirectory), resources.verificationThread);
+  }
+
+  /** Computes the digest after all earlier writes, and before any later one. */
+  public CompletableFuture<RangeDigest> digestRange(ByteString fromKey) {
+    return CompletableFuture.supplyAsync(
         () -> {
-          Path checkpointDirectory = StorageFiles.addSuffix(directory, ".checkpoint");
-          StorageFiles.deleteDirectory(checkpointDirectory);
-          try (Checkpoint checkpoint = Checkpoint.create(database)) {
-            checkpoint.createCheckpoint(checkpointDirectory.toString());
+          requireNoWriteFailure();
+          try {
+            return RangeDigests.computeDigest(database, List.of(records, indexes), fromKey);
+          } catch (RocksDBException e) {
+            throw translateException(e);
+          } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
           }
-          SnapshotFiles.publishCheckpoint(checkpointDirectory, snapshotDirectory, appliedIndex);
-        });
+        },
+        writer);
+  }
+
+  public CompletableFuture<List<Path>> listTableFiles() {
+    return CompletableFuture.supplyAsync(
+        () ->
+            database.getLiveFilesMetaData().stream()
+                .map(file -> Path.of(file.path(), file.fileName()))
+                .toList(),
+        writer);
   }
 
   /** Reads every block. */
@@ -224,6 +259,31 @@ public final class RocksStore implements BaseStore, AutoCloseable {
     }
   }
 
+  private RocksDB openDatabase(
+      List<ColumnFamilyDescriptor> families, List<ColumnFamilyHandle> handles) {
+    for (boolean isFirst = true; ; isFirst = false) {
+      try {
+        return RocksDB.open(resources.databaseOptions, directory.toString(), families, handles);
+      } catch (RocksDBException e) {
+        if (!RocksErrors.isTransient(e)) {
+          throw translateException(e);
+        }
+        FullDisk.awaitRetry(e, isFirst);
+      }
+    }
+  }
+
+  private void verifySnapshot(Path snapshotDirectory) {
+    try {
+      verifier.verifyCheckpoint(snapshotDirectory);
+    } catch (CorruptStateException e) {
+      if (!writer.isShutdown()) {
+        onWriteFailure.accept(e);
+      }
+      throw e;
+    }
+  }
+
   private interface WriterTask {
     void run() throws RocksDBException, IOException;
   }
@@ -233,19 +293,40 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   }
 
   /** After a failure nothing is written, because the store must show a prefix of the writes. */
-  private void runTask(WriterTask task) {
+  private void requireNoWriteFailure() {
     if (writeFailure != null) {
       throw new IllegalStateException("An earlier write to " + directory + " failed", writeFailure);
     }
+  }
+
+  /** RocksDB resumes by itself once there is space. A store that closes does not wait for that. */
+  private void retryOnFullDisk(WriterTask task) throws RocksDBException, IOException {
+    for (boolean isFirst = true; ; isFirst = false) {
+      try {
+        task.run();
+        return;
+      } catch (RocksDBException | IOException e) {
+        if (!RocksErrors.isTransient(e) || writer.isShutdown()) {
+          throw e;
+        }
+        FullDisk.awaitRetry(e, isFirst);
+      }
+    }
+  }
+
+  private void runTask(WriterTask task) {
+    requireNoWriteFailure();
     try {
-      task.run();
+      retryOnFullDisk(task);
       storedBytes =
           database.getAggregatedLongProperty("rocksdb.live-sst-files-size")
               + database.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables");
     } catch (RocksDBException | IOException | RuntimeException | Error e) {
       Throwable failure = e instanceof RocksDBException rocks ? translateException(rocks) : e;
       writeFailure = failure;
-      onWriteFailure.accept(failure);
+      if (!RocksErrors.isTransient(e)) {
+        onWriteFailure.accept(failure);
+      }
       throw new IllegalStateException("A write to " + directory + " failed", failure);
     }
   }
@@ -290,7 +371,8 @@ public final class RocksStore implements BaseStore, AutoCloseable {
     }
   }
 
-  private synchronized void addQueuedWrites(int count) {
+  private synchronized void addQueuedWrites(int count, long byteCount) {
+    queuedWriteBytes += byteCount;
     queuedWriteCount += count;
     notifyAll();
   }
@@ -301,11 +383,6 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   }
 
   private RuntimeException translateException(RocksDBException error) {
-    String message = "RocksDB in " + directory + ": " + error.getMessage();
-    Status status = error.getStatus();
-    boolean fileMissing = Objects.toString(error.getMessage()).contains("No such file");
-    return fileMissing || (status != null && status.getCode() == Status.Code.Corruption)
-        ? new CorruptStateException(message, error)
-        : new UncheckedIOException(message, new IOException(error));
+    return RocksErrors.translateError(directory, error);
   }
 }

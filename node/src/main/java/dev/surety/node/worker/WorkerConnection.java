@@ -9,6 +9,7 @@ import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.NodeMessage;
 import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.ResourceBudget;
 import dev.surety.protocol.WorkerHello;
 import dev.surety.protocol.WorkerMessage;
 import dev.surety.protocol.WorkerProtocol;
@@ -19,6 +20,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.util.ReferenceCountUtil;
 import io.vertx.core.Context;
+import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.internal.net.NetSocketInternal;
 import io.vertx.core.net.NetSocket;
@@ -46,6 +48,9 @@ final class WorkerConnection implements WorkerLink {
   private static final int REGISTRATION_RETRY_MS = 50;
   private static final int MAX_PROCESSOR_COUNT = 1000;
 
+  /** Smaller messages are bounded by the credit of a worker, and skip the shared counter. */
+  private static final int MIN_BUDGETED_BYTES = 4 << 10;
+
   /** Silence is counted in timer ticks, so that a pause of this node does not evict its workers. */
   private static final int MAX_SILENT_TICK_COUNT =
       WorkerProtocol.READ_TIMEOUT_MS / WorkerProtocol.HEARTBEAT_INTERVAL_MS;
@@ -70,6 +75,7 @@ final class WorkerConnection implements WorkerLink {
   private volatile WorkerHello hello = WorkerHello.getDefaultInstance();
   private Map<String, String> sentNodeUrls = Map.of();
   private int silentTickCount;
+  private boolean readingPaused;
   private long timerId;
 
   WorkerConnection(
@@ -155,6 +161,9 @@ final class WorkerConnection implements WorkerLink {
     if (state == State.ACTIVE || state == State.DRAINING) {
       if (message.getResultsCount() > 0) {
         registry.handleDeliveryResults(this, message.getResultsList());
+        if (!readingPaused && registry.getMemory().commands.isExhausted()) {
+          updateReading();
+        }
       }
       if (message.hasStarted()) {
         registry.handleDeliveryStarted(this, message.getStarted());
@@ -162,6 +171,16 @@ final class WorkerConnection implements WorkerLink {
     }
     if (message.getDraining()) {
       startDraining();
+    }
+  }
+
+  /** Results can be far larger than their deliveries, so they wait in the worker for memory. */
+  private void updateReading() {
+    readingPaused = state != State.CLOSED && registry.getMemory().commands.isExhausted();
+    silentTickCount = 0;
+    socket.channelHandlerContext().channel().config().setAutoRead(!readingPaused);
+    if (readingPaused) {
+      vertx.setTimer(ResourceBudget.RETRY_INTERVAL_MS, ignored -> updateReading());
     }
   }
 
@@ -239,7 +258,12 @@ final class WorkerConnection implements WorkerLink {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    socket.writeMessage(Unpooled.wrappedBuffer(bytes));
+    Future<Void> written = socket.writeMessage(Unpooled.wrappedBuffer(bytes));
+    if (length >= MIN_BUDGETED_BYTES) {
+      ResourceBudget budget = registry.getMemory().deliveries;
+      budget.forceReserve(length);
+      written.onComplete(ignored -> budget.release(length));
+    }
   }
 
   private void close(String reason) {

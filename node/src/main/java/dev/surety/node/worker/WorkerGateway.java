@@ -1,6 +1,7 @@
 package dev.surety.node.worker;
 
 import dev.surety.node.NodeContext;
+import dev.surety.node.ProcessLimits;
 import dev.surety.node.WorkerRegistry;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.Member;
@@ -21,7 +22,7 @@ import java.util.stream.Collectors;
 
 /** Accepts workers on this node. The HTTP API passes it their authenticated upgrade requests. */
 public final class WorkerGateway implements Handler<HttpServerRequest> {
-  private static final int MAX_CONNECTION_COUNT = 4096;
+  private static final int MAX_CONNECTION_COUNT = ProcessLimits.WORKER_COUNT;
 
   private final String nodeId;
   private final Vertx vertx;

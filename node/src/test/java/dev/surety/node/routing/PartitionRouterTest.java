@@ -155,7 +155,7 @@ class PartitionRouterTest {
     FakeNode(String id) {
       this.id = id;
       nodes.put(id, this);
-      router = new PartitionRouter(id, this, _ -> leaderId, this, this);
+      router = new PartitionRouter(id, this, _ -> leaderId, this, this, /* heapBytes= */ 2L << 30);
     }
 
     void answerAll() {

@@ -2,6 +2,8 @@ package dev.surety.node.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.core.PartitionSettings;
+import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.port.WorkerLink;
 import dev.surety.node.WorkerRegistry;
 import dev.surety.protocol.DeliveryResult;
@@ -66,6 +68,11 @@ final class FakeNode implements WorkerRegistry {
     return error == null
         ? CompletableFuture.completedFuture(null)
         : CompletableFuture.failedFuture(error);
+  }
+
+  @Override
+  public PartitionMemory getMemory() {
+    return PartitionSettings.DEFAULT.memory();
   }
 
   @Override

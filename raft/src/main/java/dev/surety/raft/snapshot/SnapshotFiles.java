@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedByInterruptException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -41,7 +43,13 @@ final class SnapshotFiles {
 
   static boolean isValidFile(Path snapshot, SnapshotFile expected) throws IOException {
     Path file = getFilesDirectory(snapshot).resolve(expected.getName());
-    return Files.isRegularFile(file) && describeFile(file).equals(expected);
+    try {
+      return Files.isRegularFile(file) && describeFile(file).equals(expected);
+    } catch (FileSystemException | ClosedByInterruptException e) {
+      throw e;
+    } catch (IOException e) {
+      return false; // The file was opened, and a read failed.
+    }
   }
 
   static void writeManifest(Path snapshot, SnapshotManifest manifest) throws IOException {

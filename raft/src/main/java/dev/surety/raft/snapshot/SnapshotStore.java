@@ -7,6 +7,7 @@ import dev.surety.raft.proto.SnapshotManifest;
 import dev.surety.raft.proto.SnapshotRequest;
 import dev.surety.raft.proto.Voters;
 import dev.surety.raft.wal.DurableFiles;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -208,6 +209,10 @@ public final class SnapshotStore {
     try (var input = new RandomAccessFile(file.toFile(), "r")) {
       input.seek(request.getOffset());
       input.readFully(chunk);
+    } catch (FileNotFoundException e) {
+      throw e; // Also thrown if the process has no descriptor left.
+    } catch (IOException e) {
+      throw new CorruptLogException("cannot read " + file + ": " + e);
     }
     return chunk;
   }

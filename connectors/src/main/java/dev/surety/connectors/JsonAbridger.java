@@ -1,0 +1,57 @@
+package dev.surety.connectors;
+
+import dev.surety.protocol.Limits;
+import io.vertx.core.buffer.Buffer;
+
+/**
+ * Shortens a JSON text that arrives in chunks: drops whitespace, and truncates each string to a
+ * length at which a result that contains it is still too long for an outcome.
+ */
+final class JsonAbridger {
+  private static final int MAX_STRING_LENGTH = 2 * Limits.MAX_RESULT_BYTES;
+  private static final int UNICODE_ESCAPE_DIGIT_COUNT = 4;
+
+  private final Buffer output = Buffer.buffer();
+  private boolean isOtherText;
+  private boolean inString;
+  private boolean afterBackslash;
+  private int remainingDigitCount;
+  private long stringLength;
+
+  /** Returns the text so far, which is empty unless it starts as an object or an array. */
+  Buffer appendChunk(Buffer chunk) {
+    for (int index = 0; index < chunk.length() && !isOtherText; index++) {
+      byte next = chunk.getByte(index);
+      if (inString ? scanStringByte(next) : scanStructureByte(next)) {
+        output.appendByte(next);
+      }
+    }
+    return output;
+  }
+
+  /** Returns whether to keep {@code next}. */
+  private boolean scanStructureByte(byte next) {
+    if (next == ' ' || next == '\t' || next == '\r' || next == '\n') {
+      return false;
+    }
+    isOtherText = output.length() == 0 && next != '{' && next != '[';
+    inString = next == '"';
+    stringLength = 0;
+    return !isOtherText;
+  }
+
+  /** Returns whether to keep {@code next}. An escape sequence is kept or dropped whole. */
+  private boolean scanStringByte(byte next) {
+    if (afterBackslash) {
+      afterBackslash = false;
+      remainingDigitCount = next == 'u' ? UNICODE_ESCAPE_DIGIT_COUNT : 0;
+    } else if (remainingDigitCount > 0) {
+      remainingDigitCount--;
+    } else {
+      afterBackslash = next == '\\';
+      inString = next != '"';
+      stringLength++;
+    }
+    return !inString || stringLength <= MAX_STRING_LENGTH;
+  }
+}

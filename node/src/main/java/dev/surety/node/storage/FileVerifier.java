@@ -1,0 +1,48 @@
+package dev.surety.node.storage;
+
+import dev.surety.raft.wal.DurableFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
+
+/** Reads a database's files past its block cache, and checks RocksDB's own checksums. */
+public final class FileVerifier {
+  private volatile Set<Path> verifiedNames = Set.of();
+
+  /** Throws {@link CorruptStateException} unless every block of {@code tableFile} is intact. */
+  public static void verifyTable(Path tableFile) {
+    try (var options = new Options();
+        var reader = new SstFileReader(options)) {
+      reader.open(tableFile.toString());
+      reader.verifyChecksum();
+    } catch (RocksDBException e) {
+      throw RocksErrors.translateError(tableFile, e);
+    }
+  }
+
+  /** Verifies the manifest, and the table files that the previous checkpoint did not have. */
+  void verifyCheckpoint(Path directory) {
+    try (Options options = new Options().setMaxOpenFiles(RocksResources.MIN_OPEN_FILE_COUNT)) {
+      options.setMaxFileOpeningThreads(1).setSkipStatsUpdateOnDbOpen(true);
+      RocksDB.openReadOnly(options, directory.toString()).close(); // Reads the whole manifest.
+      Set<Path> names = new HashSet<>();
+      for (Path file : DurableFiles.listDirectory(directory)) {
+        names.add(file.getFileName());
+        if (file.toString().endsWith(".sst") && !verifiedNames.contains(file.getFileName())) {
+          verifyTable(file);
+        }
+      }
+      verifiedNames = names;
+    } catch (RocksDBException e) {
+      throw RocksErrors.translateError(directory, e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

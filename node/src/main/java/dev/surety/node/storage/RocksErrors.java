@@ -1,0 +1,38 @@
+package dev.surety.node.storage;
+
+import dev.surety.raft.wal.FullDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+/** Classifies the errors of RocksDB. */
+final class RocksErrors {
+  /**
+   * The texts of ENOENT, EIO, EBADMSG and EUCLEAN. The last two are file system checksum errors.
+   */
+  private static final Pattern DAMAGE =
+      Pattern.compile("No such file|Input/output error|Bad message|Structure needs cleaning");
+
+  private RocksErrors() {}
+
+  /** Returns a {@link CorruptStateException} if other files in place of these would work. */
+  static RuntimeException translateError(Path path, RocksDBException error) {
+    String message = "RocksDB in " + path + ": " + error.getMessage();
+    return hasCode(error, Status.Code.Corruption) || DAMAGE.matcher(message).find()
+        ? new CorruptStateException(message, error)
+        : new UncheckedIOException(message, new IOException(error));
+  }
+
+  /** Whether the disk is full, or writes are stalled behind the flushes that wait for it. */
+  static boolean isTransient(Throwable error) {
+    return FullDisk.isCauseOf(error)
+        || (error instanceof RocksDBException rocks && hasCode(rocks, Status.Code.TryAgain));
+  }
+
+  private static boolean hasCode(RocksDBException error, Status.Code code) {
+    return error.getStatus() != null && error.getStatus().getCode() == code;
+  }
+}
