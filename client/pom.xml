@@ -15,12 +15,8 @@
 
   <dependencies>
     <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.datatype</groupId>
-      <artifactId>jackson-datatype-jsr310</artifactId>
+      <groupId>dev.surety</groupId>
+      <artifactId>surety-sdk</artifactId>
     </dependency>
     <dependency>
       <!-- Only for StreamHash, which needs no protobuf. -->

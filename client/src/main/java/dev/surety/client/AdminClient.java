@@ -1,6 +1,7 @@
 package dev.surety.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import java.time.Duration;
@@ -19,7 +20,7 @@ public final class AdminClient {
     private final ObjectNode fields;
 
     private Finding(String outcome) {
-      fields = ClientJson.MAPPER.createObjectNode().put("outcome", outcome);
+      fields = JsonNodeFactory.instance.objectNode().put("outcome", outcome);
     }
 
     /** The provider observed the effect. {@code resultJson} is what it would have answered. */
@@ -98,7 +99,7 @@ public final class AdminClient {
    */
   public JsonNode setProviderLimit(
       String provider, String scope, @Nullable String rate, @Nullable Integer concurrency) {
-    ObjectNode limit = ClientJson.MAPPER.createObjectNode().put("rate", rate);
+    ObjectNode limit = JsonNodeFactory.instance.objectNode().put("rate", rate);
     limit.putPOJO(
         "concurrency", concurrency != null && concurrency == 0 ? "unlimited" : concurrency);
     return transport.fetchJson(
@@ -137,12 +138,12 @@ public final class AdminClient {
   public JsonNode createToken(
       String name, List<String> scopes, @Nullable String streamPrefix, @Nullable Duration ttl) {
     ObjectNode body =
-        ClientJson.MAPPER
-            .createObjectNode()
+        JsonNodeFactory.instance
+            .objectNode()
             .put("name", name)
             .putPOJO("scopes", scopes)
             .put("stream_prefix", streamPrefix)
-            .put("ttl_seconds", ttl == null ? null : Long.valueOf(ttl.toSeconds()));
+            .put("ttl_seconds", ttl == null ? null : Long.valueOf(roundUpToSeconds(ttl)));
     return transport.fetchJson(Request.create("POST", "tokens").withJson(body).withoutRepeat());
   }
 
@@ -150,7 +151,7 @@ public final class AdminClient {
   public JsonNode rotateToken(String name, Duration grace) {
     return transport.fetchJson(
         Request.create("POST", "tokens", name, "rotate")
-            .withJson(Map.of("grace_seconds", grace.toSeconds()))
+            .withJson(Map.of("grace_seconds", roundUpToSeconds(grace)))
             .withoutRepeat());
   }
 
@@ -170,5 +171,9 @@ public final class AdminClient {
         Request.create("POST", "streams", stream, "processors", processorId, action)
             .withJson(Map.of("event_offset", offset, "comment", comment))
             .withoutRepeat());
+  }
+
+  private static long roundUpToSeconds(Duration duration) {
+    return duration.plusSeconds(1).minusNanos(1).toSeconds();
   }
 }

@@ -2,50 +2,40 @@ package dev.surety.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.SerializationFeature;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
+import dev.surety.sdk.Json;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import org.jspecify.annotations.Nullable;
 
-/** JSON that keeps the value of every number. */
+/** The JSON of requests and responses. Values are converted by the SDK's {@link Json}. */
 final class ClientJson {
-  static final ObjectMapper MAPPER =
-      JsonMapper.builder()
-          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-          // A repeated append must have the same text, whatever a map's iteration order.
-          .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
-          .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS)
-          .addModule(new JavaTimeModule())
-          .build();
+  static final JsonFactory FACTORY = new JsonFactory();
 
   private ClientJson() {}
 
   static JsonNode parseTree(String json) {
     try {
-      return MAPPER.readTree(json);
-    } catch (JsonProcessingException e) {
+      return Json.decodeTree("response", json.getBytes(UTF_8));
+    } catch (IllegalArgumentException e) {
       throw createUnreadable(e);
     }
   }
 
-  static String writeValue(@Nullable Object value) {
-    try {
-      return MAPPER.writeValueAsString(value);
-    } catch (JsonProcessingException e) {
-      throw new IllegalArgumentException("data: " + e.getOriginalMessage(), e);
+  static String writeValue(String field, @Nullable Object value) {
+    return new String(Json.encodeData(field, value), UTF_8);
+  }
+
+  /** Returns a JSON string. Unlike data, an attribute must have no unpaired surrogate. */
+  static String writeAttribute(String field, @Nullable String text) {
+    if (text != null) {
+      var unused = encodeUtf8(field, text);
     }
+    return writeValue(field, text);
   }
 
   /** Returns the text of the current value of {@code parser}, which reads {@code document}. */
@@ -57,7 +47,7 @@ final class ClientJson {
 
   /** Throws IllegalArgumentException unless {@code json} is exactly one JSON value. */
   static String checkValue(String field, String json) {
-    try (JsonParser parser = MAPPER.createParser(json)) {
+    try (JsonParser parser = FACTORY.createParser(json)) {
       if (parser.nextToken() == null || parser.skipChildren().nextToken() != null) {
         throw new IllegalArgumentException(field + ": expected exactly one JSON value");
       }
@@ -79,7 +69,7 @@ final class ClientJson {
     }
   }
 
-  static SuretyException createUnreadable(IOException cause) {
+  static SuretyException createUnreadable(Exception cause) {
     return new SuretyException(200, "The response is not Surety's JSON", true, cause);
   }
 }

@@ -15,9 +15,9 @@ public final class NewEvent {
     this.json = ClientJson.encodeUtf8("event", json);
   }
 
-  /** Serializes {@code data} with Jackson. */
+  /** Converts {@code data} by the rules of {@link dev.surety.sdk.Json#encodeData}. */
   public static NewEvent of(String id, String type, @Nullable Object data) {
-    return create(id, type, ClientJson.writeValue(data));
+    return create(id, type, ClientJson.writeValue("data", data));
   }
 
   /** Sends {@code dataJson} as it is. */
@@ -38,9 +38,9 @@ public final class NewEvent {
   public NewEvent withAttribute(String name, String value) {
     return new NewEvent(
         "{"
-            + ClientJson.writeValue(name)
+            + ClientJson.writeAttribute("name", name)
             + ':'
-            + ClientJson.writeValue(value)
+            + ClientJson.writeAttribute(name, value)
             + ','
             + toString().substring(1));
   }
@@ -58,9 +58,9 @@ public final class NewEvent {
   private static NewEvent create(String id, String type, String dataJson) {
     return new NewEvent(
         "{\"id\":"
-            + ClientJson.writeValue(id)
+            + ClientJson.writeAttribute("id", id)
             + ",\"type\":"
-            + ClientJson.writeValue(type)
+            + ClientJson.writeAttribute("type", type)
             + ",\"data\":"
             + dataJson
             + '}');

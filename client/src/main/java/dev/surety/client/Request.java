@@ -2,7 +2,9 @@ package dev.surety.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.surety.sdk.Json;
 import java.net.URLEncoder;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -62,12 +64,13 @@ record Request(
   }
 
   Request withJson(Object value) {
-    return withBody(
-        "application/json", ClientJson.encodeUtf8("body", ClientJson.writeValue(value)));
+    return withBody("application/json", Json.encode("body", value));
   }
 
-  Request withAccept(String mediaType) {
-    return new Request(method, target, stream, Map.of("accept", mediaType), body, idempotent);
+  Request withHeader(String name, String value) {
+    Map<String, String> allHeaders = new HashMap<>(headers);
+    allHeaders.put(name, value);
+    return new Request(method, target, stream, allHeaders, body, idempotent);
   }
 
   Request withoutRepeat() {

@@ -1,7 +1,9 @@
 package dev.surety.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
+import dev.surety.sdk.Json;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -35,16 +37,12 @@ public record StreamRecord(
     return attributes.getOrDefault("source", "");
   }
 
-  /** Deserializes the data with Jackson. Throws IllegalArgumentException if it does not fit. */
+  /** Converts the data with {@link Json}. Throws IllegalArgumentException if it does not fit. */
   public <T> T dataAs(Class<T> type) {
     if (dataJson == null) {
       throw new IllegalArgumentException("data: the event at offset " + offset + " has none");
     }
-    try {
-      return ClientJson.MAPPER.readValue(dataJson, type);
-    } catch (JsonProcessingException e) {
-      throw new IllegalArgumentException("data: " + e.getOriginalMessage(), e);
-    }
+    return Json.decode("data", dataJson.getBytes(UTF_8), type);
   }
 
   /** Returns the record's JSON. */

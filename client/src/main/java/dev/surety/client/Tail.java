@@ -55,6 +55,7 @@ public final class Tail implements AutoCloseable {
   private final Transport transport;
   private final String stream;
   private long nextOffset;
+  private boolean hasReadRecord;
   private volatile Connection connection;
   private volatile boolean closed;
 
@@ -67,13 +68,15 @@ public final class Tail implements AutoCloseable {
 
   /**
    * Blocks for the next record. Returns null once the tail is closed. Throws SuretyException if no
-   * node accepts it within the retry timeout; a later call tries again from the same offset.
+   * node accepts it within the retry timeout; a later call tries again from the same offset. Its
+   * status is 409 if a restore has removed a record that was already returned.
    */
   public @Nullable StreamRecord readNext() {
     while (!closed) {
       try {
         StreamRecord record = readRecord(connection.lines);
         nextOffset = record.offset() + 1;
+        hasReadRecord = true;
         return record;
       } catch (IOException e) {
         closeBody(connection.body);
@@ -108,11 +111,14 @@ public final class Tail implements AutoCloseable {
   }
 
   private Connection openConnection() {
+    Request request =
+        Request.createForStream("GET", stream, "events").withHeader("accept", "text/event-stream");
+    // Unlike "from", Last-Event-ID is refused if the stream has lost that record in a restore.
     Transport.Response<InputStream> response =
         transport.openStream(
-            Request.createForStream("GET", stream, "events")
-                .withQuery("from", nextOffset)
-                .withAccept("text/event-stream"));
+            hasReadRecord
+                ? request.withHeader("last-event-id", Long.toString(nextOffset - 1))
+                : request.withQuery("from", nextOffset));
     // A negative offset is relative to the end, which moves before a reconnection.
     nextOffset = response.headers().firstValueAsLong("surety-first-offset").orElse(nextOffset);
     var text = new InputStreamReader(new TimeoutInputStream(response.body()), UTF_8);
@@ -126,7 +132,7 @@ public final class Tail implements AutoCloseable {
       if (line.startsWith(DATA_PREFIX)) {
         data = line.substring(DATA_PREFIX.length());
       } else if (line.isEmpty() && data != null) {
-        try (JsonParser parser = ClientJson.MAPPER.createParser(data)) {
+        try (JsonParser parser = ClientJson.FACTORY.createParser(data)) {
           parser.nextToken();
           return StreamRecord.readRecord(parser, data);
         } catch (IOException e) {

@@ -2,7 +2,6 @@ package dev.surety.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
@@ -228,8 +227,8 @@ final class Transport implements AutoCloseable {
   private static String describeProblem(String url, int status, String body) {
     String fallback = url + ": HTTP status " + status;
     try {
-      return ClientJson.MAPPER.readTree(body).path("detail").asText(fallback);
-    } catch (JsonProcessingException e) {
+      return ClientJson.parseTree(body).path("detail").asText(fallback);
+    } catch (SuretyException e) {
       return fallback;
     }
   }

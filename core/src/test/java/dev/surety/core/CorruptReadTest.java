@@ -11,6 +11,7 @@ import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.ReadRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -75,6 +76,33 @@ class CorruptReadTest {
     assertThat(responses)
         .extracting(response -> response.getError().getCode())
         .containsExactly(ErrorCode.ERROR_CODE_UNSPECIFIED, ErrorCode.ERROR_CODE_UNAVAILABLE);
+  }
+
+  @Test
+  void answersATailWhoseRecordIsCorrupt() {
+    var fixture = new PartitionFixture(KEYS_ONLY);
+    fixture.configure(configuration -> configuration.clearProcessors());
+    List<PartitionResponse> responses = new ArrayList<>();
+    var request = PartitionRequest.newBuilder().setStream("s");
+    fixture.partition.handleRequest(
+        request.setRead(ReadRequest.newBuilder().setLimit(1).setWaitMs(5000)).build(),
+        responses::add);
+    fixture.runUntilIdle();
+    fixture.partition.handleRequest(
+        request.setAppend(AppendRequest.newBuilder().addEvents(createEvent("a", "x"))).build(),
+        response -> {
+          fixture.partition.flushChanges();
+          corruptKey(fixture, Table.RECORDS, 0);
+        });
+
+    assertThatIllegalStateException()
+        .isThrownBy(fixture::runUntilIdle)
+        .withStackTraceContaining("RecordReader");
+    fixture.partition.stopLeading();
+
+    assertThat(responses)
+        .extracting(response -> response.getError().getCode())
+        .containsExactly(ErrorCode.ERROR_CODE_NOT_LEADER);
   }
 
   private static void corruptKey(PartitionFixture fixture, Table table, long offset) {

@@ -1,16 +1,17 @@
 package dev.surety.sdk;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.SerializationFeature;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.node.NullNode;
-import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
-import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import java.io.IOException;
 import java.lang.reflect.Type;
 import java.util.Objects;
@@ -18,44 +19,66 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Converts event data, state values and payloads, with Jackson and its annotations. Properties have
- * their Java names, unknown ones are ignored, and {@code java.time} values are ISO 8601 text. A
- * number is never invented or truncated: a missing primitive component of a record is an error, and
- * so is a fraction for an integer.
+ * The JSON binding of processors, connectors, the client and the test kit, with Jackson and its
+ * annotations. Properties have their Java names, unknown ones are ignored, and {@code java.time}
+ * values are ISO 8601 text. A value that would be read back changed is an error, and so is input
+ * that its Java type cannot hold exactly.
  *
- * <p>Each method throws an IllegalArgumentException whose message starts with {@code description}.
+ * <p>Each method throws an IllegalArgumentException whose message starts with {@code description}
+ * and names the field.
  */
 public final class Json {
-  private static final ObjectMapper MAPPER =
-      JsonMapper.builder()
-          .addModule(new JavaTimeModule())
-          .addModule(new Jdk8Module())
-          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-          .disable(DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
-          .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-          .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS)
-          .disable(SerializationFeature.WRITE_DURATIONS_AS_TIMESTAMPS)
-          .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID)
-          .build();
+  private static final ObjectMapper MAPPER = JsonMappers.createDataMapper();
+  private static final ObjectReader UNIQUE_KEY_READER =
+      MAPPER.reader().with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
+  private static final ObjectWriter PAYLOAD_WRITER = MAPPER.writer();
+  private static final ObjectWriter DATA_WRITER =
+      MAPPER.writer().with(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8.mappedFeature());
 
   private Json() {}
 
-  public static byte[] encode(String description, Object value) {
-    try {
-      return MAPPER.writeValueAsBytes(value);
-    } catch (JsonProcessingException e) {
-      throw new IllegalArgumentException(
-          description + ": cannot be converted to JSON: " + e.getMessage(), e);
+  /** Encodes a value that is not read back, such as a payload: only its Jackson properties. */
+  public static byte[] encode(String description, @Nullable Object value) {
+    return writeValue(description, PAYLOAD_WRITER, value);
+  }
+
+  /** Encodes the data of an event or timer, and checks that its own class reads it back equal. */
+  public static byte[] encodeData(String description, @Nullable Object value) {
+    byte[] json = writeValue(description, DATA_WRITER, value);
+    if (hasEscapedSurrogate(json)) {
+      // Jackson writes an unpaired surrogate anywhere, but does not read one in a key.
+      var unused = decodeTree(description, json);
     }
+    ValueComparison.checkData(description, value, Json::copyValue);
+    return json;
   }
 
   /** Returns a null node for empty input. */
   public static JsonNode decodeTree(String description, byte[] json) {
-    return json.length == 0 ? NullNode.getInstance() : decode(description, json, JsonNode.class);
+    try (JsonParser parser = MAPPER.createParser(json)) {
+      return json.length == 0 ? NullNode.getInstance() : JsonTrees.readDocument(parser);
+    } catch (IOException e) {
+      throw createMismatch(description, JsonNode.class, e);
+    }
+  }
+
+  /** Fails for empty input and for the JSON value {@code null}. */
+  public static <T> T decode(String description, byte[] json, Class<T> type) {
+    if (json.length == 0) {
+      return requireValue(description, null, type);
+    }
+    try {
+      return requireValue(description, UNIQUE_KEY_READER.readValue(json, type), type);
+    } catch (IOException e) {
+      // Jackson itself repeats a key, for a type id that is also a property. The tree refuses only
+      // a repeated key with another value. Any other error occurs again below.
+      var unused = decodeTree(description, json);
+    }
+    try {
+      return requireValue(description, MAPPER.readValue(json, type), type);
+    } catch (IOException e) {
+      throw createMismatch(description, type, e);
+    }
   }
 
   public static <T> T convert(String description, JsonNode tree, Class<T> type) {
@@ -66,17 +89,16 @@ public final class Json {
     }
   }
 
-  @SuppressWarnings("TypeParameterUnusedInFormals") // Each caller holds the Type of T.
-  static <T> T decode(String description, byte[] json, Type type) {
+  static byte[] writeValue(String description, ObjectWriter writer, @Nullable Object value) {
     try {
-      T value = json.length == 0 ? null : MAPPER.readValue(json, MAPPER.constructType(type));
-      return requireValue(description, value, type);
-    } catch (IOException e) {
-      throw createMismatch(description, type, e);
+      return writer.writeValueAsBytes(value);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException(
+          description + formatField(e) + ": cannot be converted to JSON: " + e.getMessage(), e);
     }
   }
 
-  private static <T> T requireValue(String description, @Nullable T value, Type type) {
+  static <T> T requireValue(String description, @Nullable T value, Type type) {
     if (value == null) {
       throw new IllegalArgumentException(
           description + ": expected " + type.getTypeName() + ", actual no value");
@@ -84,12 +106,24 @@ public final class Json {
     return value;
   }
 
-  private static IllegalArgumentException createMismatch(
-      String description, Type type, IOException cause) {
+  static IllegalArgumentException createMismatch(String description, Type type, IOException cause) {
     return new IllegalArgumentException(
         "%s%s: expected JSON for %s: %s"
             .formatted(description, formatField(cause), type.getTypeName(), cause.getMessage()),
         cause);
+  }
+
+  private static boolean hasEscapedSurrogate(byte[] json) {
+    return new String(json, ISO_8859_1).contains("\\uD");
+  }
+
+  /** Returns null if the class is write-only. Its data is then read as a tree or another class. */
+  private static @Nullable Object copyValue(Object value) {
+    try {
+      return MAPPER.readValue(MAPPER.writeValueAsBytes(value), value.getClass());
+    } catch (IOException e) {
+      return null;
+    }
   }
 
   /** Jackson names the field only on a second line, which a table of failures does not show. */

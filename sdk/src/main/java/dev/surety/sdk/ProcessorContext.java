@@ -15,6 +15,7 @@ public interface ProcessorContext {
    */
   <T> Optional<T> get(StateKey<T> key);
 
+  /** Throws IllegalArgumentException if {@link #get} would not return an equal value. */
   <T> void set(StateKey<T> key, T value);
 
   void remove(StateKey<?> key);

@@ -8,10 +8,12 @@ import java.util.Objects;
 public final class StateKey<T> {
   private final String name;
   private final Type type;
+  private final String description;
 
   private StateKey(String name, Type type) {
     this.name = Objects.requireNonNull(name, "name");
     this.type = Objects.requireNonNull(type, "type");
+    description = "state key \"" + name + "\"";
   }
 
   public static <T> StateKey<T> of(String name, Class<T> type) {
@@ -32,9 +34,19 @@ public final class StateKey<T> {
     return name;
   }
 
+  /**
+   * Converts {@code value} to its stored form.
+   *
+   * @throws IllegalArgumentException if {@link #decodeValue} would not return an equal value
+   */
+  public byte[] encodeValue(T value) {
+    return StateCodec.forType(type).encodeValue(description, value);
+  }
+
   /** Converts a stored value to this key's type. */
+  @SuppressWarnings("unchecked") // The field type is the Type of T.
   public T decodeValue(byte[] json) {
-    return Json.decode("state key \"" + name + "\"", json, type);
+    return (T) StateCodec.forType(type).decodeValue(description, json);
   }
 
   @Override

@@ -127,7 +127,7 @@ public final class ProcessorTestKit {
                 dev.surety.protocol.Event.newBuilder()
                     .setId(id)
                     .setType(type)
-                    .setData(ByteString.copyFrom(Json.encode("data", data))))
+                    .setData(ByteString.copyFrom(Json.encodeData("data", data))))
             .build();
     InputValidator.validateAppend(stream, request);
     long offset =

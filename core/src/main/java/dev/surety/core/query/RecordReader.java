@@ -68,10 +68,7 @@ final class RecordReader {
       waiter.timeout =
           context.scheduleAfter(
               Math.min(request.getWaitMs(), MAX_WAIT_MS),
-              () -> {
-                removeWaiter(keys.getStream(), waiter);
-                onResponse.accept(readPage(keys, range));
-              });
+              () -> answerWaiter(keys.getStream(), waiter, readPage(keys, range)));
     }
   }
 
@@ -89,8 +86,9 @@ final class RecordReader {
       Map<Range, PartitionResponse> pages = new HashMap<>();
       for (Waiter waiter : List.copyOf(waiters.getOrDefault(keys.getStream(), Set.of()))) {
         if (waiter.range.fromOffset() < endOffset) {
-          removeWaiter(keys.getStream(), waiter);
-          waiter.onResponse.accept(
+          answerWaiter(
+              keys.getStream(),
+              waiter,
               pages.computeIfAbsent(waiter.range, range -> readPage(keys, range)));
         }
       }
@@ -102,7 +100,8 @@ final class RecordReader {
     waiters.clear();
   }
 
-  private void removeWaiter(String stream, Waiter waiter) {
+  /** The page is read first. If that fails, the waiter remains and {@link #close} answers it. */
+  private void answerWaiter(String stream, Waiter waiter, PartitionResponse page) {
     Set<Waiter> streamWaiters = waiters.get(stream);
     if (streamWaiters != null && streamWaiters.remove(waiter)) {
       waiterCount--;
@@ -113,6 +112,7 @@ final class RecordReader {
     if (waiter.timeout != null) {
       context.wakes().cancel(waiter.timeout);
     }
+    waiter.onResponse.accept(page);
   }
 
   private PartitionResponse readPage(StreamKeys keys, Range range) {

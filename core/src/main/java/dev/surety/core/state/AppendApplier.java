@@ -1,5 +1,6 @@
 package dev.surety.core.state;
 
+import dev.surety.core.record.JsonContent;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.ErrorCode;
@@ -38,7 +39,7 @@ final class AppendApplier {
       if (original == null) {
         original = new NewEvent(firstOffset + newEvents.size(), event);
         newEvents.put(key, original);
-      } else if (!removeTraceContext(original.event()).equals(removeTraceContext(event))) {
+      } else if (!isRepeat(stream.state, original.event(), event)) {
         return rejectAsConflict(
             "id: \"%s\" is already used, at offset %d, by an event with other content"
                 .formatted(event.getId(), original.offset()));
@@ -62,9 +63,23 @@ final class AppendApplier {
     return new CommandResult.Applied(offsets);
   }
 
-  /** Each retry of an append may belong to another trace. */
-  private static Event removeTraceContext(Event event) {
-    return event.toBuilder().removeAttributes("traceparent").removeAttributes("tracestate").build();
+  private static boolean isRepeat(PartitionState state, Event original, Event event) {
+    if (!getEnvelope(original).equals(getEnvelope(event))) {
+      return false;
+    }
+    return original.getData().equals(event.getData())
+        || (!state.isApplyingUnversionedEntry()
+            && JsonContent.isJsonType(event.getDataContentType())
+            && JsonContent.areEqual(original.getData(), event.getData()));
+  }
+
+  /** Omits the data, and the trace context because each retry may belong to another trace. */
+  private static Event getEnvelope(Event event) {
+    return event.toBuilder()
+        .clearData()
+        .removeAttributes("traceparent")
+        .removeAttributes("tracestate")
+        .build();
   }
 
   private static CommandResult rejectAsConflict(String message) {

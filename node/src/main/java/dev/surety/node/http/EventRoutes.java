@@ -75,10 +75,29 @@ final class EventRoutes {
                         stream,
                         AppendParser.parseAppend(stream, mode, headers, body),
                         expectedOffset),
-                request ->
-                    exchange.whenComplete(
-                        api.runRequest(request),
-                        response -> sendOffsets(exchange, response.getAppend()))));
+                request -> submitAppend(exchange, request)));
+  }
+
+  private void submitAppend(Exchange exchange, PartitionRequest request) {
+    AppendRequest append = request.getAppend();
+    if (append.getEventsCount() > 0) {
+      exchange.whenComplete(
+          api.runRequest(request), response -> sendOffsets(exchange, response.getAppend()));
+      return;
+    }
+    // An empty batch stores nothing, so a read of the stream's end decides it.
+    exchange.whenComplete(
+        api.runRequest(request.toBuilder().setRead(ReadRequest.getDefaultInstance()).build()),
+        response -> {
+          long endOffset = response.getRead().getEndOffset();
+          if (append.hasExpectedOffset() && append.getExpectedOffset() != endOffset) {
+            throw new ApiException(
+                409,
+                "expected_offset: expected %d, but the stream's next offset is %d"
+                    .formatted(append.getExpectedOffset(), endOffset));
+          }
+          sendOffsets(exchange, AppendResponse.getDefaultInstance());
+        });
   }
 
   private static PartitionRequest createAppend(
@@ -87,7 +106,9 @@ final class EventRoutes {
       events.setExpectedOffset(expectedOffset);
     }
     AppendRequest append = events.build();
-    InputValidator.validateAppend(stream, append);
+    if (append.getEventsCount() > 0) {
+      InputValidator.validateAppend(stream, append);
+    }
     return PartitionRequest.newBuilder().setStream(stream).setAppend(append).build();
   }
 
@@ -133,10 +154,9 @@ final class EventRoutes {
 
   private void startTail(Exchange exchange, long fromOffset, int limit) {
     String lastEventId = exchange.getRequest().getHeader("last-event-id");
+    boolean resumes = lastEventId != null && !lastEventId.isEmpty();
     long startOffset =
-        lastEventId == null || lastEventId.isEmpty()
-            ? fromOffset
-            : Exchange.parseLong("last-event-id", lastEventId, -1, MAX_OFFSET) + 1;
+        resumes ? Exchange.parseLong("last-event-id", lastEventId, -1, MAX_OFFSET) + 1 : fromOffset;
     // An empty read fixes a negative offset, and lets an outage be answered with a status.
     PartitionRequest request =
         PartitionRequest.newBuilder()
@@ -146,6 +166,13 @@ final class EventRoutes {
     exchange.whenComplete(
         api.runRequest(request),
         response -> {
+          long endOffset = response.getRead().getEndOffset();
+          if (resumes && startOffset > endOffset) {
+            throw new ApiException(
+                409,
+                "last-event-id: expected an offset below %d, actual %s. The stream may have been restored from a backup"
+                    .formatted(endOffset, lastEventId));
+          }
           if (!tailPermits.tryAcquire()) {
             throw new ApiException(
                 429, "live tails: the limit is " + api.capacity().tailCount() + " for one node");

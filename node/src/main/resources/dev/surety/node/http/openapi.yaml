@@ -95,7 +95,7 @@ components:
         data: {}
         data_base64: {type: string}
       additionalProperties: {type: [string, integer, boolean, "null"]}
-    Events: {type: array, minItems: 1, maxItems: 10000, items: {$ref: "#/components/schemas/Event"}}
+    Events: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Event"}}
     Record:
       type: object
       required: [offset, committed_at, event]
@@ -378,7 +378,7 @@ paths:
       parameters:
         - {name: from, in: query, description: A negative offset counts from the end, schema: {type: integer, default: 0}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
-        - {name: Last-Event-ID, in: header, description: A live tail resumes after this offset, schema: {type: integer}}
+        - {name: Last-Event-ID, in: header, description: A live tail resumes after this offset. 409 if the stream has no such record, schema: {type: integer}}
       responses:
         "200":
           description: Records

@@ -48,6 +48,87 @@ class EventApiTest extends NodeTestBase {
   }
 
   @Test
+  void ignoresKeyOrderAndEscapesInARepeat() throws Exception {
+    // "Aa" and "BB" have the same hash code.
+    String data = "{\"Aa\":[1,{\"x\":1.0,\"y\":\"é\"}],\"BB\":2,\"BB\":2}";
+    api.append("order", createEvent("a", data)).json();
+    String reordered = "{\"BB\":2,\"Aa\":[1,{\"y\":\"\\u00e9\",\"x\":1.0}]}";
+    assertThat(api.append("order", createEvent("a", reordered)).body())
+        .isEqualTo("{\"offsets\":[0]}");
+    for (String otherValue : List.of("1.00", "\"1.0\"", "1.0,\"z\":null")) {
+      api.append("order", createEvent("a", reordered.replace("1.0", otherValue))).problem(409);
+    }
+    assertThat(api.get("/v1/streams/order/events").body()).contains(data);
+
+    String text =
+        "{\"id\":\"b\",\"type\":\"t\",\"datacontenttype\":\"text/plain\",\"data\":\"%s\"}";
+    api.append("order", text.formatted("[1]")).json();
+    api.append("order", text.formatted("[ 1]")).problem(409);
+  }
+
+  @Test
+  void acceptsAnEmptyBatch() throws Exception {
+    String path = "/v1/streams/empty/events";
+    assertThat(
+            api.send(
+                    "POST",
+                    path,
+                    BodyPublishers.ofString("[]"),
+                    "content-type",
+                    "application/cloudevents-batch+json")
+                .body())
+        .isEqualTo("{\"offsets\":[]}");
+    assertThat(api.post(path + "?expected_offset=0", "[]").body()).isEqualTo("{\"offsets\":[]}");
+    api.post(path + "?expected_offset=1", "[]").problem(409);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "a b"            | a b
+          "a \\"b\\" \\\\" | a "b" \\
+          "%E2%82%AC%22"   | €"
+          %22a%22          | "a"
+          "a" or "b"       | "a" or "b"
+          "                | "
+          100%             | 100%
+          %41 and 5%       | %41 and 5%
+          50%2525          | 50%25
+          """)
+  void decodesTheHeadersOfBinaryMode(String header, String expected) throws Exception {
+    String stream = "header " + header;
+    api.send(
+            "POST",
+            ApiCaller.getStreamPath(stream) + "/events",
+            BodyPublishers.noBody(),
+            "ce-specversion",
+            "\"1.0\"",
+            "ce-source",
+            "/a%2520b",
+            "ce-type",
+            "t",
+            "ce-id",
+            header)
+        .json();
+    JsonNode event = readEvents(stream).getFirst();
+    assertThat(event.get("id").asText()).isEqualTo(expected);
+    assertThat(event.get("source").asText()).isEqualTo("/a%20b");
+  }
+
+  @Test
+  void refusesToResumeATailAfterARecordThatDoesNotExist() throws Exception {
+    api.append("resume", createBatch(2)).json();
+    String request = "GET /v1/streams/resume/events";
+    try (Socket atEnd = api.openSocket(request, "accept: text/event-stream", "last-event-id: 1");
+        Socket pastEnd = api.openSocket(request, "accept: text/event-stream", "last-event-id: 2")) {
+      assertThat(ApiCaller.readUntil(atEnd, "\r\n")).startsWith("HTTP/1.1 200");
+      assertThat(ApiCaller.readUntil(pastEnd, "\r\n")).startsWith("HTTP/1.1 409");
+    }
+  }
+
+  @Test
   void treatsAnEventThatWasReadAsARepeat() throws Exception {
     api.append("copy/é", createEvent("a", "1")).json();
     assertThat(api.append("copy/é", readEvents("copy/é").getFirst().toString()).body())
@@ -68,7 +149,7 @@ class EventApiTest extends NodeTestBase {
   @Test
   void returnsDataByteForByte() throws Exception {
     String data =
-        "{\"big\":123456789012345678901234567890,\"d\":[0.10,1E+400,-0.0],\"s\":\"\\u00e9 é 😀 \\ud800 \\\" \\\\\",\"s\":null}";
+        "{\"big\":123456789012345678901234567890,\"d\":[0.10,1E+400,-0.0],\"s\":\"\\u00e9 é 😀 \\ud800 \\\" \\\\\",\"n\":null}";
     api.append("exact", createEvent("a", data)).json();
     assertThat(api.get("/v1/streams/exact/events").body()).contains("\"data\":" + data + "}");
   }
@@ -129,9 +210,9 @@ class EventApiTest extends NodeTestBase {
   void exchangesEventsWithTheCloudEventsSdk() throws Exception {
     CloudEventBuilder base =
         CloudEventBuilder.v1()
-            .withSource(URI.create("https://example.com/billing"))
+            .withSource(URI.create("https://example.com/billing%20service"))
             .withType("invoice.finalized")
-            .withSubject("invoice 7")
+            .withSubject("50% off")
             .withTime(OffsetDateTime.parse("2027-01-31T09:30:00.123+01:00"))
             .withExtension("tenant", "acme");
     List<CloudEvent> events =
@@ -227,7 +308,9 @@ class EventApiTest extends NodeTestBase {
           {"id":"a","type":"t"}{"id":"b","type":"t"}               | body
           {"id":"a","type":"t","data":{"a":NaN}}                   | body
           {"id":"a","type":"t","data":[1,2                         | body
-          []                                                       | events
+          {"id":"a","type":"t","data":{"cents":500,"cents":900}}   | data.cents
+          {"id":"a","type":"t","data":[{"a":{},"\\u0061":[]}]}     | data.0.a
+          {"id":"a","type":"t","data":{"a":1,"b":{"c":1},"a":2}}   | data.a
           7                                                        | event
           [{"id":"a","type":"t"},{"id":"b"}]                       | events[1].type
           [{"id":"a","type":"t"},null]                             | events[1].event

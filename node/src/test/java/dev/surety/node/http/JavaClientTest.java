@@ -12,9 +12,11 @@ import dev.surety.client.SuretyException;
 import dev.surety.client.Tail;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
@@ -23,6 +25,38 @@ import org.junit.jupiter.api.Test;
 /** The Java client against a real node. */
 class JavaClientTest extends NodeTestBase {
   record Invoice(String customer, BigDecimal amount) {}
+
+  record Plan(ZonedDateTime renewsAt, Optional<Duration> trial, char initial) {}
+
+  record Charge(long cents) {}
+
+  static final class Account {
+    public long cents;
+    boolean charged;
+  }
+
+  @Test
+  void bindsDataAsProcessorsDo() {
+    var plan =
+        new Plan(
+            ZonedDateTime.parse("2027-07-01T12:00+02:00[Europe/Paris]"),
+            Optional.of(Duration.ofNanos(1)),
+            '\ud800');
+    var account = new Account();
+    account.charged = true;
+    assertThatThrownBy(() -> NewEvent.of("1", "t", account))
+        .hasMessageContaining("field \"charged\"");
+    try (SuretyClient client = createBuilder(api.port()).build()) {
+      client.appendBatch(
+          "binding",
+          List.of(NewEvent.of("1", "t", plan), NewEvent.ofJson("2", "t", "{\"cents\":5.9}")));
+
+      List<StreamRecord> records = client.read("binding", 0, 10).records();
+      assertThat(records.get(0).dataAs(Plan.class)).isEqualTo(plan);
+      assertThatThrownBy(() -> records.get(1).dataAs(Charge.class))
+          .hasMessageContaining("field \"cents\"");
+    }
+  }
 
   @Test
   void appendsAndReadsTypedEvents() {

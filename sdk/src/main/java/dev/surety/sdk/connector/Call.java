@@ -1,6 +1,9 @@
 package dev.surety.sdk.connector;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.surety.sdk.Json;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -41,8 +44,13 @@ public record Call(
    */
   public record SendAges(Duration minimum, Duration maximum) {}
 
+  /** Throws InvalidObligationException if the payload has two values for one key. */
   public JsonNode parsePayload() {
-    return Json.parse(payloadJson);
+    try {
+      return Json.decodeTree("payload", payloadJson.getBytes(UTF_8));
+    } catch (IllegalArgumentException e) {
+      throw new InvalidObligationException(String.valueOf(e.getMessage()));
+    }
   }
 
   /** Returns the value of a required setting. */

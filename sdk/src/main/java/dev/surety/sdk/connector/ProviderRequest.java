@@ -41,7 +41,8 @@ public final class ProviderRequest {
 
   /** Percent-encodes {@code text} for use as one path segment or query value. */
   public static String encodeComponent(String text) {
-    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+    return URLEncoder.encode(requireUnicode("URL or form component", text), UTF_8)
+        .replace("+", "%20");
   }
 
   public ProviderRequest addQueryParameter(String name, String value) {
@@ -61,19 +62,21 @@ public final class ProviderRequest {
     return this;
   }
 
-  /** The body is sent as UTF-8. */
+  /** The body is sent as UTF-8, so an unpaired surrogate is an InvalidObligationException. */
   public ProviderRequest setBody(String contentType, String text) {
-    body = text;
+    body = requireUnicode("body", text);
     return setHeader("Content-Type", contentType);
   }
 
   public ProviderRequest setJsonBody(JsonNode json) {
-    return setBody("application/json; charset=utf-8", json.toString());
+    return setBody("application/json; charset=utf-8", escapeUnpairedSurrogates(json.toString()));
   }
 
   public ProviderRequest setFormBody(Map<String, String> fields) {
     var form = new StringJoiner("&");
-    fields.forEach((name, value) -> form.add(encodeComponent(name) + '=' + encodeComponent(value)));
+    fields.forEach(
+        (name, value) ->
+            form.add(encodeComponent(name) + '=' + encodeComponent(requireUnicode(name, value))));
     return setBody("application/x-www-form-urlencoded", form.toString());
   }
 
@@ -92,5 +95,38 @@ public final class ProviderRequest {
 
   public String getBody() {
     return body;
+  }
+
+  private static String escapeUnpairedSurrogates(String json) {
+    var escaped = new StringBuilder();
+    int start = 0;
+    for (int index; (index = findUnpairedSurrogate(json, start)) >= 0; start = index + 1) {
+      escaped
+          .append(json, start, index)
+          .append("\\u")
+          .append(Integer.toHexString(json.charAt(index)));
+    }
+    return start == 0 ? json : escaped.append(json, start, json.length()).toString();
+  }
+
+  /** The JDK's UTF-8 encoder would send "?" for an unpaired surrogate. */
+  private static String requireUnicode(String description, String text) {
+    int index = findUnpairedSurrogate(text, 0);
+    if (index >= 0) {
+      throw new InvalidObligationException(description + ": unpaired surrogate at index " + index);
+    }
+    return text;
+  }
+
+  private static int findUnpairedSurrogate(String text, int start) {
+    int index = start;
+    while (index < text.length()) {
+      int codePoint = text.codePointAt(index);
+      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+        return index;
+      }
+      index += Character.charCount(codePoint);
+    }
+    return -1;
   }
 }

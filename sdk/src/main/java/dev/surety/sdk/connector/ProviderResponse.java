@@ -1,6 +1,10 @@
 package dev.surety.sdk.connector;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.surety.sdk.Json;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +21,7 @@ public final class ProviderResponse {
     this.status = status;
     this.headers = headers;
     this.body = body;
+    json = body.isEmpty() ? MissingNode.getInstance() : null;
   }
 
   public int getStatus() {
@@ -32,10 +37,16 @@ public final class ProviderResponse {
     return body;
   }
 
-  /** Returns the parsed body, or the missing node if the body is not JSON. */
+  /**
+   * Returns the parsed body, or the missing node if it is not JSON or has two values for one key.
+   */
   public JsonNode getJson() {
     if (json == null) {
-      json = Json.parse(body);
+      try {
+        json = Json.decodeTree("body", body.getBytes(UTF_8));
+      } catch (IllegalArgumentException e) {
+        json = MissingNode.getInstance();
+      }
     }
     return json;
   }

@@ -61,7 +61,7 @@ final class EventContext implements ProcessorContext {
   @Override
   public <T> void set(StateKey<T> key, T value) {
     Objects.requireNonNull(value, "state value: must not be null. Call remove to delete a key");
-    changeState(key.name(), encodeJson("state value", value));
+    changeState(key.name(), UnsafeByteOperations.unsafeWrap(key.encodeValue(value)));
   }
 
   @Override
@@ -89,7 +89,8 @@ final class EventContext implements ProcessorContext {
         ObligationRequest.newBuilder()
             .setProvider(obligation.provider())
             .setTarget(obligation.target())
-            .setPayloadJson(encodeJson("payload", obligation.payload()))
+            .setPayloadJson(
+                UnsafeByteOperations.unsafeWrap(Json.encode("payload", obligation.payload())))
             .setAccount(obligation.account())
             .setNeverExpires(obligation.neverExpires())
             .setSupersedeKey(obligation.supersedeKey())
@@ -119,7 +120,7 @@ final class EventContext implements ProcessorContext {
   @Override
   public void emitEvent(String type, Object data) {
     getOutput()
-        .addEmittedEvents(Event.newBuilder().setType(type).setData(encodeJson("event data", data)));
+        .addEmittedEvents(Event.newBuilder().setType(type).setData(encodeData("event data", data)));
   }
 
   @Override
@@ -130,7 +131,7 @@ final class EventContext implements ProcessorContext {
   @Override
   public void setTimer(String name, Instant dueAt, Object data) {
     getOutput()
-        .addTimerChanges(createTimer(name, dueAt).setDataJson(encodeJson("timer data", data)));
+        .addTimerChanges(createTimer(name, dueAt).setDataJson(encodeData("timer data", data)));
   }
 
   @Override
@@ -176,7 +177,7 @@ final class EventContext implements ProcessorContext {
     return TimerChange.newBuilder().setName(name).setDueAtMs(dueAt.toEpochMilli());
   }
 
-  private static ByteString encodeJson(String description, Object value) {
-    return UnsafeByteOperations.unsafeWrap(Json.encode(description, value));
+  private static ByteString encodeData(String description, Object value) {
+    return UnsafeByteOperations.unsafeWrap(Json.encodeData(description, value));
   }
 }

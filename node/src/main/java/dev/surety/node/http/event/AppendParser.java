@@ -102,7 +102,7 @@ public final class AppendParser {
         if (!names.add(name)) {
           throw Refusals.createInvalid(headerName, "occurs twice in the request");
         }
-        String value = PercentEncoding.decodeText(headerName, header.getValue());
+        String value = HeaderValues.decodeValue(headerName, header.getValue());
         EventAttributes.setAttribute(event, stream, name, value);
       }
     }

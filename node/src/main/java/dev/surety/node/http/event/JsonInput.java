@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonEOFException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.surety.core.record.JsonContent;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.Limits;
 import java.io.IOException;
@@ -87,6 +88,7 @@ public final class JsonInput {
   public ByteString copyValue(String field) throws IOException {
     int start = (int) parser.currentTokenLocation().getByteOffset();
     int depth = 0;
+    var keys = new KeyHashes();
     JsonToken token = parser.currentToken();
     while (true) {
       if (token.isStructStart() && ++depth > Limits.MAX_JSON_DEPTH) {
@@ -95,9 +97,14 @@ public final class JsonInput {
       } else if (token.isStructEnd()) {
         depth--;
       }
+      keys.addToken(parser);
       if (depth == 0) {
         parser.finishToken();
-        return removeWhitespace(start, (int) parser.currentLocation().getByteOffset());
+        ByteString json = removeWhitespace(start, (int) parser.currentLocation().getByteOffset());
+        if (keys.hasCollision()) {
+          JsonContent.checkKeys(field, json);
+        }
+        return json;
       }
       token = parser.nextToken();
     }

@@ -1,5 +1,6 @@
 package dev.surety.node.http.event;
 
+import dev.surety.core.record.JsonContent;
 import java.util.Locale;
 
 /** Classifies the values of Content-Type and datacontenttype. */
@@ -19,11 +20,7 @@ public final class MediaTypes {
 
   /** An empty {@code contentType} means JSON. */
   public static boolean isJson(String contentType) {
-    if (contentType.isEmpty()) {
-      return true;
-    }
-    String essence = getEssence(contentType);
-    return essence.endsWith("/json") || essence.endsWith("+json");
+    return JsonContent.isJsonType(contentType);
   }
 
   static boolean isText(String contentType) {

@@ -1,0 +1,66 @@
+package dev.surety.sdk;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
+import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
+import java.util.Date;
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.Set;
+
+/** The Jackson configuration behind {@link Json} and {@link StateCodec}. */
+final class JsonMappers {
+  private JsonMappers() {}
+
+  static ObjectMapper createDataMapper() {
+    return createBuilder(new JsonFactory()).build();
+  }
+
+  /** Only Java code reads and writes state, so its JSON can keep more of a Java value. */
+  static ObjectMapper createStateMapper() {
+    var unlimited =
+        StreamReadConstraints.builder()
+            .maxNumberLength(Integer.MAX_VALUE)
+            .maxNameLength(Integer.MAX_VALUE)
+            .build();
+    // These two types read a JSON null as an object, so a Java null is stored by omission.
+    var omitNull = JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, null);
+    return createBuilder(JsonFactory.builder().streamReadConstraints(unlimited).build())
+        .withConfigOverride(JsonNode.class, it -> it.setIncludeAsProperty(omitNull))
+        .withConfigOverride(Optional.class, it -> it.setIncludeAsProperty(omitNull))
+        .addModule(
+            new SimpleModule("set-order").addAbstractTypeMapping(Set.class, LinkedHashSet.class))
+        .addModule(UntypedNumbers.createModule())
+        .setDefaultTyping(UntypedNumbers.createTyping())
+        .build();
+  }
+
+  private static JsonMapper.Builder createBuilder(JsonFactory factory) {
+    return JsonMapper.builder(factory)
+        .addModule(new JavaTimeModule())
+        .addModule(new Jdk8Module())
+        .addModule(
+            new SimpleModule("exact-input").setDeserializerModifier(new ExactDeserializers()))
+        .withConfigOverride(Date.class, it -> it.setFormat(JsonFormat.Value.forLeniency(false)))
+        .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+        .disable(DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
+        .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+        .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+        .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+        .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+        .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS)
+        .disable(SerializationFeature.WRITE_DURATIONS_AS_TIMESTAMPS)
+        .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID);
+  }
+}

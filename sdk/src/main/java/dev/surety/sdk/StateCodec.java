@@ -1,0 +1,68 @@
+package dev.surety.sdk;
+
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.ObjectWriter;
+import java.io.IOException;
+import java.lang.reflect.Type;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Converts the state values of one declared type. It stores only what it can read back equal. */
+final class StateCodec {
+  private static final ObjectMapper MAPPER = JsonMappers.createStateMapper();
+  private static final Map<Type, StateCodec> CODECS = new ConcurrentHashMap<>();
+
+  private final Type type;
+  private final JavaType javaType;
+  private final ObjectReader reader;
+  private final ObjectWriter writer;
+  private final boolean isLossless;
+
+  private StateCodec(Type type) {
+    this.type = type;
+    javaType = MAPPER.constructType(type);
+    reader = MAPPER.readerFor(javaType);
+    writer = MAPPER.writerFor(javaType);
+    isLossless = isLossless(javaType);
+  }
+
+  static StateCodec forType(Type type) {
+    StateCodec codec = CODECS.get(type);
+    return codec != null ? codec : CODECS.computeIfAbsent(type, StateCodec::new);
+  }
+
+  byte[] encodeValue(String description, Object value) {
+    byte[] json = Json.writeValue(description, selectWriter(value.getClass()), value);
+    if (!isLossless) {
+      ValueComparison.checkState(description, value, decodeValue(description, json));
+    }
+    return json;
+  }
+
+  Object decodeValue(String description, byte[] json) {
+    try {
+      return Json.requireValue(description, reader.readValue(json), type);
+    } catch (IOException e) {
+      throw Json.createMismatch(description, type, e);
+    }
+  }
+
+  /** Writes the properties of {@code valueClass}, with the type arguments of the declared type. */
+  private ObjectWriter selectWriter(Class<?> valueClass) {
+    return javaType.hasRawClass(valueClass) || javaType.isPrimitive() || javaType.isContainerType()
+        ? writer
+        : writer.forType(
+            MAPPER.getTypeFactory().constructSpecializedType(javaType, valueClass, true));
+  }
+
+  /** No class of the user's qualifies: a constructor or accessor can change any single value. */
+  private static boolean isLossless(JavaType type) {
+    return (type.isArrayType() || type.hasRawClass(List.class) || type.hasRawClass(Set.class))
+        ? isLossless(type.getContentType())
+        : ValueComparison.isLosslessScalar(type.getRawClass());
+  }
+}
