@@ -12,6 +12,7 @@ import dev.surety.core.port.PermitSource;
 import dev.surety.core.port.ProviderCall;
 import dev.surety.core.port.RefusalLog;
 import dev.surety.core.port.WorkerLink;
+import dev.surety.core.query.Responses;
 import dev.surety.core.schedule.RefusalTracker;
 import dev.surety.core.store.BaseStore;
 import dev.surety.core.store.ChangeSet;
@@ -87,6 +88,11 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
   /** Whether proposed entries stay in flight until {@link #resumeCommits}. */
   boolean commitsStalled;
 
+  /** Is added to the wall clock. */
+  long wallStepMs;
+
+  boolean peersReachable = true;
+  boolean forwardingFails;
   boolean permitsAvailable = true;
   boolean workerResponds = true;
   int entryCount;
@@ -286,7 +292,7 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
 
   @Override
   public long getWallMs() {
-    return 1_000_000 + nowNs / 1_000_000;
+    return 1_000_000 + wallStepMs + nowNs / 1_000_000;
   }
 
   @Override
@@ -366,14 +372,17 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
 
   @Override
   public void probeSender(Sender sender, Runnable onStopped) {
-    if (partition.hasStopped(sender)) {
+    if (peersReachable && partition.hasStopped(sender)) {
       tasks.add(onStopped);
     }
   }
 
   @Override
   public void forwardToLeader(PartitionRequest request, Consumer<PartitionResponse> onResponse) {
-    tasks.add(() -> partition.handleRequest(request, onResponse));
+    tasks.add(
+        forwardingFails
+            ? () -> onResponse.accept(Responses.NOT_LEADER)
+            : () -> partition.handleRequest(request, onResponse));
   }
 
   @Override

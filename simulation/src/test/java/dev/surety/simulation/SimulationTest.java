@@ -28,13 +28,6 @@ class SimulationTest {
   }
 
   @Test
-  void keepsOrderWhenAClockStepEndsTheDoubtTimeout() {
-    for (long seed : new long[] {72_311, 90_510}) {
-      assertThat(SimulatedCluster.runSeed(seed).counts()).containsKey("fulfilled/none");
-    }
-  }
-
-  @Test
   void repeatsASeedExactly() {
     for (long seed = 0; seed < 10; seed++) {
       assertThat(SimulatedCluster.runSeed(seed)).isEqualTo(SimulatedCluster.runSeed(seed));

@@ -57,7 +57,7 @@ public final class EvidenceRules {
   public static Transition applyEvidence(
       OpenObligation obligation, Contract contract, Evidence evidence) {
     Transition proven = applyProof(obligation, contract, evidence);
-    if (proven.outcome() != null) {
+    if (proven.outcome() != null || evidence.getKind() == EvidenceKind.EVIDENCE_KIND_MORE_PAGES) {
       return proven;
     }
     OpenObligation.Builder result = proven.obligation().toBuilder();

@@ -13,6 +13,7 @@ import dev.surety.core.schedule.ProviderStatus.BreakerState;
 import dev.surety.core.schedule.SimulatedLanes.Lane;
 import dev.surety.core.schedule.SimulatedLanes.Reply;
 import dev.surety.protocol.Evidence;
+import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.RefusalScope;
 import dev.surety.protocol.WaitReason;
 import java.util.ArrayList;
@@ -231,6 +232,44 @@ class ProviderFaultTest extends SchedulingFixture {
 
     assertThat(runFor(9.9).countCalls()).isZero();
     assertThat(runFor(2).countCalls()).isGreaterThan(250);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retryAfterIsReportedAndEndsWithAResumeOrNewSettings(boolean resume) {
+    startCluster(3, createProvider(200));
+    lanes.addBacklog(5000, 3);
+    Evidence throttled =
+        Evidence.newBuilder().setKind(EVIDENCE_KIND_THROTTLED).setRetryAfterMs(3_600_000).build();
+    lanes.provider = request -> new Reply(throttled, 0.001);
+    time.runFor(2);
+    lanes.provider = request -> APPLIED;
+    cluster.setProvider(createProvider(200).setVersion(1).setPollIntervalMs(1).build());
+    assertThat(runFor(10).countCalls()).isZero();
+    assertThat(getStatus(1).retryAfterMs()).isBetween(3_580_000L, 3_600_000L);
+
+    var changed = createProvider(200).setVersion(2);
+    cluster.setProvider(
+        (resume ? changed.setResumeCount(1) : changed.putSettings("token", "new")).build());
+
+    assertThat(runFor(3).countCalls()).isGreaterThan(400);
+    assertThat(getStatus(1).retryAfterMs()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "EVIDENCE_KIND_REFUSED,false",
+    "EVIDENCE_KIND_MISCONFIGURED,true",
+    "EVIDENCE_KIND_NOT_SENT,true"
+  })
+  void refusalsAndOutdatedSettingsPauseNoScope(EvidenceKind kind, boolean outdatedSettings) {
+    startCluster(3, createProvider(200));
+    Evidence reply =
+        Evidence.newBuilder().setKind(kind).setOutdatedSettings(outdatedSettings).build();
+    lanes.provider = request -> new Reply(reply, 0.01);
+    lanes.addBacklog(5000, 3);
+
+    assertThat(runFor(5).countCalls()).isGreaterThan(900);
   }
 
   @Test

@@ -197,9 +197,12 @@ final class NodeProcess implements Clock {
           cluster.checker.checkRequest(call);
           Consumer<Evidence> finish =
               addTimeout(
-                  onEvidence, call.provider().getCallTimeoutMs(), Evidence.getDefaultInstance());
+                  reply -> receiveReply(call, reply, onEvidence),
+                  call.provider().getCallTimeoutMs(),
+                  Evidence.getDefaultInstance());
           cluster
-              .getProvider(call)
+              .endpoints
+              .getEndpoint(call.provider())
               .receiveRequest(
                   call, reply -> post(timeline.drawLatencyNs(), () -> finish.accept(reply)));
         };
@@ -224,6 +227,16 @@ final class NodeProcess implements Clock {
             write.run();
           }
         });
+  }
+
+  private void receiveReply(ProviderCall call, Evidence reply, Consumer<Evidence> onEvidence) {
+    if (reply.getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED) {
+      cluster.checker.recordWitness(call, this);
+      if (cluster.drawFault(0.02)) {
+        cluster.isolateNode(node); // The reply arrives without a quorum.
+      }
+    }
+    onEvidence.accept(reply);
   }
 
   private final class Peers implements PeerGateway {

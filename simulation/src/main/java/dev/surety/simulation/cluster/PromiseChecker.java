@@ -17,6 +17,7 @@ import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ObligationSettled;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.Outcome;
+import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.Rate;
 import dev.surety.protocol.ReadResponse;
 import dev.surety.protocol.StreamHash;
@@ -43,6 +44,14 @@ final class PromiseChecker {
     int sendCount;
     int effectCount;
     boolean rejected;
+
+    /** The provider answers every poll from the end of the faults until it has finished. */
+    boolean pendingForLong;
+
+    /** The latest process that has received proof of the effect. */
+    @Nullable NodeProcess witness;
+
+    boolean noted;
     @Nullable ObligationSettled settled;
 
     Tracked(ObligationRecorded recorded) {
@@ -144,6 +153,31 @@ final class PromiseChecker {
     }
   }
 
+  void recordLongPending(ProviderCall call) {
+    getTracked(call.id()).pendingForLong = true;
+  }
+
+  void recordWitness(ProviderCall call, NodeProcess process) {
+    getTracked(call.id()).witness = process;
+  }
+
+  /** Lists the effects that a live process knows of, and that their streams do not show. */
+  List<ObligationId> listUnrecordedEffects() {
+    List<ObligationId> ids = new ArrayList<>();
+    obligations.forEach(
+        (id, tracked) -> {
+          boolean recorded =
+              tracked.settled != null
+                  && (tracked.noted
+                      || tracked.settled.getOutcome().getKind()
+                          == OutcomeKind.OUTCOME_KIND_FULFILLED);
+          if (tracked.witness != null && tracked.witness.isAlive() && !recorded) {
+            ids.add(id);
+          }
+        });
+    return ids;
+  }
+
   void recordRejection(ProviderCall call) {
     getTracked(call.id()).rejected = true;
   }
@@ -193,6 +227,11 @@ final class PromiseChecker {
       ObligationRecorded recorded = record.getObligationRecorded();
       require(idempotencyKeys.add(recorded.getIdempotencyKey()), "idempotency key is reused", id);
       obligations.put(id, new Tracked(recorded));
+    } else if (record.hasObligationNote()) {
+      var note = record.getObligationNote();
+      Tracked tracked = getTracked(new ObligationId(id.stream(), note.getObligationOffset()));
+      require(Promises.isTrueOutcome(note.getFinding(), tracked.effectCount), "untrue note", id);
+      tracked.noted = true;
     } else if (record.hasObligationSettled()) {
       ObligationSettled settled = record.getObligationSettled();
       checkOutcome(
@@ -217,7 +256,8 @@ final class PromiseChecker {
                   && timeMs >= tracked.recorded.getExpiresAtMs() - 2 * scenario.maxClockOffsetMs();
           case CAUSE_INVALID, CAUSE_DECLINED -> tracked.rejected;
           case CAUSE_OUTCOME_UNKNOWN ->
-              !scenario.resolvable() || !canResolveDoubt(settled.getProvider());
+              !tracked.pendingForLong
+                  && (!scenario.resolvable() || !canResolveDoubt(settled.getProvider()));
           case UNRECOGNIZED -> false;
         };
     require(justified, "unjustified outcome", settled);

@@ -48,6 +48,7 @@ record Scenario(
               .setContract(timeline.drawItem(contracts))
               .setCallTimeoutMs(500)
               .setPollIntervalMs(100)
+              .setRefusalTimeoutMs(70_000)
               .setDoubtTimeoutMs(resolvable ? 400_000 : 60_000)
               .setMaxSenderPauseMs(MAX_PAUSE_MS);
       if (timeline.drawChance(0.5)) {

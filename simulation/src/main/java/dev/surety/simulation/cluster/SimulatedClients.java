@@ -1,5 +1,6 @@
 package dev.surety.simulation.cluster;
 
+import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.Event;
 import dev.surety.protocol.OperatorRequest;
@@ -15,7 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Clients that append until they are acknowledged and read, and an operator who cancels. */
+/** Clients that append until they are acknowledged and read, and an operator. */
 final class SimulatedClients {
   static final List<String> STREAMS = List.of("a", "b", "c", "d", "project/é");
 
@@ -35,6 +36,24 @@ final class SimulatedClients {
 
   boolean hasUnacknowledgedAppend() {
     return !unacknowledged.isEmpty();
+  }
+
+  void repinObligations() {
+    for (String stream : STREAMS) {
+      var state = cluster.checker.getState(stream);
+      var keys = new StreamKeys(stream);
+      for (int offset = 0; offset < state.getHead(keys).getNextOffset(); offset++) {
+        var obligation = state.findOpenObligation(keys, offset);
+        if (obligation != null && cluster.endpoints.shouldRepin(state, obligation)) {
+          sendRequest(
+              PartitionRequest.newBuilder()
+                  .setStream(stream)
+                  .setOperator(
+                      OperatorRequest.newBuilder().setOperator("root").setRepinOffset(offset)),
+              response -> {});
+        }
+      }
+    }
   }
 
   private void appendEvents() {

@@ -1,6 +1,5 @@
 package dev.surety.simulation.cluster;
 
-import dev.surety.core.port.ProviderCall;
 import dev.surety.core.record.RecordEvents;
 import dev.surety.core.record.WireNames;
 import dev.surety.core.schedule.IssuerLease;
@@ -10,7 +9,6 @@ import dev.surety.protocol.Outcome;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.worker.host.LoadedProcessor;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,6 +19,7 @@ import java.util.TreeMap;
  * obligation has settled.
  */
 public final class SimulatedCluster {
+  private static final long EVIDENCE_TIMEOUT_MS = 120_000;
   private static final long SETTLE_TIMEOUT_MS = 3_600_000;
   private static final int WORKER_COUNT = 2;
 
@@ -34,13 +33,11 @@ public final class SimulatedCluster {
   final Scenario scenario;
   final PromiseChecker checker;
   final List<SimulatedNode> nodes = new ArrayList<>();
+  final SimulatedEndpoints endpoints = new SimulatedEndpoints(this);
   final List<SimulatedLog> logs = new ArrayList<>();
   int permitLeaseMs = IssuerLease.MIN_DURATION_MS;
 
   private final List<SimulatedWorker> workers = new ArrayList<>();
-
-  /** Each version of a provider is an endpoint that knows nothing of the others' keys. */
-  private final Map<String, SimulatedProvider> endpoints = new LinkedHashMap<>();
 
   private final boolean rebuilds;
   private final boolean replacesMachines;
@@ -91,13 +88,6 @@ public final class SimulatedCluster {
     return nodes.stream().filter(node -> node.id.equals(id)).findFirst().orElseThrow();
   }
 
-  SimulatedProvider getProvider(ProviderCall call) {
-    ProviderDefinition provider = call.provider();
-    return endpoints.computeIfAbsent(
-        provider.getName() + "@" + provider.getVersion(),
-        name -> new SimulatedProvider(this, provider.getContract()));
-  }
-
   private Result run() {
     for (int index = 0; index < Scenario.REPLICA_COUNT; index++) {
       nodes.add(new SimulatedNode(this, "node-" + index));
@@ -120,9 +110,20 @@ public final class SimulatedCluster {
       node.restartIfDead();
     }
     deployRelease(SimulatedProcessors.LAST_RELEASE);
+    timeline.repeatWhile(() -> true, 10_000, clients::repinObligations);
+    if (timeline.drawChance(0.2)) {
+      // No term is long enough for an attempt to lapse. The first log also elects the permit
+      // issuer.
+      timeline.repeatWhile(() -> true, Scenario.REQUEST_LIFETIME_MS, logs.getLast()::electLeader);
+    }
     var finalChecker = new FinalChecker(this);
     for (long waitedMs = 0; !hasSettled(clients, finalChecker); waitedMs += 2_000) {
       List<Table> indexes = finalChecker.listNonEmptyIndexes();
+      var unrecorded = checker.listUnrecordedEffects();
+      PromiseChecker.require(
+          waitedMs < EVIDENCE_TIMEOUT_MS || unrecorded.isEmpty(),
+          "evidence was dropped",
+          unrecorded);
       PromiseChecker.require(waitedMs < SETTLE_TIMEOUT_MS, "work never settled in", indexes);
       timeline.runFor(2_000);
     }
@@ -144,7 +145,9 @@ public final class SimulatedCluster {
         }
       }
     }
-    return !clients.hasUnacknowledgedAppend() && finalChecker.listNonEmptyIndexes().isEmpty();
+    return !clients.hasUnacknowledgedAppend()
+        && checker.listUnrecordedEffects().isEmpty()
+        && finalChecker.listNonEmptyIndexes().isEmpty();
   }
 
   private void injectFault() {
@@ -163,8 +166,9 @@ public final class SimulatedCluster {
             worker::timeOutConnection,
             () -> deployRelease(release),
             () -> deployRelease(Math.min(release + 1, SimulatedProcessors.LAST_RELEASE - 1)),
-            this::startOutage,
-            this::moveProvider);
+            endpoints::startOutage,
+            endpoints::startRefusals,
+            this::changeProviderSettings);
     timeline.drawItem(injectors).run();
   }
 
@@ -174,7 +178,7 @@ public final class SimulatedCluster {
         timeline.drawNs(timeline.drawChance(0.1) ? 30_000 : 1_500), node::restartIfDead);
   }
 
-  private void isolateNode(SimulatedNode node) {
+  void isolateNode(SimulatedNode node) {
     node.isolated = true;
     timeline.schedule(timeline.drawNs(5_000), () -> node.isolated = false);
   }
@@ -185,19 +189,11 @@ public final class SimulatedCluster {
         timeline.drawChance(0.3) ? 0 : timeline.random.nextLong(-maxOffsetMs, maxOffsetMs);
   }
 
-  private void startOutage() {
-    long durationNs =
-        timeline.drawNs(timeline.drawChance(0.3) ? scenario.faultDurationMs() : 2_000);
-    if (!endpoints.isEmpty()) {
-      timeline.drawItem(List.copyOf(endpoints.values())).startOutage(durationNs);
-    }
-  }
-
-  private void moveProvider() {
+  private void changeProviderSettings() {
     ClusterConfiguration.Builder changed = configuration.toBuilder();
     ProviderDefinition.Builder provider =
         changed.getProvidersBuilder(timeline.random.nextInt(changed.getProvidersCount()));
-    provider.setVersion(provider.getVersion() + 1);
+    endpoints.changeSettings(provider.setVersion(provider.getVersion() + 1));
     publishConfiguration(changed);
   }
 

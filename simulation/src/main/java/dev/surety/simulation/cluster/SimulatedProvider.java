@@ -6,7 +6,9 @@ import dev.surety.protocol.Contract;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -25,8 +27,8 @@ final class SimulatedProvider {
   private final Timeline timeline;
   private final Contract contract;
   private final Map<String, Operation> operations = new HashMap<>();
+  private final Set<String> handles = new HashSet<>();
   private long outageEndNs;
-  private int preparedCount;
 
   SimulatedProvider(SimulatedCluster cluster, Contract contract) {
     this.cluster = cluster;
@@ -68,8 +70,23 @@ final class SimulatedProvider {
           ? EvidenceKind.EVIDENCE_KIND_THROTTLED
           : EvidenceKind.EVIDENCE_KIND_MISCONFIGURED;
     }
+    if (cluster.endpoints.isRevoked(call.provider())) {
+      return EvidenceKind.EVIDENCE_KIND_MISCONFIGURED;
+    }
+    boolean creates =
+        call.kind() == CallKind.CALL_KIND_SEND || call.kind() == CallKind.CALL_KIND_PREPARE;
+    if (creates && cluster.endpoints.isRefusing(call.provider())) {
+      return EvidenceKind.EVIDENCE_KIND_REFUSED;
+    }
+    if (creates
+        && !cluster.scenario.resolvable()
+        && call.obligation().getIdempotencyKey().hashCode() % 100 == 0) {
+      cluster.checker.recordRejection(call); // Invalid work gets the same reply.
+      return EvidenceKind.EVIDENCE_KIND_REFUSED;
+    }
     if (call.kind() == CallKind.CALL_KIND_PREPARE) {
-      reply.setHandle("object-" + preparedCount++);
+      reply.setHandle("object-" + timeline.getStepCount());
+      handles.add(reply.getHandle());
       return EvidenceKind.EVIDENCE_KIND_PREPARED;
     }
     String name = call.obligation().getIdempotencyKey() + call.handle();
@@ -107,7 +124,7 @@ final class SimulatedProvider {
     if (contract.hasLookupLagMs() && timeline.drawChance(0.2)) {
       operation.state = EvidenceKind.EVIDENCE_KIND_PENDING;
       timeline.schedule(
-          timeline.drawNs(5_000),
+          drawPendingNs(call),
           () -> {
             if (operation.state != EvidenceKind.EVIDENCE_KIND_ABORTED) {
               finishOperation(call, operation);
@@ -117,6 +134,18 @@ final class SimulatedProvider {
       finishOperation(call, operation);
     }
     return operation.errorCached ? EvidenceKind.EVIDENCE_KIND_UNKNOWN : operation.state;
+  }
+
+  /** Work outlasts doubt_timeout only if no outage can, which would end in outcome_unknown. */
+  private long drawPendingNs(ProviderCall call) {
+    long doubtTimeoutMs = call.provider().getDoubtTimeoutMs();
+    if (!cluster.scenario.resolvable()
+        && cluster.scenario.faultDurationMs() < doubtTimeoutMs
+        && cluster.drawFault(0.2)) {
+      cluster.checker.recordLongPending(call);
+      return timeline.drawNs(3 * doubtTimeoutMs);
+    }
+    return timeline.drawNs(5_000);
   }
 
   private void finishOperation(ProviderCall call, Operation operation) {
@@ -142,6 +171,9 @@ final class SimulatedProvider {
     if (timeline.drawChance(0.2)) {
       reply.setHandle(state.name());
       return EvidenceKind.EVIDENCE_KIND_MORE_PAGES;
+    }
+    if (handles.contains(call.handle())) {
+      reply.setHandle(call.handle());
     }
     return state;
   }

@@ -1,0 +1,132 @@
+package dev.surety.core;
+
+import static dev.surety.protocol.CallKind.CALL_KIND_LOOKUP;
+import static dev.surety.protocol.CallKind.CALL_KIND_SEND;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_ABSENT;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_APPLIED;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_DECLINED;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_MORE_PAGES;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_PENDING;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_UNKNOWN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.surety.protocol.Evidence;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.RecordEvidence;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DoubtProgressTest extends EffectTestBase {
+  @ParameterizedTest
+  @ValueSource(ints = {250, 1_000, 7_000})
+  void provesAbsenceAlthoughEachTermIsShorterThanTheLapse(int termMs) {
+    startPartition(LOOKUP, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_ABSENT);
+    recordObligation("s");
+    setReplies(EVIDENCE_KIND_APPLIED, EVIDENCE_KIND_ABSENT);
+
+    changeLeaders(14_999 / termMs, Duration.ofMillis(termMs));
+    assertThat(countCalls(CALL_KIND_SEND)).isOne();
+    changeLeaders(16_000 / termMs, Duration.ofMillis(termMs));
+
+    assertThat(getState("s")).isEqualTo(FULFILLED);
+  }
+
+  @Test
+  void waitsForMaxSenderPauseOnceAcrossLeadersAndClockSteps() {
+    startPartition(LOOKUP, EVIDENCE_KIND_APPLIED, EVIDENCE_KIND_ABSENT);
+    fixture.changeProvider(
+        provider -> provider.setMaxSenderPauseMs(60_000).setDoubtTimeoutMs(600_000));
+    fixture.peersReachable = false;
+    fixture.stallsCall = call -> true;
+    recordObligation("s");
+    fixture.stallsCall = call -> false;
+
+    changeLeaders(5, Duration.ofSeconds(5));
+    fixture.wallStepMs = 3_600_000;
+    changeLeaders(10, Duration.ofSeconds(5));
+    assertThat(countCalls(CALL_KIND_SEND)).isOne();
+    changeLeaders(10, Duration.ofSeconds(5));
+
+    assertThat(getState("s")).isEqualTo(FULFILLED);
+  }
+
+  @Test
+  void givesUpAlthoughEachTermIsShorterThanACall() {
+    startPartition(LOOKUP, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_UNKNOWN);
+    fixture.stallsCall = call -> true;
+    recordObligation("s");
+
+    changeLeaders(400, Duration.ofMillis(500));
+
+    assertThat(getState("s")).isEqualTo(UNKNOWN);
+  }
+
+  @Test
+  void continuesTheLookupOfAnEarlierLeader() {
+    startPartition(LOOKUP, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_UNKNOWN);
+    recordObligation("s");
+    fixture.stallsCall = call -> true;
+    fixture.replyHandle = call -> call.pageCursor() + "x";
+    fixture.provider =
+        call -> call.pageCursor().length() < 5 ? EVIDENCE_KIND_MORE_PAGES : EVIDENCE_KIND_APPLIED;
+
+    for (int page = 0; page < 6; page++) {
+      fixture.restart();
+      fixture.finishStalledCalls();
+    }
+
+    assertThat(getState("s")).isEqualTo(FULFILLED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsOrderWhenAClockStepEndsTheDoubtTimeout(boolean keys) {
+    startPartition(keys ? KEYS_AND_LOOKUP : LOOKUP, EVIDENCE_KIND_PENDING, EVIDENCE_KIND_UNKNOWN);
+    recordObligation("s");
+    fixture.append("s", PartitionFixture.createEvent("next", "s"));
+    advanceSeconds(20);
+
+    fixture.wallStepMs = 3_600_000;
+    advanceSeconds(60);
+    assertThat(countCalls(CALL_KIND_SEND)).isOne();
+    setReplies(EVIDENCE_KIND_APPLIED, EVIDENCE_KIND_APPLIED);
+    advanceSeconds(20);
+
+    assertThat(getStatistics().getCounts().getFulfilledCount()).isEqualTo(2);
+  }
+
+  @Test
+  void ignoresTheDeclineOfALookupThatPrecededTheLatestAttempt() {
+    startPartition(KEYS_AND_LOOKUP, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_UNKNOWN);
+    recordObligation("s");
+    advanceSeconds(1);
+    var decline =
+        Evidence.newBuilder()
+            .setKind(EVIDENCE_KIND_DECLINED)
+            .setCallKind(CALL_KIND_LOOKUP)
+            .setAttemptNumber(1);
+
+    fixture.send(
+        PartitionRequest.newBuilder()
+            .setStream("s")
+            .setLateEvidence(RecordEvidence.newBuilder().setOffset(1).setEvidence(decline)));
+
+    assertThat(getState("s")).isEqualTo("in_doubt");
+  }
+
+  @Test
+  void callsTheProviderAfterAPauseThatOutlastsTheDoubtTimeout() {
+    startPartition(LOOKUP, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_APPLIED);
+    recordObligation("s");
+    fixture.permitsAvailable = false;
+    fixture.changeProvider(provider -> provider.setPaused(true));
+    advanceSeconds(3_600);
+
+    fixture.changeProvider(provider -> provider.setPaused(false));
+    fixture.grantPermits();
+
+    assertThat(getState("s")).isEqualTo(FULFILLED);
+  }
+}

@@ -1,0 +1,130 @@
+package dev.surety.core;
+
+import static dev.surety.protocol.CallKind.CALL_KIND_LOOKUP;
+import static dev.surety.protocol.CallKind.CALL_KIND_SEND;
+import static dev.surety.protocol.Cause.CAUSE_CANCELLED;
+import static dev.surety.protocol.Cause.CAUSE_DECLINED;
+import static dev.surety.protocol.ErrorCode.ERROR_CODE_CONFLICT;
+import static dev.surety.protocol.ErrorCode.ERROR_CODE_NOT_LEADER;
+import static dev.surety.protocol.ErrorCode.ERROR_CODE_UNSPECIFIED;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_APPLIED;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_DECLINED;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_PENDING;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_UNKNOWN;
+import static dev.surety.protocol.OutcomeKind.OUTCOME_KIND_EXPIRED;
+import static dev.surety.protocol.OutcomeKind.OUTCOME_KIND_FULFILLED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.OperatorRequest;
+import dev.surety.protocol.Outcome;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.ResolveDoubt;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ResolutionTest extends EffectTestBase {
+  private static final Outcome EXPIRY =
+      Outcome.newBuilder().setKind(OUTCOME_KIND_EXPIRED).setCause(CAUSE_CANCELLED).build();
+  private static final Outcome FULFILMENT =
+      Outcome.newBuilder().setKind(OUTCOME_KIND_FULFILLED).build();
+
+  private final List<ErrorCode> responseCodes = new ArrayList<>();
+
+  @Test
+  void waitsForALookupThatDisprovesIt() {
+    resolveDuringLookup(EVIDENCE_KIND_APPLIED);
+
+    fixture.finishStalledCalls();
+    advanceSeconds(1);
+
+    assertThat(responseCodes).containsExactly(ERROR_CODE_CONFLICT);
+    assertThat(getState("s")).isEqualTo(FULFILLED);
+  }
+
+  @Test
+  void appliesAfterALookupThatProvesNothing() {
+    resolveDuringLookup(EVIDENCE_KIND_UNKNOWN);
+
+    fixture.finishStalledCalls();
+    advanceSeconds(1);
+
+    assertThat(getState("s")).isEqualTo("expired/cancelled");
+  }
+
+  @Test
+  void succeedsWhenRepeatedAfterACallThatOutlastedIt() {
+    resolveDuringLookup(EVIDENCE_KIND_UNKNOWN);
+    advanceSeconds(8);
+    assertThat(responseCodes).containsExactly(ERROR_CODE_CONFLICT);
+    fixture.finishStalledCalls();
+    advanceSeconds(20);
+
+    resolveDoubt(EXPIRY);
+
+    assertThat(getState("s")).isEqualTo("expired/cancelled");
+  }
+
+  @Test
+  void isAnsweredWhenTheTermEnds() {
+    resolveDuringLookup(EVIDENCE_KIND_UNKNOWN);
+
+    fixture.changeLeader();
+
+    assertThat(responseCodes).containsExactly(ERROR_CODE_NOT_LEADER);
+  }
+
+  @Test
+  void cannotDenyAnEffectThatIsPending() {
+    startPartition(LOOKUP, EVIDENCE_KIND_PENDING, EVIDENCE_KIND_PENDING);
+    recordObligation("s");
+
+    resolveDoubt(EXPIRY);
+
+    assertThat(responseCodes).containsExactly(ERROR_CODE_CONFLICT);
+  }
+
+  @Test
+  void needsAnOperatorAgainOnceADeposedLeaderDisprovesIt() {
+    startPartition(LOOKUP, EVIDENCE_KIND_DECLINED, EVIDENCE_KIND_UNKNOWN);
+    fixture.stallsCall = call -> call.kind() == CALL_KIND_SEND;
+    recordObligation("s");
+    fixture.changeLeader();
+    advanceSeconds(10);
+    resolveDoubt(FULFILMENT);
+
+    fixture.finishStalledCalls();
+    resolveDoubt(FULFILMENT);
+
+    assertThat(responseCodes).containsExactly(ERROR_CODE_UNSPECIFIED, ERROR_CODE_CONFLICT);
+    assertThat(getStatistics().getCounts().getOutcomeUnknownCount()).isOne();
+    assertThat(
+            fixture.getObligation("s", 1).getNotes(0).getObligationNote().getFinding().getCause())
+        .isEqualTo(CAUSE_DECLINED);
+    assertThat(fixture.operate("s", OperatorRequest.newBuilder().setResubmitOffset(1)).hasError())
+        .isFalse();
+  }
+
+  private void resolveDuringLookup(EvidenceKind lookupReply) {
+    startPartition(LOOKUP, EVIDENCE_KIND_UNKNOWN, lookupReply);
+    fixture.stallsCall = call -> call.kind() == CALL_KIND_LOOKUP;
+    recordObligation("s");
+    advanceSeconds(7);
+    resolveDoubt(EXPIRY);
+    advanceSeconds(1);
+    assertThat(responseCodes).isEmpty();
+  }
+
+  private void resolveDoubt(Outcome outcome) {
+    var action =
+        OperatorRequest.newBuilder()
+            .setOperator("root")
+            .setResolve(ResolveDoubt.newBuilder().setOffset(1).setOutcome(outcome));
+    fixture.partition.handleRequest(
+        PartitionRequest.newBuilder().setStream("s").setOperator(action).build(),
+        response -> responseCodes.add(response.getError().getCode()));
+    fixture.runUntilIdle();
+  }
+}

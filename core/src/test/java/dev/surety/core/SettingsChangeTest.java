@@ -1,0 +1,115 @@
+package dev.surety.core;
+
+import static dev.surety.protocol.CallKind.CALL_KIND_LOOKUP;
+import static dev.surety.protocol.CallKind.CALL_KIND_SEND;
+import static dev.surety.protocol.ErrorCode.ERROR_CODE_CONFLICT;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_ABSENT;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_APPLIED;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_MISCONFIGURED;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_PREPARED;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_UNKNOWN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.surety.core.port.ProviderCall;
+import dev.surety.protocol.CallKind;
+import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.OperatorRequest;
+import dev.surety.protocol.PartitionResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SettingsChangeTest extends EffectTestBase {
+  @Test
+  void settlesADoubtThatTheNewSecretFinds() {
+    startPartition(KEYS_AND_LOOKUP, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_UNKNOWN);
+    recordObligation("s");
+
+    replaceSetting("token", EVIDENCE_KIND_APPLIED);
+    advanceSeconds(1);
+
+    assertThat(getState("s")).isEqualTo(FULFILLED);
+    assertThat(listCallsWithNewSetting()).containsExactly(CALL_KIND_LOOKUP);
+  }
+
+  @Test
+  void sendsAPreparedObjectThatTheNewSecretFinds() {
+    startPartition(
+        KEYS_AND_LOOKUP.toBuilder().setPrepare(true).build(),
+        EVIDENCE_KIND_MISCONFIGURED,
+        EVIDENCE_KIND_PREPARED);
+    fixture.replyHandle = call -> "intent";
+    recordObligation("s");
+
+    replaceSetting("token", EVIDENCE_KIND_ABSENT);
+    advanceSeconds(1);
+
+    assertThat(getState("s")).isEqualTo(FULFILLED);
+    assertThat(listCallsWithNewSetting()).containsExactly(CALL_KIND_LOOKUP, CALL_KIND_SEND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"token", "url"})
+  void waitsVisiblyForAnOperatorWithoutProofOfTheSameAccount(String setting) {
+    startPartition(LOOKUP, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_UNKNOWN);
+    recordObligation("s");
+    assertThat(repinObligation().getError().getCode()).isEqualTo(ERROR_CODE_CONFLICT);
+
+    replaceSetting(setting, EVIDENCE_KIND_ABSENT);
+    changeLeaders(2, Duration.ofSeconds(50));
+
+    assertThat(getState("s")).isEqualTo("outdated_settings");
+    assertThat(getStatistics().getOutdatedSettingsCount()).isOne();
+    assertThat(Set.copyOf(listCallsWithNewSetting()))
+        .isEqualTo(setting.equals("url") ? Set.of() : Set.of(CALL_KIND_LOOKUP));
+
+    repinObligation();
+
+    assertThat(getState("s")).isEqualTo(FULFILLED);
+    assertThat(getStatistics().getOutdatedSettingsCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {"EVIDENCE_KIND_MISCONFIGURED", "EVIDENCE_KIND_REFUSED", "EVIDENCE_KIND_THROTTLED"})
+  void keepsTheKeyWindowThroughRejectedRequests(EvidenceKind rejection) {
+    startPartition(KEYS, rejection, rejection);
+    recordObligation("s");
+    advanceSeconds(100);
+    int rejectedCount = fixture.calls.size();
+
+    fixture.provider =
+        call ->
+            fixture.calls.size() == rejectedCount + 1
+                ? EVIDENCE_KIND_UNKNOWN
+                : EVIDENCE_KIND_APPLIED;
+    advanceSeconds(30);
+
+    assertThat(getState("s")).isEqualTo(FULFILLED);
+  }
+
+  /** From now on the provider rejects every call without the new setting. */
+  private void replaceSetting(String name, EvidenceKind lookupReply) {
+    fixture.provider =
+        call ->
+            call.provider().getSettingsCount() == 0
+                ? EVIDENCE_KIND_MISCONFIGURED
+                : call.kind() == CALL_KIND_SEND ? EVIDENCE_KIND_APPLIED : lookupReply;
+    fixture.changeProvider(provider -> provider.putSettings(name, "new"));
+  }
+
+  private List<CallKind> listCallsWithNewSetting() {
+    return fixture.calls.stream()
+        .filter(call -> call.provider().getSettingsCount() > 0)
+        .map(ProviderCall::kind)
+        .toList();
+  }
+
+  private PartitionResponse repinObligation() {
+    return fixture.operate("s", OperatorRequest.newBuilder().setRepinOffset(1));
+  }
+}
