@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  * calls back from inside a call that the partition made.
  */
 public final class Partition {
+  private static final long CLOCK_POLL_INTERVAL_NS = 20_000_000;
+
   private final int index;
   private final PartitionPorts ports;
   private final PartitionSettings settings;
@@ -261,6 +263,9 @@ public final class Partition {
     PartitionLeader current = leader;
     if (current == null) {
       return Math.min(nextFlushNs, deferred.runPending(nowNs));
+    }
+    if (!ports.clock().isConfirmed()) {
+      return nowNs + CLOCK_POLL_INTERVAL_NS; // No entry can be dated yet.
     }
     if (!configuring && machine.isNewer(offeredConfiguration)) {
       configuring = true;

@@ -1,5 +1,6 @@
 package dev.surety.core.effect;
 
+import dev.surety.core.port.TimeRange;
 import dev.surety.protocol.Attempt;
 import dev.surety.protocol.AttemptHistory;
 import dev.surety.protocol.Contract;
@@ -18,8 +19,8 @@ public final class Attempts {
 
   /** Returns {@code obligation} with a new open attempt as its last. */
   public static OpenObligation startAttempt(
-      OpenObligation obligation, ProviderDefinition provider, Sender sender, long nowMs) {
-    return addAttempt(obligation, provider, Attempt.newBuilder().setSender(sender), nowMs).build();
+      OpenObligation obligation, ProviderDefinition provider, Sender sender, TimeRange now) {
+    return addAttempt(obligation, provider, Attempt.newBuilder().setSender(sender), now).build();
   }
 
   /**
@@ -29,7 +30,11 @@ public final class Attempts {
   public static OpenObligation assumeForgottenAttempt(
       OpenObligation obligation, ProviderDefinition provider, long recoveredAtMs) {
     OpenObligation.Builder result =
-        addAttempt(obligation, provider, Attempt.newBuilder().setCallClosed(true), recoveredAtMs);
+        addAttempt(
+            obligation,
+            provider,
+            Attempt.newBuilder().setCallClosed(true),
+            TimeRange.of(recoveredAtMs));
     if (!obligation.hasKeyWindowOpenedAtMs()) {
       result.setKeyWindowOpenedAtMs(obligation.getSourceTimeMs());
     }
@@ -75,7 +80,11 @@ public final class Attempts {
   }
 
   private static OpenObligation.Builder addAttempt(
-      OpenObligation obligation, ProviderDefinition provider, Attempt.Builder attempt, long nowMs) {
+      OpenObligation obligation,
+      ProviderDefinition provider,
+      Attempt.Builder attempt,
+      TimeRange now) {
+    long nowMs = now.latestMs();
     AttemptHistory history = obligation.getHistory();
     int number = history.getAttemptCount() + 1;
     attempt.setNumber(number).setStartedAtMs(nowMs).setOpen(true);
@@ -94,7 +103,7 @@ public final class Attempts {
       startDoubt(result, nowMs);
     }
     if (!obligation.hasKeyWindowOpenedAtMs()) {
-      result.setKeyWindowOpenedAtMs(nowMs).setKeyWindowAttemptNumber(number);
+      result.setKeyWindowOpenedAtMs(now.earliestMs()).setKeyWindowAttemptNumber(number);
     }
     return result;
   }

@@ -1,5 +1,6 @@
 package dev.surety.core.effect;
 
+import dev.surety.core.port.TimeRange;
 import dev.surety.protocol.Attempt;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Contract;
@@ -15,6 +16,9 @@ import java.util.List;
  * step, and the state machine calls them again before it accepts the step.
  */
 public final class EffectRules {
+  /** A smaller step back is within the margin of every lookup, and is not worth a write. */
+  private static final long MAX_IGNORED_STEP_MS = 1_000;
+
   private EffectRules() {}
 
   /**
@@ -26,17 +30,17 @@ public final class EffectRules {
   public static Step decideStep(
       OpenObligation obligation,
       ProviderDefinition provider,
-      long nowMs,
+      TimeRange now,
       List<Integer> lapsedAttemptNumbers,
       boolean lookedUp) {
-    return shouldGiveUp(obligation, provider, nowMs, lapsedAttemptNumbers)
+    return shouldGiveUp(obligation, provider, now, lapsedAttemptNumbers)
         ? Step.GIVE_UP // R8
-        : decideStepWithoutGivingUp(obligation, provider, nowMs, lookedUp);
+        : decideStepWithoutGivingUp(obligation, provider, now, lookedUp);
   }
 
   /** Like {@link #decideStep}, for a leader that has a reason to postpone R8. */
   public static Step decideStepWithoutGivingUp(
-      OpenObligation obligation, ProviderDefinition provider, long nowMs, boolean lookedUp) {
+      OpenObligation obligation, ProviderDefinition provider, TimeRange now, boolean lookedUp) {
     Contract contract = provider.getContract();
     boolean withdrawn = isWithdrawn(obligation);
     boolean unprepared = contract.getPrepare() && obligation.getHandle().isEmpty();
@@ -45,7 +49,8 @@ public final class EffectRules {
       if (withdrawn) {
         return Step.SETTLE_WITHDRAWN; // R1
       }
-      boolean due = !obligation.hasPreviousOffset() && nowMs >= obligation.getNotBeforeMs();
+      boolean due =
+          !obligation.hasPreviousOffset() && now.earliestMs() >= obligation.getNotBeforeMs();
       return due ? send : Step.WAIT; // R2
     }
     if (obligation.hasPreviousOffset()) {
@@ -56,10 +61,13 @@ public final class EffectRules {
       return abortable && lookedUp ? Step.ABORT : Step.LOOKUP;
     }
     boolean windowOpen = contract.hasKeyRetentionMs() && !obligation.getKeyWindowClosed();
+    windowOpen &= !isKeyWindowUncertain(obligation, contract, now);
     boolean resendMayHideEffect = contract.getCachesErrors() || obligation.hasRefusal();
     Step resend =
         resendMayHideEffect && contract.hasLookupLagMs() && !lookedUp ? Step.LOOKUP : send;
-    if (windowOpen && (!withdrawn || unprepared) && nowMs >= obligation.getNotBeforeMs()) {
+    if (windowOpen
+        && (!withdrawn || unprepared)
+        && now.earliestMs() >= obligation.getNotBeforeMs()) {
       return resend; // R3
     }
     if (abortable) {
@@ -75,22 +83,26 @@ public final class EffectRules {
   }
 
   /**
-   * Applies the two irreversible changes that time causes: withdrawal at the deadline, and the end
-   * of the key window. Returns the same instance if there is neither.
+   * Applies the irreversible changes that time causes: withdrawal at the deadline, the end of the
+   * key window, and an earlier start of the lookup range. Returns the same instance if there is
+   * none.
    *
-   * @param closeKeyWindow a monotonic clock shows that the window is over, whatever nowMs says
+   * @param closeKeyWindow a monotonic clock shows that the window is over, whatever now says
    */
   public static OpenObligation advanceTime(
-      OpenObligation obligation, Contract contract, long nowMs, boolean closeKeyWindow) {
+      OpenObligation obligation, Contract contract, TimeRange now, boolean closeKeyWindow) {
     OpenObligation result = obligation;
-    if (result.hasExpiresAtMs() && nowMs >= result.getExpiresAtMs()) {
+    if (now.earliestMs() < result.getRecordedAtMs() - MAX_IGNORED_STEP_MS) {
+      result = result.toBuilder().setRecordedAtMs(now.earliestMs()).build();
+    }
+    if (result.hasExpiresAtMs() && now.earliestMs() >= result.getExpiresAtMs()) {
       result = withdraw(result, Cause.CAUSE_DEADLINE, "");
     }
     if (contract.hasKeyRetentionMs()
         && result.hasKeyWindowOpenedAtMs()
         && !result.getKeyWindowClosed()) {
       // A clock that is far behind the opening time is as untrustworthy as one far ahead.
-      long distanceMs = Math.abs(nowMs - result.getKeyWindowOpenedAtMs());
+      long distanceMs = now.getMinDistanceMs(result.getKeyWindowOpenedAtMs());
       if (closeKeyWindow || distanceMs >= Contracts.getKeyWindowMs(contract)) {
         result = result.toBuilder().setKeyWindowClosed(true).build();
       }
@@ -167,24 +179,32 @@ public final class EffectRules {
     return mayHaveEffect(obligation) || !obligation.getHandle().isEmpty();
   }
 
+  /** Such a window allows no resend, but stays open for when the clocks agree again. */
+  private static boolean isKeyWindowUncertain(
+      OpenObligation obligation, Contract contract, TimeRange now) {
+    return now.getUncertaintyMs() > 0
+        && now.getMaxDistanceMs(obligation.getKeyWindowOpenedAtMs())
+            >= Contracts.getKeyWindowMs(contract);
+  }
+
   private static boolean shouldGiveUp(
       OpenObligation obligation,
       ProviderDefinition provider,
-      long nowMs,
+      TimeRange now,
       List<Integer> lapsedAttemptNumbers) {
     Contract contract = provider.getContract();
     if (!isInDoubt(obligation) || obligation.hasPreviousOffset()) {
       return false;
     }
     if (Contracts.offersEvidence(contract)
-        && nowMs - obligation.getDoubtStartedAtMs() < provider.getDoubtTimeoutMs()) {
+        && now.earliestMs() - obligation.getDoubtStartedAtMs() < provider.getDoubtTimeoutMs()) {
       return false;
     }
     for (Attempt attempt : obligation.getHistory().getAttemptsList()) {
       boolean lapsed =
           contract.hasRequestLifetimeMs()
               ? lapsedAttemptNumbers.contains(attempt.getNumber())
-              : nowMs - attempt.getStartedAtMs() >= contract.getKeyRetentionMs();
+              : now.earliestMs() - attempt.getStartedAtMs() >= contract.getKeyRetentionMs();
       if (attempt.getOpen() && !lapsed) {
         return false;
       }

@@ -2,6 +2,7 @@ package dev.surety.core.leader;
 
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.LeaderLog;
+import dev.surety.core.port.TimeRange;
 import dev.surety.core.state.CommandResult;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
@@ -95,9 +96,11 @@ public final class CommandBatcher {
 
   public void proposeBatches() {
     while (!queue.isEmpty() && inFlight.size() < getInFlightLimit()) {
+      TimeRange now = clock.getTimeRange();
       CommandBatch.Builder batch =
           CommandBatch.newBuilder()
-              .setTimeMs(clock.getWallMs())
+              .setTimeMs(now.latestMs())
+              .setTimeUncertaintyMs(now.getUncertaintyMs())
               .setFeatureVersion(FeatureVersions.LATEST);
       List<Submission> submissions = new ArrayList<>();
       long batchBytes = 0;

@@ -2,6 +2,7 @@ package dev.surety.core.leader;
 
 import dev.surety.core.PartitionSettings;
 import dev.surety.core.port.PartitionPorts;
+import dev.surety.core.port.TimeRange;
 import dev.surety.core.state.PartitionState;
 import java.util.concurrent.TimeUnit;
 
@@ -16,8 +17,13 @@ public record LeaderContext(
     PartitionSettings settings) {
   private static final int HORIZON_RESCAN_COUNT = 3;
 
+  /** Returns the wall time that has certainly been reached. */
   public long getWallMs() {
-    return ports.clock().getWallMs();
+    return getTimeRange().earliestMs();
+  }
+
+  public TimeRange getTimeRange() {
+    return ports.clock().getTimeRange();
   }
 
   public long getMonotonicNs() {

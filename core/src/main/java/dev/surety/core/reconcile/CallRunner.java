@@ -188,6 +188,7 @@ final class CallRunner {
   private void startCall(Call call, String pageCursor, long leaseStartNs) {
     StreamRecord record = lanes.admission.loadRecord(call.permit(), call.keys(), call.offset());
     Attempt attempt = call.attempt();
+    long recordedAtMs = call.obligation().getRecordedAtMs();
     long leaseMs = Contracts.getSendLeaseMs(call.provider().getContract());
     var request =
         new ProviderCall(
@@ -197,8 +198,8 @@ final class CallRunner {
             record.getObligationRecorded(),
             // After a forced recovery, a forgotten request can be older than the record.
             record.getRecoveryCount() == state.getConfiguration().getRecoveryCount()
-                ? record.getTimeMs()
-                : call.obligation().getSourceTimeMs(),
+                ? recordedAtMs
+                : Math.min(recordedAtMs, call.obligation().getSourceTimeMs()),
             call.obligation().getHandle(),
             pageCursor,
             attempt != null && attempt.hasNotAfterMs()
@@ -208,7 +209,7 @@ final class CallRunner {
                 ? call.lane()
                     .getProgress(call.offset())
                     .lastSend
-                    .computeAges(call.obligation(), leaseStartNs, context.getWallMs())
+                    .computeAges(call.obligation(), leaseStartNs, context.getTimeRange().latestMs())
                 : Optional.empty(),
             leaseStartNs + MILLISECONDS.toNanos(leaseMs),
             call.permit()::tryStart);

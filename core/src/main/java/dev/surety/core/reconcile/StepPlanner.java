@@ -7,6 +7,7 @@ import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.effect.Step;
 import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.port.TimeRange;
 import dev.surety.core.state.PartitionState;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.OpenObligation;
@@ -50,7 +51,8 @@ final class StepPlanner {
   Decision decideStep(Lane lane, long offset, OpenObligation obligation) {
     ProviderDefinition provider = state.getProvider(obligation);
     Contract contract = provider.getContract();
-    long nowMs = context.getWallMs();
+    TimeRange now = context.getTimeRange();
+    long nowMs = now.earliestMs();
     long nowNs = context.getMonotonicNs();
     boolean outdated = isBlockedByOutdatedSettings(obligation, provider);
     boolean inDoubt = EffectRules.isInDoubt(obligation);
@@ -68,14 +70,14 @@ final class StepPlanner {
     }
     List<Integer> lapsed = lapses.lapsedAttemptNumbers();
     boolean windowOver = progress != null && progress.isKeyWindowOver(obligation, contract, nowNs);
-    OpenObligation current = EffectRules.advanceTime(obligation, contract, nowMs, windowOver);
+    OpenObligation current = EffectRules.advanceTime(obligation, contract, now, windowOver);
     boolean lookedUp = progress != null && progress.lookedUp;
-    Step step = EffectRules.decideStepWithoutGivingUp(current, provider, nowMs, lookedUp);
+    Step step = EffectRules.decideStepWithoutGivingUp(current, provider, now, lookedUp);
     // A pause must not cost the answer that the next call would get.
     boolean callDelayed = progress != null && progress.pausedSinceLastReply && step != Step.WAIT;
     boolean watched = context.getMonotonicNs() >= watchEndNs;
     if (watched && !callDelayed) {
-      step = EffectRules.decideStep(current, provider, nowMs, lapsed, lookedUp);
+      step = EffectRules.decideStep(current, provider, now, lapsed, lookedUp);
     }
     if (step == Step.SETTLE_WITHDRAWN || step == Step.GIVE_UP || !current.equals(obligation)) {
       ReviewObligation.Builder review =

@@ -5,6 +5,7 @@ import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.EvidenceRules;
 import dev.surety.core.effect.Step;
 import dev.surety.protocol.Cause;
+import dev.surety.protocol.Contract;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.LaneEnds;
@@ -34,11 +35,11 @@ final class EffectApplier {
       return CommandResult.STALE;
     }
     ProviderDefinition provider = stream.state.getProvider(obligation);
-    obligation = EffectRules.advanceTime(obligation, provider.getContract(), stream.nowMs, false);
-    if (EffectRules.decideStep(obligation, provider, stream.nowMs, List.of(), true) != Step.SEND) {
+    obligation = advanceTime(stream, obligation, provider.getContract(), false);
+    if (EffectRules.decideStep(obligation, provider, stream.now, List.of(), true) != Step.SEND) {
       return CommandResult.STALE;
     }
-    obligation = Attempts.startAttempt(obligation, provider, command.getSender(), stream.nowMs);
+    obligation = Attempts.startAttempt(obligation, provider, command.getSender(), stream.now);
     ObligationWriter.updateObligation(stream, offset, obligation);
     ProviderCounts.Builder counts = stream.state.editCounts(command.getProvider());
     counts.setAttemptCount(counts.getAttemptCount() + 1);
@@ -56,7 +57,7 @@ final class EffectApplier {
       return Findings.applyEvidenceAfterOutcome(stream, offset, evidence);
     }
     var contract = stream.state.getProvider(obligation).getContract();
-    obligation = EffectRules.advanceTime(obligation, contract, stream.nowMs, false);
+    obligation = advanceTime(stream, obligation, contract, false);
     EvidenceRules.Transition transition =
         stream.state.isApplyingUnversionedEntry()
             ? EvidenceRules.applyProof(obligation, contract, evidence)
@@ -85,8 +86,7 @@ final class EffectApplier {
     }
     ProviderDefinition provider = stream.state.getProvider(obligation);
     obligation =
-        EffectRules.advanceTime(
-            obligation, provider.getContract(), stream.nowMs, command.getCloseKeyWindow());
+        advanceTime(stream, obligation, provider.getContract(), command.getCloseKeyWindow());
     if (shouldGiveUp(stream, command, obligation, provider)) {
       String message = "The provider gave no proof of whether the request took effect";
       ObligationWriter.settleObligation(
@@ -110,6 +110,15 @@ final class EffectApplier {
     return CommandResult.APPLIED;
   }
 
+  private static OpenObligation advanceTime(
+      StreamWriter stream, OpenObligation obligation, Contract contract, boolean closeKeyWindow) {
+    OpenObligation result =
+        EffectRules.advanceTime(obligation, contract, stream.now, closeKeyWindow);
+    return stream.state.isApplyingUnversionedEntry()
+        ? result.toBuilder().setRecordedAtMs(obligation.getRecordedAtMs()).build()
+        : result;
+  }
+
   private static boolean shouldGiveUp(
       StreamWriter stream,
       ReviewObligation command,
@@ -121,7 +130,7 @@ final class EffectApplier {
       return false;
     }
     List<Integer> lapsed = command.getLapsedAttemptNumbersList();
-    return EffectRules.decideStep(obligation, provider, stream.nowMs, lapsed, true) == Step.GIVE_UP;
+    return EffectRules.decideStep(obligation, provider, stream.now, lapsed, true) == Step.GIVE_UP;
   }
 
   /** A forced recovery reuses offsets and attempt numbers. An effect stays true for its key. */

@@ -112,7 +112,11 @@ final class ObligationWriter {
             .setHistory(obligation.getHistory());
     long settledOffset =
         stream.appendRecord(
-            stream.createRecord(record.getRecoveryCount()).setObligationSettled(settled).build());
+            stream
+                .createRecord(record.getRecoveryCount())
+                .setTimeMs(getOutcomeTimeMs(stream, obligation))
+                .setObligationSettled(settled)
+                .build());
     stream.replaceRecord(
         offset,
         record.toBuilder()
@@ -120,6 +124,14 @@ final class ObligationWriter {
     releaseSupersedeKey(stream, offset, recorded);
     countOutcome(stream, offset, obligation.getProvider(), outcome);
     stream.observer.onObligationSettled(stream.keys.getStream(), offset, obligation);
+  }
+
+  /** The time can step back between a withdrawal at the deadline and the proof of its outcome. */
+  private static long getOutcomeTimeMs(StreamWriter stream, OpenObligation obligation) {
+    boolean overdue = obligation.getWithdrawalCause() == Cause.CAUSE_DEADLINE;
+    return overdue && !stream.state.isApplyingUnversionedEntry()
+        ? Math.max(stream.nowMs, obligation.getExpiresAtMs())
+        : stream.nowMs;
   }
 
   /** Returns -1 for no expiry. */

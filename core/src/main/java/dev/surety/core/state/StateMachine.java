@@ -2,6 +2,7 @@ package dev.surety.core.state;
 
 import com.google.protobuf.ByteString;
 import dev.surety.core.memory.PartitionMemory;
+import dev.surety.core.port.TimeRange;
 import dev.surety.core.store.BaseStore;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Command;
@@ -60,9 +61,10 @@ public final class StateMachine {
           "index: expected more than " + state.getAppliedIndex() + ", actual " + index);
     }
     state.setEntryFeatureVersion(batch.getFeatureVersion());
+    var now = new TimeRange(batch.getTimeMs() - batch.getTimeUncertaintyMs(), batch.getTimeMs());
     List<CommandResult> results = new ArrayList<>(batch.getCommandsCount());
     for (Command command : batch.getCommandsList()) {
-      results.add(applyCommand(command, observer, batch.getTimeMs()));
+      results.add(applyCommand(command, observer, now));
     }
     state.setEntryFeatureVersion(FeatureVersions.LATEST);
     state.setAppliedIndex(index);
@@ -133,8 +135,9 @@ public final class StateMachine {
     return changes.build();
   }
 
-  private CommandResult applyCommand(Command command, StateObserver observer, long nowMs) {
-    var stream = new StreamWriter(state, command.getStream(), observer, nowMs);
+  private CommandResult applyCommand(Command command, StateObserver observer, TimeRange now) {
+    long nowMs = now.latestMs();
+    var stream = new StreamWriter(state, command.getStream(), observer, now);
     CommandResult result =
         switch (command.getCommandCase()) {
           case APPEND -> AppendApplier.applyAppend(stream, command.getAppend());

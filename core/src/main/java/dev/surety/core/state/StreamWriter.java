@@ -1,5 +1,6 @@
 package dev.surety.core.state;
 
+import dev.surety.core.port.TimeRange;
 import dev.surety.core.record.EventFilter;
 import dev.surety.core.store.BufferedStore;
 import dev.surety.protocol.Checkpoint;
@@ -24,17 +25,25 @@ final class StreamWriter {
   final BufferedStore store;
   final StreamKeys keys;
   final StateObserver observer;
+  final TimeRange now;
+
+  /** The date of the command's records. Whether anything is due follows from {@link #now}. */
   final long nowMs;
 
   private StreamHead.@Nullable Builder head;
   private boolean changed;
 
   StreamWriter(PartitionState state, String stream, StateObserver observer, long nowMs) {
+    this(state, stream, observer, TimeRange.of(nowMs));
+  }
+
+  StreamWriter(PartitionState state, String stream, StateObserver observer, TimeRange now) {
     this.state = state;
     this.store = state.store;
     this.keys = new StreamKeys(stream);
     this.observer = observer;
-    this.nowMs = nowMs;
+    this.now = now;
+    this.nowMs = now.latestMs();
   }
 
   long getNextOffset() {

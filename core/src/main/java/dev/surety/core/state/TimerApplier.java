@@ -38,7 +38,7 @@ final class TimerApplier {
   static CommandResult applyFire(StreamWriter stream, FireTimer command) {
     Key key = stream.keys.createKey(Table.TIMERS, command.getProcessorId(), command.getName());
     PendingTimer timer = stream.store.get(key, PendingTimer.parser());
-    if (timer == null || timer.getDueAtMs() > stream.nowMs) {
+    if (timer == null || timer.getDueAtMs() > stream.now.earliestMs()) {
       return CommandResult.STALE;
     }
     deleteTimer(stream, key, timer);

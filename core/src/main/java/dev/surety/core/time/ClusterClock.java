@@ -35,7 +35,7 @@ public final class ClusterClock implements Clock {
   private static final long DRIFT_PERIOD_MS = 1_000;
 
   /** One node's clocks, read after the monotonic time {@code sentMs}. */
-  private record Sample(long sentMs, OffsetRange wall, OffsetRange holdover) {}
+  private record Sample(long sentMs, OffsetRange wall, OffsetRange holdover, boolean starting) {}
 
   /** {@code matchesLocal} is whether the local wall clock is itself the confirmed time. */
   private record Estimate(OffsetRange offsets, boolean matchesLocal) {}
@@ -104,11 +104,11 @@ public final class ClusterClock implements Clock {
 
   /** Returns the reply to a peer's request. */
   public synchronized ClockReading readLocalClocks() {
-    long wallMs = local.getWallMs();
-    return ClockReading.newBuilder()
-        .setWallMs(wallMs)
-        .setHoldoverMs(isConfirmed() ? toMillis(local.getMonotonicNs()) + holdoverOffsetMs : wallMs)
-        .build();
+    ClockReading.Builder reading = ClockReading.newBuilder().setWallMs(local.getWallMs());
+    if (isConfirmed()) {
+      reading.setHoldoverMs(toMillis(local.getMonotonicNs()) + holdoverOffsetMs);
+    }
+    return reading.build();
   }
 
   /** Takes the reply to a request that this node sent at the monotonic time {@code sentNs}. */
@@ -142,9 +142,11 @@ public final class ClusterClock implements Clock {
     OffsetRange holdover =
         combineSamples(new OffsetRange(holdoverOffsetMs, holdoverOffsetMs), Sample::holdover);
     OffsetRange offsets = wall.clampRange(holdover);
-    if (isConfirmed()
-        || offsets.getWidthMs() <= OUTLIER_THRESHOLD_MS
-        || nowMs >= startupDeadlineMs) {
+    boolean awaitsFurtherPeer =
+        isConfirmed()
+            ? peerSamples.values().stream().anyMatch(Sample::starting)
+            : nowMs < startupDeadlineMs;
+    if (offsets.getWidthMs() <= OUTLIER_THRESHOLD_MS || !awaitsFurtherPeer) {
       publishEstimate(offsets, own.wall().addMargin(RESOLUTION_MS).contains(offsets));
     }
   }
@@ -170,15 +172,18 @@ public final class ClusterClock implements Clock {
   private Sample createSample(@Nullable Sample previous, long sentMs, ClockReading reading) {
     long receivedMs = toMillis(local.getMonotonicNs());
     var wall = new OffsetRange(reading.getWallMs() - receivedMs, reading.getWallMs() - sentMs);
-    OffsetRange holdover = wall.addOffset(reading.getHoldoverMs() - reading.getWallMs());
+    boolean starting = !reading.hasHoldoverMs();
+    OffsetRange holdover =
+        starting ? wall : wall.addOffset(reading.getHoldoverMs() - reading.getWallMs());
     if (previous == null) {
-      return new Sample(sentMs, wall, holdover);
+      return new Sample(sentMs, wall, holdover, starting);
     }
     long driftMs = Math.ceilDiv(receivedMs - previous.sentMs(), DRIFT_PERIOD_MS);
     return new Sample(
         sentMs,
         narrowRange(wall, previous.wall().addMargin(driftMs)),
-        narrowRange(holdover, previous.holdover().addMargin(driftMs)));
+        narrowRange(holdover, previous.holdover().addMargin(driftMs)),
+        starting);
   }
 
   private static OffsetRange narrowRange(OffsetRange measured, OffsetRange expected) {

@@ -4,6 +4,7 @@ import dev.surety.core.effect.Attempts;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.EvidenceRules;
 import dev.surety.core.effect.Step;
+import dev.surety.core.port.TimeRange;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Contract;
@@ -136,14 +137,15 @@ public final class Explorer {
     boolean quiet =
         item.lapsedThrough() == attemptCount
             && (item.remote().workingCount() == 0 || reportedPending);
-    if (EffectRules.decideStep(open, provider, quiet ? FAR_FUTURE_MS : 0, lapsed, true)
+    if (EffectRules.decideStep(
+            open, provider, TimeRange.of(quiet ? FAR_FUTURE_MS : 0), lapsed, true)
         == Step.GIVE_UP) {
       steps.accept(
           "give up " + index,
           world.settle(index, EffectRules.createFailure(Cause.CAUSE_OUTCOME_UNKNOWN, "")));
     }
     for (boolean lookedUp : new boolean[] {true, false}) {
-      Step step = EffectRules.decideStep(open, provider, 0, lapsed, lookedUp);
+      Step step = EffectRules.decideStep(open, provider, TimeRange.of(0), lapsed, lookedUp);
       String label = step + " " + index;
       String handle = open.getHandle();
       switch (step) {
@@ -152,7 +154,7 @@ public final class Explorer {
         case SEND -> {
           if (attemptCount < (index == 0 ? bounds.attemptCount() : 1)) {
             OpenObligation started =
-                Attempts.startAttempt(open, provider, Sender.getDefaultInstance(), 0);
+                Attempts.startAttempt(open, provider, Sender.getDefaultInstance(), TimeRange.of(0));
             Remote remote = item.remote();
             // The new attempt's effect can lag, but an earlier one stays visible.
             boolean visible =
@@ -200,9 +202,12 @@ public final class Explorer {
     Item item = world.lane().get(index);
     BiConsumer<String, OpenObligation> change =
         (label, next) -> steps.accept(label, world.withItem(index, item.withOpen(next)));
-    change.accept("deadline passes", EffectRules.advanceTime(open, contract, DEADLINE_MS, false));
+    change.accept(
+        "deadline passes",
+        EffectRules.advanceTime(open, contract, TimeRange.of(DEADLINE_MS), false));
     if (index == 0) {
-      change.accept("key window closes", EffectRules.advanceTime(open, contract, 0, true));
+      change.accept(
+          "key window closes", EffectRules.advanceTime(open, contract, TimeRange.of(0), true));
       if (EffectRules.canCancel(open, contract)) {
         change.accept("cancel", EffectRules.withdraw(open, Cause.CAUSE_CANCELLED, ""));
       }
