@@ -54,6 +54,7 @@ public final class InputValidator {
     for (TimerChange timer : output.getTimerChangesList()) {
       validateName("timer name", timer.getName());
       checkTime("timer due_at_ms", timer.getDueAtMs());
+      checkRounding("timer due_at_rounding_ns", timer.getDueAtRoundingNs());
       checkData("timer data", timer.getDataJson());
     }
   }
@@ -89,6 +90,7 @@ public final class InputValidator {
     checkData("payload", obligation.getPayloadJson());
     checkTime("ttl_ms", obligation.getTtlMs());
     checkTime("not_before_ms", obligation.getNotBeforeMs());
+    checkRounding("not_before_rounding_ns", obligation.getNotBeforeRoundingNs());
   }
 
   private static void validateContent(Event event) {
@@ -146,6 +148,10 @@ public final class InputValidator {
       throw new InvalidInputException(
           field + ": expected 0 to " + MAX_TIME_MS + ", actual " + valueMs);
     }
+  }
+
+  private static void checkRounding(String field, int roundingNs) {
+    checkMaximum(field, Integer.toUnsignedLong(roundingNs), RoundedTime.NANOS_PER_MILLI - 1, "ns");
   }
 
   private static void checkMaximum(String field, long actual, long maximum, String unit) {

@@ -53,6 +53,9 @@ final class StateCodec {
 
   /** Writes the properties of {@code valueClass}, with the type arguments of the declared type. */
   private ObjectWriter selectWriter(Class<?> valueClass) {
+    if (javaType.isTypeOrSuperTypeOf(Number.class) && Number.class.isAssignableFrom(valueClass)) {
+      return writer.forType(Number.class);
+    }
     return javaType.hasRawClass(valueClass) || javaType.isPrimitive() || javaType.isContainerType()
         ? writer
         : writer.forType(

@@ -4,18 +4,21 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.sdk.ValueFields.ValueField;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.net.URL;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -140,22 +143,20 @@ final class ValueComparison {
           ? null
           : OTHER_VALUE;
     }
-    Difference difference = compareContent(value, copy);
+    Difference difference =
+        (value instanceof Record && type == copy.getClass()) ? null : compareContent(value, copy);
     return difference == null && type == copy.getClass() ? compareFields(value, copy) : difference;
   }
 
   /** Compares everything but the fields that the user's classes declare. */
   private @Nullable Difference compareContent(Object value, Object copy) {
-    if (value instanceof Map<?, ?> map && copy instanceof Map<?, ?> mapCopy) {
-      return map instanceof SortedMap
-              && mapCopy instanceof SortedMap
-              && compareSequences(map.keySet(), mapCopy.keySet()) != null
-          ? new Difference("", "it is read back with other keys, or without its comparator")
-          : compareMaps(map, mapCopy);
+    if (hasComparator(value, false) && !hasComparator(copy, true)) {
+      return new Difference("", "it is read back without its comparator");
     }
-    if (value instanceof Set<?> set
-        && copy instanceof Set<?> setCopy
-        && !(copy instanceof SortedSet)) {
+    if (value instanceof Map<?, ?> map && copy instanceof Map<?, ?> mapCopy) {
+      return compareMaps(map, mapCopy);
+    }
+    if (value instanceof Set<?> set && copy instanceof Set<?> setCopy) {
       return compareMaps(toKeys(set), toKeys(setCopy));
     }
     Collection<?> elements = findElements(value);
@@ -281,6 +282,21 @@ final class ValueComparison {
         : null;
   }
 
+  /** Returns whether {@code value} is sorted by other than its natural order. */
+  private static boolean hasComparator(Object value, boolean resultIfUnsorted) {
+    Comparator<?> comparator;
+    if (value instanceof SortedSet<?> set) {
+      comparator = set.comparator();
+    } else if (value instanceof SortedMap<?, ?> map) {
+      comparator = map.comparator();
+    } else if (value instanceof PriorityQueue<?> queue) {
+      comparator = queue.comparator();
+    } else {
+      return resultIfUnsorted;
+    }
+    return comparator != null && !comparator.equals(Comparator.naturalOrder());
+  }
+
   /** A set that is read back as a list would start to accept duplicates. */
   private static boolean haveSameBehavior(Object container, Object copy) {
     return container instanceof Collection
@@ -304,7 +320,8 @@ final class ValueComparison {
         value instanceof Number
             || value instanceof AtomicBoolean
             || value instanceof CharSequence
-            || value instanceof Pattern;
+            || value instanceof Pattern
+            || value instanceof URL; // Its equals resolves the host name.
     return isLock
         || (isComparedAsText
             ? value.toString().equals(copy.toString())

@@ -71,7 +71,7 @@ final class ValueFields extends ClassValue<List<ValueFields.ValueField>> {
         if (isAccessor(method, field.getName())) {
           isExposed |=
               Modifier.isPublic(method.getModifiers())
-                  && (type.isRecord() || method.getName().startsWith("get"));
+                  && (type.isRecord() || method.getName().matches("(get|is).+"));
           Collections.addAll(annotations, method.getAnnotations());
         }
       }

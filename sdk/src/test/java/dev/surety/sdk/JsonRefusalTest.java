@@ -160,9 +160,8 @@ class JsonRefusalTest {
   @Test
   void refusesStateWhoseBehaviorWouldChange() {
     var descending = new TreeSet<Integer>(Comparator.reverseOrder());
-    descending.addAll(List.of(1, 2));
     assertStateIsRefused(
-        new TypeReference<Box<SortedSet<Integer>>>() {}, new Box<>(descending), "content.0");
+        new TypeReference<Box<SortedSet<Integer>>>() {}, new Box<>(descending), "content");
     assertStateIsRefused(
         new TypeReference<Box<SortedMap<Integer, Integer>>>() {},
         new Box<>(new TreeMap<>(Map.of(1, 1, 2, 2)).descendingMap()),

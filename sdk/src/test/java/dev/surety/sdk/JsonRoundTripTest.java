@@ -89,6 +89,7 @@ class JsonRoundTripTest {
 
   @Property
   void untypedJsonValuesInStateKeepTheirClass(@ForAll("createUntypedValues") Object value) {
+    assertThat(copyState(TYPES.constructType(Object.class), value)).isEqualTo(value);
     assertThat(copyState(TYPES.constructType(Box.class), new Box<>(value)))
         .isEqualTo(new Box<>(value));
     assertThat(copyState(TYPES.constructType(Map.class), Map.of("key", value)))

@@ -10,6 +10,7 @@ import dev.surety.protocol.ObligationRequest;
 import dev.surety.protocol.ObligationSettled;
 import dev.surety.protocol.OperatorAction;
 import dev.surety.protocol.Outcome;
+import dev.surety.protocol.RoundedTime;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.TimerFired;
 import java.io.IOException;
@@ -116,7 +117,7 @@ public final class RecordEvents {
       json.writeNullField("expires_at");
     }
     if (request.getNotBeforeMs() != 0) {
-      writeTime(json, "not_before", request.getNotBeforeMs());
+      json.writeStringField("not_before", RoundedTime.getNotBefore(request).toString());
     }
     writeUnlessEmpty(json, "account", request.getAccount());
     writeUnlessEmpty(json, "supersede_key", request.getSupersedeKey());
@@ -160,7 +161,8 @@ public final class RecordEvents {
     json.writeStringField("processor", timer.getProcessorId());
     json.writeStringField("name", timer.getName());
     writeJson(json, "data", timer.getDataJson());
-    writeTime(json, "due_at", timer.getDueAtMs());
+    var dueAt = new RoundedTime(timer.getDueAtMs(), timer.getDueAtRoundingNs());
+    json.writeStringField("due_at", dueAt.toInstant().toString());
   }
 
   private static void writeAction(JsonGenerator json, String stream, OperatorAction action)

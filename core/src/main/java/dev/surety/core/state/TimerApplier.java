@@ -25,6 +25,7 @@ final class TimerApplier {
       PendingTimer timer =
           PendingTimer.newBuilder()
               .setDueAtMs(change.getDueAtMs())
+              .setDueAtRoundingNs(change.getDueAtRoundingNs())
               .setDataJson(change.getDataJson())
               .setEventId(eventId)
               .setRecoveryCount(recoveryCount)
@@ -48,6 +49,7 @@ final class TimerApplier {
             .setName(command.getName())
             .setDataJson(timer.getDataJson())
             .setDueAtMs(timer.getDueAtMs())
+            .setDueAtRoundingNs(timer.getDueAtRoundingNs())
             .setEventId(timer.getEventId());
     stream.appendRecord(stream.createRecord(timer.getRecoveryCount()).setTimerFired(fired).build());
     return CommandResult.APPLIED;

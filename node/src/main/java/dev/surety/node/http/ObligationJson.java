@@ -13,8 +13,8 @@ import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ObligationRequest;
 import dev.surety.protocol.ObligationView;
 import dev.surety.protocol.OpenObligation;
+import dev.surety.protocol.RoundedTime;
 import java.io.IOException;
-import java.time.Instant;
 
 /** Renders an obligation: its request, why it waits, its attempts and evidence, and its outcome. */
 final class ObligationJson {
@@ -70,7 +70,9 @@ final class ObligationJson {
     Json.writeText(json, "supersede_key", request.getSupersedeKey());
     Json.writeText(json, "traceparent", recorded.getTraceparent());
     Json.writeTime(json, "recorded_at", view.getRecordedAtMs());
-    Json.writeTime(json, "not_before", request.getNotBeforeMs());
+    json.writeStringField(
+        "not_before",
+        request.getNotBeforeMs() == 0 ? null : RoundedTime.getNotBefore(request).toString());
     Json.writeTime(json, "expires_at", recorded.getExpiresAtMs());
     writeId(
         json,
@@ -114,7 +116,7 @@ final class ObligationJson {
           "Obligation %s has the same provider and target, and must settle first."
               .formatted(new ObligationId(view.getStream(), view.getBlockedByOffset()));
       case WAIT_REASON_NOT_BEFORE ->
-          "It must not be sent before " + Instant.ofEpochMilli(request.getNotBeforeMs()) + ".";
+          "It must not be sent before " + RoundedTime.getNotBefore(request) + ".";
       case WAIT_REASON_RATE_LIMIT ->
           "It waits for a permit under a rate limit of " + provider + ".";
       case WAIT_REASON_CONCURRENCY_LIMIT ->

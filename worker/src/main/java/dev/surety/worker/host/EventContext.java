@@ -6,6 +6,7 @@ import dev.surety.protocol.Event;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.ObligationRequest;
 import dev.surety.protocol.OverduePolicy;
+import dev.surety.protocol.RoundedTime;
 import dev.surety.protocol.StateEntry;
 import dev.surety.protocol.TimerChange;
 import dev.surety.sdk.Json;
@@ -101,8 +102,13 @@ final class EventContext implements ProcessorContext {
                   case FINISH -> OverduePolicy.OVERDUE_POLICY_FINISH;
                   case WAIT -> OverduePolicy.OVERDUE_POLICY_WAIT;
                 });
-    obligation.ttl().ifPresent(ttl -> request.setTtlMs(ttl.toMillis()));
-    obligation.notBefore().ifPresent(time -> request.setNotBeforeMs(time.toEpochMilli()));
+    obligation.ttl().ifPresent(ttl -> request.setTtlMs(RoundedTime.roundUp(ttl).timeMs()));
+    obligation
+        .notBefore()
+        .map(RoundedTime::roundUp)
+        .ifPresent(
+            time ->
+                request.setNotBeforeMs(time.timeMs()).setNotBeforeRoundingNs(time.roundingNs()));
     getOutput().addObligations(request);
   }
 
@@ -174,7 +180,11 @@ final class EventContext implements ProcessorContext {
   }
 
   private static TimerChange.Builder createTimer(String name, Instant dueAt) {
-    return TimerChange.newBuilder().setName(name).setDueAtMs(dueAt.toEpochMilli());
+    RoundedTime time = RoundedTime.roundUp(dueAt);
+    return TimerChange.newBuilder()
+        .setName(name)
+        .setDueAtMs(time.timeMs())
+        .setDueAtRoundingNs(time.roundingNs());
   }
 
   private static ByteString encodeData(String description, Object value) {
