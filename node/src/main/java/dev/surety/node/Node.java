@@ -1,6 +1,7 @@
 package dev.surety.node;
 
 import dev.surety.connectors.HttpProviderGateway;
+import dev.surety.connectors.ProviderBudgets;
 import dev.surety.connectors.ProviderConfiguration;
 import dev.surety.core.port.Clock;
 import dev.surety.core.time.ClusterClock;
@@ -8,12 +9,16 @@ import dev.surety.node.cluster.ClusterAgent;
 import dev.surety.node.cluster.ProviderUpdater;
 import dev.surety.node.http.ApiBackend;
 import dev.surety.node.http.ApiServer;
+import dev.surety.node.http.LimitedTransport;
 import dev.surety.node.partition.EventLoops;
 import dev.surety.node.process.ProcessHistory;
 import dev.surety.node.storage.DataDirectory;
+import dev.surety.node.storage.DiskLimits;
+import dev.surety.node.storage.DiskMonitor;
 import dev.surety.node.storage.RocksResources;
 import dev.surety.node.worker.WorkerGateway;
 import dev.surety.raft.RaftNode;
+import dev.surety.raft.RaftNodeOptions;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
@@ -46,8 +51,10 @@ public final class Node implements AutoCloseable {
     long bootId = new SecureRandom().nextLong();
     var clock = new ClusterClock(localClock);
     DataDirectory directory = registerResource(DataDirectory.open(options.dataDirectory(), nodeId));
+    DiskMonitor disk = registerResource(new DiskMonitor(options.dataDirectory()));
     ProcessHistory history = ProcessHistory.recordStart(directory, bootId);
-    RocksResources storage = registerResource(new RocksResources(options.storageMemoryBytes()));
+    RocksResources storage =
+        registerResource(new RocksResources(options.storageMemoryBytes(), disk.getLimits()));
     Vertx vertx = createVertx(EventLoops.getThreadCount(options.eventLoopCount()));
     resources.push(
         () -> {
@@ -58,7 +65,10 @@ public final class Node implements AutoCloseable {
     List<Context> eventLoops = loops.primary().stream().map(EventLoops.Loop::context).toList();
     RaftNode raft =
         registerResource(
-            RaftNode.open(options.createRaftOptions().apply(directory.getRaftDirectory())));
+            RaftNode.open(
+                limitResources(
+                    options.createRaftOptions().apply(directory.getRaftDirectory()),
+                    disk.getLimits())));
     agent =
         registerResource(
             new ClusterAgent(
@@ -131,26 +141,35 @@ public final class Node implements AutoCloseable {
     return resource;
   }
 
+  private static RaftNodeOptions limitResources(RaftNodeOptions options, DiskLimits disk) {
+    return options.withSnapshots(disk.limitLog(options.snapshots()));
+  }
+
   private EventLoops createLoops(Vertx vertx, NodeOptions options, Clock clock) {
+    var budgets =
+        ProviderBudgets.of(ProcessLimits.HEAP_BYTES, ProcessLimits.PROVIDER_CONNECTION_COUNT);
     return EventLoops.create(
         vertx,
         options.eventLoopCount(),
         eventLoop -> {
-          var providers = new HttpProviderGateway(eventLoop, options.connectors(), clock);
+          var providers = new HttpProviderGateway(eventLoop, options.connectors(), clock, budgets);
           resources.push(() -> providers.close().await());
           return providers;
         });
   }
 
   private static Vertx createVertx(int eventLoopCount) {
-    return Vertx.vertx(
-        new VertxOptions()
-            .setEventLoopPoolSize(eventLoopCount)
-            .setMaxEventLoopExecuteTime(TimeUnit.SECONDS.toNanos(5))
-            .setFileSystemOptions(
-                new FileSystemOptions()
-                    .setClassPathResolvingEnabled(false)
-                    .setFileCachingEnabled(false)));
+    return Vertx.builder()
+        .withTransport(new LimitedTransport())
+        .with(
+            new VertxOptions()
+                .setEventLoopPoolSize(eventLoopCount)
+                .setMaxEventLoopExecuteTime(TimeUnit.SECONDS.toNanos(5))
+                .setFileSystemOptions(
+                    new FileSystemOptions()
+                        .setClassPathResolvingEnabled(false)
+                        .setFileCachingEnabled(false)))
+        .build();
   }
 
   private static void closeAll(Deque<AutoCloseable> resources) {

@@ -138,7 +138,7 @@ final class CallAdmission {
     }
   }
 
-  private static long computeCostBytes(ObligationRequest request) {
+  static long computeCostBytes(ObligationRequest request) {
     return OVERHEAD_BYTES + (long) BYTES_PER_PAYLOAD_BYTE * request.getPayloadJson().size();
   }
 

@@ -1,5 +1,7 @@
 package dev.surety.node.http;
 
+import dev.surety.core.memory.HeapShare;
+import dev.surety.node.ProcessLimits;
 import dev.surety.node.http.Route.Access;
 import dev.surety.node.http.event.AppendParser;
 import dev.surety.node.http.event.MediaTypes;
@@ -25,6 +27,11 @@ final class EventRoutes {
   private static final String PATH = "/v1/streams/{stream}/events";
   private static final int DEFAULT_PAGE_SIZE = 1000;
   private static final long MAX_OFFSET = 1L << 62;
+  private static final int MAX_BODY_BYTES =
+      Math.clamp(
+          HeapShare.ONE_APPEND.getBytes(ProcessLimits.HEAP_BYTES),
+          2 * Limits.MAX_DATA_BYTES,
+          Limits.MAX_BATCH_BYTES);
 
   private final ApiContext api;
   private final Semaphore tailPermits;
@@ -66,7 +73,7 @@ final class EventRoutes {
     String stream = exchange.getStream();
     long expectedOffset = exchange.getLong("expected_offset", -1, 0, MAX_OFFSET);
     exchange.readBody(
-        Limits.MAX_BATCH_BYTES,
+        MAX_BODY_BYTES,
         body ->
             exchange.computeValue(
                 body.length,

@@ -90,14 +90,7 @@ class RocksStoreTest {
     try (RocksStore store = openStore("live")) {
       writeKeys(store, "R1");
     }
-    Path file =
-        DurableFiles.listDirectory(directory.resolve("live")).stream()
-            .filter(each -> each.toString().endsWith(".sst"))
-            .findAny()
-            .orElseThrow();
-    byte[] content = Files.readAllBytes(file);
-    content[4] ^= 1;
-    Files.write(file, content);
+    Path file = flipBitInTableFile();
 
     try (RocksStore store = openStore("live")) {
       assertThatThrownBy(() -> store.get(createKey("R1").getBytes()))
@@ -108,6 +101,20 @@ class RocksStoreTest {
     }
     Files.delete(file);
     assertThatThrownBy(() -> openStore("live")).isInstanceOf(CorruptStateException.class);
+  }
+
+  @Test
+  void refusesToSnapshotADamagedFile() throws IOException {
+    try (RocksStore store = openStore("live")) {
+      writeKeys(store, "R1");
+    }
+    flipBitInTableFile();
+
+    try (RocksStore store = openStore("live")) {
+      assertThatThrownBy(() -> store.saveSnapshot(directory.resolve("snapshot"), 1).join())
+          .hasCauseInstanceOf(CorruptStateException.class);
+    }
+    assertThat(failures).singleElement().isInstanceOf(CorruptStateException.class);
   }
 
   @Test
@@ -139,6 +146,17 @@ class RocksStoreTest {
     try (RocksStore store = openStore("live")) {
       assertThat(scanKeys(store, "R", "S", 10)).isEmpty();
     }
+  }
+
+  private Path flipBitInTableFile() throws IOException {
+    Path file =
+        DurableFiles.listDirectory(directory.resolve("live")).stream()
+            .filter(each -> each.toString().endsWith(".sst"))
+            .findAny()
+            .orElseThrow();
+    byte[] content = Files.readAllBytes(file);
+    content[4] ^= 1;
+    return Files.write(file, content);
   }
 
   private RocksStore openStore(String name) {
