@@ -9,6 +9,7 @@ import dev.surety.core.port.PeerGateway;
 import dev.surety.core.port.ProviderCall;
 import dev.surety.core.query.Responses;
 import dev.surety.core.schedule.PermitNode;
+import dev.surety.core.time.ClusterClock;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
@@ -34,6 +35,7 @@ final class NodeProcess implements Clock {
   /** The term in which each partition believes that it leads, or 0. */
   final long[] leadingTerms = new long[Scenario.PARTITION_COUNT];
 
+  final ClusterClock clock;
   final PermitNode permits;
 
   private final SimulatedCluster cluster;
@@ -51,7 +53,10 @@ final class NodeProcess implements Clock {
     timeline = cluster.timeline;
     monotonicOriginNs = timeline.random.nextLong(-(1L << 50), 1L << 50);
     bootId = timeline.random.nextLong();
-    permits = new PermitNode(node.id, bootId, this, new SimulatedPermitTransport(cluster, this));
+    clock = new ClusterClock(this);
+    post(timeline.drawLatencyNs(), new ClockExchange(cluster, this)::exchangeReadings);
+    cluster.clockFaults.boundDisagreement(this);
+    permits = new PermitNode(node.id, bootId, clock, new SimulatedPermitTransport(cluster, this));
     var settings =
         new PartitionSettings(
             Duration.ofMillis(cluster.scenario.dropMarkProbability() > 0 ? 500 : 3_600_000),
@@ -61,7 +66,7 @@ final class NodeProcess implements Clock {
           new PartitionPorts(
               node.id,
               new LocalProcess(bootId, node::hasExited),
-              this,
+              clock,
               timeline.random,
               permits.createSource(grant -> post(0, grant)),
               this::startCall,

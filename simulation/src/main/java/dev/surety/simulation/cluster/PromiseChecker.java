@@ -10,6 +10,7 @@ import dev.surety.core.store.MemoryStore;
 import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.AppendResponse;
 import dev.surety.protocol.CallKind;
+import dev.surety.protocol.Cause;
 import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.ObligationId;
@@ -59,6 +60,7 @@ final class PromiseChecker {
     }
   }
 
+  final TimeChecker time;
   final List<MemoryStore> stores = new ArrayList<>();
   final List<StateMachine> machines = new ArrayList<>();
 
@@ -70,7 +72,8 @@ final class PromiseChecker {
   private final Map<List<String>, Long> lastEffectOffsets = new HashMap<>();
   private final Map<String, Long> acknowledgedEndOffsets = new HashMap<>();
 
-  PromiseChecker(Scenario scenario) {
+  PromiseChecker(Scenario scenario, TimeChecker time) {
+    this.time = time;
     this.scenario = scenario;
     for (int index = 0; index < Scenario.PARTITION_COUNT; index++) {
       stores.add(new MemoryStore());
@@ -123,6 +126,7 @@ final class PromiseChecker {
   void checkRequest(ProviderCall call) {
     Tracked tracked = getTracked(call.id());
     if (call.kind() == CallKind.CALL_KIND_SEND) {
+      time.checkSend(call);
       OpenObligation open =
           getState(call.id().stream())
               .findOpenObligation(new StreamKeys(call.id().stream()), call.id().offset());
@@ -232,6 +236,8 @@ final class PromiseChecker {
       Tracked tracked = getTracked(new ObligationId(id.stream(), note.getObligationOffset()));
       require(Promises.isTrueOutcome(note.getFinding(), tracked.effectCount), "untrue note", id);
       tracked.noted = true;
+    } else if (record.hasTimerFired()) {
+      time.checkTimer(record);
     } else if (record.hasObligationSettled()) {
       ObligationSettled settled = record.getObligationSettled();
       checkOutcome(
@@ -252,8 +258,7 @@ final class PromiseChecker {
           case CAUSE_NONE, CAUSE_CANCELLED -> true;
           case CAUSE_SUPERSEDED -> !tracked.recorded.getRequest().getSupersedeKey().isEmpty();
           case CAUSE_DEADLINE ->
-              tracked.recorded.hasExpiresAtMs()
-                  && timeMs >= tracked.recorded.getExpiresAtMs() - 2 * scenario.maxClockOffsetMs();
+              tracked.recorded.hasExpiresAtMs() && timeMs >= tracked.recorded.getExpiresAtMs();
           case CAUSE_INVALID, CAUSE_DECLINED -> tracked.rejected;
           case CAUSE_OUTCOME_UNKNOWN ->
               !tracked.pendingForLong
@@ -261,6 +266,9 @@ final class PromiseChecker {
           case UNRECOGNIZED -> false;
         };
     require(justified, "unjustified outcome", settled);
+    if (outcome.getCause() == Cause.CAUSE_DEADLINE) {
+      time.checkExpiry(tracked.recorded);
+    }
   }
 
   private boolean canResolveDoubt(String providerName) {

@@ -32,6 +32,7 @@ public final class SimulatedCluster {
   final Timeline timeline;
   final Scenario scenario;
   final PromiseChecker checker;
+  final ClockFaults clockFaults;
   final List<SimulatedNode> nodes = new ArrayList<>();
   final SimulatedEndpoints endpoints = new SimulatedEndpoints(this);
   final List<SimulatedLog> logs = new ArrayList<>();
@@ -48,7 +49,8 @@ public final class SimulatedCluster {
   private SimulatedCluster(long seed) {
     timeline = new Timeline(seed);
     scenario = Scenario.draw(timeline);
-    checker = new PromiseChecker(scenario);
+    checker = new PromiseChecker(scenario, new TimeChecker(timeline));
+    clockFaults = new ClockFaults(this);
     rebuilds = timeline.drawChance(0.3);
     // Not drawn, so that the other seeds, which include the regression seeds, keep their runs.
     replacesMachines = seed % 4 == 1;
@@ -95,18 +97,24 @@ public final class SimulatedCluster {
     for (int index = 0; index < Scenario.PARTITION_COUNT; index++) {
       int partition = index;
       logs.add(
-          new SimulatedLog(timeline, index, nodes, batch -> checker.checkCommit(partition, batch)));
+          new SimulatedLog(
+              timeline,
+              index,
+              nodes,
+              checker.time::checkProposal,
+              batch -> checker.checkCommit(partition, batch)));
     }
     deployRelease(1);
+    clockFaults.stepClocks();
     var clients = new SimulatedClients(this);
     timeline.repeatWhile(
         this::hasFaults, timeline.drawItem(List.of(300L, 1_000L, 3_000L)), this::injectFault);
     timeline.runFor(scenario.faultDurationMs());
 
     faults = false;
+    clockFaults.correctClocks();
     for (SimulatedNode node : nodes) {
       node.isolated = false;
-      node.wallOffsetMs = 0;
       node.restartIfDead();
     }
     deployRelease(SimulatedProcessors.LAST_RELEASE);
@@ -161,7 +169,8 @@ public final class SimulatedCluster {
             () -> (timeline.drawChance(0.3) ? nodes : List.of(node)).forEach(this::killNode),
             () -> node.getProcess().pause(),
             () -> isolateNode(node),
-            () -> stepClock(node),
+            clockFaults::stepClocks,
+            timeline.drawChance(0.3) ? clockFaults::startDisagreement : clockFaults::stepClocks,
             worker::evictHosts,
             worker::timeOutConnection,
             () -> deployRelease(release),
@@ -181,12 +190,6 @@ public final class SimulatedCluster {
   void isolateNode(SimulatedNode node) {
     node.isolated = true;
     timeline.schedule(timeline.drawNs(5_000), () -> node.isolated = false);
-  }
-
-  private void stepClock(SimulatedNode node) {
-    long maxOffsetMs = scenario.maxClockOffsetMs();
-    node.wallOffsetMs =
-        timeline.drawChance(0.3) ? 0 : timeline.random.nextLong(-maxOffsetMs, maxOffsetMs);
   }
 
   private void changeProviderSettings() {

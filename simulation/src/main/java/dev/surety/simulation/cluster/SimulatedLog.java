@@ -21,6 +21,7 @@ final class SimulatedLog {
   private final Timeline timeline;
   private final int partitionIndex;
   private final List<SimulatedNode> nodes;
+  private final Consumer<CommandBatch> onProposed;
   private final Consumer<CommandBatch> onCommitted;
   private final List<Entry> committed = new ArrayList<>();
   private final Deque<Entry> uncommitted = new ArrayDeque<>();
@@ -32,10 +33,12 @@ final class SimulatedLog {
       Timeline timeline,
       int partitionIndex,
       List<SimulatedNode> nodes,
+      Consumer<CommandBatch> onProposed,
       Consumer<CommandBatch> onCommitted) {
     this.timeline = timeline;
     this.partitionIndex = partitionIndex;
     this.nodes = nodes;
+    this.onProposed = onProposed;
     this.onCommitted = onCommitted;
     timeline.repeatWhile(() -> true, 600, this::checkLeader);
   }
@@ -159,6 +162,7 @@ final class SimulatedLog {
     @Override
     public void propose(CommandBatch batch, Object attachment) {
       if (leaderTerm == term) {
+        onProposed.accept(batch);
         uncommitted.addLast(new Entry(term, batch, attachment));
         timeline.schedule(timeline.drawLatencyNs(), () -> commitProposals(leaderTerm));
       }

@@ -1,0 +1,60 @@
+package dev.surety.simulation.cluster;
+
+import static dev.surety.simulation.cluster.PromiseChecker.require;
+
+import dev.surety.core.port.ProviderCall;
+import dev.surety.protocol.CommandBatch;
+import dev.surety.protocol.ObligationRecorded;
+import dev.surety.protocol.StreamRecord;
+
+/** Checks the cluster's dates and deadlines against the true time. */
+final class TimeChecker {
+  /** No exchange can detect an offset below its round trip. */
+  private static final long TOLERANCE_MS = ClockExchange.REPLY_TIMEOUT_MS + 10;
+
+  private final Timeline timeline;
+  private long majorityErrorMs;
+  private boolean corrected;
+
+  TimeChecker(Timeline timeline) {
+    this.timeline = timeline;
+  }
+
+  void allowMajorityError(long errorMs) {
+    majorityErrorMs = Math.max(majorityErrorMs, errorMs);
+  }
+
+  /** From now on, no earlier error may remain in any date. */
+  void requireCorrection() {
+    corrected = true;
+  }
+
+  /** An early date would shorten each TTL and delay that counts from it. */
+  void checkProposal(CommandBatch batch) {
+    long errorMs = batch.getTimeMs() - timeline.getWallMs();
+    require(errorMs >= -TOLERANCE_MS - majorityErrorMs, "early date", errorMs);
+    require(
+        !corrected || Math.max(Math.abs(errorMs), batch.getTimeUncertaintyMs()) <= TOLERANCE_MS,
+        "the corrected clocks have no effect",
+        errorMs);
+  }
+
+  void checkExpiry(ObligationRecorded obligation) {
+    requireReached(obligation.getExpiresAtMs(), "early expiry");
+  }
+
+  void checkTimer(StreamRecord record) {
+    long dueAtMs = record.getTimerFired().getDueAtMs();
+    requireReached(dueAtMs, "early timer");
+    require(record.getTimeMs() >= dueAtMs, "timer is dated before its due time", record);
+  }
+
+  void checkSend(ProviderCall call) {
+    requireReached(call.obligation().getRequest().getNotBeforeMs(), "early send");
+  }
+
+  private void requireReached(long timeMs, String message) {
+    long remainingMs = timeMs - timeline.getWallMs();
+    require(remainingMs <= TOLERANCE_MS + majorityErrorMs, message, remainingMs);
+  }
+}
