@@ -92,6 +92,19 @@ class SettingsChangeTest extends EffectTestBase {
     assertThat(getState("s")).isEqualTo(FULFILLED);
   }
 
+  @Test
+  void closesTheKeyWindowWhileAnAttemptIsOpen() {
+    startPartition(KEYS, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_UNKNOWN);
+    recordObligation("s");
+    setReplies(EVIDENCE_KIND_MISCONFIGURED, EVIDENCE_KIND_MISCONFIGURED);
+    advanceSeconds(31);
+
+    setReplies(EVIDENCE_KIND_APPLIED, EVIDENCE_KIND_APPLIED);
+    advanceSeconds(120);
+
+    assertThat(getState("s")).isEqualTo(UNKNOWN);
+  }
+
   /** From now on the provider rejects every call without the new setting. */
   private void replaceSetting(String name, EvidenceKind lookupReply) {
     fixture.provider =
