@@ -13,12 +13,12 @@ import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.Contract;
+import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.ObligationId;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ObligationSettled;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.Outcome;
-import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.Rate;
 import dev.surety.protocol.ReadResponse;
 import dev.surety.protocol.StreamHash;
@@ -49,10 +49,10 @@ final class PromiseChecker {
     /** The provider answers every poll from the end of the faults until it has finished. */
     boolean pendingForLong;
 
-    /** The latest process that has received proof of the effect. */
-    @Nullable NodeProcess witness;
+    /** The process that received each proof of the effect. */
+    final List<NodeProcess> witnesses = new ArrayList<>();
 
-    boolean noted;
+    int committedProofCount;
     @Nullable ObligationSettled settled;
 
     Tracked(ObligationRecorded recorded) {
@@ -101,6 +101,13 @@ final class PromiseChecker {
 
   void checkCommit(int partition, CommandBatch batch) {
     StateMachine machine = machines.get(partition);
+    for (var command : batch.getCommandsList()) {
+      var evidence = command.getRecordEvidence();
+      if (evidence.getEvidence().getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED) {
+        getTracked(new ObligationId(command.getStream(), evidence.getOffset()))
+            .committedProofCount++;
+      }
+    }
     List<String> changedStreams = new ArrayList<>();
     machine.applyBatch(
         machine.getState().getAppliedIndex() + 1,
@@ -162,20 +169,16 @@ final class PromiseChecker {
   }
 
   void recordWitness(ProviderCall call, NodeProcess process) {
-    getTracked(call.id()).witness = process;
+    getTracked(call.id()).witnesses.add(process);
   }
 
-  /** Lists the effects that a live process knows of, and that their streams do not show. */
+  /** Lists the effects of which a live process holds a proof that is not committed. */
   List<ObligationId> listUnrecordedEffects() {
     List<ObligationId> ids = new ArrayList<>();
     obligations.forEach(
         (id, tracked) -> {
-          boolean recorded =
-              tracked.settled != null
-                  && (tracked.noted
-                      || tracked.settled.getOutcome().getKind()
-                          == OutcomeKind.OUTCOME_KIND_FULFILLED);
-          if (tracked.witness != null && tracked.witness.isAlive() && !recorded) {
+          if (tracked.witnesses.stream().filter(NodeProcess::isAlive).count()
+              > tracked.committedProofCount) {
             ids.add(id);
           }
         });
@@ -235,7 +238,6 @@ final class PromiseChecker {
       var note = record.getObligationNote();
       Tracked tracked = getTracked(new ObligationId(id.stream(), note.getObligationOffset()));
       require(Promises.isTrueOutcome(note.getFinding(), tracked.effectCount), "untrue note", id);
-      tracked.noted = true;
     } else if (record.hasTimerFired()) {
       time.checkTimer(record);
     } else if (record.hasObligationSettled()) {
