@@ -9,6 +9,7 @@ import dev.surety.node.cluster.ClusterOptions;
 import dev.surety.node.cluster.HostPorts;
 import dev.surety.node.http.ApiOptions;
 import dev.surety.protocol.Member;
+import dev.surety.raft.DiskOptions;
 import dev.surety.raft.PeerTls;
 import dev.surety.raft.RaftNodeOptions;
 import java.io.IOException;
@@ -132,6 +133,18 @@ public final class NodeCommand implements Callable<Integer> {
           "Restart the cluster from these surviving nodes, once, on each of them. Acknowledged events may be lost.")
   private List<String> survivorIds = new ArrayList<>();
 
+  @Option(
+      names = "--restore",
+      description =
+          "The data directory is an image of a disk, or another copy. Give it once, on each restored node.")
+  private boolean isRestored;
+
+  @Option(
+      names = "--witness-directory",
+      paramLabel = "DIR",
+      description = "A memory file system that outlives the process. Default: ${DEFAULT-VALUE}.")
+  private Path witnessDirectory = Path.of("/dev/shm");
+
   @Mixin private TransportOptions transport;
 
   @Override
@@ -150,6 +163,13 @@ public final class NodeCommand implements Callable<Integer> {
     checkRange("--storage-memory-mib", storageMemoryMib, 16, 1 << 20);
     if (partitionCount != null) {
       checkRange("--partitions", partitionCount, 1, MAX_PARTITION_COUNT);
+    }
+    if (witnessDirectory
+        .toAbsolutePath()
+        .normalize()
+        .startsWith(dataDirectory.toAbsolutePath().normalize())) {
+      throw new IllegalArgumentException(
+          "--witness-directory must be outside --data, but is " + witnessDirectory);
     }
     SortedMap<String, String> peerAddresses = parsePeers();
     InetSocketAddress address = resolveListenAddress("--listen", listen);
@@ -193,7 +213,8 @@ public final class NodeCommand implements Callable<Integer> {
     return directory ->
         RaftNodeOptions.of(id, directory, address, addresses, tokens.getTokens().getFirst())
             .withSecrets(tokens::getTokens)
-            .withTls(tls);
+            .withTls(tls)
+            .withDisk(new DiskOptions(witnessDirectory, isRestored));
   }
 
   private SortedMap<String, String> parsePeers() {

@@ -11,13 +11,14 @@ import dev.surety.protocol.SetProviderPaused;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that come back with their own, an empty, a corrupt or a foreign disk. */
 class NodeRestartTest {
@@ -124,18 +125,22 @@ class NodeRestartTest {
     cluster.checkEvents("b");
   }
 
-  @Test
-  void discardsSuchACopyOnceAnUnlistedPeerReturns() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void opensNoReplicaOfSuchACopyUntilAnUnlistedPeerReturns(boolean isRebooted) throws IOException {
     growClusterAndRestoreOldCopy();
     cluster.selfListingIds.add("a");
-
     cluster.stopNode("b");
-    long startNs = System.nanoTime();
+    if (isRebooted) {
+      StorageFiles.deleteDirectory(cluster.getWitnessDirectory());
+    }
     cluster.startNode("a");
-    cluster.waitUntilReady();
-    assertThat(Duration.ofNanos(System.nanoTime() - startNs))
-        .as("the time that running peers have to dial the node")
-        .isGreaterThanOrEqualTo(Duration.ofSeconds(2));
+    StatusService status = cluster.getNode("a").status();
+    cluster.waitUntil(
+        "the node has waited for peers to dial it",
+        () -> String.valueOf(status.getNotReadyReason()).matches("null|.*--restore.*"));
+    assertThat(status.getNotReadyReason()).contains("may have grown");
+    assertThat(status.getLocalStatus().getReplicasList()).isEmpty();
 
     cluster.startNode("b");
 
@@ -147,9 +152,39 @@ class NodeRestartTest {
                     .filter(replica -> replica.getVoterIdsCount() == 2)
                     .count()
                 == TestCluster.PARTITION_COUNT);
-    assertThat(cluster.getDataDirectory("a").resolve("state/partition-0.corrupt")).exists();
+
     cluster.checkEvents("a");
     cluster.appendEvents("a", 12);
+    cluster.checkEvents("b");
+  }
+
+  @Test
+  void keepsBothHistoriesIfSuchACopyIsDeclaredToBeAlone() throws IOException {
+    Runnable forgetEventsAfterCopy = growClusterAndRestoreOldCopy();
+    Runnable expectEventsOfCluster = cluster.markAcknowledgedEvents();
+    forgetEventsAfterCopy.run();
+    cluster.selfListingIds.add("a");
+    cluster.stopNode("b");
+    cluster.startNode("a", "--restore");
+    cluster.appendEvents("a", 12);
+
+    cluster.startNode("b");
+    cluster.waitUntil("the restored node fails", () -> !cluster.failures.isEmpty());
+    cluster.stopNode("a");
+    assertThat(getConfiguration("b").getRecoveryCount()).isZero();
+    cluster.stopNode("b");
+    assertThat(cluster.failures)
+        .allMatch(failure -> failure.contains("ran alone from an old copy"));
+    cluster.failures.clear();
+
+    cluster.startNode("a");
+    cluster.checkEvents("a");
+    cluster.stopNode("a");
+    StorageFiles.deleteDirectory(cluster.getDataDirectory("a"));
+    cluster.selfListingIds.clear();
+    cluster.startNode("a");
+    cluster.startNode("b");
+    expectEventsOfCluster.run();
     cluster.checkEvents("b");
   }
 
@@ -240,11 +275,15 @@ class NodeRestartTest {
     cluster.checkEvents("b");
   }
 
-  /** Leaves b running, and a stopped with its disk from before b joined. */
-  private void growClusterAndRestoreOldCopy() throws IOException {
+  /**
+   * Leaves b running, and a stopped with its disk from before b joined. Returns a task that forgets
+   * the later events.
+   */
+  private Runnable growClusterAndRestoreOldCopy() throws IOException {
     cluster.startNode("a");
     cluster.appendEvents("a", 12);
     cluster.stopNode("a");
+    Runnable forgetLaterEvents = cluster.markAcknowledgedEvents();
     Path data = cluster.getDataDirectory("a");
     Path copy = directory.resolve("copy");
     try (Stream<Path> paths = Files.walk(data)) {
@@ -258,6 +297,7 @@ class NodeRestartTest {
     cluster.stopNode("a");
     StorageFiles.deleteDirectory(data);
     Files.move(copy, data);
+    return forgetLaterEvents;
   }
 
   private ClusterConfiguration getConfiguration(String id) {

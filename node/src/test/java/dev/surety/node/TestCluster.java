@@ -74,6 +74,7 @@ final class TestCluster implements AutoCloseable {
   void startNode(String id, String... extraArguments) throws IOException {
     List<String> arguments = new ArrayList<>(List.of(extraArguments));
     arguments.add("--id=" + id);
+    arguments.add("--witness-directory=" + Files.createDirectories(getWitnessDirectory()));
     arguments.add("--data=" + getDataDirectory(id));
     apiPorts.put(id, TestPorts.findFreePort());
     arguments.add("--listen=127.0.0.1:" + apiPorts.get(id));
@@ -116,6 +117,21 @@ final class TestCluster implements AutoCloseable {
 
   Path getDataDirectory(String id) {
     return directory.resolve(id);
+  }
+
+  /** Deleting it imitates a reboot of every machine. */
+  Path getWitnessDirectory() {
+    return directory.resolve("witnesses");
+  }
+
+  /** Returns a task that forgets every event that is acknowledged after this call. */
+  Runnable markAcknowledgedEvents() {
+    Map<String, List<String>> marked = new HashMap<>();
+    acknowledgedIds.forEach((stream, ids) -> marked.put(stream, List.copyOf(ids)));
+    return () -> {
+      acknowledgedIds.clear();
+      marked.forEach((stream, ids) -> acknowledgedIds.put(stream, new ArrayList<>(ids)));
+    };
   }
 
   void waitUntilReady() {

@@ -2,6 +2,9 @@ package dev.surety.raft;
 
 import dev.surety.raft.jraft.JRaftThreads;
 import dev.surety.raft.net.PeerTransport;
+import dev.surety.raft.proto.DiskCondition;
+import dev.surety.raft.proto.ReplicaState;
+import dev.surety.raft.replica.DiskProofs;
 import dev.surety.raft.replica.LogCompactor;
 import dev.surety.raft.replica.Replica;
 import dev.surety.raft.replica.Replica.StartMode;
@@ -9,6 +12,7 @@ import dev.surety.raft.replica.ReplicaContext;
 import dev.surety.raft.replica.ReplicaService;
 import dev.surety.raft.replica.ReplicaStorage;
 import dev.surety.raft.snapshot.Throttle;
+import dev.surety.raft.wal.DiskIdentity;
 import dev.surety.raft.wal.DurableFiles;
 import dev.surety.raft.wal.GroupLog;
 import dev.surety.raft.wal.LogStore;
@@ -18,6 +22,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
@@ -38,6 +43,7 @@ public final class RaftNode implements AutoCloseable {
   private static final Pattern GROUP_ID = Pattern.compile("[A-Za-z][A-Za-z0-9_-]{0,63}");
   private static final long TICK_MILLIS = 100;
   private static final long COMPACTION_MILLIS = 1000;
+  private static final long MARKER_RENEWAL_MILLIS = 10_000;
   private static final int MIN_SEGMENT_BYTES = 16 << 10;
   private static final int MAX_SEGMENT_BYTES = 16 << 20;
   private static final int MIN_RETAINED_SEGMENT_COUNT = 4;
@@ -58,6 +64,7 @@ public final class RaftNode implements AutoCloseable {
 
   private final Map<String, Replica> replicas = new ConcurrentHashMap<>();
   private volatile String clusterId = "";
+  private volatile RestoreRecord restores = RestoreRecord.NONE;
   private final Path snapshotsDirectory;
   private final LogStore store;
   private final PeerTransport transport;
@@ -72,7 +79,7 @@ public final class RaftNode implements AutoCloseable {
 
   private final ScheduledExecutorService timer =
       new ScheduledThreadPoolExecutor(
-          2,
+          3,
           Thread.ofPlatform().daemon().name("raft-timer-", 1).factory(),
           new ThreadPoolExecutor.DiscardPolicy());
 
@@ -93,7 +100,7 @@ public final class RaftNode implements AutoCloseable {
                     .values()
                     .forEach(replica -> replica.onConnectionChange(nodeId, isConnected)));
     try {
-      store = new LogStore(options.dataDirectory(), segmentBytes);
+      store = new LogStore(options.dataDirectory(), segmentBytes, options.disk());
     } catch (IOException | RuntimeException e) {
       transport.close();
       throw e;
@@ -102,6 +109,7 @@ public final class RaftNode implements AutoCloseable {
         new ReplicaContext(
             options,
             () -> clusterId,
+            () -> restores,
             transport,
             timer,
             BLOCKING_EXECUTOR,
@@ -129,12 +137,49 @@ public final class RaftNode implements AutoCloseable {
         node::runTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     node.timer.scheduleWithFixedDelay(
         node::compactLog, COMPACTION_MILLIS, COMPACTION_MILLIS, TimeUnit.MILLISECONDS);
+    node.timer.scheduleWithFixedDelay(
+        node::renewMarker, MARKER_RENEWAL_MILLIS, MARKER_RENEWAL_MILLIS, TimeUnit.MILLISECONDS);
     return node;
   }
 
   /** Names the cluster that this node's data belongs to. Disk checks fail between clusters. */
   public void setClusterId(String id) {
     clusterId = id;
+  }
+
+  /**
+   * Returns the disks, by node id, of the restores that this node's replicas wait for. A group
+   * needs a restore if most of its disks are copies or lost, because it may have forgotten entries.
+   */
+  public Map<String, Long> getUnrecordedRestores() {
+    Map<String, Long> diskIds = new TreeMap<>();
+    replicas.values().forEach(replica -> diskIds.putAll(replica.getUnrecordedRestore()));
+    return diskIds;
+  }
+
+  /** Requires that {@code record} is durable, and known to this node's state machines. */
+  public void setRestoreRecord(RestoreRecord record) {
+    restores = record;
+  }
+
+  /** Returns whether the data directory has {@code diskId}, or is a copy of one that had it. */
+  public boolean descendsFromDisk(long diskId) {
+    return diskId == store.getIdentity().getMarker().getDiskId()
+        || store.listCheckedDiskIds().contains(diskId);
+  }
+
+  /**
+   * Returns whether the group's data is an undamaged copy, and has not passed the disk check since.
+   */
+  public boolean isUncheckedCopy(String groupId) {
+    ReplicaState state = store.getGroup(groupId).getState();
+    return state != null
+        && DiskProofs.decideCondition(state, store.getDamageId(), store.getIdentity().getMarker())
+            == DiskCondition.COPIED;
+  }
+
+  public DiskIdentity getDiskIdentity() {
+    return store.getIdentity();
   }
 
   public PeerNetwork getNetwork() {
@@ -283,6 +328,14 @@ public final class RaftNode implements AutoCloseable {
 
   private void runTick() {
     replicas.values().forEach(replica -> replica.tryRun(replica::runTick));
+  }
+
+  private void renewMarker() {
+    try {
+      store.getIdentity().renewMarker();
+    } catch (IOException e) {
+      LOG.warn("Cannot renew the marker of the data directory: {}", e.toString());
+    }
   }
 
   private void compactLog() {

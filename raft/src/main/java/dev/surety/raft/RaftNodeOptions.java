@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param tls mutual TLS between nodes, or null for plain TCP
  * @param electionTimeout how long a silent, still connected leader keeps its followers
  * @param snapshots when snapshots are taken, and how much log is kept behind them
+ * @param disk the witness, and whether the directory was restored
  */
 public record RaftNodeOptions(
     String nodeId,
@@ -30,7 +31,8 @@ public record RaftNodeOptions(
     Supplier<List<String>> secrets,
     @Nullable PeerTls tls,
     Duration electionTimeout,
-    SnapshotPolicy snapshots) {
+    SnapshotPolicy snapshots,
+    DiskOptions disk) {
   public static final Duration DEFAULT_ELECTION_TIMEOUT = Duration.ofSeconds(1);
   private static final Pattern NODE_ID = Pattern.compile("[A-Za-z0-9._-]{1,64}");
   private static final Duration MIN_ELECTION_TIMEOUT = Duration.ofMillis(100);
@@ -64,7 +66,8 @@ public record RaftNodeOptions(
         () -> List.of(secret),
         null,
         DEFAULT_ELECTION_TIMEOUT,
-        SnapshotPolicy.DEFAULT);
+        SnapshotPolicy.DEFAULT,
+        DiskOptions.NONE);
   }
 
   public RaftNodeOptions withSecrets(Supplier<List<String>> newSecrets) {
@@ -76,7 +79,8 @@ public record RaftNodeOptions(
         newSecrets,
         tls,
         electionTimeout,
-        snapshots);
+        snapshots,
+        disk);
   }
 
   public RaftNodeOptions withTls(@Nullable PeerTls newTls) {
@@ -88,17 +92,47 @@ public record RaftNodeOptions(
         secrets,
         newTls,
         electionTimeout,
-        snapshots);
+        snapshots,
+        disk);
   }
 
   public RaftNodeOptions withElectionTimeout(Duration timeout) {
     return new RaftNodeOptions(
-        nodeId, dataDirectory, listenAddress, peerAddresses, secrets, tls, timeout, snapshots);
+        nodeId,
+        dataDirectory,
+        listenAddress,
+        peerAddresses,
+        secrets,
+        tls,
+        timeout,
+        snapshots,
+        disk);
   }
 
   public RaftNodeOptions withSnapshots(SnapshotPolicy policy) {
     return new RaftNodeOptions(
-        nodeId, dataDirectory, listenAddress, peerAddresses, secrets, tls, electionTimeout, policy);
+        nodeId,
+        dataDirectory,
+        listenAddress,
+        peerAddresses,
+        secrets,
+        tls,
+        electionTimeout,
+        policy,
+        disk);
+  }
+
+  public RaftNodeOptions withDisk(DiskOptions newDisk) {
+    return new RaftNodeOptions(
+        nodeId,
+        dataDirectory,
+        listenAddress,
+        peerAddresses,
+        secrets,
+        tls,
+        electionTimeout,
+        snapshots,
+        newDisk);
   }
 
   /** Omits the secret. */

@@ -11,17 +11,22 @@ import dev.surety.raft.replica.Replica.StartMode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskTrustTest extends ClusterTestBase {
   enum DiskFault {
     EMPTY,
     COPY_FROM_THE_LAST_RUN,
+    IMAGE_FROM_THE_LAST_RUN,
+    LAST_WRITE_LOST,
     CORRUPT
   }
 
@@ -74,11 +79,190 @@ class DiskTrustTest extends ClusterTestBase {
     cluster.commitEntries(200, 10);
     cluster.crashNode("a");
     cluster.crashNode("b");
+    damageDisk(fault, firstUnsharedEntry);
+  }
+
+  private void damageDisk(DiskFault fault, String firstUnsharedEntry) throws IOException {
     switch (fault) {
+      case IMAGE_FROM_THE_LAST_RUN -> cluster.copyImage("copy", "b");
+      case LAST_WRITE_LOST -> cluster.corruptEntry("b", "wal", cluster.acknowledged.getLast());
       case EMPTY -> cluster.wipeDisk("b");
       case COPY_FROM_THE_LAST_RUN -> cluster.copyDisk("copy", "b");
       case CORRUPT -> cluster.corruptEntry("b", "wal", firstUnsharedEntry);
     }
+  }
+
+  @Test
+  void restartsRepeatedlyWhileAnotherVoterIsDead() throws Exception {
+    startAll();
+    cluster.crashNode("a");
+    for (String nodeId : List.of("b", "c")) {
+      cluster.crashNode(nodeId);
+      cluster.startNodes(nodeId);
+      cluster.verifyReplicas("b", "c");
+      // A seal needs neither the witness nor the original files.
+      cluster.stopNodes(nodeId);
+      cluster.copyDisk(nodeId, "copy");
+      cluster.copyDisk("copy", nodeId);
+      cluster.machineNames.put(nodeId, "new-" + nodeId);
+      cluster.startNodes(nodeId);
+      cluster.verifyReplicas("b", "c");
+    }
+    cluster.startNodes("a");
+    cluster.verifyReplicas("a", "b", "c");
+    cluster.crashNode("c");
+    cluster.verifyReplicas("a", "b");
+    cluster.crashNode("b");
+    cluster.startNodes("b");
+    cluster.verifyReplicas("a", "b");
+  }
+
+  @Test
+  void restartsIfAnotherVoterDiedWhileItWasStopped() throws Exception {
+    startAll();
+    cluster.stopNodes("b");
+    cluster.verifyReplicas("a", "c");
+    cluster.crashNode("a");
+    cluster.startNodes("b");
+    cluster.verifyReplicas("b", "c");
+  }
+
+  @Test
+  void tornWriteThatWasNeverAcknowledgedKeepsTheProof() throws Exception {
+    startAll();
+    cluster.crashNode("a");
+    cluster.crashNode("b");
+    Path segment =
+        cluster.listFiles("b", "wal").stream()
+            .filter(file -> file.toString().endsWith(".wal"))
+            .max(Path::compareTo)
+            .orElseThrow();
+    Files.writeString(segment, "the start of a batch", StandardOpenOption.APPEND);
+    cluster.startNodes("b");
+    cluster.verifyReplicas("b", "c");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void faultyDiskHasNoProofDespiteAWitnessAndARunningPeer(DiskFault fault) throws Exception {
+    startAll();
+    cluster.copyDisk("b", "copy");
+    cluster.verifyReplicas("a", "b", "c");
+    String firstUncopiedEntry = cluster.acknowledged.getLast();
+    cluster.verifyReplicas("a", "b", "c");
+    cluster.crashNode("b");
+    cluster.crashNode("a");
+    damageDisk(fault, firstUncopiedEntry);
+    verifyRestartWaitsForDeadVoter();
+  }
+
+  @Test
+  void crashWithARebootHasNoProof() throws Exception {
+    startAll();
+    cluster.crashNode("a");
+    cluster.crashNode("b");
+    cluster.machineNames.put("b", "rebooted");
+    verifyRestartWaitsForDeadVoter();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void imageCannotUseASealThatItLacksOrThatWasUsed(boolean isTakenAfterSeal) throws Exception {
+    startAll();
+    cluster.crashNode("a");
+    cluster.verifyReplicas("b", "c");
+    cluster.copyImage("b", "image");
+    cluster.verifyReplicas("b", "c");
+    cluster.stopNodes("b");
+    if (isTakenAfterSeal) {
+      cluster.copyImage("b", "image");
+      cluster.startNodes("b");
+      cluster.verifyReplicas("b", "c");
+      cluster.crashNode("b");
+    }
+    cluster.copyImage("image", "b");
+    cluster.machineNames.put("b", "other");
+    verifyRestartWaitsForDeadVoter();
+  }
+
+  @Test
+  void witnessIsVoidOnceTheNodeHasRunElsewhere() throws Exception {
+    startAll();
+    cluster.crashNode("b");
+    Files.move(cluster.getDirectory("b"), cluster.getDirectory("original"));
+    cluster.copyImage("original", "b");
+    cluster.machineNames.put("b", "other");
+    cluster.startNodes("b");
+    cluster.verifyReplicas("a", "b", "c");
+    cluster.crashNode("a");
+    cluster.crashNode("b");
+    cluster.wipeDisk("b");
+    Files.move(cluster.getDirectory("original"), cluster.getDirectory("b"));
+    cluster.machineNames.remove("b");
+    verifyRestartWaitsForDeadVoter();
+  }
+
+  @Test
+  void witnessIsVoidIfAnImageUsedTheSealWithAnotherPeer() throws Exception {
+    startAll();
+    cluster.crashNode("c");
+    cluster.verifyReplicas("a", "b");
+    cluster.stopNodes("b");
+    cluster.copyImage("b", "original");
+    cluster.machineNames.put("b", "other");
+    cluster.startNodes("b");
+    cluster.verifyReplicas("a", "b");
+    cluster.crashNode("b");
+    // c still holds the token of b's first run, whose witness is intact.
+    cluster.startNodes("c");
+    cluster.verifyReplicas("a", "c");
+    cluster.crashNode("a");
+    cluster.copyImage("original", "b");
+    cluster.machineNames.remove("b");
+    verifyRestartWaitsForDeadVoter();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void majorityOfCopiesWaitsUntilEveryNodeKnowsOfTheRestore(int copyCount) throws Exception {
+    startAll();
+    List<String> copiedIds = VOTER_IDS.subList(0, copyCount);
+    for (String nodeId : copiedIds) {
+      cluster.copyDisk(nodeId, "copy-" + nodeId);
+    }
+    for (String nodeId : copiedIds) {
+      cluster.crashNode(nodeId);
+      cluster.copyDisk("copy-" + nodeId, nodeId);
+    }
+    cluster.startNodes(copiedIds.toArray(String[]::new));
+    waitUntil("a needs a restore", () -> !cluster.getNode("a").getUnrecordedRestores().isEmpty());
+    Map<String, Long> diskIds = cluster.getNode("a").getUnrecordedRestores();
+    assertThat(diskIds).containsOnlyKeys(copiedIds);
+    var record = new RestoreRecord("metadata", 1, diskIds);
+    cluster.getNode("a").setRestoreRecord(record);
+    cluster.getNode("b").setRestoreRecord(record);
+    assertThat(holdsWithin(ELECTION_WINDOW, () -> cluster.getQuarantineReason("a").isEmpty()))
+        .isFalse();
+    cluster.getNode("c").setRestoreRecord(record);
+    cluster.verifyReplicas("a", "b", "c");
+  }
+
+  private void startAll() throws IOException {
+    cluster.startNodes("a", "b", "c");
+    cluster.verifyReplicas("a", "b", "c");
+    cluster.waitUntilTokensAreHeld();
+  }
+
+  /** With a dead and c running. The second start of b has a witness that matches its disk. */
+  private void verifyRestartWaitsForDeadVoter() throws Exception {
+    for (int startCount = 0; startCount < 2; startCount++) {
+      cluster.startNodes("b");
+      waitUntil("b has the report of c", () -> !cluster.getQuarantineReason("b").contains("a, c"));
+      assertThat(cluster.getQuarantineReason("b")).contains("waiting for a to report");
+      cluster.crashNode("b");
+    }
+    cluster.startNodes("a", "b");
+    cluster.verifyReplicas("a", "b", "c");
   }
 
   @Test

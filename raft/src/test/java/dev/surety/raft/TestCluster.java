@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.raft.jraft.JRaftNode;
+import dev.surety.raft.replica.HeldTokens;
 import dev.surety.raft.replica.Replica;
 import dev.surety.raft.replica.Replica.StartMode;
 import dev.surety.raft.snapshot.SnapshotStore;
 import dev.surety.raft.wal.DurableFiles;
+import dev.surety.raft.wal.Markers;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -62,6 +64,9 @@ final class TestCluster implements AutoCloseable {
   Duration electionTimeout = RaftNodeOptions.DEFAULT_ELECTION_TIMEOUT;
   StartMode startMode = StartMode.CHECKED;
   String clusterId = "first";
+
+  /** By node id, the machine on which the node starts. Each machine has its own witnesses. */
+  final Map<String, String> machineNames = new ConcurrentHashMap<>();
 
   TestCluster(Path directory) {
     this.directory = directory;
@@ -122,6 +127,8 @@ final class TestCluster implements AutoCloseable {
             RaftNodeOptions.of(
                     nodeId, getDirectory(nodeId), addresses.get(nodeId), dialAddresses, secret)
                 .withSnapshots(policy)
+                .withDisk(
+                    new DiskOptions(Files.createDirectories(getWitnessDirectory(nodeId)), false))
                 .withElectionTimeout(electionTimeout)));
     nodes.get(nodeId).setClusterId(clusterId);
     openLog(nodeId, voterIds, mode);
@@ -164,6 +171,10 @@ final class TestCluster implements AutoCloseable {
     return directory.resolve(nodeId);
   }
 
+  Path getWitnessDirectory(String nodeId) {
+    return directory.resolve("witnesses-" + machineNames.getOrDefault(nodeId, nodeId));
+  }
+
   boolean hasSnapshot(String nodeId) {
     try {
       return SnapshotStore.findNewestIndex(
@@ -182,10 +193,27 @@ final class TestCluster implements AutoCloseable {
   void copyDisk(String source, String target) throws IOException {
     wipeDisk(target);
     try (Stream<Path> paths = Files.walk(getDirectory(source))) {
-      for (Path path : paths.filter(path -> !path.endsWith("spare")).toList()) {
+      for (Path path :
+          paths.filter(path -> !path.endsWith("spare") && !path.endsWith("marker.tmp")).toList()) {
         Files.copy(path, getDirectory(target).resolve(getDirectory(source).relativize(path)));
       }
     }
+  }
+
+  /** Like {@link #copyDisk}, but the marker stays valid, as in an image of the block device. */
+  void copyImage(String source, String target) throws IOException {
+    copyDisk(source, target);
+    Markers.bindToFile(getDirectory(target).resolve("marker"));
+  }
+
+  /** A replica that was empty during a peer's check gets that peer's token a moment later. */
+  void waitUntilTokensAreHeld() {
+    waitUntil(
+        "every replica holds the token of every other",
+        () ->
+            listeners.values().stream()
+                .allMatch(
+                    listener -> HeldTokens.countTokens(listener.log) == listeners.size() - 1));
   }
 
   String findLeaderId() {

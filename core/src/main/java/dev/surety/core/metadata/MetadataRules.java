@@ -36,13 +36,16 @@ public final class MetadataRules {
         .build();
   }
 
-  /** Returns the number of forced recoveries before the state with {@code version}. */
+  /** Returns the number of forced recoveries and restores before the state with {@code version}. */
   public static int getRecoveryCount(long version) {
     return (int) (version >>> RECOVERY_VERSION_SHIFT);
   }
 
   private static ClusterMetadata changeState(ClusterMetadata state, MetadataCommand command) {
-    if (state.getVersion() == 0 && !command.hasCreateCluster() && !command.hasRecordRecovery()) {
+    if (state.getVersion() == 0
+        && !command.hasCreateCluster()
+        && !command.hasRecordRecovery()
+        && !command.hasRecordRestore()) {
       throw new InvalidInputException(
           ErrorCode.ERROR_CODE_UNAVAILABLE, "The cluster is not created yet");
     }
@@ -51,6 +54,9 @@ public final class MetadataRules {
       case CREATE_CLUSTER -> createCluster(next, command.getCreateCluster());
       case RECORD_PARTITIONS_STARTED -> next.setPartitionsStarted(true);
       case RECORD_RECOVERY -> recordRecovery(next, command.getRecordRecovery());
+      case RECORD_RESTORE -> RestoreRules.recordRestore(next, command.getRecordRestore());
+      case RECORD_SOLE_START_ID ->
+          RestoreRules.recordSoleStart(next, command.getRecordSoleStartId());
       case APPLY_CONFIGURATION_FILE ->
           ProviderRules.applyFile(next, command.getApplyConfigurationFile());
       case SET_PROVIDER_PAUSED -> ProviderRules.setPaused(next, command.getSetProviderPaused());
@@ -114,10 +120,7 @@ public final class MetadataRules {
     if (command.getNewestMetadata().getVersion() > state.getVersion()) {
       state.clear().mergeFrom(command.getNewestMetadata());
     }
-    state.setVersion((long) command.getRecoveryCount() << RECOVERY_VERSION_SHIFT);
-    ClusterConfiguration.Builder configuration = state.getConfigurationBuilder();
-    configuration.setRecoveryCount(command.getRecoveryCount());
-    configuration.getProvidersBuilderList().forEach(provider -> provider.setPaused(true));
+    startRecovery(state, command.getRecoveryCount());
     List<String> survivorIds = command.getSurvivorIdsList();
     state.setMetadataGroup(keepSurvivors(state.getMetadataGroup(), survivorIds));
     for (int index = 0; index < state.getPartitionsCount(); index++) {
@@ -128,6 +131,13 @@ public final class MetadataRules {
         state.addMembers(Member.newBuilder().setId(id));
       }
     }
+  }
+
+  static void startRecovery(ClusterMetadata.Builder state, int recoveryCount) {
+    state.setVersion((long) recoveryCount << RECOVERY_VERSION_SHIFT);
+    ClusterConfiguration.Builder configuration = state.getConfigurationBuilder();
+    configuration.setRecoveryCount(recoveryCount);
+    configuration.getProvidersBuilderList().forEach(provider -> provider.setPaused(true));
   }
 
   /** A group without a surviving replica starts again, empty. */

@@ -71,6 +71,7 @@ public final class ClusterAgent implements AutoCloseable {
   private final LocalPartitions partitions;
   private final PartitionRouter router;
   private final ClusterJoin join;
+  private final RestoreRecorder restores;
   private final LeaderBalancer balancer;
   private final ReplicaMover mover;
 
@@ -101,7 +102,9 @@ public final class ClusterAgent implements AutoCloseable {
     view = new ClusterView(nodeId, raft.getNetwork()::isReachable);
     copy =
         new MetadataCopy(
+            nodeId,
             directory.getMetadataFile(),
+            raft::descendsFromDisk,
             ForcedRecovery.createJoinCheck(options, directory.getRecoveryFile(), view),
             failures);
     copy.addListener(next -> raft.setClusterId(next.getConfiguration().getClusterId()));
@@ -117,10 +120,18 @@ public final class ClusterAgent implements AutoCloseable {
             new LocalPartitions.Dependencies(
                 nodeId, process, clock, loops, raft.getNetwork(), permits, storage, failures));
     router = new PartitionRouter(nodeId, partitions, view::getLeaderId, raft.getNetwork(), clock);
-    join = new ClusterJoin(options, view, metadata, replicas);
+    join =
+        new ClusterJoin(
+            options,
+            view,
+            metadata,
+            replicas,
+            new SoleReplicaCheck(options, process.bootId(), raft, view, metadata, replicas));
     balancer = new LeaderBalancer(nodeId, view, replicas, loads);
     mover = new ReplicaMover(options, view, metadata, replicas, balancer);
     copy.addListener(next -> partitions.applyMetadata(next, router));
+    restores = new RestoreRecorder(raft, metadata);
+    copy.addListener(restores::applyMetadata);
   }
 
   public RequestRouter getRouter() {
@@ -181,13 +192,14 @@ public final class ClusterAgent implements AutoCloseable {
   }
 
   private void superviseNode() throws IOException {
+    restores.submitRestores();
     if (!joined) {
       joinCluster();
     }
     if (joined) {
       ClusterMetadata current = copy.getAfterListeners();
       join.checkMembership(current);
-      replicas.reconcileReplicas(current, view);
+      replicas.reconcileReplicas(current, Groups.listGroups(current), view);
       health.markJoined();
       announceNode();
       balancer.balanceLeaders(current, clock.getMonotonicNs());

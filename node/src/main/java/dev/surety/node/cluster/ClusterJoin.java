@@ -6,6 +6,7 @@ import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.CreateCluster;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.NodeStatus;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -14,15 +15,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Gets a starting node the cluster's metadata: from its disk, from a peer, or by creating it. */
 record ClusterJoin(
-    ClusterOptions options, ClusterView view, MetadataClient metadata, ReplicaSet replicas) {
+    ClusterOptions options,
+    ClusterView view,
+    MetadataClient metadata,
+    ReplicaSet replicas,
+    SoleReplicaCheck soleReplicas) {
   private static final int MIN_DEFAULT_PARTITION_COUNT = 12;
   private static final int DEFAULT_PARTITIONS_PER_NODE = 4;
 
-  /** A running member dials a restarted node and sends its status within this time. */
-  private static final Duration DIAL_IN_TIMEOUT = Duration.ofSeconds(2);
-
   /** Takes the next step. Returns what the node waits for, or null if it may open its replicas. */
-  @Nullable String advanceJoin(Duration uptime) {
+  @Nullable String advanceJoin(Duration uptime) throws IOException {
     ClusterMetadata current = metadata.getMetadata();
     if (current.getVersion() == 0) {
       return createCluster();
@@ -39,40 +41,10 @@ record ClusterJoin(
               .formatted(current.getMembersCount()));
     }
     String conflict = checkMembership(current);
-    return conflict != null ? conflict : checkSoleReplicas(current, uptime);
+    return conflict != null ? conflict : soleReplicas.advanceCheck(current, uptime);
   }
 
-  /**
-   * A sole replica skips the disk check. The metadata that makes it one may be an old copy, from
-   * before its group grew, so every listed node has to show that it has none newer.
-   */
-  private @Nullable String checkSoleReplicas(ClusterMetadata current, Duration uptime) {
-    boolean hasSoleReplica =
-        Groups.listGroups(current).stream()
-            .map(group -> Groups.getPlacement(current, group).getReplicaIdsList())
-            .anyMatch(List.of(options.getNodeId())::equals);
-    if (!hasSoleReplica) {
-      return null;
-    }
-    if (options.peerAddresses().size() == 1 && uptime.compareTo(DIAL_IN_TIMEOUT) < 0) {
-      return "To rule out that this disk is an old copy, the node waits for unlisted peers";
-    }
-    for (String id : options.listInitialIds()) {
-      if (view.getStatus(id) == null && !current.getRemovedMemberIdsList().contains(id)) {
-        return ("To rule out that this disk is an old copy, the node waits for node '%s'; if that"
-                + " node is lost for good, remove it from --peers")
-            .formatted(id);
-      }
-    }
-    return view.listReachable().stream()
-        .filter(node -> node.getClusterId().equals(current.getConfiguration().getClusterId()))
-        .filter(node -> node.getMetadataVersion() > current.getVersion())
-        .map(node -> describeFetch(node.getNodeId()))
-        .findAny()
-        .orElse(null);
-  }
-
-  private static String describeFetch(String nodeId) {
+  static String describeFetch(String nodeId) {
     return "Fetching the cluster's metadata from node '" + nodeId + "'";
   }
 

@@ -102,12 +102,13 @@ final class ClusterView {
     return replicas;
   }
 
-  /** A node of another cluster, or one that a forced recovery left out, leads nothing of ours. */
+  /** A node of another cluster, or with another history of this one, leads none of its groups. */
   private boolean sharesHistory(NodeStatus other) {
     NodeStatus own = statuses.getOrDefault(nodeId, NodeStatus.getDefaultInstance());
     return own.getMetadataVersion() == 0
         || other.getMetadataVersion() == 0
         || (other.getClusterId().equals(own.getClusterId())
+            && other.getLastSoleStartId() == own.getLastSoleStartId()
             && (other.hasRecoveringFromCount()
                 || MetadataRules.getRecoveryCount(other.getMetadataVersion())
                     >= MetadataRules.getRecoveryCount(own.getMetadataVersion())));

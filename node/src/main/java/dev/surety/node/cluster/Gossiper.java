@@ -1,5 +1,6 @@
 package dev.surety.node.cluster;
 
+import dev.surety.core.metadata.RestoreRules;
 import dev.surety.core.time.ClusterClock;
 import dev.surety.node.Messages;
 import dev.surety.node.PeerServices;
@@ -79,7 +80,7 @@ final class Gossiper {
       view.recordStatus(reply.getStatus());
     }
     return reply.hasMetadata() && isOwnCluster(reply.getMetadata())
-        ? copy.offerMetadata(reply.getMetadata())
+        ? copy.offerPeerMetadata(reply.getMetadata())
         : CompletableFuture.completedFuture(null);
   }
 
@@ -92,9 +93,12 @@ final class Gossiper {
       reply.setStatus(own);
     }
     ClusterMetadata metadata = copy.get();
-    if (metadata.getVersion() > sender.getMetadataVersion()) {
+    boolean mayHaveDiverged =
+        RestoreRules.getLastSoleStartId(metadata) != sender.getLastSoleStartId();
+    if (mayHaveDiverged || metadata.getVersion() > sender.getMetadataVersion()) {
       reply.setMetadata(metadata);
-    } else if (metadata.getVersion() < sender.getMetadataVersion()
+    }
+    if ((mayHaveDiverged || metadata.getVersion() < sender.getMetadataVersion())
         && sender.getClusterId().equals(metadata.getConfiguration().getClusterId())) {
       // An old copy of the metadata may name no node that has a newer one.
       peerIds.add(senderId);

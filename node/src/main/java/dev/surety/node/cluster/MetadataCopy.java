@@ -1,5 +1,6 @@
 package dev.surety.node.cluster;
 
+import dev.surety.core.metadata.RestoreRules;
 import dev.surety.node.FailureHandler;
 import dev.surety.node.storage.CorruptStateException;
 import dev.surety.node.storage.StorageFiles;
@@ -17,6 +18,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +29,9 @@ import org.slf4j.LoggerFactory;
 final class MetadataCopy implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataCopy.class);
 
+  private final String nodeId;
   private final Path file;
+  private final LongPredicate descendsFromDisk;
   private final IntPredicate mayJoinRecovery;
   private final FailureHandler failures;
   private final List<Consumer<ClusterMetadata>> listeners = new ArrayList<>();
@@ -37,9 +41,16 @@ final class MetadataCopy implements AutoCloseable {
   private volatile ClusterMetadata published;
 
   /** {@code mayJoinRecovery} takes this copy's recovery count, when a higher one is offered. */
-  MetadataCopy(Path file, IntPredicate mayJoinRecovery, FailureHandler failures)
+  MetadataCopy(
+      String nodeId,
+      Path file,
+      LongPredicate descendsFromDisk,
+      IntPredicate mayJoinRecovery,
+      FailureHandler failures)
       throws IOException {
+    this.nodeId = nodeId;
     this.file = file;
+    this.descendsFromDisk = descendsFromDisk;
     this.mayJoinRecovery = mayJoinRecovery;
     this.failures = failures;
     published = readFile(file);
@@ -76,6 +87,24 @@ final class MetadataCopy implements AutoCloseable {
     }
   }
 
+  /** Like {@link #offerMetadata}, but never replaces one history with another. */
+  CompletableFuture<Void> offerPeerMetadata(ClusterMetadata metadata) {
+    ClusterMetadata own = getNewest();
+    if (!RestoreRules.haveDiverged(own, metadata)) {
+      return offerMetadata(metadata);
+    }
+    if (own.getMetadataGroup().getReplicaIdsList().equals(List.of(nodeId))) {
+      failures.failNode(
+          "Cannot adopt the cluster's metadata",
+          new IllegalStateException(
+              "This node ran alone from an old copy, so the data in "
+                  + file.getParent()
+                  + " has another history than the cluster; move it away and start with an empty"
+                  + " directory. A node without --peers can read the events in it"));
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
   /** Returns once the listeners have seen every copy that {@link #get} has returned. */
   synchronized ClusterMetadata getAfterListeners() {
     return published;
@@ -102,14 +131,15 @@ final class MetadataCopy implements AutoCloseable {
   }
 
   private void checkRecoveryCount(ClusterMetadata next) {
-    int ownCount = published.getConfiguration().getRecoveryCount();
+    boolean missedForcedRecovery =
+        RestoreRules.countForcedRecoveries(next) > RestoreRules.countForcedRecoveries(published)
+            && !mayJoinRecovery.test(published.getConfiguration().getRecoveryCount());
     if (published.getVersion() > 0
-        && next.getConfiguration().getRecoveryCount() > ownCount
-        && !mayJoinRecovery.test(ownCount)) {
+        && (missedForcedRecovery
+            || RestoreRules.isDiskSuperseded(nodeId, published, next, descendsFromDisk))) {
       throw new IllegalStateException(
-          "The cluster went through a forced recovery without the data in "
-              + file.getParent()
-              + ", which now has another history; move it away and start with an empty directory");
+          "The cluster went through a %s without the data in %s, which now has another history; move it away and start with an empty directory"
+              .formatted(missedForcedRecovery ? "forced recovery" : "restore", file.getParent()));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.surety.node.cluster;
 
 import dev.surety.core.metadata.Groups;
+import dev.surety.core.metadata.RestoreRules;
 import dev.surety.core.time.ClusterClock;
 import dev.surety.node.StatusService;
 import dev.surety.protocol.ClusterMetadata;
@@ -92,6 +93,7 @@ final class NodeHealth implements StatusService {
             .setNotReadyReason(Objects.requireNonNullElse(findNotReadyReason(statuses), ""))
             .setClusterId(metadata.getConfiguration().getClusterId())
             .setMetadataVersion(metadata.getVersion())
+            .setLastSoleStartId(RestoreRules.getLastSoleStartId(metadata))
             .setMetadataLeaderId(Objects.requireNonNullElse(view.getLeaderId(Groups.METADATA), ""))
             .addAllWorkers(workers.get());
     for (ReplicaStatus replica : statuses) {

@@ -75,10 +75,11 @@ final class ReplicaSet implements AutoCloseable {
   }
 
   /** Opens what is placed or stored here, rebuilds what is corrupt, and deletes what has moved. */
-  void reconcileReplicas(ClusterMetadata metadata, ClusterView view) throws IOException {
+  void reconcileReplicas(ClusterMetadata metadata, List<Integer> groups, ClusterView view)
+      throws IOException {
     Set<String> storedNames = raft.getStoredGroupIds();
     List<Runnable> openings = new ArrayList<>();
-    for (int group : Groups.listGroups(metadata)) {
+    for (int group : groups) {
       Placement placement = Groups.getPlacement(metadata, group);
       Entry entry = entries.get(group);
       boolean placedHere = Groups.includes(placement, nodeId);
@@ -119,8 +120,8 @@ final class ReplicaSet implements AutoCloseable {
     }
     var entry = new Entry(group);
     try {
-      if (forced) {
-        removeStateForRecovery(new Entry(group), voterIds.size() == 1);
+      if (forced || raft.isUncheckedCopy(entry.name)) {
+        removeStateForRecovery(new Entry(group), voterIds.equals(List.of(nodeId)));
       }
       if (entry.replica.openState() && !isStored(group)) {
         throw new CorruptLogException("The state of " + entry.name + " has no Raft log");
@@ -169,9 +170,10 @@ final class ReplicaSet implements AutoCloseable {
   }
 
   /**
-   * A state that is ahead of the recovered log would skip new entries, so the log rebuilds it. Such
-   * a state may be the last copy of its entries: it becomes the snapshot of a sole survivor. Among
-   * several it is set aside, because without a term it cannot be compared with their logs.
+   * A state that is ahead of a recovered or copied log would skip new entries, so the log rebuilds
+   * it. Such a state may be the last copy of its entries: it becomes the snapshot of a sole
+   * survivor. Among several it is set aside, because without a term it cannot be compared with
+   * their logs.
    */
   private void removeStateForRecovery(Entry entry, boolean soleSurvivor) throws IOException {
     boolean coveredByLog = false;

@@ -34,7 +34,11 @@ class MetadataReplicaTest implements Replica.Observer {
   void startLeader(@TempDir Path directory) throws IOException {
     copy =
         new MetadataCopy(
-            directory.resolve("metadata"), _ -> true, (_, cause) -> failures.add(cause));
+            "a",
+            directory.resolve("metadata"),
+            _ -> true,
+            _ -> true,
+            (_, cause) -> failures.add(cause));
     replica = new MetadataReplica(copy, this);
     replica.attachLog(createLog());
     replica.onLeaderStart(1);

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -16,15 +17,22 @@ import org.jspecify.annotations.Nullable;
  * The disk check's decision, as a pure function of the replicas' reports.
  *
  * <p>Whatever a replica has acknowledged or voted for, a leader or candidate also has. So the
- * highest term and the newest log of all other voters bound what it may have forgotten.
+ * highest term and the newest log of all other voters bound what it may have forgotten. A replica
+ * that {@link DiskProofs} shows to have forgotten nothing needs only a majority.
  *
- * @param voters the newest known voters, all of which have to be asked
- * @param objection why the replica must stay in quarantine, or null
+ * @param voters the newest known voters, all of which are asked
+ * @param quarantineReason why the replica must stay in quarantine, or null
  * @param termFloor the replica may have voted in any term up to this one
  * @param logFloor the replica may have acknowledged any log up to this one
+ * @param restoredDiskIds by node id, the disks that are copies or lost, if they are a majority. The
+ *     group may then have forgotten entries
  */
 record DiskVerdict(
-    Voters voters, @Nullable String objection, long termFloor, LogPosition logFloor) {
+    Voters voters,
+    @Nullable String quarantineReason,
+    long termFloor,
+    LogPosition logFloor,
+    Map<String, Long> restoredDiskIds) {
   /** Raft's order of logs. */
   static final Comparator<LogPosition> LOG_ORDER =
       Comparator.comparingLong(LogPosition::getTerm).thenComparingLong(LogPosition::getIndex);
@@ -39,17 +47,41 @@ record DiskVerdict(
             .max(Comparator.comparing(DiskReport::getLastLog, LOG_ORDER))
             .map(DiskReport::getVoters)
             .orElse(Voters.getDefaultInstance());
+    boolean isProved = DiskProofs.isProvedCurrent(nodeId, voters, reports);
+    Map<String, Long> restoredDiskIds = isProved ? Map.of() : findRestoredDisks(voters, reports);
     long term = 0;
     LogPosition log = LogPosition.getDefaultInstance();
     for (DiskReport report : reports.values()) {
       term = Math.max(term, report.getTerm());
-      log = selectNewer(log, selectNewer(report.getLastLog(), report.getLogFloor()));
+      log = selectNewer(log, report.getLastLog());
+      // After a restore, no disk may have the entry that a stored floor names.
+      log = restoredDiskIds.isEmpty() ? selectNewer(log, report.getLogFloor()) : log;
     }
-    String objection = findMissingReports(nodeId, voters, reports.keySet());
-    for (List<String> voterIds : List.of(voters.getNodeIdsList(), voters.getOldNodeIdsList())) {
-      objection = objection != null ? objection : findLostQuorum(voterIds, reports, log);
+    String reason = findSupersededDisk(reports);
+    if (reason == null && !isProved) {
+      reason = findMissingReports(nodeId, voters, reports.keySet());
     }
-    return new DiskVerdict(voters, objection, term, log);
+    reason = reason != null ? reason : findDamagedParticipant(restoredDiskIds.keySet(), reports);
+    for (List<String> voterIds : listVoterSets(voters)) {
+      reason = reason != null ? reason : findLostQuorum(voterIds, reports, log);
+    }
+    return new DiskVerdict(voters, reason, term, log, reason == null ? restoredDiskIds : Map.of());
+  }
+
+  /** Keeps the replica in quarantine until every node that may lead knows of its restore. */
+  DiskVerdict requireRecordedRestore(Map<String, DiskReport> reports) {
+    if (reports.values().stream()
+        .allMatch(report -> isRecordedIn(report.getRestoredDiskIdsMap()))) {
+      return this;
+    }
+    String reason =
+        "the data of %s is a copy or lost; waiting for the cluster to record the restore"
+            .formatted(String.join(", ", restoredDiskIds.keySet()));
+    return new DiskVerdict(voters, reason, termFloor, logFloor, restoredDiskIds);
+  }
+
+  boolean isRecordedIn(Map<String, Long> recordedDiskIds) {
+    return recordedDiskIds.entrySet().containsAll(restoredDiskIds.entrySet());
   }
 
   /** The survivors continue with the newest log that any of them still has. */
@@ -67,12 +99,16 @@ record DiskVerdict(
         log = selectNewer(log, report.getLastLog());
       }
     }
-    String objection =
+    String quarantineReason =
         missingIds.isEmpty()
             ? null
             : "waiting for " + String.join(", ", missingIds) + " to start the forced recovery too";
     return new DiskVerdict(
-        Voters.newBuilder().addAllNodeIds(survivorIds).build(), objection, term, log);
+        Voters.newBuilder().addAllNodeIds(survivorIds).build(),
+        quarantineReason,
+        term,
+        log,
+        Map.of());
   }
 
   static LogPosition selectNewer(LogPosition first, LogPosition second) {
@@ -97,16 +133,73 @@ record DiskVerdict(
     }
     boolean isVoter = missingIds.contains(nodeId);
     missingIds.removeAll(reporterIds);
-    if (missingIds.isEmpty()
-        || (!isVoter
-            && hasMajority(voters.getNodeIdsList(), reporterIds)
-            && (voters.getOldNodeIdsCount() == 0
-                || hasMajority(voters.getOldNodeIdsList(), reporterIds)))) {
+    if (missingIds.isEmpty() || (!isVoter && isQuorum(voters, reporterIds))) {
       return null;
     }
     return "waiting for "
         + String.join(", ", missingIds)
         + " to report, to rule out that this disk is an old copy";
+  }
+
+  static boolean isQuorum(Voters voters, Set<String> nodeIds) {
+    return listVoterSets(voters).stream().allMatch(voterIds -> hasMajority(voterIds, nodeIds));
+  }
+
+  /** Returns two sets during a change of voters, and otherwise one. */
+  private static List<List<String>> listVoterSets(Voters voters) {
+    return voters.getOldNodeIdsCount() == 0
+        ? List.of(voters.getNodeIdsList())
+        : List.of(voters.getNodeIdsList(), voters.getOldNodeIdsList());
+  }
+
+  private static Map<String, Long> findRestoredDisks(
+      Voters voters, Map<String, DiskReport> reports) {
+    Map<String, Long> restoredDiskIds = new TreeMap<>();
+    for (List<String> voterIds : listVoterSets(voters)) {
+      Map<String, Long> diskIds = new TreeMap<>();
+      reports.forEach(
+          (id, report) -> {
+            if (voterIds.contains(id) && report.getCondition() != DiskCondition.INTACT) {
+              diskIds.put(id, report.getDiskId());
+            }
+          });
+      if (hasMajority(voterIds, diskIds.keySet())
+          && voterIds.stream().anyMatch(id -> getCondition(reports, id) == DiskCondition.COPIED)) {
+        restoredDiskIds.putAll(diskIds);
+      }
+    }
+    return restoredDiskIds;
+  }
+
+  /** The state machine behind a damaged log may be ahead of every log in the restore. */
+  private static @Nullable String findDamagedParticipant(
+      Set<String> restoredIds, Map<String, DiskReport> reports) {
+    for (String id : restoredIds) {
+      DiskReport report = reports.getOrDefault(id, DiskReport.getDefaultInstance());
+      if (report.getCondition() == DiskCondition.DAMAGED && report.getLastLog().getIndex() > 0) {
+        return "the data of %s is a copy or lost, and that of %s is damaged; restore it, or force a recovery"
+            .formatted(String.join(", ", restoredIds), id);
+      }
+    }
+    return null;
+  }
+
+  /** A disk that a restore replaced may have entries whose terms and indexes were used again. */
+  private static @Nullable String findSupersededDisk(Map<String, DiskReport> reports) {
+    for (Map.Entry<String, DiskReport> entry : reports.entrySet()) {
+      DiskReport report = entry.getValue();
+      for (DiskReport other : reports.values()) {
+        long diskId = other.getRestoredDiskIdsOrDefault(entry.getKey(), 0);
+        if (other.getRecoveryCount() > report.getRecoveryCount()
+            && diskId != report.getRestoredDiskIdsOrDefault(entry.getKey(), 0)
+            && diskId != report.getDiskId()
+            && !report.getEarlierDiskIdsList().contains(diskId)) {
+          return "the data of %s was replaced in a restore and has another history; start that node with an empty directory"
+              .formatted(entry.getKey());
+        }
+      }
+    }
+    return null;
   }
 
   private static boolean hasMajority(List<String> voterIds, Collection<String> nodeIds) {
@@ -118,6 +211,7 @@ record DiskVerdict(
     List<String> lostIds =
         voterIds.stream()
             .filter(id -> getCondition(reports, id) != DiskCondition.INTACT)
+            .filter(id -> getCondition(reports, id) != DiskCondition.COPIED)
             .sorted()
             .toList();
     boolean isNewGroup =

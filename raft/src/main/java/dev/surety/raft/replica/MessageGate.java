@@ -21,6 +21,7 @@ import dev.surety.raft.jraft.PeerRpcFactory;
 import dev.surety.raft.wal.GroupLog;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -48,6 +49,7 @@ final class MessageGate implements PeerRpcFactory.Sender {
   private final AtomicBoolean isInstalling = new AtomicBoolean();
   private CompletableFuture<Void> lastQueuedAppend = CompletableFuture.completedFuture(null);
   private volatile boolean isClosed;
+  private volatile boolean isSoleVoter;
 
   MessageGate(
       ReplicaContext context,
@@ -60,6 +62,11 @@ final class MessageGate implements PeerRpcFactory.Sender {
     this.diskCheck = diskCheck;
     this.log = log;
     this.deliveredIndex = deliveredIndex;
+  }
+
+  /** Refuses requests until this replica adds a voter, because their sender has another history. */
+  void markSoleVoter() {
+    isSoleVoter = true;
   }
 
   /** From now on no request and no reply leaves this replica. */
@@ -121,6 +128,13 @@ final class MessageGate implements PeerRpcFactory.Sender {
     if (isClosed || !diskCheck.hasPassed()) {
       diskCheck.noteContact(senderId);
       return CompletableFuture.failedFuture(createRefusal());
+    }
+    if (isSoleVoter) {
+      if (DiskVerdict.listMembers(node.peekVoters()).equals(Set.of(context.getNodeId()))) {
+        return CompletableFuture.failedFuture(
+            new IOException(senderId + " is not a voter of group " + node.getGroupId()));
+      }
+      isSoleVoter = false;
     }
     var reply = new Reply();
     if (!(request instanceof AppendEntriesRequest append)) {

@@ -17,6 +17,7 @@ import dev.surety.raft.snapshot.SnapshotDownload;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -57,7 +58,8 @@ public final class Replica implements ReplicatedLog, FailureHandler {
   private long expiredTerm;
 
   public Replica(
-      ReplicaContext context, ReplicaStorage storage, LogListener logListener, Runnable onClosed) {
+      ReplicaContext context, ReplicaStorage storage, LogListener logListener, Runnable onClosed)
+      throws IOException {
     this.context = context;
     this.storage = storage;
     this.onClosed = onClosed;
@@ -92,8 +94,12 @@ public final class Replica implements ReplicatedLog, FailureHandler {
               + " in "
               + context.options().dataDirectory()
               + " is damaged and has no other replica; restore it, or force a recovery");
-    } else if (isSoleVoter || mode == StartMode.UNCHECKED) {
+    } else if ((isSoleVoter && storage.getCondition() != DiskCondition.COPIED)
+        || mode == StartMode.UNCHECKED) {
       diskCheck.skipCheck();
+    }
+    if (isSoleVoter) {
+      gate.markSoleVoter();
     }
     var options = new JRaftOptions(context.options().electionTimeout(), gate);
     options.setFsm(listener);
@@ -145,6 +151,10 @@ public final class Replica implements ReplicatedLog, FailureHandler {
 
   boolean hasFailed() {
     return failure.get() != null;
+  }
+
+  public Map<String, Long> getUnrecordedRestore() {
+    return diskCheck.getUnrecordedRestore();
   }
 
   MessageGate getGate() {
@@ -200,7 +210,7 @@ public final class Replica implements ReplicatedLog, FailureHandler {
 
   public void onConnectionChange(String nodeId, boolean isConnected) {
     if (isRunning() && isConnected) {
-      diskCheck.requestReports();
+      diskCheck.onConnected(nodeId);
     } else if (isRunning() && nodeId.equals(node.peekLeaderId())) {
       election.startRound(nodeId);
     }
@@ -341,6 +351,7 @@ public final class Replica implements ReplicatedLog, FailureHandler {
       return;
     }
     snapshotTaker.stopSnapshots();
+    diskCheck.stopCheck();
     // A leader tells its most recent follower to take over while it shuts down.
     node.shutdown();
     try {
@@ -351,6 +362,9 @@ public final class Replica implements ReplicatedLog, FailureHandler {
     gate.closeGate();
     listener.stopDelivery();
     snapshotTaker.awaitTermination();
+    if (isStarted && !hasFailed()) {
+      diskCheck.leaveSeal();
+    }
     onClosed.run();
   }
 }

@@ -2,6 +2,7 @@ package dev.surety.raft.replica;
 
 import dev.surety.raft.PeerNetwork;
 import dev.surety.raft.RaftNodeOptions;
+import dev.surety.raft.RestoreRecord;
 import dev.surety.raft.snapshot.Throttle;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
@@ -16,6 +17,7 @@ import java.util.function.Supplier;
 public record ReplicaContext(
     RaftNodeOptions options,
     Supplier<String> clusterId,
+    Supplier<RestoreRecord> restores,
     PeerNetwork network,
     ScheduledExecutorService timer,
     Executor blockingExecutor,

@@ -1,5 +1,6 @@
 package dev.surety.raft.replica;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import dev.surety.raft.net.PeerTransport;
 import dev.surety.raft.proto.DiskReportRequest;
@@ -34,14 +35,14 @@ public final class ReplicaService {
         });
     transport.registerInternalHandler(
         DISK_REPORT,
-        (senderId, bytes) ->
-            callBlocking(
-                () -> {
-                  DiskCheck diskCheck =
-                      getReplica(DiskReportRequest.parseFrom(bytes).getGroupId()).getDiskCheck();
-                  diskCheck.noteContact(senderId);
-                  return diskCheck.createReport().toByteArray();
-                }));
+        (senderId, bytes) -> {
+          try {
+            DiskReportRequest request = DiskReportRequest.parseFrom(bytes);
+            return getReplica(request.getGroupId()).getDiskCheck().answerRequest(senderId, request);
+          } catch (InvalidProtocolBufferException e) {
+            return CompletableFuture.failedFuture(e);
+          }
+        });
     transport.registerInternalHandler(
         SNAPSHOT_CHUNK,
         (_, bytes) ->

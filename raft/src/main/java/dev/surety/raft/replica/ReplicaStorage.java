@@ -4,6 +4,7 @@ import dev.surety.raft.CorruptLogException;
 import dev.surety.raft.LogListener;
 import dev.surety.raft.jraft.JRaftTypes;
 import dev.surety.raft.proto.DiskCondition;
+import dev.surety.raft.proto.DiskMarker;
 import dev.surety.raft.proto.LogPosition;
 import dev.surety.raft.proto.ReplicaState;
 import dev.surety.raft.proto.SnapshotManifest;
@@ -65,12 +66,20 @@ public record ReplicaStorage(LogStore store, GroupLog log, SnapshotStore snapsho
 
   DiskCondition getCondition() {
     ReplicaState state = log.getState();
-    if (state != null) {
-      return state.getCheckedDamageId().equals(store.getDamageId())
-          ? DiskCondition.INTACT
-          : DiskCondition.DAMAGED;
+    if (state == null) {
+      return store.hasEverBeenDamaged() || hasEntries()
+          ? DiskCondition.DAMAGED
+          : DiskCondition.EMPTY;
     }
-    return store.hasEverBeenDamaged() || hasEntries() ? DiskCondition.DAMAGED : DiskCondition.EMPTY;
+    return DiskProofs.decideCondition(state, store.getDamageId(), getMarker());
+  }
+
+  DiskMarker getMarker() {
+    return store.getIdentity().getMarker();
+  }
+
+  ReplicaState getStateOrDefault() {
+    return Objects.requireNonNullElse(log.getState(), ReplicaState.getDefaultInstance());
   }
 
   boolean hasEntries() {
@@ -78,8 +87,7 @@ public record ReplicaStorage(LogStore store, GroupLog log, SnapshotStore snapsho
   }
 
   LogPosition getStoredFloor() {
-    ReplicaState state = log.getState();
-    return state == null ? LogPosition.getDefaultInstance() : state.getLogFloor();
+    return getStateOrDefault().getLogFloor();
   }
 
   public void markLostIfEmpty() throws IOException {
@@ -88,8 +96,14 @@ public record ReplicaStorage(LogStore store, GroupLog log, SnapshotStore snapsho
     }
   }
 
-  void markChecked(LogPosition floor) throws IOException {
-    log.updateState(state -> state.setCheckedDamageId(store.getDamageId()).setLogFloor(floor));
+  /** {@code reportedFloor} binds other replicas' checks, and {@code tokenFloor} only this one's. */
+  void markChecked(LogPosition reportedFloor, long token, LogPosition tokenFloor)
+      throws IOException {
+    log.updateState(
+        state ->
+            DiskProofs.recordCheck(state, getMarker(), token, tokenFloor)
+                .setCheckedDamageId(store.getDamageId())
+                .setLogFloor(reportedFloor));
   }
 
   public LogPosition readLastPosition() throws IOException {

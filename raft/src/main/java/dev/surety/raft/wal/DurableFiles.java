@@ -46,9 +46,12 @@ public final class DurableFiles {
 
   /** Replaces {@code file} atomically with the CRC-32C of {@code body}, followed by it. */
   public static void writeChecksummedFile(Path file, byte[] body) throws IOException {
+    writeFile(file, prependChecksum(body));
+  }
+
+  static byte[] prependChecksum(byte[] body) {
     ByteBuffer content = ByteBuffer.allocate(Integer.BYTES + body.length);
-    writeFile(
-        file, content.putInt(LogRecord.computeChecksum(ByteBuffer.wrap(body))).put(body).array());
+    return content.putInt(LogRecord.computeChecksum(ByteBuffer.wrap(body))).put(body).array();
   }
 
   /** Returns the body of such a file, or null if it is empty or does not match its checksum. */

@@ -3,6 +3,7 @@ package dev.surety.raft.wal;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.surety.raft.DiskOptions;
 import dev.surety.raft.proto.ReplicaState;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -14,8 +15,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,21 +33,29 @@ public final class LogStore implements AutoCloseable {
   private final Path directory;
   private final FileChannel lockFile;
   private final Map<String, GroupLog> groups = new ConcurrentHashMap<>();
+  private final DiskIdentity identity;
   private final WriteAheadLog wal;
   private String damageId = "none";
 
-  /** Locks and recovers {@code directory}. A damaged log is cut before its first invalid record. */
+  /** Opens {@code directory} without a witness. */
   public LogStore(Path directory, int segmentBytes) throws IOException {
+    this(directory, segmentBytes, DiskOptions.NONE);
+  }
+
+  /** Locks and recovers {@code directory}. A damaged log is cut before its first invalid record. */
+  public LogStore(Path directory, int segmentBytes, DiskOptions options) throws IOException {
     this.directory = DurableFiles.createDirectories(directory);
     lockFile = lockDirectory(directory);
     try {
       if (Files.exists(directory.resolve(DAMAGE_ID_FILE))) {
         damageId = Files.readString(directory.resolve(DAMAGE_ID_FILE), ISO_8859_1);
       }
+      identity = new DiskIdentity(directory, options);
       wal =
           new WriteAheadLog(
               directory.resolve("wal"),
               segmentBytes,
+              identity,
               new RecoveryVisitor(),
               this::listStateRecords);
     } catch (IOException | RuntimeException e) {
@@ -94,6 +106,18 @@ public final class LogStore implements AutoCloseable {
           "The write-ahead log is damaged: {}. The rest of it moves to {}", description, target);
       return DurableFiles.createDirectories(target);
     }
+
+    @Override
+    public Path prepareLeftoverDirectory() throws IOException {
+      Path target = prepareDamagedPath("wal");
+      LOG.warn("Log segments that do not continue the copy move to {}", target);
+      return DurableFiles.createDirectories(target);
+    }
+
+    @Override
+    public void finishRecovery(long logEnd, long lastSalt) throws IOException {
+      identity.recordStart(logEnd, lastSalt, !listCheckedDiskIds().isEmpty());
+    }
   }
 
   /** Returns an unused path for damaged files. Deletes what was last set aside as {@code name}. */
@@ -112,6 +136,19 @@ public final class LogStore implements AutoCloseable {
       }
     }
     return records;
+  }
+
+  public DiskIdentity getIdentity() {
+    return identity;
+  }
+
+  /** Returns the disk ids under which any replica in this directory has passed the disk check. */
+  public Set<Long> listCheckedDiskIds() {
+    return groups.values().stream()
+        .map(GroupLog::getState)
+        .filter(Objects::nonNull)
+        .flatMap(state -> state.getCheckedDiskIdsList().stream())
+        .collect(Collectors.toSet());
   }
 
   /** Returns an id that changes whenever recovery finds damage, which may concern any group. */
@@ -160,6 +197,7 @@ public final class LogStore implements AutoCloseable {
   public void close() throws IOException {
     try (lockFile) {
       wal.close();
+      identity.renewMarker();
     }
   }
 }

@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  * Replays the longest valid prefix of a write-ahead log, and cuts the log there.
  *
  * <p>A batch is written only after the previous one is durable. So an invalid batch with nothing
- * behind it is a torn write that was never acknowledged, and any other invalid batch is damage.
+ * behind it is a torn write that was never acknowledged, and any other invalid batch is damage. In
+ * a copy, segments that do not continue the log are no damage either: they remain from the
+ * directory that it overwrote, or were copied later than their predecessor.
  */
 final class WalRecovery {
   interface Visitor {
@@ -24,15 +26,25 @@ final class WalRecovery {
 
     /** Called before anything is cut. Returns the directory that receives the damaged files. */
     Path recordDamage(String description) throws IOException;
+
+    /** Returns the directory that receives the segments that do not continue a copy. */
+    Path prepareLeftoverDirectory() throws IOException;
+
+    /** Called last. {@code lastSalt} is that of the last valid segment, or 0 if there is none. */
+    void finishRecovery(long logEnd, long lastSalt) throws IOException;
   }
 
   private final Visitor visitor;
   private final List<Path> files;
+  private final boolean isCopy;
   private int validFileCount;
   private long lastSequence;
   private int lastSize;
+  private long lastSalt;
+  private boolean hasLeftovers;
 
-  WalRecovery(Path directory, Visitor visitor) throws IOException {
+  WalRecovery(Path directory, Visitor visitor, boolean isCopy) throws IOException {
+    this.isCopy = isCopy;
     this.visitor = visitor;
     files =
         DurableFiles.listDirectory(directory).stream()
@@ -43,7 +55,7 @@ final class WalRecovery {
   /** Returns the header of the segment that continues the log. */
   SegmentHeader recoverLog(long salt) throws IOException {
     String damage = null;
-    for (int i = 0; i < files.size() && damage == null; i++) {
+    for (int i = 0; i < files.size() && damage == null && !hasLeftovers; i++) {
       try (Arena arena = Arena.ofConfined();
           FileChannel channel = FileChannel.open(files.get(i))) {
         damage =
@@ -54,8 +66,9 @@ final class WalRecovery {
                     .asByteBuffer());
       }
     }
-    if (damage != null) {
-      Path damagedDirectory = visitor.recordDamage(damage);
+    if (damage != null || hasLeftovers) {
+      Path damagedDirectory =
+          damage == null ? visitor.prepareLeftoverDirectory() : visitor.recordDamage(damage);
       for (Path file : files.subList(validFileCount, files.size()).reversed()) {
         DurableFiles.movePath(file, damagedDirectory.resolve(file.getFileName()));
       }
@@ -71,6 +84,7 @@ final class WalRecovery {
         channel.truncate(lastSize).force(true);
       }
     }
+    visitor.finishRecovery(WriteAheadLog.createPosition(lastSequence, lastSize), lastSalt);
     return new SegmentHeader(lastSequence + 1, lastSize, salt);
   }
 
@@ -82,12 +96,15 @@ final class WalRecovery {
     }
     if (validFileCount > 0
         && (header.sequence() != lastSequence + 1 || header.previousSize() != lastSize)) {
-      return "records are missing or invalid between offset "
-          + lastSize
-          + " of "
-          + files.get(validFileCount - 1)
-          + " and "
-          + file;
+      hasLeftovers = isCopy;
+      return isCopy
+          ? null
+          : "records are missing or invalid between offset "
+              + lastSize
+              + " of "
+              + files.get(validFileCount - 1)
+              + " and "
+              + file;
     }
     int size = SegmentHeader.BYTES;
     while (replayBatch(header, segment, size)) {
@@ -102,7 +119,10 @@ final class WalRecovery {
     validFileCount++;
     lastSequence = header.sequence();
     lastSize = size;
-    return validFileCount == files.size() && hasLaterBatch(header, segment) ? damage : null;
+    lastSalt = header.salt();
+    return (isCopy || validFileCount == files.size()) && hasLaterBatch(header, segment)
+        ? damage
+        : null;
   }
 
   /** Replays all records of the batch at {@code offset}, or none if any is invalid. */

@@ -52,6 +52,7 @@ final class WriteAheadLog implements AutoCloseable {
 
   private final Path directory;
   private final int segmentBytes;
+  private final DiskIdentity identity;
   private final Supplier<List<LogRecord>> stateRecords;
 
   /** Not channels, because an interrupted reader would close a channel for everyone. */
@@ -76,13 +77,17 @@ final class WriteAheadLog implements AutoCloseable {
   WriteAheadLog(
       Path directory,
       int segmentBytes,
+      DiskIdentity identity,
       WalRecovery.Visitor visitor,
       Supplier<List<LogRecord>> stateRecords)
       throws IOException {
     this.directory = DurableFiles.createDirectories(directory);
     this.segmentBytes = segmentBytes;
+    this.identity = identity;
     this.stateRecords = stateRecords;
-    header = new WalRecovery(directory, visitor).recoverLog(ThreadLocalRandom.current().nextLong());
+    header =
+        new WalRecovery(directory, visitor, identity.isFileCopy())
+            .recoverLog(ThreadLocalRandom.current().nextLong());
     for (long sequence = header.sequence() - 1;
         Files.exists(SegmentHeader.getPath(directory, sequence));
         sequence--) {
@@ -207,6 +212,7 @@ final class WriteAheadLog implements AutoCloseable {
       usedBytes += writtenBytes;
     }
     channel.force(false);
+    identity.recordLogEnd(createPosition(header.sequence(), usedBytes));
   }
 
   /** Starts the segment of {@code header}, in the preallocated spare file if that is ready. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.raft.proto.DiskCondition;
 import dev.surety.raft.proto.DiskReport;
+import dev.surety.raft.proto.HeldToken;
 import dev.surety.raft.proto.Voters;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +29,7 @@ class DiskVerdictTest {
     DiskVerdict verdict =
         DiskVerdict.decideOnRestart(
             "a", Map.of("a", EMPTY, "b", candidate, "c", createReport(3, 50, "a", "b", "c")));
-    assertThat(verdict.objection()).isNull();
+    assertThat(verdict.quarantineReason()).isNull();
     assertThat(verdict.termFloor()).isEqualTo(7);
     assertThat(verdict.logFloor()).isEqualTo(toPosition(3, 50));
   }
@@ -49,12 +50,12 @@ class DiskVerdictTest {
   void onlyUndamagedEmptyDisksStartNewGroup() {
     assertThat(
             DiskVerdict.decideOnRestart("a", Map.of("a", EMPTY, "b", EMPTY, "c", EMPTY))
-                .objection())
+                .quarantineReason())
         .isNull();
     DiskReport damaged = EMPTY.toBuilder().setCondition(DiskCondition.DAMAGED).build();
     assertThat(
             DiskVerdict.decideOnRestart("a", Map.of("a", EMPTY, "b", EMPTY, "c", damaged))
-                .objection())
+                .quarantineReason())
         .contains("missing or damaged");
   }
 
@@ -64,11 +65,11 @@ class DiskVerdictTest {
     assertThat(
             DiskVerdict.decideOnRestart(
                     "a", Map.of("a", EMPTY, "b", moved, "c", createReport(1, 99, "a", "b", "c")))
-                .objection())
+                .quarantineReason())
         .contains("waiting for d");
     assertThat(
             DiskVerdict.decideOnRestart("a", Map.of("a", EMPTY, "b", moved, "d", moved))
-                .objection())
+                .quarantineReason())
         .isNull();
   }
 
@@ -76,13 +77,61 @@ class DiskVerdictTest {
   void joiningReplicaNeedsMajority() {
     DiskReport joining = DiskReport.newBuilder().setCondition(DiskCondition.EMPTY).build();
     DiskReport voter = createReport(4, 10, "a", "b", "c");
-    assertThat(DiskVerdict.decideOnRestart("d", Map.of("d", joining)).objection())
+    assertThat(DiskVerdict.decideOnRestart("d", Map.of("d", joining)).quarantineReason())
         .contains("leader to add");
-    assertThat(DiskVerdict.decideOnRestart("d", Map.of("d", joining, "a", voter)).objection())
+    assertThat(
+            DiskVerdict.decideOnRestart("d", Map.of("d", joining, "a", voter)).quarantineReason())
         .contains("waiting for b, c");
     assertThat(
             DiskVerdict.decideOnRestart("d", Map.of("d", joining, "a", voter, "b", voter))
-                .objection())
+                .quarantineReason())
         .isNull();
+  }
+
+  @Test
+  void proofNeedsATrustedMajorityOfTheNewestVoters() {
+    DiskReport own = createReport(2, 9, "a", "b", "c").toBuilder().setClaimedToken(7).build();
+    DiskReport.Builder peer =
+        createReport(2, 10, "a", "b", "c").toBuilder()
+            .setHeldToken(HeldToken.newBuilder().setReplacedToken(7));
+    assertThat(findReason(Map.of("a", own, "b", peer.build()))).contains("waiting for c");
+    assertThat(findReason(Map.of("a", own, "b", peer.setIsTrusted(true).build()))).isNull();
+
+    peer.setVoters(
+        Voters.newBuilder()
+            .addAllOldNodeIds(List.of("a", "b", "c"))
+            .addAllNodeIds(List.of("a", "c", "d")));
+    assertThat(findReason(Map.of("a", own, "b", peer.build()))).contains("waiting for c, d");
+  }
+
+  @Test
+  void copyAndLostDiskAreARestoreUnlessADamagedLogRemains() {
+    DiskReport intact = createReport(2, 9, "a", "b", "c");
+    DiskReport copied =
+        intact.toBuilder()
+            .setCondition(DiskCondition.COPIED)
+            .setLogFloor(toPosition(3, 80))
+            .build();
+    DiskVerdict verdict =
+        DiskVerdict.decideOnRestart("a", Map.of("a", copied, "b", EMPTY, "c", intact));
+    assertThat(verdict.restoredDiskIds()).containsOnlyKeys("a", "b");
+    assertThat(verdict.logFloor()).isEqualTo(toPosition(2, 9));
+
+    DiskReport damaged = intact.toBuilder().setCondition(DiskCondition.DAMAGED).build();
+    assertThat(findReason(Map.of("a", copied, "b", damaged, "c", intact)))
+        .contains("force a recovery");
+  }
+
+  @Test
+  void diskThatARestoreReplacedStaysInQuarantine() {
+    DiskReport.Builder own = createReport(2, 9, "a", "b", "c").toBuilder().setDiskId(1);
+    DiskReport peer = own.clone().setRecoveryCount(1).putRestoredDiskIds("a", 3).build();
+    assertThat(findReason(Map.of("a", own.build(), "b", peer, "c", peer)))
+        .contains("another history");
+    assertThat(findReason(Map.of("a", own.setDiskId(3).build(), "b", peer, "c", peer))).isNull();
+  }
+
+  private static String findReason(Map<String, DiskReport> reports) {
+    return DiskVerdict.decideOnRestart("a", reports).quarantineReason();
   }
 }

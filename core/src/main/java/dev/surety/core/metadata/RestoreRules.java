@@ -1,0 +1,72 @@
+package dev.surety.core.metadata;
+
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.ClusterMetadataOrBuilder;
+import dev.surety.protocol.RecordRestore;
+import java.util.List;
+import java.util.function.LongPredicate;
+
+/** Records restores, and recognizes metadata of another history. Pure functions. */
+public final class RestoreRules {
+  private static final int MAX_SOLE_START_COUNT = 1024;
+
+  private RestoreRules() {}
+
+  static void recordRestore(ClusterMetadata.Builder state, RecordRestore command) {
+    if (command.getNewestMetadata().getVersion() > state.getVersion()) {
+      state.clear().mergeFrom(command.getNewestMetadata());
+    }
+    if (state.getRestoredDiskIdsMap().entrySet().containsAll(command.getDiskIdsMap().entrySet())) {
+      return;
+    }
+    MetadataRules.startRecovery(state, state.getConfiguration().getRecoveryCount() + 1);
+    state
+        .setRestoreCount(state.getRestoreCount() + 1)
+        .putAllRestoredDiskIds(command.getDiskIdsMap());
+    command.getDiskIdsMap().values().stream().sorted().forEach(id -> recordSoleStart(state, id));
+  }
+
+  static void recordSoleStart(ClusterMetadata.Builder state, long startId) {
+    List<Long> ids = List.copyOf(state.getSoleStartIdsList());
+    if (hasSoleVoter(state) && !ids.contains(startId)) {
+      int firstIndex = Math.max(0, ids.size() + 1 - MAX_SOLE_START_COUNT);
+      state
+          .clearSoleStartIds()
+          .addAllSoleStartIds(ids.subList(firstIndex, ids.size()))
+          .addSoleStartIds(startId);
+    }
+  }
+
+  public static int countForcedRecoveries(ClusterMetadata metadata) {
+    return metadata.getConfiguration().getRecoveryCount() - metadata.getRestoreCount();
+  }
+
+  /** Whether the node took part with another disk in a restore that {@code own} lacks. */
+  public static boolean isDiskSuperseded(
+      String nodeId, ClusterMetadata own, ClusterMetadata next, LongPredicate descendsFromDisk) {
+    long diskId = next.getRestoredDiskIdsOrDefault(nodeId, 0);
+    return diskId != own.getRestoredDiskIdsOrDefault(nodeId, 0) && !descendsFromDisk.test(diskId);
+  }
+
+  public static long getLastSoleStartId(ClusterMetadata metadata) {
+    return metadata.getSoleStartIdsCount() == 0 ? 0 : metadata.getSoleStartIdsList().getLast();
+  }
+
+  /** Whether one of the two is of a node that ran alone, from a copy of their common history. */
+  public static boolean haveDiverged(ClusterMetadata first, ClusterMetadata second) {
+    return countForcedRecoveries(first) == countForcedRecoveries(second)
+        && !mayPrecede(first, second)
+        && !mayPrecede(second, first);
+  }
+
+  /** Only a forced recovery takes the metadata group back to one voter. */
+  private static boolean mayPrecede(ClusterMetadata earlier, ClusterMetadata later) {
+    return (hasSoleVoter(earlier) || !hasSoleVoter(later))
+        && (earlier.getSoleStartIdsCount() == 0
+            || later.getSoleStartIdsList().contains(getLastSoleStartId(earlier)));
+  }
+
+  private static boolean hasSoleVoter(ClusterMetadataOrBuilder metadata) {
+    return metadata.getMetadataGroup().getReplicaIdsCount() <= 1;
+  }
+}

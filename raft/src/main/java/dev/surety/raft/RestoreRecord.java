@@ -1,0 +1,14 @@
+package dev.surety.raft;
+
+import java.util.Map;
+
+/**
+ * The restores that a cluster has committed, as far as this node has stored them.
+ *
+ * @param recordingGroupId the group that commits restores, and therefore cannot wait for one
+ * @param recoveryCount grows with each restore and forced recovery
+ * @param diskIds by node id, the disk with which the node last took part in a restore
+ */
+public record RestoreRecord(String recordingGroupId, int recoveryCount, Map<String, Long> diskIds) {
+  public static final RestoreRecord NONE = new RestoreRecord("", 0, Map.of());
+}
