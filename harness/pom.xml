@@ -15,6 +15,10 @@
       <artifactId>surety-protocol</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.surety</groupId>
+      <artifactId>surety-client</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.vertx</groupId>
       <artifactId>vertx-core</artifactId>
     </dependency>

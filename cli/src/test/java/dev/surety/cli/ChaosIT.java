@@ -34,6 +34,7 @@ class ChaosIT {
           "fulfilled_count",
           "expired_count",
           "failed_count",
+          "expiry_scope_obligation_count",
           "linearizable_read_count",
           "tailed_record_count",
           "proxied_peer_byte_count"

@@ -38,6 +38,25 @@ class HarnessIT {
   }
 
   @Test
+  void productionDeployRepeatsHeldEventsAndReportsItsSettings() throws IOException {
+    JsonNode report =
+        runCommand(
+            "bench",
+            "deploy-production",
+            "--streams=500",
+            "--rate=50",
+            "--distribution=" + ProcessSpec.getHome());
+
+    assertThat(report.required("violations").asLong()).isZero();
+    assertThat(report.required("resume_max_ms").asDouble()).isPositive();
+    assertThat(report.required("held_event_count").asLong()).isEqualTo(20);
+    assertThat(report.required("held_event_max_ms").asDouble()).isPositive();
+    assertThat(report.requiredAt("/settings/tls").asBoolean()).isTrue();
+    assertThat(report.requiredAt("/settings/node_aot_cache").asBoolean()).isFalse();
+    assertThat(report.requiredAt("/settings/worker_aot_cache").asBoolean()).isTrue();
+  }
+
+  @Test
   void latencyRunsOverTls() throws IOException {
     JsonNode report =
         runCommand("bench", "latency", "--tls", "--streams=200", "--rate=50", "--seconds=5");
@@ -45,6 +64,7 @@ class HarnessIT {
     assertThat(Files.readString(directory.resolve("output.log"))).contains("at https://");
     assertThat(report.required("violations").asLong()).isZero();
     assertThat(report.required("event_count").asLong()).isEqualTo(250);
+    assertThat(report.required("used_core_count").asDouble()).isPositive();
   }
 
   private JsonNode runCommand(String subcommand, String... arguments) throws IOException {

@@ -41,11 +41,16 @@ public final class RelayProcessor implements Processor {
       context.set(PADDING, request.state().textValue());
     }
     if (request.effects() != null) {
-      for (Effect effect : request.effects()) {
-        var payload = new Payload(event.id(), eventCount, effect.payload());
-        context.recordObligation(
-            Obligations.create(effect.provider(), effect.target(), payload, effect.ttlMs()));
-      }
+      recordEffects(request.effects(), event, eventCount, context);
+    }
+  }
+
+  static void recordEffects(
+      List<Effect> effects, Event event, long eventCount, ProcessorContext context) {
+    for (Effect effect : effects) {
+      var payload = new Payload(event.id(), eventCount, effect.payload());
+      context.recordObligation(
+          Obligations.create(effect.provider(), effect.target(), payload, effect.ttlMs()));
     }
   }
 }

@@ -94,7 +94,7 @@ final class BacklogScenario {
     Latencies.measureFromSend(quiet.getRun(), quiet::getEffectMicros)
         .writeTo(report, "quiet_stream");
     report.put("open_obligation_count", openCount).put("outage_request_count", outageRequestCount);
-    return CheckOptions.DEFAULT.withOutage().withBacklogProviders(Set.of(PROVIDER));
+    return CheckOptions.DEFAULT.withBacklogProviders(Set.of(PROVIDER));
   }
 
   private void loadBacklog(int count) {

@@ -6,6 +6,7 @@ import dev.surety.harness.load.EventData;
 import dev.surety.harness.load.RelayWorkload;
 import dev.surety.harness.load.StreamSet;
 import dev.surety.harness.load.Workload;
+import dev.surety.harness.load.WorkspaceWorkload;
 import dev.surety.harness.provider.StandardMocks;
 import java.time.Duration;
 
@@ -26,10 +27,19 @@ final class BalsaProjects {
 
   private final Testbed testbed;
   private final double eventsPerSecond;
+  private final boolean production;
   private final StreamSet allStreams;
   private final StreamSet residentStreams;
 
   BalsaProjects(Testbed testbed, BenchOptions options) {
+    this(testbed, options, false);
+  }
+
+  /**
+   * @param production whether the workspace processor gets the events, and not the relay
+   */
+  BalsaProjects(Testbed testbed, BenchOptions options, boolean production) {
+    this.production = production;
     this.testbed = testbed;
     eventsPerSecond = options.getBalsaRate();
     String prefix = testbed.getStreamPrefix("project");
@@ -45,15 +55,23 @@ final class BalsaProjects {
 
   /** Returns one event for each resident stream, whose effect goes to the instant provider. */
   Workload createProbes() {
-    return RelayWorkload.createSequential(
-        testbed.createSeed(), residentStreams, PROBE_EFFECT, false);
+    return routeEvents(createEvents(PROBE_EFFECT));
   }
 
-  /** Gives each resident stream a host with 1 KB of state. */
+  /** Returns probes for every {@code stride}th stream, which older workers hold until killed. */
+  Workload createHeldProbes(int stride, long holdBeforeMs) {
+    Workload probes = createEvents(PROBE_EFFECT);
+    return WorkspaceWorkload.createHeld(index -> probes.createEvent(index * stride), holdBeforeMs);
+  }
+
+  /** Gives each resident stream a host with its state. */
   void activateHosts() {
     testbed.getProgress().printLine("Activating %,d hosts", residentStreams.getCount());
     testbed.runBurst(
-        RelayWorkload.createSequential(testbed.createSeed(), residentStreams, PROBE_EFFECT, true),
+        production
+            ? WorkspaceWorkload.createStates(testbed.createSeed(), createEvents(PROBE_EFFECT))
+            : RelayWorkload.createSequential(
+                testbed.createSeed(), residentStreams, PROBE_EFFECT, true),
         residentStreams.getCount());
   }
 
@@ -66,7 +84,7 @@ final class BalsaProjects {
     while (missingCount > BACKLOG_MARGIN / 4) {
       testbed.getProgress().printLine("Adding %,d obligations at a limited provider", missingCount);
       testbed.loadEvents(
-          RelayWorkload.createSequential(testbed.createSeed(), residentStreams, effects, false),
+          routeEvents(createEvents(effects)),
           Math.toIntExact(Math.ceilDiv(missingCount, effectsPerEvent)));
       missingCount = openCount + BACKLOG_MARGIN - testbed.getOpenCount(BACKLOG_PROVIDER);
     }
@@ -80,6 +98,16 @@ final class BalsaProjects {
   TrackedRun startWorkload(Duration duration) {
     testbed.getProgress().printLine("Starting the Balsa workload");
     var workload = new BalsaWorkload(testbed.createSeed(), allStreams, BalsaWorkload.Route.RELAY);
-    return testbed.startRun(workload, eventsPerSecond, duration);
+    return testbed.startRun(routeEvents(workload), eventsPerSecond, duration);
+  }
+
+  private Workload createEvents(String effects) {
+    return RelayWorkload.createSequential(testbed.createSeed(), residentStreams, effects, false);
+  }
+
+  private Workload routeEvents(Workload workload) {
+    return production
+        ? WorkspaceWorkload.createProduction(testbed.createSeed(), workload)
+        : workload;
   }
 }

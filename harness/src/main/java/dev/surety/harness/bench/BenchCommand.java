@@ -3,8 +3,6 @@ package dev.surety.harness.bench;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.surety.harness.bench.Scenario.Control;
-import dev.surety.harness.cluster.Commands;
-import dev.surety.harness.cluster.ProcessSpec;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -69,22 +67,28 @@ public final class BenchCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Scenario scenario = findScenario();
     validateOptions(scenario);
+    options.tls |= scenario.name().equals(ResumeScenarios.PRODUCTION_NAME);
     CoreLayout cores = chooseCores();
 
     PrintWriter out = command.commandLine().getOut();
     var progress = new Progress(out);
-    prepareCaches(scenario, progress);
-    cores.pinThisProcess();
     List<ObjectNode> runs = new ArrayList<>();
-    for (int index = 0; index < runCount; index++) {
-      var runner = new BenchRunner(options, cores, progress);
-      ObjectNode figures = Reports.createObject();
-      scenario.body().run(runner, figures);
-      runs.add(Reports.createRunReport(figures, runner.getVerdicts()));
+    ObjectNode settings = Reports.createObject();
+    try (var installation =
+        options.usesExistingCluster() ? null : new Installation(options, progress)) {
+      cores.pinThisProcess();
+      for (int index = 0; index < runCount; index++) {
+        var runner = new BenchRunner(options, installation, cores, progress);
+        ObjectNode figures = Reports.createObject();
+        scenario.body().run(runner, figures);
+        runs.add(Reports.createRunReport(figures, runner.getVerdicts()));
+        settings = runner.getSettings();
+      }
     }
     ObjectNode report = Reports.createObject().put("scenario", scenario.name());
     report.setAll(Reports.combineRuns(scenario.figures(), runs));
     report.put("cluster_cores", cores.clusterCores());
+    report.set("settings", settings);
     report.set(
         "arguments", Reports.toJson(command.root().commandLine().getParseResult().originalArgs()));
     Reports.writeReport(reportFile, report);
@@ -132,17 +136,15 @@ public final class BenchCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           scenario.name() + " on an existing cluster needs --kill-command and --start-command");
     }
-  }
-
-  /** Builds the AOT caches that shorten a JVM's start, as the build of an image would. */
-  private void prepareCaches(Scenario scenario, Progress progress) {
-    if (!options.usesExistingCluster()) {
-      progress.printLine("Preparing the AOT caches, which takes up to a minute after a build");
-      String launcher = ProcessSpec.getHome().resolve("bin/surety").toString();
-      List<String> subcommands =
-          scenario.control() == Control.FULL ? List.of("worker", "node") : List.of("worker");
-      subcommands.parallelStream()
-          .forEach(subcommand -> Commands.run(launcher, subcommand, "--prepare"));
+    if (options.usesExistingCluster()
+        && scenario.name().equals(BlockingDeployScenario.NAME)
+        && (options.pauseCommand == null || options.resumeCommand == null)) {
+      throw new IllegalArgumentException(
+          scenario.name() + " on an existing cluster needs --pause-command and --resume-command");
+    }
+    if (options.faults != null && !scenario.name().equals(GrayFailureScenario.NAME)) {
+      throw new IllegalArgumentException(
+          "--faults: expected the scenario gray-failure, actual " + scenario.name());
     }
   }
 

@@ -1,7 +1,9 @@
 package dev.surety.harness.bench;
 
+import dev.surety.harness.chaos.GrayFault;
 import dev.surety.harness.load.BalsaWorkload;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -37,8 +39,19 @@ final class BenchOptions {
 
   @Option(
       names = "--tls",
-      description = "Use TLS between the load generator, the workers and the nodes.")
+      description = "Use TLS between the load generator, the workers, the nodes and the providers.")
   boolean tls;
+
+  @Option(
+      names = "--distribution",
+      paramLabel = "DIR",
+      description = "Run the nodes and workers of this build. Default: those of this program.")
+  @Nullable Path distributionDirectory;
+
+  @Option(
+      names = "--node-cache",
+      description = "Start the nodes from the cache of `surety node --prepare`.")
+  boolean nodeCache;
 
   @Option(
       names = "--cluster-cores",
@@ -85,7 +98,7 @@ final class BenchOptions {
 
   @Option(
       names = "--rate",
-      description = "Replaces the 417 events/s of a scenario. For throughput, skips the search.")
+      description = "Replaces the events/s of a scenario. For throughput, skips the search.")
   @Nullable Double eventsPerSecond;
 
   @Option(names = "--keys", description = "The rows of throughput: uniform, zipf or both.")
@@ -102,6 +115,13 @@ final class BenchOptions {
       paramLabel = "COUNT",
       description = "Replaces the length of the long stream in long-history and hot-stream.")
   @Nullable Long historyEventCount;
+
+  @Option(
+      names = "--faults",
+      split = ",",
+      paramLabel = "FAULT",
+      description = "The faults of gray-failure. Default: all of ${COMPLETION-CANDIDATES}.")
+  @Nullable List<GrayFault> faults;
 
   @Option(
       names = "--url",
@@ -146,6 +166,18 @@ final class BenchOptions {
       description = "For an existing cluster: a shell command that starts new workers and returns.")
   @Nullable String startCommand;
 
+  @Option(
+      names = "--pause-command",
+      paramLabel = "COMMAND",
+      description = "For an existing cluster: a shell command that sends SIGSTOP to one worker.")
+  @Nullable String pauseCommand;
+
+  @Option(
+      names = "--resume-command",
+      paramLabel = "COMMAND",
+      description = "For an existing cluster: a shell command that sends SIGCONT to that worker.")
+  @Nullable String resumeCommand;
+
   boolean usesExistingCluster() {
     return nodeUrls != null || clusterDirectory != null;
   }
@@ -155,7 +187,11 @@ final class BenchOptions {
   }
 
   double getBalsaRate() {
-    return eventsPerSecond == null ? BalsaWorkload.EVENTS_PER_SECOND : eventsPerSecond;
+    return getRate(BalsaWorkload.EVENTS_PER_SECOND);
+  }
+
+  double getRate(double definedRate) {
+    return eventsPerSecond == null ? definedRate : eventsPerSecond;
   }
 
   int getStreamCount(int definedCount) {
@@ -176,6 +212,16 @@ final class BenchOptions {
     if (tls && usesExistingCluster()) {
       throw new IllegalArgumentException(
           "--tls applies to a fresh cluster. For an existing one, use https URLs and --ca-file");
+    }
+    if ((distributionDirectory != null || nodeCache) && usesExistingCluster()) {
+      throw new IllegalArgumentException(
+          "--distribution and --node-cache apply to a fresh cluster, not to an existing one");
+    }
+    if (distributionDirectory != null
+        && !Files.isRegularFile(distributionDirectory.resolve("lib/surety-cli.jar"))) {
+      throw new IllegalArgumentException(
+          "--distribution: expected a directory with lib/surety-cli.jar, such as cli/target/surety, actual "
+              + distributionDirectory);
     }
     if ((clusterCores == null) != (loadCores == null)) {
       throw new IllegalArgumentException("--cluster-cores and --load-cores go together");

@@ -2,10 +2,12 @@ package dev.surety.harness.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.surety.harness.check.CheckOptions;
 import dev.surety.harness.check.Verdict;
 import dev.surety.harness.cluster.ClusterClient;
 import dev.surety.harness.cluster.ClusterOptions;
+import dev.surety.harness.cluster.Commands;
 import dev.surety.harness.cluster.LocalCluster;
 import dev.surety.harness.cluster.ManagedProcess;
 import dev.surety.harness.cluster.MockProcess;
@@ -18,14 +20,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Runs measurements, each on a fresh or the existing cluster, and the checker after each. */
 final class BenchRunner {
   private final BenchOptions options;
+  private final @Nullable Installation installation;
   private final CoreLayout cores;
   private final Progress progress;
+  private final ObjectNode settings = Reports.createObject();
   private final List<Verdict> verdicts = new ArrayList<>();
 
   /** The part of a scenario that uses one cluster. */
@@ -34,9 +38,20 @@ final class BenchRunner {
     CheckOptions measure(Testbed testbed) throws IOException;
   }
 
+  /** Changes a fresh cluster before it starts. */
+  interface ClusterSetup {
+    void configureCluster(LocalCluster cluster) throws IOException;
+  }
+
   private record Endpoints(ClusterClient client, MockProviders providers) {}
 
-  BenchRunner(BenchOptions options, CoreLayout cores, Progress progress) {
+  /** {@code installation} is null for an existing cluster. */
+  BenchRunner(
+      BenchOptions options,
+      @Nullable Installation installation,
+      CoreLayout cores,
+      Progress progress) {
+    this.installation = installation;
     this.options = options;
     this.cores = cores;
     this.progress = progress;
@@ -44,6 +59,11 @@ final class BenchRunner {
 
   BenchOptions getOptions() {
     return options;
+  }
+
+  /** Returns the settings that were in force in the last measurement. */
+  ObjectNode getSettings() {
+    return settings;
   }
 
   List<Verdict> getVerdicts() {
@@ -54,12 +74,9 @@ final class BenchRunner {
     runMeasurement(_ -> {}, measurement);
   }
 
-  /** {@code configureCluster} sees a fresh cluster before it starts. */
-  void runMeasurement(Consumer<LocalCluster> configureCluster, Measurement measurement)
-      throws IOException {
+  void runMeasurement(ClusterSetup setup, Measurement measurement) throws IOException {
     try (var directory = new RunDirectory(options.parentDirectory, options.keepData, progress)) {
-      LocalCluster cluster =
-          options.usesExistingCluster() ? null : startCluster(directory, configureCluster);
+      LocalCluster cluster = options.usesExistingCluster() ? null : startCluster(directory, setup);
       Endpoints endpoints =
           cluster == null
               ? findExistingCluster()
@@ -75,6 +92,7 @@ final class BenchRunner {
               generator,
               directory.getPath(),
               progress)) {
+        recordSettings(testbed);
         Verdict verdict = testbed.checkPromises(measurement.measure(testbed));
         verdicts.add(verdict);
         progress.printLine("%s", verdict.describe());
@@ -85,8 +103,29 @@ final class BenchRunner {
     }
   }
 
-  private LocalCluster startCluster(
-      RunDirectory directory, Consumer<LocalCluster> configureCluster) {
+  private void recordSettings(Testbed testbed) throws IOException {
+    JsonNode status = testbed.getClient().getJson("/v1/cluster");
+    settings
+        .put("tls", testbed.usesTls())
+        .put("node_count", status.path("nodes").size())
+        .put("worker_count", status.path("workers").size())
+        .put("partition_count", status.path("partitions").size());
+    if (installation != null) {
+      settings.put("distribution", installation.getSource().toString());
+      recordCommand("node", testbed.getCluster().getNodes().getFirst());
+      recordCommand("worker", testbed.getCluster().getWorkers().getFirst());
+    }
+  }
+
+  /** The running JVM's command line has the options that the launcher and the environment added. */
+  private void recordCommand(String role, ManagedProcess process) {
+    String command = Commands.run("ps", "-ww", "-o", "args=", "-p", "" + process.getPid()).strip();
+    settings
+        .put(role + "_aot_cache", command.contains("-XX:AOTCache="))
+        .put(role + "_command", command);
+  }
+
+  private LocalCluster startCluster(RunDirectory directory, ClusterSetup setup) throws IOException {
     PortRange ports =
         options.port == null ? PortRange.findFreeRange() : new PortRange(options.port);
     var cluster =
@@ -100,7 +139,10 @@ final class BenchRunner {
                 null,
                 options.tls));
     directory.setCluster(cluster);
-    configureCluster.accept(cluster);
+    if (options.tls) {
+      cluster.getMocks().enableTls();
+    }
+    setup.configureCluster(cluster);
     cores.pinCluster(cluster);
     cluster
         .getNodes()
@@ -120,8 +162,9 @@ final class BenchRunner {
     configureProcess(worker, options.workerArguments, options.workerJavaOptions);
   }
 
-  private static void configureProcess(
+  private void configureProcess(
       ManagedProcess process, @Nullable List<String> arguments, @Nullable String javaOptions) {
+    Objects.requireNonNull(installation).configureProcess(process.getSpec());
     if (arguments != null) {
       process.getSpec().addArguments(arguments);
     }

@@ -1,10 +1,8 @@
 package dev.surety.harness.bench;
 
-import dev.surety.harness.cluster.Commands;
+import dev.surety.harness.cluster.CpuAffinity;
 import dev.surety.harness.cluster.LocalCluster;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -20,16 +18,11 @@ import org.jspecify.annotations.Nullable;
 record CoreLayout(@Nullable String clusterCores, @Nullable String loadCores) {
   private static final int CLUSTER_CORE_COUNT = 12;
   private static final int MIN_LOAD_CORE_COUNT = 2;
-  private static final String ALLOWED_FIELD = "Cpus_allowed_list:";
 
   /** Gives the cluster 12 of the cores that this process may use, if that leaves some for load. */
   static CoreLayout detectLayout() throws IOException {
-    Path statusFile = Path.of("/proc/self/status");
-    List<String> lines = Files.exists(statusFile) ? Files.readAllLines(statusFile) : List.of();
-    return lines.stream()
-        .filter(line -> line.startsWith(ALLOWED_FIELD))
-        .map(line -> splitCores(line.substring(ALLOWED_FIELD.length()).strip()))
-        .findAny()
+    return CpuAffinity.readCores(ProcessHandle.current().pid())
+        .map(CoreLayout::splitCores)
         .orElse(new CoreLayout(null, null));
   }
 
@@ -54,7 +47,7 @@ record CoreLayout(@Nullable String clusterCores, @Nullable String loadCores) {
 
   void pinThisProcess() {
     if (loadCores != null) {
-      Commands.run("taskset", "-a", "-p", "-c", loadCores, "" + ProcessHandle.current().pid());
+      CpuAffinity.setCores(ProcessHandle.current().pid(), loadCores);
     }
   }
 

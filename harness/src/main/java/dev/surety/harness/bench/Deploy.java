@@ -3,6 +3,7 @@ package dev.surety.harness.bench;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.surety.harness.cluster.ClusterClient;
+import dev.surety.harness.cluster.ClusterException;
 import dev.surety.harness.cluster.Commands;
 import dev.surety.harness.cluster.ManagedProcess;
 import dev.surety.harness.provider.WallClock;
@@ -24,11 +25,13 @@ final class Deploy {
   private final List<ManagedProcess> processes = new ArrayList<>();
   private final Set<String> oldWorkerIds;
 
+  private final boolean includesNodes;
   private long killMicros;
 
   Deploy(Testbed testbed, BenchOptions options, boolean includesNodes) {
     this.testbed = testbed;
     this.options = options;
+    this.includesNodes = includesNodes;
     if (!options.usesExistingCluster()) {
       processes.addAll(includesNodes ? testbed.getCluster().getNodes() : List.of());
       processes.addAll(testbed.getCluster().getWorkers());
@@ -45,6 +48,9 @@ final class Deploy {
 
   /** Returns, once the signals are sent, the time just before the first. */
   long sendKill() {
+    testbed
+        .getProgress()
+        .printLine("Killing every %s", includesNodes ? "worker and node" : "worker");
     killMicros = WallClock.getEpochMicros();
     processes.forEach(ManagedProcess::sendKill);
     runCommand(options.killCommand);
@@ -58,12 +64,15 @@ final class Deploy {
     processes.forEach(ManagedProcess::start);
     runCommand(options.startCommand);
     timeline.put("processes_started_ms", getElapsedMs());
-    if (testbed.waitUntil(CONNECT_TIMEOUT, this::areWorkersConnected)) {
-      timeline.put("workers_connected_ms", getElapsedMs());
+    if (!testbed.waitUntil(CONNECT_TIMEOUT, this::areWorkersReplaced)) {
+      throw new ClusterException(
+          "The %d workers were not replaced within %d s of the kill"
+              .formatted(oldWorkerIds.size(), CONNECT_TIMEOUT.toSeconds()));
     }
+    timeline.put("workers_connected_ms", getElapsedMs());
   }
 
-  private boolean areWorkersConnected() {
+  private boolean areWorkersReplaced() {
 
     ClusterClient client = testbed.getClient();
     try {

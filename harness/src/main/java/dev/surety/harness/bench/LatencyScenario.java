@@ -42,15 +42,21 @@ final class LatencyScenario {
     testbed
         .getProgress()
         .printLine("Measuring %,.0f events/s for %d s", rate, duration.toSeconds());
+    long startNanos = System.nanoTime();
     var cpu = new CpuMeter(testbed);
     TrackedRun tracked = runLoad(testbed, streams, rate, duration);
+    double cpuSeconds = cpu.writeTo(report);
+    if (!options.usesExistingCluster()) {
+      report.put(
+          "used_core_count",
+          Reports.computeRatio(cpuSeconds, (System.nanoTime() - startNanos) / 1e9));
+    }
     LoadRun run = tracked.getRun();
     Latencies.measureFromSend(run, tracked::getEffectMicros).writeTo(report, "effect");
     Latencies.measureFromSend(run, run::getAcknowledgedMicros).writeTo(report, "append");
     report
         .put("event_count", run.getSentCount())
         .put("refused_append_count", run.getRefusedCount());
-    cpu.writeTo(report);
     return CheckOptions.DEFAULT;
   }
 

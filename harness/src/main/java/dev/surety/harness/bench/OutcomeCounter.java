@@ -19,11 +19,11 @@ final class OutcomeCounter implements AutoCloseable {
   /**
    * @param activeMicros when the count last changed or an obligation was last open
    */
-  record Sample(long count, long openCount, long activeMicros, long timeMicros) {}
+  record Sample(long count, long activeMicros, long timeMicros) {}
 
   private final ClusterClient client;
   private final Thread thread;
-  private volatile Sample sample = new Sample(-1, 0, 0, 0);
+  private volatile Sample sample = new Sample(-1, 0, 0);
   private volatile @Nullable ClusterException failure;
 
   OutcomeCounter(ClusterClient client) {
@@ -64,6 +64,6 @@ final class OutcomeCounter implements AutoCloseable {
     long nowMicros = WallClock.getEpochMicros();
     Sample previous = sample;
     boolean active = count != previous.count() || openCount > 0;
-    sample = new Sample(count, openCount, active ? nowMicros : previous.activeMicros(), nowMicros);
+    sample = new Sample(count, active ? nowMicros : previous.activeMicros(), nowMicros);
   }
 }

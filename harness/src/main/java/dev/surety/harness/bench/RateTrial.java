@@ -1,5 +1,6 @@
 package dev.surety.harness.bench;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.surety.harness.bench.EffectTracker.TrackedRun;
 import dev.surety.harness.cluster.Waits;
@@ -35,6 +36,12 @@ record RateTrial(
   private static final double MAX_FINAL_BACKLOG_SHARE = 0.04;
 
   static RateTrial runTrial(Testbed testbed, StreamSet streams, double rate, Duration duration) {
+    long initialOutcomeCount =
+        testbed
+            .getClient()
+            .getProviderStatus(StandardMocks.INSTANT)
+            .path("fulfilled_count")
+            .asLong();
     var cpu = new CpuMeter(testbed);
     TrackedRun tracked =
         testbed.startRun(LatencyScenario.createWorkload(testbed, streams), rate, duration);
@@ -46,7 +53,7 @@ record RateTrial(
       long dueMicros =
           run.getScheduledMicros(0) + (backlogSeconds.size() + 1) * 1_000_000L - 50_000;
       Waits.sleep(WallClock.getDurationUntil(dueMicros));
-      backlogSeconds.add(measureBacklogSeconds(testbed, tracked, rate));
+      backlogSeconds.add(measureBacklogSeconds(testbed, tracked, rate, initialOutcomeCount));
       if (backlogSeconds.size() % 30 == 0) {
         testbed
             .getProgress()
@@ -60,7 +67,8 @@ record RateTrial(
       run.stop();
     }
     testbed.waitForSetup(
-        "the backlog to drain", () -> run.isComplete() && measureBacklog(testbed, tracked) == 0);
+        "the backlog to drain",
+        () -> run.isComplete() && measureBacklog(testbed, tracked, initialOutcomeCount) == 0);
 
     ObjectNode report =
         Reports.createObject().put("rate", Math.round(rate)).put("sustained", sustained);
@@ -97,21 +105,28 @@ record RateTrial(
   }
 
   /** The age of the oldest event shows one lane falling behind, which the total count dilutes. */
-  private static double measureBacklogSeconds(Testbed testbed, TrackedRun tracked, double rate) {
+  private static double measureBacklogSeconds(
+      Testbed testbed, TrackedRun tracked, double rate, long initialOutcomeCount) {
     long nowMicros = WallClock.getEpochMicros();
-    double loadSeconds = measureBacklog(testbed, tracked) / rate;
+    double loadSeconds = measureBacklog(testbed, tracked, initialOutcomeCount) / rate;
     double ageSeconds = tracked.getOldestPendingMicros(nowMicros) / 1e6;
     return Math.round(100 * Math.max(loadSeconds, ageSeconds / 2)) / 100.0;
   }
 
-  /** Counts the due events without an effect, or the open obligations if those are more. */
-  private static long measureBacklog(Testbed testbed, TrackedRun tracked) {
+  /** Counts the due events without an effect or without an outcome, whichever are more. */
+  private static long measureBacklog(
+      Testbed testbed, TrackedRun tracked, long initialOutcomeCount) {
     testbed.requireHealthy();
     LoadRun run = tracked.getRun();
     int dueCount = run.countDue(WallClock.getEpochMicros()) - run.getRejections().size();
     int unacknowledgedCount = Math.max(0, dueCount - run.getAcknowledgedCount());
     testbed.getTracker().readLog();
-    long withoutOutcomeCount = unacknowledgedCount + testbed.getOpenCount(StandardMocks.INSTANT);
+    JsonNode provider = testbed.getClient().getProviderStatus(StandardMocks.INSTANT);
+    long outcomeCount = provider.path("fulfilled_count").asLong() - initialOutcomeCount;
+    // outcomeCount also has the outcomes of any earlier load, which the second term does not.
+    long withoutOutcomeCount =
+        Math.max(
+            dueCount - outcomeCount, unacknowledgedCount + provider.path("open_count").asLong());
     return Math.max(dueCount - tracked.getEffectCount(), withoutOutcomeCount);
   }
 }

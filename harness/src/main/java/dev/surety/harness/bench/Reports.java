@@ -42,6 +42,16 @@ public final class Reports {
     return JSON.valueToTree(value);
   }
 
+  /** Sets the field unless it has a larger value. Null is infinite. */
+  static void putMaximum(ObjectNode report, String field, @Nullable Double value) {
+    JsonNode current = report.path(field);
+    if (value == null
+        || current.isMissingNode()
+        || (current.isNumber() && current.asDouble() < value)) {
+      report.put(field, value);
+    }
+  }
+
   /** Rounds to three decimals. Returns null if an operand is null or {@code divisor} is zero. */
   static @Nullable Double computeRatio(@Nullable Double dividend, @Nullable Double divisor) {
     return dividend == null || divisor == null || divisor == 0

@@ -22,8 +22,24 @@ final class ResumeMeter {
   static final Duration STEADY_STATE_DELAY = Duration.ofSeconds(10);
   static final Duration RESUME_TIMEOUT = Duration.ofSeconds(90);
 
+  /** For deploys that lose deliveries, which can take minutes to repeat. */
+  static final Duration REDELIVERY_TIMEOUT = Duration.ofMinutes(5);
+
   private static final Duration DELAY_BEFORE_STORM = Duration.ofSeconds(3);
   private static final int NODE_KILL_PROBE_COUNT = 1000;
+  private static final double TRANSFER_PROBES_PER_SECOND = 1000;
+
+  /** 2,000 of 50,000 streams have an event in its handler at the kill. */
+  private static final int HELD_STREAM_STRIDE = 25;
+
+  /** From the acknowledgement of the held events until they are in their handlers. */
+  private static final Duration DELIVERY_DELAY = Duration.ofMillis(500);
+
+  /**
+   * Workers compare their start with a time of this machine, so their clocks may differ this much.
+   */
+  private static final long MAX_CLOCK_OFFSET_MS = 5_000;
+
   private static final int TIMELINE_POINT_COUNT = 12;
 
   private final Testbed testbed;
@@ -54,6 +70,36 @@ final class ResumeMeter {
     int streamCount = projects.getResidentStreams().getCount();
     testbed.getProgress().printLine("Sending the same burst without a kill, for comparison");
     TrackedRun control = testbed.runBurst(projects.createProbes(), streamCount);
+    refillBacklog(report);
+    runStorm(new Deploy(testbed, options, includesNodes), RESUME_TIMEOUT, report);
+    Latencies.measureFromSend(control.getRun(), control::getEffectMicros)
+        .writeTo(report, "burst_without_kill");
+  }
+
+  /** The storm without an earlier burst, and with events in their handlers at the kill. */
+  void measureProductionStorm(ObjectNode report) {
+    Waits.sleep(STEADY_STATE_DELAY);
+    refillBacklog(report);
+    var deploy = new Deploy(testbed, options, false);
+    int heldCount = Math.ceilDiv(projects.getResidentStreams().getCount(), HELD_STREAM_STRIDE);
+    long holdBeforeMs = System.currentTimeMillis() - MAX_CLOCK_OFFSET_MS;
+    TrackedRun held =
+        testbed.startBurst(projects.createHeldProbes(HELD_STREAM_STRIDE, holdBeforeMs), heldCount);
+    testbed.waitForSetup("the appends of the held events", held.getRun()::isComplete);
+    Waits.sleep(DELIVERY_DELAY);
+
+    long killMicros = runStorm(deploy, REDELIVERY_TIMEOUT, report);
+    Latencies heldEffects = Latencies.measureFrom(killMicros, held.getRun(), held::getEffectMicros);
+    if (heldEffects.countWithin(0) > 0) {
+      throw new ClusterException(
+          "Held events that completed before the kill: expected 0, actual "
+              + heldEffects.countWithin(0));
+    }
+    heldEffects.writeTo(report, "held_event");
+    report.put("held_event_count", heldCount);
+  }
+
+  private void refillBacklog(ObjectNode report) {
     projects.fillBacklog(backlogCount);
     Waits.sleep(DELAY_BEFORE_STORM);
     long openCount = testbed.getOpenCount(BalsaProjects.BACKLOG_PROVIDER);
@@ -62,10 +108,12 @@ final class ResumeMeter {
           "Waiting obligations before the kill: expected %d, actual %d"
               .formatted(backlogCount, openCount));
     }
-    testbed
-        .getProgress()
-        .printLine("Killing every %s", includesNodes ? "worker and node" : "worker");
-    var deploy = new Deploy(testbed, options, includesNodes);
+    report.put("waiting_obligation_count", openCount);
+  }
+
+  /** Returns the time of the kill. */
+  private long runStorm(Deploy deploy, Duration timeout, ObjectNode report) {
+    int streamCount = projects.getResidentStreams().getCount();
     Workload probes = projects.createProbes();
     long earlierRefusedCount = background.getRun().getRefusedCount();
     ObjectNode timeline = Reports.createObject();
@@ -74,7 +122,7 @@ final class ResumeMeter {
     long killMicros = deploy.sendKill();
     TrackedRun storm = testbed.startBurst(probes, streamCount);
     deploy.startProcesses(timeline);
-    testbed.waitForEffects(storm, RESUME_TIMEOUT);
+    testbed.waitForEffects(storm, timeout);
 
     cpu.writeTo(timeline);
     writeResumeTimes(report, timeline, killMicros, storm);
@@ -83,9 +131,8 @@ final class ResumeMeter {
         storm.getRun().getRefusedCount()
             + background.getRun().getRefusedCount()
             - earlierRefusedCount);
-    report.put("stream_count", streamCount).put("waiting_obligation_count", openCount);
-    Latencies.measureFromSend(control.getRun(), control::getEffectMicros)
-        .writeTo(report, "burst_without_kill");
+    report.put("stream_count", streamCount);
+    return killMicros;
   }
 
   /** Kills the leader of the busiest stream, sends events to its streams, and restarts it. */
@@ -93,14 +140,7 @@ final class ResumeMeter {
     Waits.sleep(STEADY_STATE_DELAY);
     LocalCluster cluster = testbed.getCluster();
     StreamSet streams = projects.getResidentStreams();
-    List<String> leaderIds =
-        testbed
-            .getClient()
-            .getJson("/v1/cluster/leaders")
-            .path("leaders")
-            .valueStream()
-            .map(JsonNode::asText)
-            .toList();
+    List<String> leaderIds = testbed.listLeaderIds();
     String nodeId = getLeaderId(leaderIds, streams.getName(0));
     ManagedProcess node =
         cluster.getNodes().stream()
@@ -123,6 +163,7 @@ final class ResumeMeter {
 
     writeResumeTimes(report, Reports.createObject(), killMicros, run);
     report.put("stream_count", streamIndexes.length);
+    measureTransfers(report);
     writeRecoveryReads(
         report,
         IntStream.range(0, leaderIds.size())
@@ -130,6 +171,39 @@ final class ResumeMeter {
             .toArray());
     node.restart();
     cluster.waitUntilReady();
+  }
+
+  /**
+   * The survivors balance their leaders after a failover. A transfer pauses a whole partition,
+   * which is more than 1% of the streams, so its longest pause counts for the p99.
+   */
+  private void measureTransfers(ObjectNode report) {
+    var watch = new LeaderWatch();
+    watch.recordLeaders(testbed.listLeaderIds(), WallClock.getEpochMicros());
+    TrackedRun tracked =
+        testbed.startRun(projects.createProbes(), TRANSFER_PROBES_PER_SECOND, RESUME_TIMEOUT);
+    if (!testbed.waitUntil(
+        RESUME_TIMEOUT,
+        () -> watch.recordLeaders(testbed.listLeaderIds(), WallClock.getEpochMicros()))) {
+      throw new ClusterException(
+          "The leaders still change %d s after the failover".formatted(RESUME_TIMEOUT.toSeconds()));
+    }
+    LoadRun run = tracked.getRun();
+    run.stop();
+    testbed.waitForEffects(tracked, RESUME_TIMEOUT);
+    report.set("failover_p99_ms", report.get("resume_p99_ms"));
+    report.put("transferred_partition_count", watch.getMovedPartitionCount());
+    if (watch.getMovedPartitionCount() > 0) {
+      IntStream indexes =
+          IntStream.range(0, run.getSentCount())
+              .filter(index -> watch.hasMoved(run.getEvent(index).stream()));
+      Double pauseMs =
+          new Latencies(indexes, run::getScheduledMicros, tracked::getEffectMicros)
+              .getPercentileMs(100);
+      report.put("transfer_pause_ms", pauseMs);
+      Reports.putMaximum(report, "resume_p99_ms", pauseMs);
+      Reports.putMaximum(report, "resume_max_ms", pauseMs);
+    }
   }
 
   private void writeRecoveryReads(ObjectNode report, int[] movedPartitions) {

@@ -21,6 +21,8 @@ import java.util.stream.IntStream;
 
 /** The scenarios that replace processes under the Balsa workload. */
 final class ResumeScenarios {
+  static final String PRODUCTION_NAME = "deploy-production";
+
   private static final long QUIET_WINDOW_MICROS = 5_000_000;
   private static final Duration QUIET_TIMEOUT = Duration.ofSeconds(30);
   private static final int ROLLING_STREAM_COUNT = 100;
@@ -32,6 +34,22 @@ final class ResumeScenarios {
 
   static void runDeployStorm(BenchRunner runner, ObjectNode report) throws IOException {
     runner.runMeasurement(testbed -> measureStorm(testbed, runner.getOptions(), false, report));
+  }
+
+  static void runDeployProduction(BenchRunner runner, ObjectNode report) throws IOException {
+    runner.runMeasurement(
+        testbed -> {
+          if (!testbed.usesTls()) {
+            throw new ClusterException(
+                PRODUCTION_NAME
+                    + " needs https URLs for the nodes, and `surety mock-providers --tls`");
+          }
+          var projects = new BalsaProjects(testbed, runner.getOptions(), true);
+          new ResumeMeter(
+                  testbed, runner.getOptions(), projects, projects.getResidentStreams().getCount())
+              .measureProductionStorm(report);
+          return CheckOptions.DEFAULT.withBacklogProviders(Set.of(BalsaProjects.BACKLOG_PROVIDER));
+        });
   }
 
   static void runFullRestart(BenchRunner runner, ObjectNode report) throws IOException {

@@ -5,6 +5,7 @@ import dev.surety.harness.bench.EffectTracker.TrackedRun;
 import dev.surety.harness.bench.ScaleHold.Load;
 import dev.surety.harness.check.CheckOptions;
 import dev.surety.harness.check.Checker;
+import dev.surety.harness.check.ClockOffsets;
 import dev.surety.harness.check.Findings;
 import dev.surety.harness.check.MergedProviders;
 import dev.surety.harness.check.MergedProviders.PagedLog;
@@ -52,6 +53,7 @@ final class ScaleGenerator {
   private final StreamSet streams;
   private final EffectMatcher matcher = new EffectMatcher();
   private final SaturationController controller = new SaturationController();
+  private final Duration initialClockLag;
   private long initialOutcomeCount;
   private double saturatedRate;
 
@@ -66,6 +68,7 @@ final class ScaleGenerator {
     this.generator = generator;
     this.outcomes = outcomes;
     this.progress = progress;
+    initialClockLag = ClockOffsets.measureMaxLag(client);
     streams =
         StreamSet.createUniform(
             streamPrefix + "-project", Math.ceilDiv(run.streamCount(), run.generatorCount()));
@@ -105,7 +108,10 @@ final class ScaleGenerator {
           router::getStreamJson,
           sendLog,
           new MergedProviders(mockLogs, streamPrefix, matcher::matchEntry, findings),
-          CheckOptions.DEFAULT.withStreamPrefix(streamPrefix),
+          CheckOptions.DEFAULT
+              .withStreamPrefix(streamPrefix)
+              .withClockTolerance(initialClockLag)
+              .withClockTolerance(ClockOffsets.measureMaxLag(client)),
           findings);
     }
   }
@@ -166,11 +172,12 @@ final class ScaleGenerator {
     List<Double> backlogSeconds = new ArrayList<>();
     for (int second = 1; second <= run.holdSeconds(); second++) {
       waitForSecond(loadRun.getScheduledMicros(0), second, Math.round(second * rate));
-      double unacknowledgedCount = Math.max(0, second * rate - loadRun.getAcknowledgedCount());
-      double openCount = (double) outcomes.getSample().openCount() / run.generatorCount();
-      backlogSeconds.add((unacknowledgedCount + openCount) / rate);
-      // This includes unprocessed events, but also the age of the sample, so it is only for aborts.
-      double lagSeconds = second - countOutcomes() / rate;
+      OutcomeCounter.Sample sample = outcomes.getSample();
+      double sampleSeconds = (sample.timeMicros() - loadRun.getScheduledMicros(0)) / 1e6;
+      double lagSeconds =
+          ScaleHold.computeOutcomeBacklogSeconds(
+              second, sampleSeconds, countOutcomes(sample) / rate);
+      backlogSeconds.add(lagSeconds);
       if (lagSeconds >= RateTrial.ABORT_BACKLOG_SECONDS) {
         progress.printLine("  the backlog is %.1f s of load, which ends the hold", lagSeconds);
         loadRun.stop();
@@ -194,7 +201,11 @@ final class ScaleGenerator {
 
   /** Returns this generator's share of the cluster's outcomes since the current load started. */
   private long countOutcomes() {
-    return (outcomes.getSample().count() - initialOutcomeCount) / run.generatorCount();
+    return countOutcomes(outcomes.getSample());
+  }
+
+  private long countOutcomes(OutcomeCounter.Sample sample) {
+    return (sample.count() - initialOutcomeCount) / run.generatorCount();
   }
 
   private boolean waitUntilIdle() {

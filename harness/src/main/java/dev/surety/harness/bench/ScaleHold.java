@@ -79,6 +79,18 @@ record ScaleHold(long startMicros, long endMicros, Load load, List<JsonNode> sta
         .toList();
   }
 
+  /**
+   * Returns the due events without an outcome, whether unacknowledged, unprocessed or open, in
+   * seconds of load. They are counted at the time of the sample, so that its age is no backlog,
+   * unless that exceeds a second.
+   *
+   * @param completedSeconds the sample's outcome count, in seconds of load
+   */
+  static double computeOutcomeBacklogSeconds(
+      double nowSeconds, double sampleSeconds, double completedSeconds) {
+    return Math.max(0, Math.clamp(sampleSeconds, nowSeconds - 1, nowSeconds) - completedSeconds);
+  }
+
   private FixedRate computeFixedRate() {
     TrackedRun tracked = load.runs().getFirst();
     LoadRun run = tracked.getRun();

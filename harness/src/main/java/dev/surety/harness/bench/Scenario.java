@@ -23,6 +23,18 @@ record Scenario(String name, Control control, Body body, List<Figure> figures) {
   static List<Scenario> listAll() {
     return List.of(
         create(
+            ResumeScenarios.PRODUCTION_NAME,
+            Control.DEPLOY,
+            ResumeScenarios::runDeployProduction,
+            new Figure("resume_p99_ms", 2500, 1000),
+            new Figure("refused_append_count", 0, 0)),
+        create(
+            BlockingDeployScenario.NAME,
+            Control.DEPLOY,
+            BlockingDeployScenario::run,
+            new Figure("resume_max_ms", 3000, 1500),
+            new Figure("refused_append_count", 0, 0)),
+        create(
             "deploy-storm",
             Control.DEPLOY,
             ResumeScenarios::runDeployStorm,
@@ -50,6 +62,12 @@ record Scenario(String name, Control control, Body body, List<Figure> figures) {
             ResumeScenarios::runFullRestart,
             new Figure("resume_p99_ms", 10_000, 5000)),
         create(
+            GrayFailureScenario.NAME,
+            Control.FULL,
+            GrayFailureScenario::run,
+            new Figure("effect_max_ms", 5000, 1000),
+            new Figure("unreachable_max_ms", 10_000, 3000)),
+        create(
             "long-history",
             Control.FULL,
             LongHistoryScenario::run,
@@ -72,7 +90,8 @@ record Scenario(String name, Control control, Body body, List<Figure> figures) {
             Control.NONE,
             LatencyScenario::run,
             new Figure("effect_p50_ms", 6, 3),
-            new Figure("effect_p99_ms", 12, 6)),
+            new Figure("effect_p99_ms", 12, 6),
+            new Figure("used_core_count", 1, 0.5)),
         create(
             "throughput",
             Control.NONE,

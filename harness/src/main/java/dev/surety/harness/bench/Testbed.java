@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.harness.bench.EffectTracker.TrackedRun;
 import dev.surety.harness.check.CheckOptions;
 import dev.surety.harness.check.Checker;
+import dev.surety.harness.check.ClockOffsets;
 import dev.surety.harness.check.Findings;
 import dev.surety.harness.check.SendLog;
 import dev.surety.harness.check.Verdict;
@@ -12,6 +13,7 @@ import dev.surety.harness.cluster.ClusterException;
 import dev.surety.harness.cluster.LocalCluster;
 import dev.surety.harness.cluster.ManagedProcess;
 import dev.surety.harness.cluster.Waits;
+import dev.surety.harness.load.EventSender;
 import dev.surety.harness.load.LoadGenerator;
 import dev.surety.harness.load.LoadRun;
 import dev.surety.harness.load.Workload;
@@ -38,6 +40,7 @@ public final class Testbed implements AutoCloseable {
   private final SendLog sendLog;
   private final LoadGenerator generator;
   private final EffectTracker tracker;
+  private final Duration initialClockLag;
   private final SplittableRandom seeds = new SplittableRandom();
   private final String streamPrefix = HexFormat.of().toHexDigits(seeds.nextInt());
 
@@ -61,6 +64,7 @@ public final class Testbed implements AutoCloseable {
     this.progress = progress;
     sendLog = new SendLog(directory.resolve("sent-events.bin"));
     tracker = new EffectTracker(providers);
+    initialClockLag = cluster == null ? ClockOffsets.measureMaxLag(client) : Duration.ZERO;
   }
 
   public ClusterClient getClient() {
@@ -91,6 +95,12 @@ public final class Testbed implements AutoCloseable {
     return cluster == null ? List.of() : cluster.getProcesses();
   }
 
+  /** Returns whether the nodes and the providers are all reached over TLS. */
+  boolean usesTls() throws IOException {
+    return client.getNodeUrls().stream().allMatch(url -> client.findTlsContext(url) != null)
+        && providers.getConfigurationYaml().contains("url: https://");
+  }
+
   public long createSeed() {
     return seeds.nextLong();
   }
@@ -102,6 +112,11 @@ public final class Testbed implements AutoCloseable {
 
   public TrackedRun startRun(Workload workload, double eventsPerSecond, Duration duration) {
     return tracker.trackRun(generator.startRun(workload, eventsPerSecond, duration));
+  }
+
+  TrackedRun startRun(
+      Workload workload, double eventsPerSecond, Duration duration, EventSender sender) {
+    return tracker.trackRun(generator.startRun(workload, eventsPerSecond, duration, sender));
   }
 
   TrackedRun startBurst(Workload workload, int eventCount) {
@@ -156,6 +171,16 @@ public final class Testbed implements AutoCloseable {
         });
   }
 
+  /** Returns the id of each partition's leader, or "" for a partition without one. */
+  List<String> listLeaderIds() {
+    return client
+        .getJson("/v1/cluster/leaders")
+        .path("leaders")
+        .valueStream()
+        .map(id -> id.asText(""))
+        .toList();
+  }
+
   long getOpenCount(String provider) {
     return client.getProviderStatus(provider).path("open_count").asLong();
   }
@@ -188,8 +213,15 @@ public final class Testbed implements AutoCloseable {
       run.writeTo(sendLog);
       run.reportFailedAppends(findings);
     }
-    // The mock providers of an existing cluster may have served other runs.
-    CheckOptions scopedOptions = cluster == null ? options.withStreamPrefix(streamPrefix) : options;
+    // The mock providers of an existing cluster may have served other runs, and its nodes have
+    // their own clocks.
+    CheckOptions scopedOptions =
+        cluster == null
+            ? options
+                .withStreamPrefix(streamPrefix)
+                .withClockTolerance(initialClockLag)
+                .withClockTolerance(ClockOffsets.measureMaxLag(client))
+            : options;
     // The checker waits for a provider to be idle, which one with a backlog is only when paused.
     options.backlogProviders().forEach(provider -> setPaused(provider, true));
     Verdict verdict;

@@ -143,7 +143,7 @@ public final class ChaosCommand implements Callable<Integer> {
       defaultValue = "0.002s",
       converter = DurationConverter.class,
       description =
-          "How far a node's clock may be behind this machine's. Default: ${DEFAULT-VALUE}.")
+          "How far a node's clock may be behind this machine's, if that is more than the measured offset. Default: ${DEFAULT-VALUE}.")
   Duration clockTolerance;
 
   @ArgGroup(
@@ -191,10 +191,7 @@ public final class ChaosCommand implements Callable<Integer> {
         duration,
         eventsPerSecond,
         providerSet,
-        CheckOptions.DEFAULT
-            .withOutage()
-            .withSettleTimeout(settleTimeout)
-            .withClockTolerance(clockTolerance));
+        CheckOptions.DEFAULT.withSettleTimeout(settleTimeout).withClockTolerance(clockTolerance));
   }
 
   private boolean runAndReport(ChaosRun.Options options, Path directory, Timeline timeline)

@@ -25,6 +25,9 @@ final class ChaosRun {
   /** The load goes on until the last fault is removed, for at most this much longer. */
   private static final Duration MAX_OVERRUN = Duration.ofSeconds(40);
 
+  /** The load after the recovery, which the limit on expiries applies to in every run. */
+  private static final Duration RECOVERED_LOAD_DURATION = Duration.ofSeconds(15);
+
   /** The parameters of a run. */
   record Options(
       long seed,
@@ -56,27 +59,32 @@ final class ChaosRun {
     }
     // An existing cluster may have the streams of an earlier run with this seed.
     String streamPrefix = "chaos-" + options.seed() + target.getStreamSuffix();
+    Outages outages = schedule.getOutages();
+    CheckOptions checkOptions =
+        options
+            .checkOptions()
+            .withStreamPrefix(streamPrefix)
+            .withClockTolerance(target.measureClockLag())
+            .withExpiryScope(
+                (stream, recordedAtMs) ->
+                    !ChaosWorkload.hasShortTtls(stream)
+                        && !outages.affectsObligation(recordedAtMs));
     try (SendLog sendLog = new SendLog(directory.resolve("sent-events.log"))) {
       try (LoadGenerator generator = new LoadGenerator(target.getClient());
           ReadProbes probes = new ReadProbes(target.getClient(), streamPrefix, sendLog, findings)) {
-        LoadRun load =
-            generator.startRun(
-                new ChaosWorkload(options.seed(), streamPrefix, options.providers()),
-                options.eventsPerSecond(),
-                options.duration().plus(MAX_OVERRUN));
-        Waits.sleep(WARM_UP);
-        target.injectFaults(schedule, options.duration());
-        load.stop();
-        timeline.record("the faults have stopped");
-        target.waitForRecovery();
-        recordLoad(load, sendLog);
+        try {
+          runLoad(target, schedule, generator, streamPrefix);
+          checkOptions = checkOptions.withClockTolerance(target.measureClockLag());
+        } catch (ClusterException e) {
+          findings.report(Kind.NO_RECOVERY, String.valueOf(e.getMessage()));
+          timeline.record(String.valueOf(e.getMessage()));
+        }
+        generator.getRuns().forEach(load -> recordLoad(load, sendLog));
         probes.finishProbes();
       } catch (ClusterException e) {
-        findings.report(Kind.NO_RECOVERY, String.valueOf(e.getMessage()));
-        return findings.toVerdict();
+        findings.report(Kind.UNREADABLE_STREAM, String.valueOf(e.getMessage()));
       }
       timeline.record("checking, once each stream has settled");
-      CheckOptions checkOptions = options.checkOptions().withStreamPrefix(streamPrefix);
       Checker.check(target.getClient(), sendLog, target.getMocks(), checkOptions, findings);
       target.reportCrashes();
       timeline.record("checked");
@@ -84,14 +92,32 @@ final class ChaosRun {
     }
   }
 
+  /** Throws ClusterException if the cluster does not recover from a fault. */
+  private void runLoad(
+      ChaosTarget target, FaultSchedule schedule, LoadGenerator generator, String streamPrefix)
+      throws IOException {
+    var workload = new ChaosWorkload(options.seed(), streamPrefix, options.providers());
+    LoadRun load =
+        generator.startRun(
+            workload, options.eventsPerSecond(), options.duration().plus(MAX_OVERRUN));
+    Waits.sleep(WARM_UP);
+    target.injectFaults(schedule, options.duration());
+    load.stop();
+    timeline.record("the faults have stopped");
+    target.waitForRecovery();
+    schedule.getOutages().endOutage(Fault.Track.NODES, System.currentTimeMillis());
+    timeline.record("the load continues without faults");
+    generator.startRun(
+        index -> workload.createEvent(load.getSentCount() + index),
+        options.eventsPerSecond(),
+        RECOVERED_LOAD_DURATION);
+    Waits.sleep(RECOVERED_LOAD_DURATION);
+  }
+
   private void recordLoad(LoadRun load, SendLog sendLog) {
-    if (!load.waitForCompletion(ACKNOWLEDGEMENT_TIMEOUT)) {
-      throw new ClusterException(
-          "%d of %d appends were acknowledged; refusals: %s"
-              .formatted(
-                  load.getAcknowledgedCount(), load.getSentCount(), load.getRefusalCounts()));
-    }
-    load.getRejections().values().forEach(reply -> findings.report(Kind.UNEXPECTED_REPLY, reply));
+    load.stop();
+    load.waitForCompletion(ACKNOWLEDGEMENT_TIMEOUT);
+    load.reportFailedAppends(findings);
     findings.addCount("repeated_append_count", load.getRefusedCount());
     load.writeTo(sendLog);
   }

@@ -18,6 +18,9 @@ interface ChaosTarget extends AutoCloseable {
   /** Returns a text that makes the run's stream names new to the cluster. */
   String getStreamSuffix();
 
+  /** Returns how far a node's clock may be behind this machine's. */
+  Duration measureClockLag();
+
   /** Returns the faults that cannot be injected here, each with the reason. */
   Map<Fault, String> getUnavailableFaults();
 

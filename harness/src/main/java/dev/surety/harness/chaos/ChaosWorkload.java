@@ -16,6 +16,7 @@ import java.util.random.RandomGenerator;
  */
 final class ChaosWorkload implements Workload {
   private static final int RELAY_STREAM_COUNT = 500;
+  private static final String RELAY_SUFFIX = "-relay";
   private static final int TARGET_COUNT = 2;
   private static final int STATE_BYTES = 6_000;
 
@@ -28,7 +29,12 @@ final class ChaosWorkload implements Workload {
     this.seed = seed;
     this.providers = providers;
     this.balsa = BalsaWorkload.create(seed, streamPrefix, BalsaWorkload.Route.TYPED_PROCESSORS);
-    this.relayStreams = StreamSet.createUniform(streamPrefix + "-relay", RELAY_STREAM_COUNT);
+    this.relayStreams = StreamSet.createUniform(streamPrefix + RELAY_SUFFIX, RELAY_STREAM_COUNT);
+  }
+
+  /** Returns whether the stream has TTLs that are meant to pass. */
+  static boolean hasShortTtls(String stream) {
+    return stream.contains(RELAY_SUFFIX);
   }
 
   @Override

@@ -3,18 +3,14 @@ package dev.surety.harness.chaos;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.surety.harness.cluster.Commands;
 import dev.surety.harness.cluster.LocalCluster;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Objects;
 
 /** Makes a running node's disk slow or full, through the library that disk_faults.c describes. */
 final class DiskShim {
-  private static final String SOURCE_NAME = "disk_faults.c";
 
   private final Path directory;
 
@@ -25,20 +21,13 @@ final class DiskShim {
    */
   DiskShim(Path runDirectory, LocalCluster cluster) throws IOException {
     directory = Files.createDirectories(runDirectory.resolve("disk-shim"));
-    Path source = directory.resolve(SOURCE_NAME);
-    Path library = directory.resolve("disk_faults.so");
-    try (InputStream input = DiskShim.class.getResourceAsStream(SOURCE_NAME)) {
-      Files.copy(Objects.requireNonNull(input), source);
-    }
-    Commands.run(
-        "gcc", "-O2", "-shared", "-fPIC", "-o", library.toString(), source.toString(), "-ldl");
+    PreloadLibrary.installLibrary("disk_faults", directory, cluster);
     for (int index = 0; index < cluster.getNodes().size(); index++) {
       clearFault(index);
       cluster
           .getNodes()
           .get(index)
           .getSpec()
-          .setEnvironment("LD_PRELOAD", library.toString())
           .setEnvironment("DISK_FAULT_CONTROL", getControlFile(index).toString())
           .setEnvironment("DISK_FAULT_DIRECTORY", cluster.getDataDirectory(index).toString());
     }

@@ -1,5 +1,6 @@
 package dev.surety.harness.chaos;
 
+import dev.surety.harness.check.ClockOffsets;
 import dev.surety.harness.cluster.ClusterClient;
 import dev.surety.harness.provider.MockProviders;
 import java.io.IOException;
@@ -37,6 +38,11 @@ record ExistingTarget(
   }
 
   @Override
+  public Duration measureClockLag() {
+    return ClockOffsets.measureMaxLag(client);
+  }
+
+  @Override
   public Map<Fault, String> getUnavailableFaults() {
     return Arrays.stream(Fault.values())
         .filter(fault -> fault.track != Fault.Track.PROVIDERS)
@@ -45,6 +51,8 @@ record ExistingTarget(
 
   @Override
   public void injectFaults(FaultSchedule schedule, Duration duration) throws IOException {
+    // The faults that others inject are unknown, and any of them may be an outage.
+    schedule.getOutages().startOutage(Fault.Track.NODES, System.currentTimeMillis());
     schedule.runTracks(
         Map.of(Fault.Track.PROVIDERS, new ProviderFaults(mocks, providers, timeline)), duration);
   }

@@ -23,6 +23,7 @@ import java.util.concurrent.Executors;
 final class FaultSchedule {
   private final long seed;
   private final List<Fault> faults;
+  private final Outages outages = new Outages();
   private final Map<Fault, Integer> injectionCounts = new ConcurrentSkipListMap<>();
 
   FaultSchedule(long seed, List<Fault> faults) {
@@ -47,6 +48,10 @@ final class FaultSchedule {
     }
   }
 
+  Outages getOutages() {
+    return outages;
+  }
+
   Map<Fault, Integer> getInjectionCounts() {
     return injectionCounts;
   }
@@ -60,10 +65,16 @@ final class FaultSchedule {
       }
       Fault fault = round.get(index % round.size());
       injectionCounts.merge(fault, 1, Integer::sum);
+      if (fault.causesOutage()) {
+        outages.startOutage(track, System.currentTimeMillis());
+      }
       try {
         injector.injectFault(fault, new Random(random.nextLong()));
       } catch (IOException e) {
         throw new UncheckedIOException(fault + ": " + e.getMessage(), e);
+      }
+      if (injector.hasRecovered()) {
+        outages.endOutage(track, System.currentTimeMillis());
       }
     }
   }

@@ -7,6 +7,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -20,6 +21,7 @@ final class LinkProxy implements AutoCloseable {
 
   private final ServerSocket listener;
   private final int targetPort;
+  private final CompletableFuture<Void> acceptor;
   private final BooleanSupplier requestsBlocked;
   private final BooleanSupplier repliesBlocked;
   private final Set<Socket> clients = ConcurrentHashMap.newKeySet();
@@ -28,11 +30,12 @@ final class LinkProxy implements AutoCloseable {
   LinkProxy(
       int port, int targetPort, BooleanSupplier requestsBlocked, BooleanSupplier repliesBlocked)
       throws IOException {
-    this.listener = new ServerSocket(port, 64, InetAddress.getLoopbackAddress());
+    this.listener = new ServerSocket(port, 4096, InetAddress.getLoopbackAddress());
     this.targetPort = targetPort;
     this.requestsBlocked = requestsBlocked;
     this.repliesBlocked = repliesBlocked;
-    Thread.ofPlatform().daemon().start(this::acceptConnections);
+    acceptor =
+        CompletableFuture.runAsync(this::acceptConnections, Thread.ofPlatform().daemon()::start);
   }
 
   long getForwardedByteCount() {
@@ -49,6 +52,8 @@ final class LinkProxy implements AutoCloseable {
   @Override
   public void close() throws IOException {
     listener.close();
+    acceptor.join(); // The port is free only once accept() has returned.
+
     resetConnections();
   }
 
@@ -57,7 +62,7 @@ final class LinkProxy implements AutoCloseable {
       while (true) {
         Socket client = listener.accept();
         clients.add(client);
-        Thread.ofPlatform().daemon().start(() -> serveConnection(client));
+        Thread.startVirtualThread(() -> serveConnection(client));
       }
     } catch (IOException e) {
       // The listener was closed.
@@ -68,9 +73,7 @@ final class LinkProxy implements AutoCloseable {
     waitWhileBlocked(requestsBlocked, client);
     try (client;
         Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort)) {
-      Thread.ofPlatform()
-          .daemon()
-          .start(() -> forwardBytes(server, client, repliesBlocked, client));
+      Thread.startVirtualThread(() -> forwardBytes(server, client, repliesBlocked, client));
       forwardBytes(client, server, requestsBlocked, client);
     } catch (IOException e) {
       // The target is down. Closing the client's connection tells it so.
@@ -80,7 +83,7 @@ final class LinkProxy implements AutoCloseable {
   }
 
   private void forwardBytes(Socket source, Socket sink, BooleanSupplier blocked, Socket client) {
-    byte[] buffer = new byte[64 << 10];
+    byte[] buffer = new byte[16 << 10];
     try (sink) {
       sink.setTcpNoDelay(true);
       while (true) {

@@ -74,6 +74,11 @@ final class LocalTarget implements ChaosTarget {
   }
 
   @Override
+  public Duration measureClockLag() {
+    return Duration.ZERO;
+  }
+
+  @Override
   public Map<Fault, String> getUnavailableFaults() {
     return unavailableFaults;
   }

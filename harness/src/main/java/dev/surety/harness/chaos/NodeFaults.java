@@ -4,7 +4,6 @@ import static dev.surety.harness.chaos.FaultInjector.sleepBetween;
 
 import dev.surety.harness.check.Findings;
 import dev.surety.harness.check.Violation.Kind;
-import dev.surety.harness.cluster.ClusterException;
 import dev.surety.harness.cluster.Directories;
 import dev.surety.harness.cluster.LocalCluster;
 import dev.surety.harness.cluster.ManagedProcess;
@@ -26,14 +25,13 @@ import org.jspecify.annotations.Nullable;
  * a time, so every node must be ready before and after a fault that damages one.
  */
 final class NodeFaults implements FaultInjector {
-  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
-  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(15);
 
   private final LocalCluster cluster;
   private final PeerLinks links;
   private final @Nullable DiskShim diskShim;
   private final Timeline timeline;
   private final Findings findings;
+  private boolean recovered;
 
   NodeFaults(
       LocalCluster cluster,
@@ -74,26 +72,20 @@ final class NodeFaults implements FaultInjector {
       }
     }
     // Without a wait, the next fault hits a cluster that is still recovering.
-    if (random.nextInt(3) > 0) {
+    recovered = random.nextInt(3) > 0;
+    if (recovered) {
       waitForRecovery();
     }
   }
 
+  @Override
+  public boolean hasRecovered() {
+    return recovered;
+  }
+
   /** Throws ClusterException unless every node becomes ready. */
   void waitForRecovery() {
-    long startNanos = System.nanoTime();
-    while (!Waits.waitUntil(PROGRESS_INTERVAL, () -> findProblem().isEmpty())) {
-      Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
-      String message = "not ready after " + elapsed.toSeconds() + " s: " + findProblem().orElse("");
-      if (elapsed.compareTo(RECOVERY_TIMEOUT) >= 0) {
-        throw new ClusterException(message);
-      }
-      timeline.record(message);
-    }
-    long elapsedMs = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
-    if (elapsedMs >= 1_000) {
-      timeline.record("every node is ready after " + elapsedMs + " ms");
-    }
+    RecoveryWait.waitForRecovery(this::findProblem, System::nanoTime, timeline);
   }
 
   private Optional<String> findProblem() {
@@ -251,7 +243,7 @@ final class NodeFaults implements FaultInjector {
     timeline.record(
         forgetful.getName() + " starts; only " + witness.getName() + " has every write");
     // The two get time to elect a leader, however long the process takes to start.
-    Waits.waitUntil(RECOVERY_TIMEOUT, () -> !forgetful.isAlive() || isLive(order.get(0)));
+    Waits.waitUntil(RecoveryWait.TIMEOUT, () -> !forgetful.isAlive() || isLive(order.get(0)));
     sleepBetween(6_000, 9_000, random);
     witness.start();
   }

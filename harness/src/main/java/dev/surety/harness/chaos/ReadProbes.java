@@ -66,6 +66,9 @@ final class ReadProbes implements AutoCloseable {
     for (Thread thread : probeThreads) {
       thread.join();
     }
+    if (findings.toVerdict().getCount("linearizable_read_count") == 0) {
+      findings.report(Kind.EMPTY_RUN, "no read was answered during the faults");
+    }
     for (TailReader tail : tails) {
       ReadHistory history = tail.getHistory();
       long endOffset = readWholeStream(history);
@@ -108,9 +111,7 @@ final class ReadProbes implements AutoCloseable {
       offset = reply.path("offsets").path(0).asLong();
       history.recordAcknowledgement(offset);
     } catch (ClusterException e) {
-      if (String.valueOf(e.getMessage()).matches("(?s).*status 4(?!29).*")) {
-        findings.report(Kind.UNEXPECTED_REPLY, String.valueOf(e.getMessage()));
-      }
+      reportClientError(e);
     }
     long dataHash = Digests.hashJson(event.data().getBytes(UTF_8));
     sendLog.record(
@@ -128,6 +129,15 @@ final class ReadProbes implements AutoCloseable {
       findings.addCount("linearizable_read_count", 1);
     } catch (IOException e) {
       findings.addCount("refused_read_count", 1);
+      reportClientError(e);
+    }
+  }
+
+  /** Every probe is valid, so no fault explains a 4xx status other than 429. */
+  private void reportClientError(Exception error) {
+    String message = String.valueOf(error.getMessage());
+    if (message.matches("(?s).*status 4(?!29).*")) {
+      findings.report(Kind.UNEXPECTED_REPLY, message);
     }
   }
 

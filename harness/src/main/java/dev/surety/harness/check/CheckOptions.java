@@ -1,7 +1,9 @@
 package dev.surety.harness.check;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -11,7 +13,7 @@ import java.util.Set;
  * @param settleTimeout how long after the check starts a stream may still have an unprocessed event
  *     or an open obligation
  * @param backlogProviders providers at which the run leaves obligations open on purpose
- * @param maxExpiredShare the largest share of obligations that may expire
+ * @param expiryScope the obligations of which at most 5% may expire
  * @param clockTolerance the largest difference between the clocks of clients and nodes
  * @param skippedRanges by stream, a bulk-loaded history that is not read
  * @param streamPrefix the providers' log entries for streams without this prefix belong to other
@@ -20,7 +22,7 @@ import java.util.Set;
 public record CheckOptions(
     Duration settleTimeout,
     Set<String> backlogProviders,
-    double maxExpiredShare,
+    ExpiryScope expiryScope,
     Duration clockTolerance,
     Map<String, OffsetRange> skippedRanges,
     String streamPrefix) {
@@ -28,29 +30,36 @@ public record CheckOptions(
   /** The offsets from {@code start} up to but excluding {@code end}. */
   public record OffsetRange(long start, long end) {}
 
+  /** Selects the obligations that no outage and no deliberately short TTL affects. */
+  public interface ExpiryScope {
+    boolean contains(String stream, long recordedAtMs);
+  }
+
   /** For a run on one machine with no provider outage. */
   public static final CheckOptions DEFAULT =
-      new CheckOptions(Duration.ofMinutes(2), Set.of(), 0.05, Duration.ofMillis(2), Map.of(), "");
+      new CheckOptions(
+          Duration.ofMinutes(2), Set.of(), (_, _) -> true, Duration.ofMillis(2), Map.of(), "");
 
   public CheckOptions withSettleTimeout(Duration timeout) {
     return new CheckOptions(
-        timeout, backlogProviders, maxExpiredShare, clockTolerance, skippedRanges, streamPrefix);
+        timeout, backlogProviders, expiryScope, clockTolerance, skippedRanges, streamPrefix);
   }
 
   public CheckOptions withBacklogProviders(Set<String> providers) {
     return new CheckOptions(
-        settleTimeout, providers, maxExpiredShare, clockTolerance, skippedRanges, streamPrefix);
+        settleTimeout, providers, expiryScope, clockTolerance, skippedRanges, streamPrefix);
   }
 
-  /** Lifts the limit on expiries, which holds only outside an outage. */
-  public CheckOptions withOutage() {
+  public CheckOptions withExpiryScope(ExpiryScope scope) {
     return new CheckOptions(
-        settleTimeout, backlogProviders, 1, clockTolerance, skippedRanges, streamPrefix);
+        settleTimeout, backlogProviders, scope, clockTolerance, skippedRanges, streamPrefix);
   }
 
-  public CheckOptions withClockTolerance(Duration tolerance) {
+  /** Raises the clock tolerance to {@code minTolerance}. */
+  public CheckOptions withClockTolerance(Duration minTolerance) {
+    Duration tolerance = Collections.max(List.of(clockTolerance, minTolerance));
     return new CheckOptions(
-        settleTimeout, backlogProviders, maxExpiredShare, tolerance, skippedRanges, streamPrefix);
+        settleTimeout, backlogProviders, expiryScope, tolerance, skippedRanges, streamPrefix);
   }
 
   /**
@@ -61,11 +70,11 @@ public record CheckOptions(
     Map<String, OffsetRange> ranges = new HashMap<>(skippedRanges);
     ranges.put(stream, new OffsetRange(start, end));
     return new CheckOptions(
-        settleTimeout, backlogProviders, maxExpiredShare, clockTolerance, ranges, streamPrefix);
+        settleTimeout, backlogProviders, expiryScope, clockTolerance, ranges, streamPrefix);
   }
 
   public CheckOptions withStreamPrefix(String prefix) {
     return new CheckOptions(
-        settleTimeout, backlogProviders, maxExpiredShare, clockTolerance, skippedRanges, prefix);
+        settleTimeout, backlogProviders, expiryScope, clockTolerance, skippedRanges, prefix);
   }
 }

@@ -15,7 +15,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -32,6 +34,7 @@ import java.util.stream.Stream;
  * files.
  */
 public final class Checker {
+  private static final double MAX_EXPIRED_SHARE = 0.05;
   private static final int MIN_READER_COUNT = 96;
   private static final int MAX_READER_COUNT = 384;
 
@@ -81,56 +84,56 @@ public final class Checker {
       CheckOptions options,
       Findings findings)
       throws IOException {
+    findings.addCount("clock_tolerance_ms", options.clockTolerance().toMillis());
     try (SentEvents sentEvents = new SentEvents(sendLog, findings)) {
       List<String> streams = sentEvents.listStreams();
       try (EffectCheck effects = new EffectCheck(streams, sendLog.getDirectory(), findings)) {
         long deadlineNanos = System.nanoTime() + options.settleTimeout().toNanos();
         var context =
             new StreamCheck.Context(api, sentEvents, effects, findings, options, deadlineNanos);
-        if (checkStreams(context, streams)) {
-          sentEvents.reportLostEvents();
-          checkProviderLog(providers, options.streamPrefix(), effects, findings);
-          checkExpiredShare(options, findings);
-        }
+        Set<String> readStreams = checkStreams(context, streams);
+        int unreadStreamCount = streams.size() - readStreams.size();
+        findings.addCount("unread_stream_count", unreadStreamCount);
+        sentEvents.reportLostEvents(readStreams);
+        checkProviderLog(providers, context, unreadStreamCount > 0);
+        checkTotals(findings);
       }
     }
     return findings.toVerdict();
   }
 
-  /** Returns false if a stream could not be read, which leaves the other checks without data. */
-  private static boolean checkStreams(StreamCheck.Context context, List<String> streams) {
+  /** Returns the streams that were read. It stops at an unreadable one, whose retries take long. */
+  private static Set<String> checkStreams(StreamCheck.Context context, List<String> streams) {
     int readerCount =
         Math.clamp(streams.size() / STREAMS_PER_READER, MIN_READER_COUNT, MAX_READER_COUNT);
     AtomicInteger nextIndex = new AtomicInteger();
+    Set<String> readStreams = ConcurrentHashMap.newKeySet();
+    Runnable reader =
+        () -> {
+          for (int index; (index = nextIndex.getAndIncrement()) < streams.size(); ) {
+            try {
+              new StreamCheck(context, index, streams.get(index)).checkStream();
+              readStreams.add(streams.get(index));
+            } catch (ClusterException e) {
+              context.findings().report(Kind.UNREADABLE_STREAM, String.valueOf(e.getMessage()));
+              nextIndex.set(streams.size());
+            }
+          }
+        };
     try (ExecutorService executor = Executors.newFixedThreadPool(readerCount)) {
-      return Stream.generate(
-              () ->
-                  CompletableFuture.supplyAsync(
-                      () -> checkRemainingStreams(context, streams, nextIndex), executor))
+      Stream.generate(() -> CompletableFuture.runAsync(reader, executor))
           .limit(readerCount)
           .toList()
-          .stream()
-          .allMatch(CompletableFuture::join);
+          .forEach(CompletableFuture::join);
     }
-  }
-
-  private static boolean checkRemainingStreams(
-      StreamCheck.Context context, List<String> streams, AtomicInteger nextIndex) {
-    for (int index; (index = nextIndex.getAndIncrement()) < streams.size(); ) {
-      try {
-        new StreamCheck(context, index, streams.get(index)).checkStream();
-      } catch (ClusterException e) {
-        context.findings().report(Kind.UNREADABLE_STREAM, String.valueOf(e.getMessage()));
-        nextIndex.set(streams.size());
-        return false;
-      }
-    }
-    return true;
+    return readStreams;
   }
 
   private static void checkProviderLog(
-      Providers providers, String streamPrefix, EffectCheck effects, Findings findings)
+      Providers providers, StreamCheck.Context context, boolean hasUnreadStreams)
       throws IOException {
+    EffectCheck effects = context.effects();
+    Findings findings = context.findings();
     var writeTimes = new WriteTimes(providers.listStalls());
     findings.addCount("provider_stall_ms", writeTimes.getStalledMicros() / 1000);
     Map<String, RateCheck> rates = new HashMap<>();
@@ -140,7 +143,10 @@ public final class Checker {
             (name, limit) -> rates.put(name, new RateCheck(name, limit, writeTimes, findings)));
     providers.readLog(
         entry -> {
-          if (entry.belongsTo(streamPrefix)) {
+          if (entry.belongsTo(context.options().streamPrefix())) {
+            if (hasUnreadStreams) {
+              effects.addUnreadObligation(entry);
+            }
             effects.checkEntry(entry);
           }
           if (entry.isRequest()) {
@@ -156,15 +162,18 @@ public final class Checker {
     effects.checkOutcomes();
   }
 
-  private static void checkExpiredShare(CheckOptions options, Findings findings) {
+  private static void checkTotals(Findings findings) {
     Verdict verdict = findings.toVerdict();
-    long expiredCount = verdict.getCount("expired_count");
-    long obligationCount = verdict.getCount("obligation_count");
-    if (expiredCount > options.maxExpiredShare() * obligationCount) {
+    if (verdict.getCount("acknowledged_event_count") == 0) {
+      findings.report(Kind.EMPTY_RUN, "no event was acknowledged");
+    }
+    long expiredCount = verdict.getCount("expiry_scope_expired_count");
+    long obligationCount = verdict.getCount("expiry_scope_obligation_count");
+    if (expiredCount > MAX_EXPIRED_SHARE * obligationCount) {
       findings.report(
           Kind.TOO_MANY_EXPIRED,
-          "%d of %d obligations expired; the largest allowed share is %s"
-              .formatted(expiredCount, obligationCount, options.maxExpiredShare()));
+          "%d of %d obligations expired outside an outage; the largest allowed share is %s"
+              .formatted(expiredCount, obligationCount, MAX_EXPIRED_SHARE));
     }
   }
 

@@ -25,6 +25,7 @@ final class EffectCheck implements AutoCloseable {
   private static final long APPLIED = 1 << 8;
   private static final long DECLINED = 1 << 9;
   private static final long INVALID = 1 << 10;
+  private static final long UNREAD = 1 << 11;
 
   private static final int OFFSET_BITS = 36;
   private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
@@ -56,6 +57,14 @@ final class EffectCheck implements AutoCloseable {
     table.set(row, PREDECESSOR, predecessorKeyHash);
     table.set(row, LOCATION, (long) streamIndex << OFFSET_BITS | obligation.offset);
     table.set(row, FLAGS, obligation.outcome.ordinal());
+  }
+
+  /** For a run with unread streams: lets {@link #checkEntry} compare the entries of any key. */
+  void addUnreadObligation(ProviderLogEntry entry) {
+    long row = table.insertRow(Digests.hashTexts(entry.provider(), entry.effect().key()));
+    if (row != DigestTable.NO_ROW) {
+      table.set(row, FLAGS, UNREAD | Outcome.OPEN.ordinal());
+    }
   }
 
   void checkEntry(ProviderLogEntry entry) {
@@ -100,7 +109,9 @@ final class EffectCheck implements AutoCloseable {
 
   private void checkRequest(long row, ProviderLogEntry entry) {
     Effect effect = entry.effect();
-    if (effect.contentHash() != 0 && effect.contentHash() != table.get(row, CONTENT_HASH)) {
+    if (!hasFlag(row, UNREAD)
+        && effect.contentHash() != 0
+        && effect.contentHash() != table.get(row, CONTENT_HASH)) {
       report(Kind.CHANGED_REQUEST, row, "not the recorded stream, target and payload: " + entry);
     }
     long firstBodyHash = table.get(row, BODY_HASH);
@@ -135,6 +146,9 @@ final class EffectCheck implements AutoCloseable {
   }
 
   private String describeRow(long row) {
+    if (hasFlag(row, UNREAD)) {
+      return "an unread obligation";
+    }
     long location = table.get(row, LOCATION);
     return "stream %s, offset %d"
         .formatted(

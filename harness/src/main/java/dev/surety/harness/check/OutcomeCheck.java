@@ -84,6 +84,10 @@ final class OutcomeCheck {
   private void removeHead(Lane lane) {
     RecordedObligation head = lane.obligations.remove();
     findings.addCount(head.outcome.countName, 1);
+    if (head.inExpiryScope) {
+      findings.addCount("expiry_scope_obligation_count", 1);
+      findings.addCount("expiry_scope_expired_count", head.outcome == Outcome.EXPIRED ? 1 : 0);
+    }
     sink.accept(head, lane.fulfilledKeyHash);
     if (head.outcome == Outcome.FULFILLED) {
       lane.fulfilledKeyHash = head.keyHash;

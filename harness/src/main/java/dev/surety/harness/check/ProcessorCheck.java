@@ -22,7 +22,7 @@ final class ProcessorCheck {
   private final Findings findings;
   private final ArrayDeque<Pending> pending = new ArrayDeque<>();
   private long eventCount;
-  private long paddingHash;
+  private long contentHash;
 
   ProcessorCheck(String stream, ProcessorModel model, Findings findings) {
     this.stream = stream;
@@ -35,8 +35,9 @@ final class ProcessorCheck {
     JsonNode event = record.path("event");
     JsonNode data = event.path("data");
     eventCount++;
-    if (model.equals(ProcessorModel.RELAY) && data.path("state").isTextual()) {
-      paddingHash = Digests.hashText(data.path("state").asText());
+    JsonNode content = model.getEventContent(data);
+    if (!content.isMissingNode()) {
+      contentHash = hashContent(content);
     }
     for (Expected expected : model.listObligations(event.path("id").asText(), eventCount, data)) {
       long expiresAtMs = RecordedObligation.NEVER_MS;
@@ -91,13 +92,12 @@ final class ProcessorCheck {
   }
 
   boolean isExpectedState(JsonNode state) {
-    return state.path("event_count").asLong() == eventCount
-        && paddingHash
-            == (state.has("padding") ? Digests.hashText(state.path("padding").asText()) : 0);
+    return model.getEventCount(state) == eventCount
+        && contentHash == hashContent(model.getStateContent(state));
   }
 
   void reportState(JsonNode state) {
-    long actualCount = state.path("event_count").asLong();
+    long actualCount = model.getEventCount(state);
     findings.report(
         Kind.WRONG_STATE,
         "stream %s, processor %s: %s"
@@ -105,8 +105,13 @@ final class ProcessorCheck {
                 stream,
                 model.id(),
                 actualCount == eventCount
-                    ? "padding is not that of the last event"
+                    ? "the content is not that of the last event"
                     : "event_count: expected " + eventCount + ", actual " + actualCount));
+  }
+
+  /** A workspace that no event has given files has an empty list. */
+  private static long hashContent(JsonNode content) {
+    return content.isTextual() || !content.isEmpty() ? Digests.hashJson(content) : 0;
   }
 
   /** The order of a payload's own fields is the processor's choice. */

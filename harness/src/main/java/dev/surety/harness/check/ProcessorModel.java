@@ -10,25 +10,47 @@ import java.util.Map;
 /**
  * What an example processor is documented to record for an event.
  *
- * @param provider empty for relay, whose events name their providers
+ * @param provider empty if the events name their providers
  * @param fields the fields that it copies into the payload
  */
 record ProcessorModel(String id, String provider, List<String> fields) {
   static final ProcessorModel RELAY = new ProcessorModel("relay", "", List.of("payload"));
 
+  static final ProcessorModel WORKSPACE = new ProcessorModel("workspace", "", List.of("payload"));
   static final Map<String, ProcessorModel> BY_EVENT_TYPE =
       Map.of(
-          "effect.requested", RELAY,
-          "message.requested", new ProcessorModel("chat", "chat", List.of("text")),
+          "effect.requested",
+          RELAY,
+          "workspace.changed",
+          WORKSPACE,
+          "message.requested",
+          new ProcessorModel("chat", "chat", List.of("text")),
           "charge.requested",
-              new ProcessorModel("charge", "payments", List.of("amount_cents", "currency")),
-          "review.requested", new ProcessorModel("review", "reviews", List.of("title", "branch")),
-          "sandbox.requested", new ProcessorModel("sandbox", "sandboxes", List.of("image")));
+          new ProcessorModel("charge", "payments", List.of("amount_cents", "currency")),
+          "review.requested",
+          new ProcessorModel("review", "reviews", List.of("title", "branch")),
+          "sandbox.requested",
+          new ProcessorModel("sandbox", "sandboxes", List.of("image")));
 
   static final long NO_TTL = -1;
 
   /** An obligation that the processor has to record. */
   record Expected(String provider, String target, JsonNode payload, long ttlMs) {}
+
+  /** Returns the value that an event stores in the state, or a missing node. */
+  JsonNode getEventContent(JsonNode data) {
+    JsonNode content = data.path(equals(WORKSPACE) ? "files" : "state");
+    boolean stored = equals(WORKSPACE) ? content.isArray() : equals(RELAY) && content.isTextual();
+    return stored ? content : JsonNodeFactory.instance.missingNode();
+  }
+
+  JsonNode getStateContent(JsonNode state) {
+    return state.at(equals(WORKSPACE) ? "/workspace/files" : "/padding");
+  }
+
+  long getEventCount(JsonNode state) {
+    return state.at(equals(WORKSPACE) ? "/workspace/revision" : "/event_count").asLong();
+  }
 
   List<Expected> listObligations(String eventId, long eventCount, JsonNode data) {
     List<Expected> obligations = new ArrayList<>(1);

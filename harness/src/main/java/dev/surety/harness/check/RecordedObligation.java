@@ -15,6 +15,7 @@ final class RecordedObligation {
   final long keyHash;
   final long contentHash;
   final long expiresAtMs;
+  boolean inExpiryScope;
   Outcome outcome = Outcome.OPEN;
 
   RecordedObligation(String stream, long offset, JsonNode data) {

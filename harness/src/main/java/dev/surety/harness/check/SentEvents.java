@@ -65,12 +65,14 @@ final class SentEvents implements AutoCloseable {
     return table.get(row, SENT_AT);
   }
 
-  /** Call this after every stream has been read. */
-  void reportLostEvents() throws IOException {
+  /** Call this after {@code readStreams} have been read to their ends. */
+  void reportLostEvents(Set<String> readStreams) throws IOException {
     log.forEach(
         event -> {
           long row = table.findRow(Digests.hashTexts(event.stream(), event.id()));
-          if (event.isAcknowledged() && table.get(row, FOUND) == 0) {
+          if (event.isAcknowledged()
+              && readStreams.contains(event.stream())
+              && table.get(row, FOUND) == 0) {
             report(
                 Kind.LOST_EVENT,
                 event.stream(),

@@ -117,7 +117,7 @@ final class StreamCheck {
     JsonNode event = record.path("event");
     String type = event.path("type").asText();
     switch (type) {
-      case "surety.obligation.recorded" -> checkObligation(offset, event.path("data"));
+      case "surety.obligation.recorded" -> checkObligation(offset, record);
       case "surety.obligation.settled" -> outcomes.checkSettlement(offset, record);
       case "surety.processor.parked" -> report(Kind.PROCESSOR_PARKED, offset, event.toString());
       default -> {
@@ -133,8 +133,11 @@ final class StreamCheck {
     }
   }
 
-  private void checkObligation(long offset, JsonNode data) {
+  private void checkObligation(long offset, JsonNode record) {
+    JsonNode data = record.at("/event/data");
     RecordedObligation obligation = new RecordedObligation(stream, offset, data);
+    long recordedAtMs = RecordedObligation.parseTimeMs(record.path("committed_at"));
+    obligation.inExpiryScope = context.options().expiryScope().contains(stream, recordedAtMs);
     outcomes.addObligation(data.path("obligation_id").asText(), obligation);
     ProcessorCheck processor = processors.get(data.path("processor").asText());
     if (processor == null) {

@@ -38,6 +38,9 @@ public record Violation(Kind kind, String detail) {
     // Promise 4: the effects of a lane are issued in order.
     EFFECT_ORDER,
     RATE_LIMIT,
+    // A run without an acknowledged event, or a fault run without a read, shows nothing.
+    EMPTY_RUN,
+
     // Found by a fault run.
     NO_RECOVERY,
     PROCESS_CRASH,

@@ -4,12 +4,15 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.surety.harness.provider.MockProviderServer;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntUnaryOperator;
@@ -34,6 +37,7 @@ public final class LocalCluster implements AutoCloseable {
   private final List<ManagedProcess> nodes = new CopyOnWriteArrayList<>();
   private final List<ManagedProcess> workers = new CopyOnWriteArrayList<>();
   private final List<ManagedProcess> auxiliaries = new CopyOnWriteArrayList<>();
+  private final Map<Integer, Integer> listenPorts = new HashMap<>();
   private final @Nullable MockProcess mocks;
   private boolean closed;
 
@@ -80,7 +84,9 @@ public final class LocalCluster implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(new Thread(this::close, "cluster-shutdown"));
     try {
       for (int index = 0; index < nodes.size(); index++) {
-        options.ports().requireFree(options.ports().getHttpPort(index));
+        options
+            .ports()
+            .requireFree(listenPorts.getOrDefault(index, options.ports().getHttpPort(index)));
         options.ports().requireFree(options.ports().getPeerPort(index));
       }
       Files.deleteIfExists(directory.getManifestFile());
@@ -175,6 +181,16 @@ public final class LocalCluster implements AutoCloseable {
         .setOption("--peer-listen", formatAddress(options.ports().getPeerPort(nodeIndex)));
   }
 
+  /** Makes one node listen on another port than that of its URL, where the caller puts a proxy. */
+  public void setListenPort(int nodeIndex, int port) {
+    listenPorts.put(nodeIndex, port);
+    nodes
+        .get(nodeIndex)
+        .getSpec()
+        .setOption("--listen", formatAddress(port))
+        .setOption("--advertise-url", getNodeUrl(nodeIndex));
+  }
+
   /** Kills the node and starts it with an empty data directory. */
   public void replaceNode(int nodeIndex) {
     nodes.get(nodeIndex).kill();
@@ -261,7 +277,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private void createCertificates() {
     var spec = new ProcessSpec("certificates").setOption("--output", directory.getTlsDirectory());
-    spec.addArguments(List.of("--renew"));
+    spec.addArguments(List.of("--renew", MockProviderServer.CERTIFICATE_ID + "=" + PortRange.HOST));
     for (int index = 0; index < options.nodeCount(); index++) {
       spec.addArguments(List.of(getNodeId(index) + "=" + PortRange.HOST + ",localhost"));
     }

@@ -18,6 +18,7 @@ public final class MockProcess {
   private final PortRange ports;
   private final ManagedProcess process;
   private final MockProviders providers;
+  private boolean tls;
   private UnaryOperator<String> configurationEditor = UnaryOperator.identity();
 
   MockProcess(ClusterDirectory directory, PortRange ports) {
@@ -42,6 +43,17 @@ public final class MockProcess {
 
   public MockProviders getProviders() {
     return providers;
+  }
+
+  /** Serves the mocks over HTTPS. Call it before a cluster with TLS starts. */
+  public void enableTls() {
+    process.getSpec().setOption("--tls", directory.getTlsDirectory());
+    tls = true;
+  }
+
+  /** Returns the port that the nodes call. */
+  public int getEffectPort() {
+    return ports.getProviderPort() + (tls ? 1 : 0);
   }
 
   /** Sets a change to the YAML that the nodes get. Call it before the cluster starts. */

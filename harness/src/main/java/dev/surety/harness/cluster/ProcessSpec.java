@@ -13,6 +13,7 @@ public final class ProcessSpec {
   private final List<String> arguments = new ArrayList<>();
   private final Map<String, String> environment = new LinkedHashMap<>();
   private @Nullable String cores;
+  private @Nullable Path home;
 
   public ProcessSpec(String subcommand) {
     this.subcommand = subcommand;
@@ -48,6 +49,17 @@ public final class ProcessSpec {
     return this;
   }
 
+  /** Runs the subcommand of another distribution than that of {@link #getHome}. */
+  public ProcessSpec setHome(Path directory) {
+    home = directory;
+    return this;
+  }
+
+  public ProcessSpec addPreloadLibrary(Path library) {
+    environment.merge("LD_PRELOAD", library.toString(), (first, second) -> first + ":" + second);
+    return this;
+  }
+
   /** Pins the process to a core list in the syntax of taskset, such as {@code 0-11}. */
   public ProcessSpec setCores(@Nullable String coreList) {
     cores = coreList;
@@ -64,7 +76,7 @@ public final class ProcessSpec {
     if (cores != null) {
       command.addAll(List.of("taskset", "-c", cores));
     }
-    command.add(getHome().resolve("bin/surety").toString());
+    command.add((home == null ? getHome() : home).resolve("bin/surety").toString());
     command.add(subcommand);
     command.addAll(arguments);
     return command;

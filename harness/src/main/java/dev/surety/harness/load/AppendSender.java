@@ -8,7 +8,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /** Sends appends from one event loop, and repeats each with the same id until it has a reply. */
-final class AppendSender {
+final class AppendSender implements EventSender {
   private static final long MIN_BACKOFF_MS = 20;
   private static final long MAX_BACKOFF_MS = 320;
 
@@ -27,8 +27,8 @@ final class AppendSender {
         () -> pools.forEach(ConnectionPool::expireRequests), 1, 1, TimeUnit.SECONDS);
   }
 
-  /** Sends {@code count} events of the run. Any thread may call this. */
-  void sendEvents(LoadRun run, int firstIndex, int count) {
+  @Override
+  public void sendEvents(LoadRun run, int firstIndex, int count) {
     eventLoop.execute(
         () -> {
           for (int index = firstIndex; index < firstIndex + count; index++) {

@@ -31,7 +31,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final String idPrefix = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
   private final LeaderRouter router;
   private final EventLoopGroup eventLoops;
-  private final List<AppendSender> senders = new ArrayList<>();
+  private final List<EventSender> senders = new ArrayList<>();
   private final List<LoadRun> runs = new CopyOnWriteArrayList<>();
 
   /** Uses one thread, which is enough for several thousand events a second. */
@@ -52,8 +52,14 @@ public final class LoadGenerator implements AutoCloseable {
 
   /** Sends evenly spaced events for the duration, or until {@link LoadRun#stop}. */
   public LoadRun startRun(Workload workload, double eventsPerSecond, Duration duration) {
-    int eventCount = Math.toIntExact(Math.round(eventsPerSecond * duration.toMillis() / 1000));
-    return startRun(workload, eventsPerSecond, eventCount);
+    return startRun(workload, eventsPerSecond, countEvents(eventsPerSecond, duration));
+  }
+
+  /** The same through {@code sender}, and not through this generator's connections. */
+  public LoadRun startRun(
+      Workload workload, double eventsPerSecond, Duration duration, EventSender sender) {
+    return startRun(
+        workload, eventsPerSecond, countEvents(eventsPerSecond, duration), List.of(sender));
   }
 
   /** Schedules all the events for this instant. */
@@ -61,10 +67,15 @@ public final class LoadGenerator implements AutoCloseable {
     return startRun(workload, Double.POSITIVE_INFINITY, eventCount);
   }
 
-  public synchronized LoadRun startRun(Workload workload, double eventsPerSecond, int eventCount) {
+  public LoadRun startRun(Workload workload, double eventsPerSecond, int eventCount) {
+    return startRun(workload, eventsPerSecond, eventCount, senders);
+  }
+
+  private synchronized LoadRun startRun(
+      Workload workload, double eventsPerSecond, int eventCount, List<EventSender> runSenders) {
     var run = new LoadRun(idPrefix + "." + runs.size(), workload, eventsPerSecond, eventCount);
     runs.add(run);
-    Thread.ofPlatform().name("load-pacer").daemon().start(() -> paceRun(run));
+    Thread.ofPlatform().name("load-pacer").daemon().start(() -> paceRun(run, runSenders));
     return run;
   }
 
@@ -81,7 +92,11 @@ public final class LoadGenerator implements AutoCloseable {
     eventLoops.shutdownGracefully(20, 2000, TimeUnit.MILLISECONDS).awaitUninterruptibly();
   }
 
-  private void paceRun(LoadRun run) {
+  private static int countEvents(double eventsPerSecond, Duration duration) {
+    return Math.toIntExact(Math.round(eventsPerSecond * duration.toMillis() / 1000));
+  }
+
+  private static void paceRun(LoadRun run, List<EventSender> senders) {
     int senderIndex = 0;
     while (run.hasUnsentEvents()) {
       int firstIndex = run.getSentCount();

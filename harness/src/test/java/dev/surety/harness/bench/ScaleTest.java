@@ -56,6 +56,13 @@ class ScaleTest {
   }
 
   @Test
+  void backlogHasEveryEventWithoutAnOutcomeButNotTheAgeOfAFreshSample() {
+    assertThat(ScaleHold.computeOutcomeBacklogSeconds(60, 59.5, 58.75)).isEqualTo(0.75);
+    assertThat(ScaleHold.computeOutcomeBacklogSeconds(60, 59.5, 59.5)).isZero();
+    assertThat(ScaleHold.computeOutcomeBacklogSeconds(60, 50, 50)).isEqualTo(9);
+  }
+
+  @Test
   void efficiencyComparesTheLargestClusterWithTheSmallest() {
     JsonNode report =
         mergeRuns(

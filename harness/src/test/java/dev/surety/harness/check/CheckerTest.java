@@ -106,6 +106,15 @@ class CheckerTest {
           throw new ClusterException("GET " + path + " failed");
         };
     assertViolations(Kind.UNREADABLE_STREAM);
+    run.log.add(createEntry(Call.NONE, Result.APPLIED, 0));
+    assertViolations(Kind.UNREADABLE_STREAM, Kind.DUPLICATE_EFFECT);
+  }
+
+  @Test
+  void rejectsARunWithoutAnAcknowledgedEvent() throws IOException {
+    run.sent.clear();
+    run.log.clear();
+    assertViolations(Kind.EMPTY_RUN);
   }
 
   @Test
@@ -222,6 +231,10 @@ class CheckerTest {
   void findsTooManyExpiries() throws IOException {
     run.options = CheckOptions.DEFAULT;
     assertViolations(Kind.TOO_MANY_EXPIRED);
+    run.options = run.options.withExpiryScope((_, timeMs) -> timeMs != getTimeMs(0));
+    assertViolations(Kind.TOO_MANY_EXPIRED);
+    run.options = run.options.withExpiryScope((_, timeMs) -> timeMs != getTimeMs(3));
+    assertViolations();
   }
 
   @Test

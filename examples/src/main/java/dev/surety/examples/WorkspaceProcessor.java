@@ -1,0 +1,60 @@
+package dev.surety.examples;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.surety.sdk.Event;
+import dev.surety.sdk.Processor;
+import dev.surety.sdk.ProcessorContext;
+import dev.surety.sdk.ProcessorSpec;
+import dev.surety.sdk.StartPosition;
+import dev.surety.sdk.StateKey;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The relay with the costs of a production processor, for benchmarks: each event decodes and
+ * encodes a typed state, and may block as a call to a database does.
+ */
+@ProcessorSpec(id = "workspace", start = StartPosition.EARLIEST, eventTypes = "workspace.changed")
+public final class WorkspaceProcessor implements Processor {
+  private static final StateKey<Workspace> WORKSPACE = StateKey.of("workspace", Workspace.class);
+  private static final long LOADED_AT_MS = System.currentTimeMillis();
+
+  /** Longer than a benchmark needs to kill the worker, and shorter than the event timeout. */
+  private static final long HOLD_MS = 25_000;
+
+  /**
+   * @param files replaces the workspace's files
+   * @param holdBeforeMs a worker that started before this epoch time blocks until it is killed
+   */
+  record Change(
+      List<RelayProcessor.Effect> effects,
+      @Nullable List<FileEntry> files,
+      @JsonProperty("block_ms") long blockMs,
+      @JsonProperty("hold_before_ms") @Nullable Long holdBeforeMs) {}
+
+  record Workspace(long revision, List<FileEntry> files) {}
+
+  record FileEntry(String digest, String path, @JsonProperty("size_bytes") long sizeBytes) {}
+
+  @Override
+  public void process(Event event, ProcessorContext context) {
+    Change change = event.dataAs(Change.class);
+    boolean held = change.holdBeforeMs() != null && LOADED_AT_MS < change.holdBeforeMs();
+    blockThread(held ? HOLD_MS : change.blockMs());
+    Workspace previous = context.get(WORKSPACE).orElse(new Workspace(0, List.of()));
+    List<FileEntry> files = change.files() == null ? previous.files() : change.files();
+    context.set(WORKSPACE, new Workspace(previous.revision() + 1, files));
+    RelayProcessor.recordEffects(change.effects(), event, previous.revision() + 1, context);
+  }
+
+  private static void blockThread(long durationMs) {
+    if (durationMs > 0) {
+      try {
+        Thread.sleep(durationMs);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new IllegalStateException("Interrupted while blocking for " + durationMs + " ms", e);
+      }
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package dev.surety.harness.bench;
+
+import dev.surety.harness.cluster.Commands;
+import dev.surety.harness.cluster.ProcessSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * A fresh copy of the distribution under test. No start-up cache of an earlier command reaches a
+ * run, no run leaves one behind, and a rebuild does not change a run that is under way.
+ */
+final class Installation implements AutoCloseable {
+  private final RunDirectory directory;
+  private final Path source;
+  private final Path home;
+
+  /** Copies the distribution, and builds the cache that a worker otherwise builds at its start. */
+  Installation(BenchOptions options, Progress progress) throws IOException {
+    source =
+        Objects.requireNonNullElse(options.distributionDirectory, ProcessSpec.getHome())
+            .toRealPath();
+    progress.printLine("Installing a copy of %s, and preparing its start-up caches", source);
+    directory = new RunDirectory(options.parentDirectory, false, progress);
+    home = directory.getPath().toAbsolutePath().resolve("surety");
+    Commands.run("cp", "-pRL", source.toString(), home.toString());
+    Commands.run("chmod", "-R", "u+w", home.toString());
+    Files.deleteIfExists(home.resolve("lib/node.aot"));
+    for (String subcommand : options.nodeCache ? List.of("worker", "node") : List.of("worker")) {
+      var spec = new ProcessSpec(subcommand).addArguments(List.of("--prepare"));
+      configureProcess(spec);
+      Commands.run(spec.buildCommand().toArray(String[]::new));
+    }
+  }
+
+  Path getSource() {
+    return source;
+  }
+
+  void configureProcess(ProcessSpec spec) {
+    spec.setHome(home).setEnvironment("SURETY_CACHE_DIR", home.resolveSibling("cache").toString());
+  }
+
+  @Override
+  public void close() {
+    directory.close();
+  }
+}
