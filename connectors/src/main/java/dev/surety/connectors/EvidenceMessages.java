@@ -15,9 +15,7 @@ import dev.surety.protocol.Limits;
 import dev.surety.protocol.RefusalScope;
 import dev.surety.sdk.connector.Evidence.Kind;
 import dev.surety.sdk.connector.ProviderResponse;
-import io.netty.handler.codec.DateFormatter;
 import java.time.Duration;
-import java.util.Date;
 import java.util.Map;
 import java.util.Optional;
 
@@ -63,7 +61,6 @@ final class EvidenceMessages {
   }
 
   /** Reads seconds or an HTTP date. A date counts from the provider's own Date header. */
-  @SuppressWarnings("JavaUtilDate") // Netty's parser accepts all three HTTP date formats.
   private static Optional<Duration> parseRetryAfter(ProviderResponse response, long nowMs) {
     Optional<String> header = response.getHeader("Retry-After");
     if (header.isEmpty()) {
@@ -72,15 +69,9 @@ final class EvidenceMessages {
     if (header.get().matches("\\d{1,12}(\\.\\d+)?")) {
       return Optional.of(Duration.ofMillis(Math.round(Double.parseDouble(header.get()) * 1000)));
     }
-    long providerNowMs =
-        response
-            .getHeader("Date")
-            .map(DateFormatter::parseHttpDate)
-            .map(Date::getTime)
-            .orElse(nowMs);
-    return header
-        .map(DateFormatter::parseHttpDate)
-        .map(date -> Duration.ofMillis(date.getTime() - providerNowMs));
+    long providerNowMs = HttpDates.parseHeaderMs(response, "Date").orElse(nowMs);
+    return HttpDates.parseHeaderMs(response, "Retry-After")
+        .map(timeMs -> Duration.ofMillis(timeMs - providerNowMs));
   }
 
   /** Returns compact JSON, or nothing if {@code result} is missing or exceeds a limit. */

@@ -8,7 +8,9 @@ import static dev.surety.protocol.RefusalScope.REFUSAL_SCOPE_TARGET;
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.ProviderCall;
 import dev.surety.core.port.ProviderGateway;
+import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Evidence;
+import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.ObligationRequest;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.sdk.connector.Call;
@@ -27,6 +29,8 @@ import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes the provider calls of one event loop, over HTTP/1.1. Except for {@link #close}, methods are
@@ -36,6 +40,8 @@ public final class HttpProviderGateway implements ProviderGateway {
   /** Also how long a rotated secret can take to be used. */
   private static final long EVICTION_INTERVAL_MS = 1_000;
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(HttpProviderGateway.class);
+  private static final Duration CLEANUP_WARNING_INTERVAL = Duration.ofMinutes(1);
   private static final int CONNECT_TIMEOUT_MS = 5_000;
   private static final int MAX_HEADER_BYTES = 64 << 10;
 
@@ -48,6 +54,7 @@ public final class HttpProviderGateway implements ProviderGateway {
   private final Map<Endpoint.Origin, ConnectionPool> pools = new HashMap<>();
   private final IdentityHashMap<ProviderDefinition, Map<String, Endpoint>> endpointsByAccount =
       new IdentityHashMap<>();
+  private long nextCleanupWarningNs = Long.MIN_VALUE;
 
   public HttpProviderGateway(Context context, ConnectorRegistry registry, Clock clock) {
     this(context, registry, clock, ProviderBudgets.of(Long.MAX_VALUE, Integer.MAX_VALUE));
@@ -69,6 +76,26 @@ public final class HttpProviderGateway implements ProviderGateway {
 
   @Override
   public void startCall(ProviderCall call, Consumer<Evidence> onEvidence) {
+    startExchange(
+        call,
+        call.kind() == CallKind.CALL_KIND_CLEANUP
+            ? onEvidence.andThen(evidence -> logCleanupFailure(call, evidence))
+            : onEvidence);
+  }
+
+  /** A settled obligation stores no evidence, so only the log shows this failure. */
+  private void logCleanupFailure(ProviderCall call, Evidence evidence) {
+    long nowNs = clock.getMonotonicNs();
+    if (evidence.getKind() != EvidenceKind.EVIDENCE_KIND_APPLIED && nowNs >= nextCleanupWarningNs) {
+      nextCleanupWarningNs = nowNs + CLEANUP_WARNING_INTERVAL.toNanos();
+      LOGGER.warn(
+          "A cleanup call to provider {} failed and will be repeated: {}",
+          call.provider().getName(),
+          evidence.getMessage());
+    }
+  }
+
+  private void startExchange(ProviderCall call, Consumer<Evidence> onEvidence) {
     if (!context.nettyEventLoop().inEventLoop()) {
       throw new IllegalStateException(
           "startCall: expected the gateway's event loop, actual " + Thread.currentThread());

@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.yaml.snakeyaml.DumperOptions.FlowStyle;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.Yaml;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
@@ -24,6 +26,13 @@ import org.yaml.snakeyaml.nodes.Tag;
 /** A YAML mapping whose errors name the path and line. Scalars stay text until they are parsed. */
 final class YamlMapping {
   private static final int MAX_DOCUMENT_LENGTH = 8 << 20;
+
+  /** A typo such as "token:VALUE" makes a secret part of a key, or of the preceding value. */
+  private static final Pattern JOINED_VALUE =
+      Pattern.compile("(?s)(?<=[A-Za-z])(?:[:=]|\\s+(?=\\S)).+");
+
+  private static final Pattern KEY_FORMAT = Pattern.compile("[A-Za-z_-]{1,32}");
+  private static final String REDACTED = "[redacted]";
 
   private final String path;
   private final int line;
@@ -42,7 +51,9 @@ final class YamlMapping {
       root = new Yaml(options).compose(reader);
     } catch (MarkedYAMLException e) {
       // The exception's own message quotes the line, which could hold a pasted secret.
-      String problem = e.getProblem().replaceFirst("(?<=undefined alias).*", "");
+      String problem =
+          e.getProblem()
+              .replaceFirst("(?s)(?<=undefined alias|tag handle|tag is not allowed).*", "");
       throw new ConfigurationException(
           "line %d: invalid YAML: %s".formatted(e.getProblemMark().getLine() + 1, problem));
     } catch (YAMLException e) {
@@ -60,9 +71,15 @@ final class YamlMapping {
   }
 
   void rejectUnknownKeys(Collection<String> knownKeys) {
-    for (String key : entries.keySet()) {
+    for (Map.Entry<String, NodeTuple> entry : entries.entrySet()) {
+      String key = entry.getKey();
       if (!knownKeys.contains(key)) {
-        throw createError(key, "unknown key, expected one of " + new TreeSet<>(knownKeys));
+        // A key without a value may be a misplaced value.
+        boolean printable = KEY_FORMAT.matcher(key).matches() && hasValue(entry.getValue());
+        throw createError(
+            getLine(key),
+            getPath(printable ? key : REDACTED),
+            "unknown key, expected one of " + new TreeSet<>(knownKeys));
       }
     }
   }
@@ -71,7 +88,7 @@ final class YamlMapping {
   YamlMapping getMapping(String key) {
     var mapping = new YamlMapping(getPath(key), getLine(key));
     NodeTuple entry = entries.get(key);
-    if (entry != null && !entry.getValueNode().getTag().equals(Tag.NULL)) {
+    if (entry != null && hasValue(entry)) {
       mapping.addEntries(entry.getValueNode());
     }
     return mapping;
@@ -114,7 +131,12 @@ final class YamlMapping {
     if (scalar.getTag().equals(Tag.NULL) || scalar.getValue().isEmpty()) {
       throw createError(key, "has no value; give one or remove the key");
     }
-    return evaluateAt(key, () -> parser.apply(scalar.getValue()));
+    String text = scalar.getValue();
+    try {
+      return parser.apply(text);
+    } catch (IllegalArgumentException e) {
+      throw createError(key, String.valueOf(e.getMessage()).replace(text, redactJoinedValue(text)));
+    }
   }
 
   private void addEntries(Node node) {
@@ -125,6 +147,15 @@ final class YamlMapping {
     for (NodeTuple entry : mapping.getValue()) {
       if (!(entry.getKeyNode() instanceof ScalarNode key)) {
         throw createError(getKeyLine(entry), name, "expected text as the key");
+      }
+      if (mapping.getFlowStyle() == FlowStyle.FLOW
+          && key.isPlain()
+          && !hasValue(entry)
+          && key.getValue().contains(":")) {
+        throw createError(
+            getKeyLine(entry),
+            name,
+            "expected a space after the \":\" of a key, or quotes around a name that contains one");
       }
       NodeTuple first = entries.put(key.getValue(), entry);
       if (first != null) {
@@ -140,6 +171,14 @@ final class YamlMapping {
   private int getLine(String key) {
     NodeTuple entry = entries.get(key);
     return entry == null ? line : getKeyLine(entry);
+  }
+
+  private static boolean hasValue(NodeTuple entry) {
+    return !entry.getValueNode().getTag().equals(Tag.NULL);
+  }
+
+  private static String redactJoinedValue(String text) {
+    return JOINED_VALUE.matcher(text).replaceFirst(' ' + REDACTED);
   }
 
   private static int getKeyLine(NodeTuple entry) {

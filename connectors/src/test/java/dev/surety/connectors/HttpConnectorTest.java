@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -73,15 +74,25 @@ class HttpConnectorTest {
       SEND, 200, , APPLIED
       SEND, 201, , APPLIED
       SEND, 204, , APPLIED
-      SEND, 202, , PENDING
+      SEND, 202, , APPLIED
+      SEND, 202, pending, PENDING
+      SEND, 200, declined, DECLINED
+      SEND, 201, aborted, ABORTED
+      SEND, 200, pending, PENDING
+      SEND, 200, absent, UNKNOWN
+      SEND, 200, DECLINED, UNKNOWN
+      SEND, 200, declined", UNKNOWN
+      SEND, 200, open, APPLIED
       SEND, 206, , UNKNOWN
       SEND, 301, , MISCONFIGURED
       SEND, 302, , UNKNOWN
       SEND, 303, , UNKNOWN
       SEND, 308, , MISCONFIGURED
-      SEND, 400, , INVALID
+      SEND, 400, , REFUSED
+      SEND, 400, applied, UNKNOWN
       SEND, 401, , MISCONFIGURED
-      SEND, 402, , DECLINED
+      SEND, 402, , REFUSED
+      SEND, 402, declined, DECLINED
       SEND, 403, , MISCONFIGURED
       SEND, 403, declined, DECLINED
       SEND, 404, , MISCONFIGURED
@@ -90,13 +101,16 @@ class HttpConnectorTest {
       SEND, 408, , UNKNOWN
       SEND, 408, absent, NOT_APPLIED
       SEND, 409, , UNKNOWN
+      SEND, 409, applied, APPLIED
       SEND, 409, aborted, ABORTED
       SEND, 421, , MISCONFIGURED
-      SEND, 422, , INVALID
+      SEND, 422, , REFUSED
+      SEND, 422, invalid, INVALID
       SEND, 429, , THROTTLED
       SEND, 499, , UNKNOWN
       SEND, 500, declined, UNKNOWN
       SEND, 503, , NOT_APPLIED
+      SEND, 503, pending, UNKNOWN
       LOOKUP, 200, applied, APPLIED
       LOOKUP, 200, pending, PENDING
       LOOKUP, 200, declined, DECLINED
@@ -117,6 +131,14 @@ class HttpConnectorTest {
 
     assertThat(getKindName(fixture.runCall(CallKind.valueOf("CALL_KIND_" + call), status, body)))
         .isEqualTo(expectedKind);
+  }
+
+  @Test
+  void ignoresAnAbsenceThatACacheReports() {
+    assertThat(
+            getKindName(
+                fixture.runCall(CALL_KIND_LOOKUP, 200, "{\"state\":\"absent\"}", "Age: 30")))
+        .isEqualTo("UNKNOWN");
   }
 
   @Test
@@ -152,7 +174,13 @@ class HttpConnectorTest {
 
     new Webhook(secret).verify(body, headers);
 
-    assertThat(headers.firstValue("webhook-id")).contains(KEY);
+    String messageId = headers.firstValue("webhook-id").orElseThrow();
+    fixture.runCall(kind, 200, "");
+    assertThat(
+            new HashSet<>(
+                List.of(KEY, messageId, fixture.getLastRequest().headers().get("webhook-id"))))
+        .hasSize(kind == CALL_KIND_SEND ? 1 : 3)
+        .allMatch(id -> id.startsWith(KEY) && !id.contains("."));
     assertThatThrownBy(() -> new Webhook(secret).verify(body + ' ', headers))
         .isInstanceOf(WebhookVerificationException.class);
   }

@@ -125,6 +125,15 @@ class ProviderConfigurationTest {
       accounts: {a: {call_timeout: 1s}}| line 6: providers.p.accounts.a.call_timeout: unknown key
       token: hunter2                   | line 6: providers.p.token: expected a reference to the secret
       token: hunter2: x                | line 6: invalid YAML
+      accounts: {a: {token:hunter2}}   | line 6: providers.p.accounts.a: expected a space after
+      accounts: {token:hunter2}        | line 6: providers.p.accounts: expected a space after
+      accounts: {a: {token=hunter2}}   | line 6: providers.p.accounts.a.[redacted]: unknown key
+      accounts: {a: {token hunter2}}   | line 6: providers.p.accounts.a.[redacted]: unknown key
+      accounts: {a: {hunter2}}         | line 6: providers.p.accounts.a.[redacted]: unknown key
+      token:hunter2: x                 | line 6: providers.p.[redacted]: unknown key
+      call_timeout: 2s token:hunter2   | line 6: providers.p.call_timeout: expected a duration
+      token: !hunter2!x                | line 6: invalid YAML
+      token: !!hunter2                 | line 6: invalid YAML
       token: *hunter2                  | line 6: invalid YAML
       accounts: {a: {url: "http://u:hunter2@127.0.0.1"}} | line 6: providers.p.accounts.a.url: expected a URL without credentials
       """)

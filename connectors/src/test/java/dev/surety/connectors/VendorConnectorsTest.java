@@ -10,14 +10,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.surety.core.port.ProviderCall;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Evidence;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,6 +54,11 @@ class VendorConnectorsTest {
       stripe | PREPARE | 400 | {'error':{'type':'invalid_request_error','code':'amount_too_small'}} | INVALID
       stripe | PREPARE | 400 | {'error':{'type':'invalid_request_error','code':'resource_missing','message':'No such customer; a similar object exists in live mode'}} | MISCONFIGURED
       stripe | SEND | 400 | {'error':{'type':'invalid_request_error','code':'testmode_charges_only'}} | MISCONFIGURED
+      stripe | PREPARE | 400 | {'error':{'type':'invalid_request_error','code':'resource_missing'}} | REFUSED
+      stripe | SEND | 402 | {'error':{'code':'402','message':'Payment required'}} | REFUSED
+      stripe | LOOKUP | 200 | {'id':'pi_1','object':'payment_intent','status':'processing'} | PENDING
+      stripe_refund | SEND | 400 | {'error':{'type':'invalid_request_error','code':'balance_insufficient'}} | REFUSED
+      stripe_refund | SEND | 400 | {'error':{'type':'invalid_request_error','code':'charge_already_refunded'}} | INVALID
       stripe | PREPARE | 500 | {'error':{'type':'api_error'}} | UNKNOWN
       stripe | SEND | 402 | {'error':{'type':'card_error'}} | DECLINED_PENDING_ABORT
       stripe | SEND | 400 | {'error':{'type':'invalid_request_error','code':'rate_limit'}} | THROTTLED
@@ -70,7 +79,10 @@ class VendorConnectorsTest {
       slack | SEND | 200 | {'ok':false,'error':'token_revoked'} | MISCONFIGURED
       slack | SEND | 200 | {'ok':false,'error':'is_archived'} | INVALID
       slack | SEND | 200 | {'ok':false,'error':'org_login_required'} | MISCONFIGURED
-      slack | LOOKUP | 200 | {'ok':true,'messages':[{'metadata':{'event_type':'surety_obligation'}}]} | UNKNOWN
+      slack | LOOKUP | 200 | {'ok':true,'messages':[{'ts':'9999999999.1','metadata':{'event_type':'surety_obligation'}}]} | MISCONFIGURED
+      slack | LOOKUP | 200 | {'ok':true,'messages':[{'ts':'9999999999.1','bot_id':'B1','text':'&lt;!channel&gt; <http://a> &amp; b'}]} | MISCONFIGURED
+      slack | LOOKUP | 200 | {'ok':true,'messages':[{'ts':'9999999999.1','bot_id':'B1','text':'other'},{'ts':'1.1','bot_id':'B1','text':'channel a b'}]} | ABSENT
+      slack | SEND | 200 | {'ok':false,'error':'channel_not_found'} | REFUSED
       slack | LOOKUP | 200 | {'ok':false,'error':'missing_scope'} | MISCONFIGURED
       slack | LOOKUP | 200 | {'ok':true,'messages':[],'response_metadata':{'next_cursor':'c'}} | MORE_PAGES
       slack | LOOKUP | 200 | {'ok':true,'messages':[],'has_more':true} | UNKNOWN
@@ -78,11 +90,16 @@ class VendorConnectorsTest {
       github | SEND | 422 | {'message':'Validation Failed','errors':[{'message':'was submitted too quickly'}]} | THROTTLED
       github | SEND | 422 | {'message':'Validation Failed','errors':[{'message':'A pull request already exists'}]} | INVALID
       github | SEND | 403 | {'message':'Resource not accessible by integration'} | MISCONFIGURED
+      github | SEND | 422 | {'message':'Validation Failed','errors':[{'field':'base','code':'invalid'}]} | REFUSED
+      github | SEND | 400 | {'message':'The X-GitHub-Api-Version is not supported'} | MISCONFIGURED
       github | LOOKUP | 404 | {'message':'Not Found'} | MISCONFIGURED
       github | LOOKUP | 200 | [{'number':1,'body':null}] | MORE_PAGES
       kubernetes | SEND | 409 | {'kind':'Status','reason':'AlreadyExists'} | PENDING
       kubernetes | SEND | 409 | {'kind':'Status','reason':'Conflict'} | UNKNOWN
       kubernetes | SEND | 403 | {'kind':'Status','reason':'Forbidden','message':'exceeded quota: pods'} | THROTTLED
+      kubernetes | SEND | 400 | {'kind':'Status','message':'admission webhook denied the request'} | REFUSED
+      kubernetes | SEND | 422 | {'kind':'Status','reason':'Invalid','details':{'causes':[{'field':'spec.runtimeClassName'}]}} | REFUSED
+      kubernetes | SEND | 422 | {'kind':'Status','reason':'Invalid','details':{'causes':[{'field':'spec.containers[0].image'}]}} | INVALID
       kubernetes | LOOKUP | 404 | {'kind':'Status','reason':'NotFound','details':{'name':'n','kind':'namespaces'}} | MISCONFIGURED
       """)
   void readsResponse(String connector, String call, int status, String body, String expectedKind)
@@ -107,10 +124,13 @@ class VendorConnectorsTest {
       Succeeded | {'terminated':{'reason':'Completed'}}              | APPLIED
       Failed    | {'terminated':{'reason':'Error'}}                  | APPLIED
       Failed    | {'terminated':{'reason':'StartError'}}             | DECLINED
-      Failed    | {'terminated':{'reason':'ContainerStatusUnknown'}} | UNKNOWN
-      Failed    | {'running':{}}                                     | UNKNOWN
-      Failed    | {'waiting':{}},'lastState':{'terminated':{}}       | UNKNOWN
-      Failed    | null                                               | UNKNOWN
+      Failed    | {'terminated':{'reason':'ContainerStatusUnknown'}} | UNTRACEABLE
+      Failed    | {'terminated':{'reason':'ContainerCannotRun','startedAt':'2027-01-01T00:00:00Z'}} | DECLINED
+      Failed    | {'terminated':{'reason':'Unknown','startedAt':'2027-01-01T00:00:00Z'}} | APPLIED
+      Failed    | {'terminated':{'reason':'Unknown','startedAt':'1970-01-01T00:00:00Z'}} | UNTRACEABLE
+      Failed    | {'running':{}}                                     | APPLIED
+      Failed    | {'waiting':{}},'lastState':{'terminated':{}}       | UNTRACEABLE
+      Failed    | null                                               | UNTRACEABLE
       """)
   void declinesAPodOnlyIfItsContainerNeverRan(String phase, String state, String expectedKind)
       throws IOException {
@@ -124,7 +144,7 @@ class VendorConnectorsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"60, ABORTED", "3600, UNKNOWN"})
+  @CsvSource({"60, ABORTED", "3600, UNTRACEABLE"})
   void trustsATombstoneOnlyWithinTheKeyRetention(long ageSeconds, String expectedKind)
       throws IOException {
     configure("kubernetes");
@@ -157,12 +177,88 @@ class VendorConnectorsTest {
         .doesNotContain("head=");
   }
 
+  /** The send ended 300 s ago, and the page ends at {@code oldestAgeSeconds} on Slack's clock. */
+  @ParameterizedTest
+  @CsvSource({
+    "0, 400, ABSENT, ''",
+    "0, 290, MORE_PAGES, cursor=next",
+    "0, 10, MORE_PAGES, latest=",
+    "-7200, 290, MORE_PAGES, cursor=next",
+    "-7200, 400, ABSENT, ''",
+    "7200, 290, MORE_PAGES, cursor=next"
+  })
+  void slackScansTheTimeOfTheSendWhateverTheClockOffset(
+      long slackLeadSeconds, long oldestAgeSeconds, String expectedKind, String nextParameter)
+      throws IOException {
+    configure("slack");
+    fixture.sendAges = Optional.of(new ProviderCall.SendAges(300_000, 301_000));
+    Instant slackNow = Instant.now().plusSeconds(slackLeadSeconds);
+    String date = DateTimeFormatter.RFC_1123_DATE_TIME.format(slackNow.atZone(ZoneOffset.UTC));
+    String page =
+        "{'ok':true,'messages':[{'ts':'%d.000001'}],'response_metadata':{'next_cursor':'next'}}"
+            .formatted(slackNow.getEpochSecond() - oldestAgeSeconds);
+
+    Evidence evidence = fixture.runCall(CALL_KIND_LOOKUP, 200, quote(page), "Date: " + date);
+    fixture.pageCursor = evidence.getHandle();
+    fixture.runCall(CALL_KIND_LOOKUP, 500, "");
+
+    assertThat(getKindName(evidence)).isEqualTo(expectedKind);
+    assertThat(fixture.getLastRequest().line()).contains(nextParameter).doesNotContain("oldest");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "a&b, Rewritten, 5, UNKNOWN",
+    "a&b, Rewritten, 7200, ABSENT",
+    "a&b, surety-key: other, 5, ABSENT",
+    "other, Rewritten, 5, ABSENT",
+    "backport, surety-key: " + KEY + ", 5, UNKNOWN"
+  })
+  void gitHubProvesAbsenceOnlyIfNoPullRequestCanBeTheEffect(
+      String branch, String body, long ageSeconds, String expectedKind) throws IOException {
+    configure("github");
+    String page =
+        "[{'number':1,'head':{'ref':'%s'},'body':'%s','created_at':'%s'}]"
+            .formatted(branch, body, Instant.now().minusSeconds(ageSeconds));
+    fixture.pageCursor = fixture.runCall(CALL_KIND_LOOKUP, 200, quote(page)).getHandle();
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_LOOKUP, 200, "[]"))).isEqualTo(expectedKind);
+  }
+
+  @Test
+  void appliesTheApiVersionAndPodSecuritySettings() throws IOException {
+    configure("github");
+    fixture.provider =
+        fixture.provider.toBuilder().putSettings("api_version", "2026-03-10").build();
+    fixture.runCall(CALL_KIND_SEND, 500, "");
+    assertThat(fixture.getLastRequest().headers())
+        .containsEntry("X-GitHub-Api-Version", "2026-03-10");
+
+    configure("kubernetes");
+    fixture.provider = fixture.provider.toBuilder().putSettings("pod_security", "baseline").build();
+    fixture.runCall(CALL_KIND_SEND, 500, "");
+    assertThat(fixture.getLastRequest().body()).doesNotContain("securityContext");
+    fixture.provider = fixture.provider.toBuilder().putSettings("run_as_user", "root").build();
+    assertThat(fixture.runCall(CALL_KIND_SEND).getMessage()).startsWith("run_as_user: expected");
+  }
+
   @Test
   void slackRefusesATextThatWouldBecomeSeveralMessages() throws IOException {
     configure("slack");
     fixture.setPayload(quote("{'text':'" + "x".repeat(4_001) + "'}"));
 
     assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 500, ""))).isEqualTo("INVALID");
+  }
+
+  @Test
+  void stripeNamesAnUnconfirmedIntentAsProofOfItsAccount() throws IOException {
+    configure("stripe");
+    String intent = "{'id':'pi_1','object':'payment_intent','status':'requires_confirmation'}";
+
+    Evidence evidence = fixture.runCall(CALL_KIND_LOOKUP, 200, quote(intent));
+
+    assertThat(getKindName(evidence)).isEqualTo("ABSENT");
+    assertThat(evidence.getHandle()).isEqualTo("pi_1");
   }
 
   @Test
@@ -174,10 +270,12 @@ class VendorConnectorsTest {
         .startsWith("payload.payment_method: expected");
   }
 
-  @Test
-  void stripeStepsPastACreateKeyThatReplaysA500() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"400", "500"})
+  void stripeStepsPastACreateKeyThatReplaysAnError(int status) throws IOException {
     configure("stripe");
-    Evidence evidence = fixture.runCall(CALL_KIND_PREPARE, 500, "{}", "Idempotent-Replayed: true");
+    Evidence evidence =
+        fixture.runCall(CALL_KIND_PREPARE, status, "{}", "Idempotent-Replayed: true");
     assertThat(getKindName(evidence)).isEqualTo("MORE_PAGES");
     fixture.pageCursor = evidence.getHandle();
     fixture.runCall(CALL_KIND_PREPARE, 500, "{}");

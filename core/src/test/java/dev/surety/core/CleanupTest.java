@@ -52,6 +52,29 @@ class CleanupTest {
   }
 
   @Test
+  void triesCurrentSettingsButNeedsADayToAcceptThatTheyFindNoObject() {
+    fixture.provider =
+        call ->
+            call.kind() == CALL_KIND_SEND || call.provider().getVersion() == 2
+                ? EVIDENCE_KIND_APPLIED
+                : EVIDENCE_KIND_UNKNOWN;
+    fixture.append("stream", createEvent("1", "target"));
+    fixture.configure(
+        configuration ->
+            configuration.setProviders(0, configuration.getProviders(0).toBuilder().setVersion(2)));
+    fixture.advanceTime(Duration.ofMinutes(1));
+    assertThat(fixture.calls)
+        .extracting(call -> call.provider().getVersion())
+        .containsExactly(1L, 1L, 2L, 1L, 2L);
+
+    fixture.advanceTime(Duration.ofHours(25));
+    fixture.calls.clear();
+    fixture.advanceTime(Duration.ofHours(1));
+
+    assertThat(fixture.calls).isEmpty();
+  }
+
+  @Test
   void delaysTheCleanupWhileAnUnansweredSendCanStillArrive() {
     fixture.configure(
         configuration ->

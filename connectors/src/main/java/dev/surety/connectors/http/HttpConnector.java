@@ -2,6 +2,7 @@ package dev.surety.connectors.http;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.surety.connectors.HttpStatuses;
 import dev.surety.sdk.connector.Call;
 import dev.surety.sdk.connector.Connector;
 import dev.surety.sdk.connector.Contract;
@@ -11,15 +12,22 @@ import dev.surety.sdk.connector.ProviderRequest;
 import dev.surety.sdk.connector.ProviderResponse;
 import dev.surety.sdk.connector.Setting;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
+import java.util.UUID;
+import java.util.regex.Pattern;
 
 /** Surety's own wire protocol, as in docs/connectors.md. The operator states the contract. */
 public final class HttpConnector implements Connector {
   private static final String SIGNING_SECRET = "secret";
   private static final String BEARER_TOKEN = "token";
 
-  /** A proxy can answer 408 or 499 after it has forwarded the whole request. */
-  private static final Set<Integer> AMBIGUOUS_CLIENT_ERRORS = Set.of(408, 409, 499);
+  private static final Set<String> UNAPPLIED_STATES =
+      Set.of("pending", "declined", "aborted", "absent", "invalid");
+  private static final Pattern STATE_FIELD = Pattern.compile("\"state\"\\s*:");
+
+  /** Partial Content, Multi-Status, Already Reported and IM Used do not report a POST's success. */
+  private static final Set<Integer> INCONCLUSIVE_SUCCESSES = Set.of(206, 207, 208, 226);
 
   @Override
   public String getName() {
@@ -50,67 +58,103 @@ public final class HttpConnector implements Connector {
             .setBody("application/json", body.toString());
     call.notAfterMs().ifPresent(time -> request.setHeader("Surety-Not-After", Long.toString(time)));
     return new Exchange(
-        addCredentials(call, request), response -> readSendResponse(call.contract(), response));
+        addCredentials(call, request, call.idempotencyKey()),
+        response -> readSendResponse(call.contract(), response));
   }
 
   @Override
   public Exchange buildLookup(Call call) {
     ProviderRequest request =
         ProviderRequest.get(getKeyPath(call)).setHeader("Cache-Control", "no-cache");
-    return new Exchange(addCredentials(call, request), response -> readState(response, true));
+    return new Exchange(
+        addCredentials(call, request, createMessageId(call, "lookup")),
+        response -> readState(response, true));
   }
 
   @Override
   public Exchange buildAbort(Call call) {
     ProviderRequest request = ProviderRequest.post(getKeyPath(call) + "/abort");
-    return new Exchange(addCredentials(call, request), response -> readState(response, false));
+    return new Exchange(
+        addCredentials(call, request, createMessageId(call, "abort")),
+        response -> readState(response, false));
   }
 
   private static String getKeyPath(Call call) {
     return '/' + ProviderRequest.encodeComponent(call.idempotencyKey());
   }
 
-  private static ProviderRequest addCredentials(Call call, ProviderRequest request) {
+  /** A receiver may drop every request whose webhook-id it has seen, whatever the route. */
+  private static String createMessageId(Call call, String callName) {
+    return call.idempotencyKey() + '_' + callName + '_' + UUID.randomUUID();
+  }
+
+  private static ProviderRequest addCredentials(
+      Call call, ProviderRequest request, String messageId) {
     String token = call.settings().get(BEARER_TOKEN);
     if (token != null) {
       request.setHeader("Authorization", "Bearer " + token);
     }
     String secret = call.settings().get(SIGNING_SECRET);
     if (secret != null) {
-      WebhookSignature.signRequest(request, secret, call.idempotencyKey(), call.nowMs());
+      WebhookSignature.signRequest(request, secret, messageId, call.nowMs());
     }
     return request;
   }
 
+  /** A state in the body takes precedence over a 2xx or 4xx status. */
   private static Evidence readSendResponse(Contract contract, ProviderResponse response) {
     int status = response.getStatus();
-    JsonNode body = response.getJson();
-    String state = body.path("state").asText();
-    if (status == 200 || status == 201 || status == 204) {
-      // A state document has the same result here as in a lookup.
-      return Evidence.applied(state.equals("applied") ? body.path("result") : body);
+    String state = response.getJson().path("state").asText();
+    boolean success = status / 100 == 2;
+    if (success || status / 100 == 4) {
+      switch (state) {
+        case "declined" -> {
+          return Evidence.declined(getDeclineMessage(response));
+        }
+        case "aborted" -> {
+          return Evidence.aborted();
+        }
+        case "invalid" -> {
+          return Evidence.invalid(describeResponse(response));
+        }
+        default -> {}
+      }
     }
-    if (status == 202) {
+    if (state.equals("applied") && (success || status == 409)) {
+      return Evidence.applied(response.getJson().path("result"));
+    }
+    return success
+        ? readSuccess(contract, response, state)
+        : readFailure(contract, response, state);
+  }
+
+  private static Evidence readSuccess(Contract contract, ProviderResponse response, String state) {
+    int status = response.getStatus();
+    // Without a lookup, the provider's acceptance is the only effect that can ever be observed.
+    if (state.equals("pending")
+        || (status == 202 && contract.lookupLag().isPresent() && !state.equals("absent"))) {
       return Evidence.pending("");
     }
+    JsonNode body = response.getJson();
+    boolean mayContradictStatus =
+        body.isMissingNode()
+            ? STATE_FIELD.matcher(response.getBody()).find()
+            : UNAPPLIED_STATES.contains(state.toLowerCase(Locale.ROOT));
+    return mayContradictStatus || INCONCLUSIVE_SUCCESSES.contains(status)
+        ? Evidence.unknown(describeResponse(response))
+        : Evidence.applied(body);
+  }
+
+  private static Evidence readFailure(Contract contract, ProviderResponse response, String state) {
+    int status = response.getStatus();
     String message = describeResponse(response);
-    boolean clientError = status / 100 == 4;
-    if (clientError && state.equals("aborted")) {
-      return Evidence.aborted();
+    if (state.equals("applied") || state.equals("pending")) {
+      return Evidence.unknown(message);
     }
-    if (status == 402 || (clientError && state.equals("declined"))) {
-      return Evidence.declined(getDeclineMessage(response));
-    }
-    if ((status == 408 && state.equals("absent"))
-        || contract.notAppliedStatuses().contains(status)) {
-      return Evidence.notApplied(message);
-    }
-    Evidence evidence = Evidence.fromStatus(status, message);
-    return clientError
-            && !AMBIGUOUS_CLIENT_ERRORS.contains(status)
-            && evidence.kind() == Evidence.Kind.UNKNOWN
-        ? Evidence.invalid(message)
-        : evidence;
+    return (status == 408 && state.equals("absent"))
+            || contract.notAppliedStatuses().contains(status)
+        ? Evidence.notApplied(message)
+        : HttpStatuses.readFailure(status, message);
   }
 
   private static Evidence readState(ProviderResponse response, boolean lookup) {
@@ -129,7 +173,8 @@ public final class HttpConnector implements Connector {
     } else if (lookup && state.equals("pending")) {
       evidence = Evidence.pending("");
     } else if (lookup && state.equals("absent")) {
-      evidence = Evidence.absent();
+      boolean cached = response.getHeader("Age").filter(age -> !age.equals("0")).isPresent();
+      evidence = cached ? Evidence.unknown("a cache answered the lookup") : Evidence.absent();
     } else {
       return Evidence.unknown("unexpected state in " + describeResponse(response));
     }

@@ -1,5 +1,6 @@
 package dev.surety.core.reconcile;
 
+import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.leader.IndexScanner;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.Permit;
@@ -11,7 +12,6 @@ import dev.surety.core.state.Table;
 import dev.surety.core.store.BufferedStore;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Command;
-import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.FinishCleanup;
 import dev.surety.protocol.ObligationId;
@@ -21,7 +21,6 @@ import dev.surety.protocol.ProviderDefinition;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -30,6 +29,9 @@ import java.util.Set;
 public final class CleanupRunner {
   private static final int MAX_TRACKED_COUNT = 1_024;
   private static final long FIRST_RETRY_MS = 1_000;
+
+  /** After this time, it is enough that the current settings find no object. */
+  private static final long MAX_PINNED_RETRY_MS = 86_400_000;
 
   /** After this many failures, a cleanup yields to others until a rescan finds it again. */
   private static final int MAX_FAILURE_COUNT = 5;
@@ -111,9 +113,18 @@ public final class CleanupRunner {
       return;
     }
     tickets.remove(id);
+    OpenObligation obligation = cleanup.getObligation();
+    // The pinned credentials may never work again, so every second call uses the current settings.
+    boolean usesPinned = failureCount % 2 == 0;
+    boolean needsResult =
+        !usesPinned && context.getWallMs() - cleanup.getDueAtMs() < MAX_PINNED_RETRY_MS;
     ProviderCall call;
     try {
-      call = createCall(id, cleanup, permit);
+      ProviderDefinition provider =
+          usesPinned
+              ? context.state().getProvider(obligation)
+              : context.state().getCurrentProvider(obligation.getProvider());
+      call = createCall(id, obligation, provider, permit);
     } catch (RuntimeException e) {
       permit.cancel(); // The provider's budget outlives a replica with an unreadable record.
       throw e;
@@ -124,20 +135,26 @@ public final class CleanupRunner {
         .startCall(
             call,
             reply -> {
-              permit.complete(reply.toBuilder().setCallKind(call.kind()).build());
+              ProviderDefinition current =
+                  context.state().getCurrentProvider(obligation.getProvider());
+              boolean outdated =
+                  !ProviderSettings.haveSameSettings(
+                      call.provider(), current, obligation.getAccount());
+              permit.complete(
+                  reply.toBuilder().setCallKind(call.kind()).setOutdatedSettings(outdated).build());
               if (!closed) {
-                handleReply(id, failureCount, reply);
+                // Only a result shows that the current settings reach the same account.
+                handleReply(
+                    id,
+                    failureCount,
+                    reply.getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED
+                        && !(needsResult && reply.getResultJson().isEmpty()));
               }
             });
   }
 
-  private ProviderCall createCall(ObligationId id, PendingCleanup cleanup, Permit permit) {
-    OpenObligation obligation = cleanup.getObligation();
-    ProviderDefinition provider = context.state().getProvider(obligation);
-    if (context.getWallMs() - cleanup.getDueAtMs() > provider.getDoubtTimeoutMs()) {
-      // The pinned url or credentials may never work again.
-      provider = Objects.requireNonNull(context.state().findProvider(obligation.getProvider()));
-    }
+  private ProviderCall createCall(
+      ObligationId id, OpenObligation obligation, ProviderDefinition provider, Permit permit) {
     return new ProviderCall(
         CallKind.CALL_KIND_CLEANUP,
         provider,
@@ -152,8 +169,8 @@ public final class CleanupRunner {
         permit::tryStart);
   }
 
-  private void handleReply(ObligationId id, int failureCount, Evidence reply) {
-    if (reply.getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED) {
+  private void handleReply(ObligationId id, int failureCount, boolean acknowledged) {
+    if (acknowledged) {
       FinishCleanup.Builder finish = FinishCleanup.newBuilder().setOffset(id.offset());
       context
           .batcher()

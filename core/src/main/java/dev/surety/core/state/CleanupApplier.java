@@ -19,7 +19,9 @@ final class CleanupApplier {
   /** Runs in the command that records {@code outcome}, before the open entry is deleted. */
   static void scheduleCleanup(
       StreamWriter stream, long offset, OpenObligation settled, Outcome outcome) {
-    if (!settled.hasHistory()) {
+    ProviderDefinition current = stream.state.getCurrentProvider(settled.getProvider());
+    boolean usedCurrent = settled.getPinnedProviderVersion() == current.getVersion();
+    if (!settled.hasHistory() || (usedCurrent && !current.getContract().getCleanup())) {
       return;
     }
     // The reply that settles an obligation also unpins its provider version.

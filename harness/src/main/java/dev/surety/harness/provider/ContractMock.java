@@ -28,6 +28,8 @@ final class ContractMock implements ProviderMock {
   /** Keys whose late request is still running. A repeat of one is answered 409. */
   private final Set<String> lockedKeys = ConcurrentHashMap.newKeySet();
 
+  private final Set<String> webhookIds = ConcurrentHashMap.newKeySet();
+
   ContractMock(MockContext context, MockContract contract) {
     this.context = context;
     this.contract = contract;
@@ -77,6 +79,17 @@ final class ContractMock implements ProviderMock {
 
   private void handleSend(HttpServerRequest request, Effect effect) {
     context.log(Call.SEND, Result.RECEIVED, effect);
+    ProxyReply proxyReply = context.pollProxyReply();
+    if (proxyReply != null) {
+      if (proxyReply.forwarded()) {
+        commit(effect, getDeadlineMs(request));
+      }
+      context.reply(request, Ending.NORMAL, proxyReply.status(), proxyReply.body());
+      return;
+    }
+    if (applyMiddleware(request)) {
+      return;
+    }
     Ending ending = context.drawEnding();
     long latencyMs = context.drawLatencyMs();
     if (ending == Ending.DROPPED || lockedKeys.contains(effect.key())) {
@@ -108,6 +121,23 @@ final class ContractMock implements ProviderMock {
         });
   }
 
+  /** Returns whether the webhook middleware, which precedes every route, has answered. */
+  private boolean applyMiddleware(HttpServerRequest request) {
+    if (context.hasCondition(Condition.MISCONFIGURED)) {
+      context.reply(request, Ending.NORMAL, 400, "{\"message\":\"no matching signature\"}");
+      return true;
+    }
+    String webhookId = request.getHeader("webhook-id");
+    boolean duplicate =
+        context.hasCondition(Condition.DEDUPLICATES_WEBHOOK_IDS)
+            && webhookId != null
+            && !webhookIds.add(webhookId);
+    if (duplicate) {
+      context.reply(request, Ending.NORMAL, 200, "");
+    }
+    return duplicate;
+  }
+
   private State commit(Effect effect, long deadlineMs) {
     boolean declined = context.isDeclined(effect.key());
     Commit commit = ledger.commit(effect, deadlineMs, declined);
@@ -124,6 +154,9 @@ final class ContractMock implements ProviderMock {
       return;
     }
     context.log(call, Result.RECEIVED, effect);
+    if (applyMiddleware(request)) {
+      return;
+    }
     Ending ending = context.drawEnding();
     long latencyMs = context.drawLatencyMs();
     // The state is read at once and delivered after the latency, which makes it as stale as it

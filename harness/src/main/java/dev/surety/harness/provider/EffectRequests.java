@@ -27,7 +27,8 @@ final class EffectRequests {
     if (effect == null) {
       context.log(Call.SEND, Result.INVALID, Effect.ofBody(key, body));
       String error = "expected a quoted Idempotency-Key and a body with stream, target and payload";
-      context.reply(request, Ending.NORMAL, 400, "{\"message\":\"" + error + "\"}");
+      context.reply(
+          request, Ending.NORMAL, 400, "{\"state\":\"invalid\",\"message\":\"" + error + "\"}");
       return null;
     }
     return admit(context, request, Call.SEND, effect) ? effect : null;

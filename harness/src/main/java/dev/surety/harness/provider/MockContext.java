@@ -8,8 +8,14 @@ import dev.surety.harness.provider.ProviderLogEntry.Result;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
+import java.util.List;
+import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** The log, limit and fault controls of one mock, whatever its wire format. Thread-safe. */
 public final class MockContext {
@@ -37,6 +43,8 @@ public final class MockContext {
   private final Behavior initialBehavior;
   private final TokenBucket bucket = new TokenBucket();
   private final AtomicLong pendingCommitCount = new AtomicLong();
+  private final Set<Condition> conditions = ConcurrentHashMap.newKeySet();
+  private final Queue<ProxyReply> proxyReplies = new ConcurrentLinkedQueue<>();
   private volatile Behavior behavior;
 
   MockContext(String name, Behavior behavior, Vertx vertx, ProviderLog log, long seed) {
@@ -63,6 +71,27 @@ public final class MockContext {
 
   public void setBehavior(Behavior behavior) {
     this.behavior = behavior;
+  }
+
+  public void addCondition(Condition condition) {
+    conditions.add(condition);
+  }
+
+  public void removeCondition(Condition condition) {
+    conditions.remove(condition);
+  }
+
+  public boolean hasCondition(Condition condition) {
+    return conditions.contains(condition);
+  }
+
+  /** Applies one reply to each of the next sends of an http mock. */
+  public void addProxyReplies(ProxyReply... replies) {
+    proxyReplies.addAll(List.of(replies));
+  }
+
+  @Nullable ProxyReply pollProxyReply() {
+    return proxyReplies.poll();
   }
 
   public Random getRandom() {

@@ -236,7 +236,11 @@ final class TestNode implements AutoCloseable, WorkerLink {
                 case "/declined" -> 402;
                 default -> 500;
               };
-          byte[] body = "{\r\n  \"result\": {\r\n  \"id\": 7\r\n  }\r\n}".getBytes(UTF_8);
+          String json =
+              status == 402
+                  ? "{\"state\":\"declined\"}"
+                  : "{\r\n  \"result\": {\r\n  \"id\": 7\r\n  }\r\n}";
+          byte[] body = json.getBytes(UTF_8);
           exchange.sendResponseHeaders(status, body.length);
           exchange.getResponseBody().write(body);
           exchange.close();

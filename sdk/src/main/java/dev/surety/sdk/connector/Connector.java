@@ -54,7 +54,8 @@ public interface Connector {
   /**
    * Builds the request that releases what a send created, if the contract has {@code cleanup}. The
    * runtime makes it once the outcome is committed, and repeats it until it is read as {@link
-   * Evidence#applied}. It must succeed also if it is repeated, or if no send arrived.
+   * Evidence#applied}. It must succeed also if it is repeated, or if no send arrived. Give a result
+   * only if the object was found: that proves that replaced credentials belong to its account.
    */
   default Exchange buildCleanup(Call call) {
     throw new UnsupportedOperationException("connector " + getName() + " has no cleanup call");

@@ -149,6 +149,14 @@ public record Evidence(
     return create(Kind.ABSENT, "", "");
   }
 
+  /**
+   * A lookup found the prepared object {@code handle}, and no send has used it. Unlike {@link
+   * #absent}, this also proves that the call's credentials belong to the object's account.
+   */
+  public static Evidence unused(String handle) {
+    return create(Kind.ABSENT, "", handle);
+  }
+
   /** A prepare call created the inert object {@code handle}. */
   public static Evidence prepared(String handle) {
     return create(Kind.PREPARED, "", handle);

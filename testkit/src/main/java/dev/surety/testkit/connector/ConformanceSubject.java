@@ -28,6 +28,30 @@ public interface ConformanceSubject {
     return Optional.empty();
   }
 
+  /**
+   * Starts or ends a correctable condition under which the provider refuses every send, such as a
+   * rotated secret or a missing permission. Returns false if the instance has no such control.
+   */
+  default boolean setMisconfigured(boolean misconfigured) {
+    return false;
+  }
+
+  /**
+   * Starts or ends a condition under which an effect loses the marker that a lookup searches for,
+   * as when a bot rewrites a description. Returns false if the provider has no such condition.
+   */
+  default boolean setDroppingMarkers(boolean dropping) {
+    return false;
+  }
+
+  /**
+   * Starts or ends a condition under which the provider accepts sends but does not finish them.
+   * Returns false if the instance has no such control.
+   */
+  default boolean setSettlementSuspended(boolean suspended) {
+    return false;
+  }
+
   /** Returns the connector's settings, with the values of secrets in place of references. */
   default Map<String, String> getSettings() {
     return Map.of();

@@ -7,7 +7,6 @@ import dev.surety.sdk.connector.Evidence.Kind;
 import dev.surety.sdk.connector.Exchange;
 import dev.surety.sdk.connector.InvalidObligationException;
 import dev.surety.sdk.connector.ProviderRequest;
-import dev.surety.sdk.connector.ProviderResponse;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +15,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Tests a connector and its provider against the contract that the connector declares. It loses
@@ -25,12 +26,8 @@ import java.util.Set;
  * under load, remain the provider's word.
  */
 public final class ConnectorConformance {
-  private static final Set<Kind> NO_CLAIM =
-      EnumSet.of(Kind.UNKNOWN, Kind.THROTTLED, Kind.MISCONFIGURED);
   private static final Set<Kind> EFFECT_OR_DOUBT =
       EnumSet.of(Kind.APPLIED, Kind.PENDING, Kind.UNKNOWN);
-  private static final List<String> FOREIGN_BODIES =
-      List.of("", "{}", "<html>Error</html>", "{\"truncated");
 
   private final ConformanceSubject subject;
   private final Contract contract;
@@ -71,8 +68,10 @@ public final class ConnectorConformance {
 
   private Map<String, Runnable> listChecks() {
     Map<String, Runnable> checks = new LinkedHashMap<>();
-    checks.put("send", this::checkSend);
-    checks.put("foreign_responses", this::checkForeignResponses);
+    checks.put("send", () -> expectAppliedOnce(createPreparedObligation()));
+    checks.put(
+        "foreign_responses",
+        () -> ForeignResponses.checkEveryStatus(contract, createPreparedObligation()));
     if (subject.createRefusedSample("example").isPresent()) {
       checks.put("refusal", this::checkRefusal);
     }
@@ -84,6 +83,7 @@ public final class ConnectorConformance {
     }
     if (contract.lookupLag().isPresent()) {
       checks.put("lookup", this::checkLookup);
+      checks.put("send_after_lookup", this::checkSendAfterLookup);
     }
     if (contract.abort()) {
       checks.put("abort_before_send", this::checkAbortBeforeSend);
@@ -92,11 +92,23 @@ public final class ConnectorConformance {
     if (contract.enforcesDeadline()) {
       checks.put("enforces_deadline", this::checkDeadline);
     }
+    if (contract.cleanup()) {
+      checks.put("cleanup", this::checkCleanup);
+    }
+    if (subject.setMisconfigured(false)) {
+      checks.put("misconfiguration", this::checkMisconfiguration);
+    }
+    if (contract.lookupLag().isPresent() && subject.setSettlementSuspended(false)) {
+      checks.put("slow_settlement", this::checkSlowSettlement);
+    }
+    // This check comes last, because its effect can make other lookups ambiguous.
+    if (contract.lookupLag().isPresent() && subject.setDroppingMarkers(false)) {
+      checks.put("dropped_marker", this::checkDroppedMarker);
+    }
     return checks;
   }
 
-  private void checkSend() {
-    TrialObligation obligation = createPreparedObligation();
+  private void expectAppliedOnce(TrialObligation obligation) {
     Evidence evidence = obligation.runExchange(obligation.buildSend());
     expectKind("a send", obligation.pollUntilSettled(evidence, false), Set.of(Kind.APPLIED));
     expectEffectCount("after APPLIED", obligation, 1);
@@ -108,11 +120,7 @@ public final class ConnectorConformance {
             subject, contract, client, key -> subject.createRefusedSample(key).orElseThrow());
     Evidence evidence;
     try {
-      evidence = contract.prepare() ? obligation.runPrepare() : Evidence.prepared("");
-      if (evidence.kind() == Kind.PREPARED) {
-        evidence =
-            obligation.pollUntilSettled(obligation.runExchange(obligation.buildSend()), false);
-      }
+      evidence = prepareAndSend(obligation);
     } catch (InvalidObligationException e) {
       return; // Refused before any request.
     }
@@ -120,7 +128,7 @@ public final class ConnectorConformance {
       expectKind(
           "the abort after a decline", runAbort(obligation), Set.of(Kind.ABORTED, Kind.DECLINED));
     } else {
-      expectKind("a refused send", evidence, Set.of(Kind.DECLINED, Kind.INVALID));
+      expectKind("a refused send", evidence, Set.of(Kind.DECLINED, Kind.INVALID, Kind.REFUSED));
     }
     waitForSettlement();
     expectEffectCount("after a refusal", obligation, 0);
@@ -211,47 +219,82 @@ public final class ConnectorConformance {
     expectKind("a send past its deadline", evidence, Set.of(Kind.NOT_APPLIED, Kind.UNKNOWN));
   }
 
-  /** A proxy can answer anything, and its answer proves nothing about the effect. */
-  private void checkForeignResponses() {
-    TrialObligation obligation = createPreparedObligation();
-    for (int status : List.of(408, 409, 499, 500, 502, 503, 504)) {
-      if (!contract.notAppliedStatuses().contains(status)) {
-        expectForeignKind("send", obligation.buildSend(), status, Set.of(Kind.UNKNOWN));
-      }
-    }
-    for (int status : List.of(200, 302, 303)) {
-      expectForeignKind("send", obligation.buildSend(), status, EFFECT_OR_DOUBT);
-    }
-    for (int status : List.of(401, 404, 429)) {
-      expectForeignKind("send", obligation.buildSend(), status, NO_CLAIM);
-    }
-    for (int status : List.of(200, 401, 404, 429, 500, 503)) {
-      if (contract.prepare()) {
-        expectForeignKind("prepare", obligation.buildPrepare(), status, NO_CLAIM);
-      }
-      if (contract.lookupLag().isPresent()) {
-        expectForeignKind("lookup", obligation.buildLookup(), status, NO_CLAIM);
-      }
-      if (contract.abort()) {
-        expectForeignKind("abort", obligation.buildAbort(), status, NO_CLAIM);
-      }
-    }
+  private void checkMisconfiguration() {
+    var obligation = new TrialObligation(subject, contract, client, subject::createSample);
+    Evidence refusal =
+        runWithCondition(subject::setMisconfigured, () -> prepareAndSend(obligation));
+    expectKind(
+        "a send under a correctable condition", refusal, Set.of(Kind.REFUSED, Kind.MISCONFIGURED));
+    expectKind("a send after the correction", prepareAndSend(obligation), Set.of(Kind.APPLIED));
+    expectEffectCount("after the correction", obligation, 1);
   }
 
-  private static void expectForeignKind(
-      String callName, Exchange exchange, int status, Set<Kind> expected) {
-    for (String body : FOREIGN_BODIES) {
-      Evidence evidence;
-      try {
-        evidence =
-            exchange.responseReader().apply(new ProviderResponse(status, name -> null, body));
-      } catch (RuntimeException e) {
-        evidence = Evidence.unknown(e.toString()); // As in the runtime.
-      }
+  private void checkDroppedMarker() {
+    TrialObligation obligation = createPreparedObligation();
+    runWithCondition(
+        subject::setDroppingMarkers,
+        () -> obligation.sendRequest(obligation.buildSend().request()));
+    TrialObligation.sleep(contract.lookupLag().orElseThrow());
+    expectEffectCount("before the lookup", obligation, 1);
+    expectKind(
+        "a lookup of an effect without its marker",
+        obligation.runLookup(),
+        Set.of(Kind.APPLIED, Kind.UNKNOWN, Kind.MISCONFIGURED));
+  }
+
+  private void checkSlowSettlement() {
+    TrialObligation obligation = createPreparedObligation();
+    Evidence evidence =
+        runWithCondition(
+            subject::setSettlementSuspended,
+            () -> {
+              expectKind(
+                  "an unfinished send",
+                  obligation.runExchange(obligation.buildSend()),
+                  Set.of(Kind.PENDING));
+              waitForSettlement();
+              return obligation.runLookup();
+            });
+    expectKind("a lookup of an unfinished send", evidence, Set.of(Kind.PENDING));
+    expectKind(
+        "a lookup after the settlement",
+        obligation.pollUntilSettled(evidence, false),
+        Set.of(Kind.APPLIED));
+    expectEffectCount("after the settlement", obligation, 1);
+  }
+
+  /** A provider must not take the send for a repeat of the lookup. */
+  private void checkSendAfterLookup() {
+    TrialObligation obligation = createPreparedObligation();
+    obligation.runLookup();
+    expectAppliedOnce(obligation);
+  }
+
+  private void checkCleanup() {
+    TrialObligation sent = createPreparedObligation();
+    expectAppliedOnce(sent);
+    for (TrialObligation obligation : List.of(sent, sent, createPreparedObligation())) {
       expectKind(
-          "%s answered by HTTP %d with body '%s'".formatted(callName, status, body),
-          evidence,
-          expected);
+          "a cleanup call",
+          obligation.runExchange(obligation.buildCleanup()),
+          Set.of(Kind.APPLIED));
+    }
+    expectEffectCount("after the cleanup", sent, 1);
+  }
+
+  private Evidence prepareAndSend(TrialObligation obligation) {
+    Evidence evidence = contract.prepare() ? obligation.runPrepare() : Evidence.prepared("");
+    return evidence.kind() == Kind.PREPARED
+        ? obligation.pollUntilSettled(obligation.runExchange(obligation.buildSend()), false)
+        : evidence;
+  }
+
+  private static <T> T runWithCondition(Consumer<Boolean> setCondition, Supplier<T> action) {
+    setCondition.accept(true);
+    try {
+      return action.get();
+    } finally {
+      setCondition.accept(false);
     }
   }
 
@@ -278,7 +321,7 @@ public final class ConnectorConformance {
     TrialObligation.sleep(subject.getSettlementTime());
   }
 
-  private static void expectKind(String call, Evidence actual, Set<Kind> expected) {
+  static void expectKind(String call, Evidence actual, Set<Kind> expected) {
     require(
         expected.contains(actual.kind()),
         "%s: expected %s, actual %s %s"

@@ -89,6 +89,10 @@ final class TrialObligation {
     return connector.buildAbort(createCall("", OptionalLong.empty()));
   }
 
+  Exchange buildCleanup() {
+    return connector.buildCleanup(createCall("", OptionalLong.empty()));
+  }
+
   Evidence runPrepare() {
     return followPages(connector::buildPrepare);
   }
