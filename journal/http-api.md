@@ -13,8 +13,9 @@ whitespace.
 | Canonical JSON (RFC 8785) | Rounds numbers to doubles: two different amounts could become one content |
 | **Validate with Jackson's tokenizer, and copy the bytes without the whitespace between tokens** | Chosen |
 
-The cost: another key order or escape spelling is other content. That errs towards a loud 409, never towards a silent
-merge. The Java client sorts map keys for this reason. Jackson accepts overlong and surrogate UTF-8 sequences inside
+At first another key order or escape spelling was other content, which gave 409 to a client that serialized a map again for its retry.
+Now a repeat whose bytes differ is parsed and compared by `JsonContent`, with numbers as text, so two amounts never merge.
+A first append and an identical repeat pay nothing for it. Jackson accepts overlong and surrogate UTF-8 sequences inside
 strings that it skips, so the whole body first passes protobuf's UTF-8 check.
 
 A record must be a valid CloudEvent, so an event without a source is shown with its stream's path. Reading an event and

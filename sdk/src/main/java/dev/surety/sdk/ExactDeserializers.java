@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.KeyDeserializer;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.deser.std.EnumDeserializer;
@@ -36,6 +37,9 @@ final class ExactDeserializers extends BeanDeserializerModifier {
   @Override
   public JsonDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription bean, JsonDeserializer<?> deserializer) {
+    if (deserializer instanceof BeanDeserializerBase) {
+      return AliasDeserializer.wrapDeserializer(bean, deserializer);
+    }
     return Coercions.canBeLossy(bean.getBeanClass())
         ? new ScalarDeserializer(deserializer)
         : deserializer;
@@ -97,7 +101,7 @@ final class ExactDeserializers extends BeanDeserializerModifier {
 
   /** Returns false if the current object had {@code key} before, in a spelling other than text. */
   private static boolean addKey(JsonParser parser, String text, Object key) {
-    // If the input is buffered, the context's parser is elsewhere in the document.
+    // If the input is buffered, the context's parser is elsewhere and identifies no object.
     if (!parser.hasToken(JsonToken.FIELD_NAME)) {
       return true;
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.sdk.connector.InvalidObligationException;
@@ -176,6 +177,21 @@ class JsonInputTest {
     assertThat(Json.encode("data", input))
         .asString(UTF_8)
         .contains('"' + field + "\":" + expectedJson + ",");
+  }
+
+  record Charge(@JsonAlias("amount") long cents, double rate, BigDecimal tax) {}
+
+  @Test
+  void refusesAnotherValueUnderAnAlias() {
+    byte[] consistent = createJson("cents", "500,\"amount\":500,\"rate\":-0.0,\"tax\":1.90");
+    assertThat(Json.decode("data", consistent, Charge.class))
+        .isEqualTo(new Charge(500, -0.0, new BigDecimal("1.90")));
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () ->
+                Json.decode(
+                    "data", createJson("cents", "500,\"amount\":900,\"rate\":1"), Charge.class))
+        .withMessageStartingWith("data, field \"cents\"");
   }
 
   @Test
