@@ -1,0 +1,182 @@
+package dev.surety.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.surety.harness.cluster.ClusterOptions;
+import dev.surety.harness.cluster.Commands;
+import dev.surety.harness.cluster.Directories;
+import dev.surety.harness.cluster.LocalCluster;
+import dev.surety.harness.cluster.ManagedProcess;
+import dev.surety.harness.cluster.PortRange;
+import dev.surety.harness.cluster.Readiness;
+import dev.surety.harness.cluster.Waits;
+import dev.surety.harness.provider.Behavior;
+import dev.surety.harness.provider.ProviderLogEntry;
+import dev.surety.harness.provider.StandardMocks;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Processes tell a copy of their data directory from the current one. */
+class DiskCopyIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration KEY_RETENTION = Duration.ofSeconds(10);
+  private static final List<String> PROVIDERS =
+      List.of(StandardMocks.CHAT, StandardMocks.PAYMENTS, StandardMocks.REVIEWS);
+
+  @TempDir Path directory;
+  private LocalCluster cluster;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster =
+        new LocalCluster(
+            new ClusterOptions(directory, PortRange.findFreeRange(), 3, 1, null, null));
+    cluster
+        .getMocks()
+        .setConfigurationEditor(
+            yaml ->
+                yaml.replace(
+                    "key_retention: 600000ms",
+                    "key_retention: " + KEY_RETENTION.toMillis() + "ms").replaceAll("( +)url: .*/reviews/.*", "$0\n$1doubt_timeout: 11s"));
+    cluster.start();
+    for (String provider : PROVIDERS) {
+      cluster.getMocks().getProviders().updateBehavior(provider, _ -> Behavior.INSTANT);
+    }
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void copiesOfAllNodesRepeatNoEffect() throws IOException {
+    for (String provider : PROVIDERS) {
+      postJson("/v1/providers/" + provider + "/pause", "");
+      requestEffect(provider, provider);
+    }
+    long requestedNs = System.nanoTime();
+    stopNodes();
+    for (int index = 0; index < 3; index++) {
+      copyFiles(cluster.getDataDirectory(index), directory.resolve("copy-" + index));
+    }
+    startNodes();
+    assertThat(getRecoveryCount()).isZero();
+    assertThat(resumeAndReadOutcomes()).containsOnly("fulfilled");
+    stopNodes();
+
+    Waits.sleep(KEY_RETENTION.minusNanos(System.nanoTime() - requestedNs));
+    // The other two copies overwrite the old files.
+    Directories.deleteRecursively(cluster.getDataDirectory(0));
+    for (int index = 0; index < 3; index++) {
+      Directories.deleteRecursively(cluster.getDataDirectory(index).resolve("raft/wal"));
+      copyFiles(directory.resolve("copy-" + index), cluster.getDataDirectory(index));
+    }
+    startNodes();
+    assertThat(getRecoveryCount()).isOne();
+    assertThat(
+            cluster
+                .getClient()
+                .getProviderStatus(StandardMocks.INSTANT)
+                .required("paused")
+                .asBoolean())
+        .isTrue();
+    assertThat(resumeAndReadOutcomes()).containsExactly("fulfilled", "fulfilled", "failed");
+
+    List<String> sentProviders = new ArrayList<>();
+    cluster
+        .getMocks()
+        .getProviders()
+        .readLog(
+            0,
+            entry -> {
+              if (entry.call() == ProviderLogEntry.Call.SEND) {
+                sentProviders.add(entry.provider());
+              }
+            });
+    assertThat(sentProviders).containsExactlyInAnyOrderElementsOf(PROVIDERS);
+    requestEffect("new", StandardMocks.REVIEWS);
+    assertThat(waitForOutcome("new")).isEqualTo("fulfilled");
+  }
+
+  @Test
+  void nodeRestartsWhileAnotherIsDead() {
+    cluster.getNodes().get(2).kill();
+    List<URI> urls = cluster.getClient().getNodeUrls().subList(0, 2);
+    for (int round = 0; round < 3; round++) {
+      ManagedProcess node = cluster.getNodes().get(round / 2);
+      if (round == 0) {
+        assertThat(node.terminate(TIMEOUT)).isTrue();
+      } else {
+        node.kill();
+      }
+      node.start();
+      assertThat(
+              Waits.waitUntil(
+                  TIMEOUT, () -> Readiness.findProblem(cluster.getClient(), urls, 1).isEmpty()))
+          .as(() -> Readiness.findProblem(cluster.getClient(), urls, 1).toString())
+          .isTrue();
+    }
+    cluster.getNodes().get(2).start();
+    cluster.waitUntilReady();
+    assertThat(getRecoveryCount()).isZero();
+  }
+
+  private void stopNodes() {
+    cluster.getNodes().forEach(ManagedProcess::sendTerminate);
+    assertThat(cluster.getNodes()).allMatch(node -> node.waitForExit(TIMEOUT));
+  }
+
+  private void startNodes() {
+    cluster.getNodes().forEach(ManagedProcess::start);
+    cluster.waitUntilReady();
+  }
+
+  private static void copyFiles(Path source, Path target) {
+    Commands.run("cp", "-a", source + "/.", target.toString());
+  }
+
+  private int getRecoveryCount() {
+    return cluster.getClient().getJson("/v1/cluster").required("recovery_count").asInt();
+  }
+
+  private void requestEffect(String stream, String provider) {
+    postJson(
+        "/v1/streams/" + stream + "/events",
+        """
+        {"id":"1","type":"effect.requested",
+         "data":{"effects":[{"provider":"%s","target":"customer","payload":{}}]}}
+        """
+            .formatted(provider));
+  }
+
+  private List<String> resumeAndReadOutcomes() {
+    PROVIDERS.forEach(provider -> postJson("/v1/providers/" + provider + "/resume", ""));
+    return PROVIDERS.stream().map(this::waitForOutcome).toList();
+  }
+
+  private String waitForOutcome(String stream) {
+    assertThat(Waits.waitUntil(TIMEOUT, () -> !readOutcomes(stream).isEmpty())).as(stream).isTrue();
+    return readOutcomes(stream).getFirst();
+  }
+
+  private List<String> readOutcomes(String stream) {
+    return cluster
+        .getClient()
+        .getJson("/v1/streams/" + stream + "/events")
+        .findValuesAsText("outcome");
+  }
+
+  private void postJson(String path, String body) {
+    cluster.getClient().sendJson("POST", path, body.getBytes(UTF_8));
+  }
+}
