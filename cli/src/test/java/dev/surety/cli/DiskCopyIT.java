@@ -45,8 +45,9 @@ class DiskCopyIT {
         .setConfigurationEditor(
             yaml ->
                 yaml.replace(
-                    "key_retention: 600000ms",
-                    "key_retention: " + KEY_RETENTION.toMillis() + "ms").replaceAll("( +)url: .*/reviews/.*", "$0\n$1doubt_timeout: 11s"));
+                        "key_retention: 600000ms",
+                        "key_retention: " + KEY_RETENTION.toMillis() + "ms")
+                    .replaceAll("( +)url: .*/reviews/.*", "$0\n$1doubt_timeout: 11s"));
     cluster.start();
     for (String provider : PROVIDERS) {
       cluster.getMocks().getProviders().updateBehavior(provider, _ -> Behavior.INSTANT);

@@ -93,7 +93,7 @@ final class DiskCheck implements VoteStorageAdapter.TermGuard {
   void skipCheck() throws IOException {
     LogPosition noFloor = LogPosition.getDefaultInstance();
     storage.markChecked(noFloor, tokens.getToken(), noFloor);
-    passedVerdict = new DiskVerdict(Voters.getDefaultInstance(), null, 0, noFloor, Map.of());
+    passedVerdict = new DiskVerdict(Voters.getDefaultInstance(), null, 0, noFloor, false, Map.of());
     isTrusted = true;
   }
 
@@ -371,7 +371,7 @@ final class DiskCheck implements VoteStorageAdapter.TermGuard {
     storage.markChecked(
         isIntact ? storage.getStoredFloor() : verdict.logFloor(),
         tokens.getToken(),
-        verdict.logFloor());
+        verdict.getTokenFloor());
     isTrusted = true;
   }
 

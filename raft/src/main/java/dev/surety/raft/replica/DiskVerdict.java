@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param quarantineReason why the replica must stay in quarantine, or null
  * @param termFloor the replica may have voted in any term up to this one
  * @param logFloor the replica may have acknowledged any log up to this one
+ * @param isProved the replica has forgotten nothing, so it can prove that again before it catches
+ *     up
  * @param restoredDiskIds by node id, the disks that are copies or lost, if they are a majority. The
  *     group may then have forgotten entries
  */
@@ -32,6 +34,7 @@ record DiskVerdict(
     @Nullable String quarantineReason,
     long termFloor,
     LogPosition logFloor,
+    boolean isProved,
     Map<String, Long> restoredDiskIds) {
   /** Raft's order of logs. */
   static final Comparator<LogPosition> LOG_ORDER =
@@ -65,7 +68,8 @@ record DiskVerdict(
     for (List<String> voterIds : listVoterSets(voters)) {
       reason = reason != null ? reason : findLostQuorum(voterIds, reports, log);
     }
-    return new DiskVerdict(voters, reason, term, log, reason == null ? restoredDiskIds : Map.of());
+    return new DiskVerdict(
+        voters, reason, term, log, isProved, reason == null ? restoredDiskIds : Map.of());
   }
 
   /** Keeps the replica in quarantine until every node that may lead knows of its restore. */
@@ -77,7 +81,12 @@ record DiskVerdict(
     String reason =
         "the data of %s is a copy or lost; waiting for the cluster to record the restore"
             .formatted(String.join(", ", restoredDiskIds.keySet()));
-    return new DiskVerdict(voters, reason, termFloor, logFloor, restoredDiskIds);
+    return new DiskVerdict(voters, reason, termFloor, logFloor, isProved, restoredDiskIds);
+  }
+
+  /** Returns the position that the log must reach before this run's token proves anything. */
+  LogPosition getTokenFloor() {
+    return isProved ? LogPosition.getDefaultInstance() : logFloor;
   }
 
   boolean isRecordedIn(Map<String, Long> recordedDiskIds) {
@@ -108,6 +117,7 @@ record DiskVerdict(
         quarantineReason,
         term,
         log,
+        false,
         Map.of());
   }
 

@@ -4,8 +4,10 @@ import static dev.surety.raft.jraft.JRaftTypes.toPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.raft.proto.DiskCondition;
+import dev.surety.raft.proto.DiskMarker;
 import dev.surety.raft.proto.DiskReport;
 import dev.surety.raft.proto.HeldToken;
+import dev.surety.raft.proto.ReplicaState;
 import dev.surety.raft.proto.Voters;
 import java.util.List;
 import java.util.Map;
@@ -129,6 +131,28 @@ class DiskVerdictTest {
     assertThat(findReason(Map.of("a", own.build(), "b", peer, "c", peer)))
         .contains("another history");
     assertThat(findReason(Map.of("a", own.setDiskId(3).build(), "b", peer, "c", peer))).isNull();
+  }
+
+  @Test
+  void replicaThatHasNotCaughtUpKeepsAProofOnlyIfItHadOne() {
+    DiskReport own = createReport(2, 9, "a", "b", "c");
+    DiskReport peer =
+        createReport(2, 10, "a", "b", "c").toBuilder()
+            .setIsTrusted(true)
+            .setHeldToken(HeldToken.newBuilder().setReplacedToken(7))
+            .build();
+    assertThat(findNextClaim(own, peer)).isZero();
+    assertThat(findNextClaim(own.toBuilder().setClaimedToken(7).build(), peer)).isEqualTo(8);
+  }
+
+  /** Passes the check with the token 8, and restarts with a witness before any entry arrives. */
+  private static long findNextClaim(DiskReport own, DiskReport peer) {
+    DiskVerdict verdict = DiskVerdict.decideOnRestart("a", Map.of("a", own, "b", peer, "c", peer));
+    DiskMarker marker = DiskMarker.newBuilder().setWitnessId(1).build();
+    ReplicaState state =
+        DiskProofs.recordCheck(ReplicaState.newBuilder(), marker, 8, verdict.getTokenFloor())
+            .build();
+    return DiskProofs.findClaimedToken(state, marker, DiskCondition.INTACT, own.getLastLog());
   }
 
   private static String findReason(Map<String, DiskReport> reports) {
