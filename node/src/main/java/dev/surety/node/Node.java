@@ -3,6 +3,7 @@ package dev.surety.node;
 import dev.surety.connectors.HttpProviderGateway;
 import dev.surety.connectors.ProviderBudgets;
 import dev.surety.connectors.ProviderConfiguration;
+import dev.surety.core.memory.HeapShare;
 import dev.surety.core.port.Clock;
 import dev.surety.core.time.ClusterClock;
 import dev.surety.node.cluster.ClusterAgent;
@@ -17,6 +18,7 @@ import dev.surety.node.storage.DiskLimits;
 import dev.surety.node.storage.DiskMonitor;
 import dev.surety.node.storage.RocksResources;
 import dev.surety.node.worker.WorkerGateway;
+import dev.surety.raft.RaftLimits;
 import dev.surety.raft.RaftNode;
 import dev.surety.raft.RaftNodeOptions;
 import io.vertx.core.Context;
@@ -79,6 +81,7 @@ public final class Node implements AutoCloseable {
                 clock,
                 loops,
                 storage,
+                disk,
                 failures));
     context =
         new NodeContext(
@@ -142,7 +145,17 @@ public final class Node implements AutoCloseable {
   }
 
   private static RaftNodeOptions limitResources(RaftNodeOptions options, DiskLimits disk) {
-    return options.withSnapshots(disk.limitLog(options.snapshots()));
+    var limits =
+        new RaftLimits(
+            Math.min(
+                HeapShare.ONE_APPEND.getBytes(ProcessLimits.HEAP_BYTES) / 2,
+                RaftLimits.DEFAULT.groupBacklogBytes()),
+            (int)
+                Math.min(
+                    HeapShare.PEER_SEND_BUFFER.getBytes(ProcessLimits.HEAP_BYTES),
+                    RaftLimits.DEFAULT.sendBufferBytes()),
+            ProcessLimits.PEER_HANDSHAKE_COUNT);
+    return options.withSnapshots(disk.limitLog(options.snapshots())).withLimits(limits);
   }
 
   private EventLoops createLoops(Vertx vertx, NodeOptions options, Clock clock) {

@@ -23,7 +23,10 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -46,6 +49,7 @@ public final class NodeCommand implements Callable<Integer> {
   private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);
   private static final Pattern NODE_ID = Pattern.compile("[A-Za-z0-9._-]{1,64}");
   private static final int MAX_PARTITION_COUNT = 1024;
+  private static final long STOP_TIMEOUT_SECONDS = 25;
 
   @Option(names = "--id", description = "This node's name. Default: ${DEFAULT-VALUE}.")
   private String id = "node-1";
@@ -303,6 +307,13 @@ public final class NodeCommand implements Callable<Integer> {
 
   private static void stopNode(Node node) {
     LOG.info("Shutting down");
+    // A write that waits for disk space would block the shutdown.
+    CompletableFuture.delayedExecutor(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .execute(
+            () ->
+                haltProcess(
+                    "The node did not stop cleanly",
+                    new TimeoutException("timed out after " + STOP_TIMEOUT_SECONDS + " s")));
     node.close();
     LOG.info("Stopped");
     // A requested stop is a success, whereas the JVM would report the signal.

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param tls mutual TLS between nodes, or null for plain TCP
  * @param electionTimeout how long a silent, still connected leader keeps its followers
  * @param snapshots when snapshots are taken, and how much log is kept behind them
+ * @param limits the memory and descriptors that the node may use
  * @param disk the witness, and whether the directory was restored
  */
 public record RaftNodeOptions(
@@ -32,6 +33,7 @@ public record RaftNodeOptions(
     @Nullable PeerTls tls,
     Duration electionTimeout,
     SnapshotPolicy snapshots,
+    RaftLimits limits,
     DiskOptions disk) {
   public static final Duration DEFAULT_ELECTION_TIMEOUT = Duration.ofSeconds(1);
   private static final Pattern NODE_ID = Pattern.compile("[A-Za-z0-9._-]{1,64}");
@@ -67,6 +69,7 @@ public record RaftNodeOptions(
         null,
         DEFAULT_ELECTION_TIMEOUT,
         SnapshotPolicy.DEFAULT,
+        RaftLimits.DEFAULT,
         DiskOptions.NONE);
   }
 
@@ -80,6 +83,7 @@ public record RaftNodeOptions(
         tls,
         electionTimeout,
         snapshots,
+        limits,
         disk);
   }
 
@@ -93,6 +97,7 @@ public record RaftNodeOptions(
         newTls,
         electionTimeout,
         snapshots,
+        limits,
         disk);
   }
 
@@ -106,6 +111,7 @@ public record RaftNodeOptions(
         tls,
         timeout,
         snapshots,
+        limits,
         disk);
   }
 
@@ -119,6 +125,21 @@ public record RaftNodeOptions(
         tls,
         electionTimeout,
         policy,
+        limits,
+        disk);
+  }
+
+  public RaftNodeOptions withLimits(RaftLimits newLimits) {
+    return new RaftNodeOptions(
+        nodeId,
+        dataDirectory,
+        listenAddress,
+        peerAddresses,
+        secrets,
+        tls,
+        electionTimeout,
+        snapshots,
+        newLimits,
         disk);
   }
 
@@ -132,6 +153,7 @@ public record RaftNodeOptions(
         tls,
         electionTimeout,
         snapshots,
+        limits,
         newDisk);
   }
 

@@ -40,7 +40,8 @@ public final class ClusterCommand {
               "HEALTH",
               node ->
                   node.path("reachable").asBoolean()
-                      ? node.path("not_ready_reason").asText("ready")
+                      ? node.path("not_ready_reason")
+                          .asText(node.path("disk_full").asBoolean() ? "its disk is full" : "ready")
                       : "unreachable"));
 
   private static final List<Column<JsonNode>> PARTITION_COLUMNS =
@@ -145,7 +146,7 @@ public final class ClusterCommand {
 
   private static String describeFault(JsonNode replica) {
     return replica.path("reachable").asBoolean()
-        ? replica.path("quarantine_reason").asText("")
+        ? replica.path("quarantine_reason").asText(replica.path("damage").asText(""))
         : "unreachable";
   }
 }

@@ -17,6 +17,7 @@ import dev.surety.node.partition.WorkerFanOut;
 import dev.surety.node.permit.PermitService;
 import dev.surety.node.routing.PartitionRouter;
 import dev.surety.node.storage.DataDirectory;
+import dev.surety.node.storage.DiskMonitor;
 import dev.surety.node.storage.RocksResources;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.Member;
@@ -64,6 +65,7 @@ public final class ClusterAgent implements AutoCloseable {
   private final ClusterView view;
   private final MetadataCopy copy;
   private final ReplicaSet replicas;
+  private final Scrubber scrubber;
   private final MetadataClient metadata;
   private final NodeHealth health;
   private final Gossiper gossiper;
@@ -91,6 +93,7 @@ public final class ClusterAgent implements AutoCloseable {
       ClusterClock clock,
       EventLoops loops,
       RocksResources storage,
+      DiskMonitor disk,
       FailureHandler failures)
       throws IOException {
     ForcedRecovery.checkMarker(directory.getRecoveryFile(), options.isForcedRecovery());
@@ -110,8 +113,11 @@ public final class ClusterAgent implements AutoCloseable {
     copy.addListener(next -> raft.setClusterId(next.getConfiguration().getClusterId()));
     replicas = new ReplicaSet(nodeId, raft, this::createReplica, this::requestGossip, failures);
     metadata = new MetadataClient(raft.getNetwork(), view, copy, replicas);
+    scrubber = new Scrubber(nodeId, raft.getNetwork(), replicas);
     var loads = new LoadMonitor(nodeId, view);
-    health = new NodeHealth(options, process.bootId(), view, copy, replicas, loads, clock);
+    health =
+        new NodeHealth(
+            options, process.bootId(), view, copy, replicas, disk, scrubber, loads, clock);
     gossiper = new Gossiper(options, raft.getNetwork(), view, copy, clock);
     var election = new MetadataElection(metadata, copy, replicas);
     permits = new PermitService(nodeId, raft.getNetwork(), clock, election);
@@ -162,8 +168,13 @@ public final class ClusterAgent implements AutoCloseable {
     nextReadinessLogNs = startNs + SLOW_START_NS;
     copy.addListener(_ -> requestGossip());
     repeatTask(gossipThread, GOSSIP_INTERVAL, this::sendGossip);
+    repeatTask(
+        gossipThread,
+        SUPERVISE_INTERVAL,
+        () -> router.setAppendRefusals(FullDiskPolicy.findAppendRefusals(copy.get(), view)));
     repeatTask(gossipThread, RETRY_INTERVAL, router::retryRequests);
     repeatTask(supervisorThread, SUPERVISE_INTERVAL, this::superviseNode);
+    scrubber.start();
   }
 
   /** Hands leadership to other nodes, and gives the calls in flight time to report to them. */
@@ -185,6 +196,7 @@ public final class ClusterAgent implements AutoCloseable {
   public void close() {
     health.markStopping();
     supervisorThread.close();
+    scrubber.close();
     replicas.close();
     permits.close();
     gossipThread.close();
@@ -202,6 +214,7 @@ public final class ClusterAgent implements AutoCloseable {
       replicas.reconcileReplicas(current, Groups.listGroups(current), view);
       health.markJoined();
       announceNode();
+      balancer.handOverImpairedGroups(clock.getMonotonicNs());
       balancer.balanceLeaders(current, clock.getMonotonicNs());
       mover.advanceMoves(current, clock.getMonotonicNs());
     }

@@ -35,6 +35,7 @@ final class LeaderBalancer {
   private final LoadMonitor loads;
   private final Map<String, HealthyRun> healthyRuns = new HashMap<>();
   private long intervalStartNs;
+  private long handOverStartNs;
 
   LeaderBalancer(String nodeId, ClusterView view, ReplicaSet replicas, LoadMonitor loads) {
     this.nodeId = nodeId;
@@ -46,6 +47,24 @@ final class LeaderBalancer {
   void balanceLeaders(ClusterMetadata metadata, long nowNs) {
     pollTransfer(metadata, nowNs)
         .ifPresent(transfer -> transferLeadership(transfer.partition(), transfer.nodeId()));
+  }
+
+  /** Gives away each group that this node leads with a full disk or a damaged replica. */
+  void handOverImpairedGroups(long nowNs) {
+    NodeStatus own = view.getStatus(nodeId);
+    if (own == null || nowNs - handOverStartNs < TRANSFER_INTERVAL_NS) {
+      return;
+    }
+    for (ReplicaStatus replica : ClusterView.listReplicas(own)) {
+      if (replica.getLeading() && isImpaired(own, replica)) {
+        handOverStartNs = nowNs;
+        handOverGroup(replica.getPartition(), replica.getVoterIdsList());
+      }
+    }
+  }
+
+  private static boolean isImpaired(NodeStatus node, ReplicaStatus replica) {
+    return node.getDiskFull() || !replica.getDamage().isEmpty();
   }
 
   /** Returns the transfer that is due at {@code nowNs}, which the caller must start. */
@@ -159,6 +178,11 @@ final class LeaderBalancer {
     return run != null && nowNs - run.sinceNs() >= MIN_HEALTHY_NS;
   }
 
+  private boolean isStopping() {
+    NodeStatus own = view.getStatus(nodeId);
+    return own != null && own.getStopping();
+  }
+
   private boolean canLead(String id, int group) {
     NodeStatus node = view.getStatus(id);
     ReplicaStatus follower = view.findReplica(id, group);
@@ -168,6 +192,8 @@ final class LeaderBalancer {
         && follower != null
         && own != null
         && follower.getQuarantineReason().isEmpty()
+        // Any successor is better than an election.
+        && (!isImpaired(node, follower) || isStopping())
         && own.getAppliedIndex() - follower.getAppliedIndex() <= MAX_LAG_ENTRY_COUNT;
   }
 }

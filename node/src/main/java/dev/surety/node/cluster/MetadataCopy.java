@@ -6,6 +6,7 @@ import dev.surety.node.storage.CorruptStateException;
 import dev.surety.node.storage.StorageFiles;
 import dev.surety.protocol.ClusterMetadata;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -148,7 +149,9 @@ final class MetadataCopy implements AutoCloseable {
       if (Files.exists(file)) {
         return StorageFiles.readMessage(file, ClusterMetadata.parser());
       }
-    } catch (CorruptStateException e) {
+    } catch (FileSystemException e) {
+      throw e; // The file could not be opened, which is no damage.
+    } catch (CorruptStateException | IOException e) {
       LOG.atWarn().addKeyValue("cause", e.getMessage()).log("Fetching the metadata again");
     }
     return ClusterMetadata.getDefaultInstance();

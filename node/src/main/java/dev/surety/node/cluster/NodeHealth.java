@@ -4,6 +4,7 @@ import dev.surety.core.metadata.Groups;
 import dev.surety.core.metadata.RestoreRules;
 import dev.surety.core.time.ClusterClock;
 import dev.surety.node.StatusService;
+import dev.surety.node.storage.DiskMonitor;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.NodeStatus;
@@ -21,6 +22,8 @@ final class NodeHealth implements StatusService {
   private final ClusterView view;
   private final MetadataCopy copy;
   private final ReplicaSet replicas;
+  private final DiskMonitor disk;
+  private final Scrubber scrubber;
   private final LoadMonitor loads;
   private final ClusterClock clock;
   private volatile Supplier<List<WorkerStatus>> workers = List::of;
@@ -35,11 +38,15 @@ final class NodeHealth implements StatusService {
       ClusterView view,
       MetadataCopy copy,
       ReplicaSet replicas,
+      DiskMonitor disk,
+      Scrubber scrubber,
       LoadMonitor loads,
       ClusterClock clock) {
     this.view = view;
     this.copy = copy;
     this.replicas = replicas;
+    this.disk = disk;
+    this.scrubber = scrubber;
     this.loads = loads;
     this.clock = clock;
     NodeStatus.Builder status =
@@ -86,6 +93,10 @@ final class NodeHealth implements StatusService {
             .setSequenceNumber(++sequenceNumber)
             .setJoined(joined)
             .setStopping(stopping)
+            .setDiskFreeBytes(disk.getFreeBytes())
+            .setDiskFull(disk.isFull())
+            .setScrubbedAtMs(scrubber.getFinishedAtMs())
+            .setRebuildCount(replicas.getRebuildCount())
             .setClockOffsetMs(clock.getLocalOffsetMs())
             .setClockOutlier(clock.isOutlier())
             .setClockUncertaintyMs(clock.getTimeRange().getUncertaintyMs())

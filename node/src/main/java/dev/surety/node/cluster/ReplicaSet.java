@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +43,8 @@ final class ReplicaSet implements AutoCloseable {
 
   /** The groups whose state was rebuilt from the log that they have now. */
   private final Set<Integer> rebuiltGroups = new HashSet<>();
+
+  private final AtomicLong rebuildCount = new AtomicLong();
 
   ReplicaSet(
       String nodeId,
@@ -74,6 +77,23 @@ final class ReplicaSet implements AutoCloseable {
     return entries.values().stream().map(Entry::getStatus).toList();
   }
 
+  long getRebuildCount() {
+    return rebuildCount.get();
+  }
+
+  /** Has {@code replica} rebuilt once that is safe, if {@code failure} was caused by damage. */
+  void reportDamage(int group, Replica replica, Throwable failure) {
+    Entry entry = entries.get(group);
+    Throwable damage = findCorruption(failure);
+    if (damage != null && entry != null && entry.replica.equals(replica) && entry.damage == null) {
+      entry.damage = damage;
+      LOG.atError()
+          .addKeyValue("group", entry.name)
+          .addKeyValue("cause", damage.getMessage())
+          .log("The scrub found a damaged replica");
+    }
+  }
+
   /** Opens what is placed or stored here, rebuilds what is corrupt, and deletes what has moved. */
   void reconcileReplicas(ClusterMetadata metadata, List<Integer> groups, ClusterView view)
       throws IOException {
@@ -89,6 +109,8 @@ final class ReplicaSet implements AutoCloseable {
         }
       } else if (entry.corruption != null) {
         discardReplica(entry, entry.corruption, placement);
+      } else if (entry.damage != null && mayRebuild(group, placement, view)) {
+        discardReplica(entry, entry.damage, placement);
       } else if (isOutdatedSoleVoter(entry, placement)) {
         String message =
             "It ran alone from an old copy, but its group has the replicas "
@@ -158,6 +180,37 @@ final class ReplicaSet implements AutoCloseable {
     }
     openReplica(
         group, stored || !moved ? placement.getReplicaIdsList() : List.of(), /* forced= */ false);
+  }
+
+  /**
+   * A damaged replica still works, so it waits until it can copy from an intact leader and costs
+   * the group no quorum. Several damaged replicas take turns by their node ids.
+   */
+  private boolean mayRebuild(int group, Placement placement, ClusterView view) {
+    ClusterView.Leader leader = view.getLeader(group);
+    if (leader == null
+        || leader.nodeId().equals(nodeId)
+        || !leader.replica().getDamage().isEmpty()) {
+      return false;
+    }
+    return placement.getReplicaIdsList().stream()
+        .allMatch(
+            id -> {
+              ReplicaStatus replica = view.findReplica(id, group);
+              return replica != null
+                  && replica.getQuarantineReason().isEmpty()
+                  && (replica.getDamage().isEmpty() || id.compareTo(nodeId) >= 0);
+            });
+  }
+
+  private static @Nullable Throwable findCorruption(Throwable failure) {
+    Throwable corruption = null;
+    for (Throwable each = failure; each != null; each = each.getCause()) {
+      if (each instanceof CorruptStateException || each instanceof CorruptLogException) {
+        corruption = each;
+      }
+    }
+    return corruption;
   }
 
   /** Such a replica has entries of its own, with terms and indexes that its group has used too. */
@@ -231,6 +284,7 @@ final class ReplicaSet implements AutoCloseable {
         .addKeyValue("group", entry.name)
         .addKeyValue("cause", corruption.getMessage())
         .log("Rebuilding a corrupt replica from {}", keepsLog ? "its log" : "the other nodes");
+    rebuildCount.incrementAndGet();
     entry.closeReplica();
     entry.replica.removeState(/* corrupt= */ true);
     if (!keepsLog) {
@@ -252,6 +306,9 @@ final class ReplicaSet implements AutoCloseable {
     private volatile @Nullable ReplicatedLog log;
     private volatile @Nullable Throwable corruption;
 
+    /** What the scrub found. Unlike {@code corruption}, it has not stopped the replica. */
+    private volatile @Nullable Throwable damage;
+
     Entry(int group) {
       this.group = group;
       this.name = Groups.getName(group);
@@ -265,10 +322,9 @@ final class ReplicaSet implements AutoCloseable {
 
     @Override
     public void onReplicaFailure(Throwable cause) {
-      for (Throwable each = cause; each != null; each = each.getCause()) {
-        if (each instanceof CorruptStateException || each instanceof CorruptLogException) {
-          corruption = each;
-        }
+      Throwable found = findCorruption(cause);
+      if (found != null) {
+        corruption = found;
       }
       // Later failures of a corrupt replica are its consequences.
       if (corruption == null) {
@@ -278,6 +334,10 @@ final class ReplicaSet implements AutoCloseable {
 
     ReplicaStatus getStatus() {
       ReplicaStatus.Builder status = replica.getStatus().setPartition(group);
+      Throwable found = damage;
+      if (found != null) {
+        status.setDamage(String.valueOf(found.getMessage()));
+      }
       ReplicatedLog current = log;
       if (current == null || corruption != null) {
         return status.setLeading(false).setQuarantineReason("its state is corrupt").build();

@@ -71,6 +71,10 @@ record ClusterJson(
         "leader_count", replicas.stream().filter(ReplicaStatus::getLeading).count());
     json.writeNumberField(
         "stored_bytes", replicas.stream().mapToLong(ReplicaStatus::getStoredBytes).sum());
+    Json.writeNumber(json, "disk_free_bytes", status.getReachable(), status.getDiskFreeBytes());
+    json.writeBooleanField("disk_full", status.getDiskFull());
+    Json.writeTime(json, "scrubbed_at", status.getScrubbedAtMs());
+    json.writeNumberField("rebuild_count", status.getRebuildCount());
   }
 
   private void writePartition(JsonGenerator json, int index) throws IOException {
@@ -100,6 +104,7 @@ record ClusterJson(
     json.writeBooleanField("reachable", found.isPresent());
     Json.writeNumber(json, "applied_index", found.isPresent(), replica.getAppliedIndex());
     Json.writeText(json, "quarantine_reason", replica.getQuarantineReason());
+    Json.writeText(json, "damage", replica.getDamage());
   }
 
   private static void writeWorker(JsonGenerator json, ConnectedWorker worker) throws IOException {

@@ -107,6 +107,26 @@ final class MetricsRoute {
         "node.stored.bytes",
         "Size of this node's replicas",
         () -> status.getReplicasList().stream().mapToLong(ReplicaStatus::getStoredBytes).sum());
+    addGauge(
+        "node.disk.free.bytes",
+        "Free space beside the data directory",
+        () -> status.getDiskFreeBytes());
+    addGauge(
+        "node.disk.full",
+        "1 if the disk has no space for appends",
+        () -> status.getDiskFull() ? 1 : 0);
+    addGauge(
+        "node.damaged.replicas",
+        "Replicas on this node in which the scrub found damage, until they are rebuilt",
+        () -> countReplicas(replica -> !replica.getDamage().isEmpty()));
+    addGauge(
+        "node.scrubbed.timestamp.seconds",
+        "When the last scrub ended, or 0",
+        () -> status.getScrubbedAtMs() / 1000);
+    FunctionCounter.builder(
+            "surety.node.replica.rebuilds", this, self -> self.status.getRebuildCount())
+        .description("Damaged replicas that this process discarded")
+        .register(registry);
     addGauge("node.workers", "Workers connected to this node", () -> status.getWorkersCount());
     addGauge(
         "unavailable.partitions",

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -43,6 +44,7 @@ public final class PartitionRouter implements RequestRouter {
   private final Forwarder forwarder;
   private final ResourceBudget budget;
   private final Queue<RoutedRequest> retries = new ConcurrentLinkedQueue<>();
+  private volatile Map<Integer, String> appendRefusals = Map.of();
 
   /** The owner calls {@link #retryRequests} every few milliseconds. */
   public PartitionRouter(
@@ -94,6 +96,11 @@ public final class PartitionRouter implements RequestRouter {
   @Override
   public @Nullable String getLeaderId(int partition) {
     return findLeader.apply(partition);
+  }
+
+  /** Sets the partitions that take no appends, each with the reason. */
+  public void setAppendRefusals(Map<Integer, String> refusals) {
+    appendRefusals = refusals;
   }
 
   /** Dispatches again the requests that found no leader, or one that was deposed. */
@@ -182,7 +189,10 @@ public final class PartitionRouter implements RequestRouter {
       if (partition == BY_STREAM) {
         partition = StreamHash.getPartition(request.getStream(), partitionCount);
       }
-      if (local.isLeading(partition)) {
+      String refusal = request.hasAppend() ? appendRefusals.get(partition) : null;
+      if (refusal != null) {
+        finishRequest(Responses.createError(ErrorCode.ERROR_CODE_UNAVAILABLE, refusal));
+      } else if (local.isLeading(partition)) {
         local.submitRequest(partition, request, this);
       } else {
         forwarder.forwardRequest(partition, this);

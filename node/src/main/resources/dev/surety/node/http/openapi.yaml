@@ -284,6 +284,10 @@ components:
         replica_count: {type: integer}
         leader_count: {type: integer}
         stored_bytes: {type: integer}
+        disk_free_bytes: {type: [integer, "null"]}
+        disk_full: {type: boolean, description: The disk has too little space for appends}
+        scrubbed_at: {$ref: "#/components/schemas/Time"}
+        rebuild_count: {type: integer, description: Damaged replicas that this process discarded}
     Cluster:
       type: object
       required: [cluster_id, nodes, partitions, workers, processors]
@@ -313,6 +317,7 @@ components:
                     reachable: {type: boolean}
                     applied_index: {type: [integer, "null"]}
                     quarantine_reason: {type: [string, "null"]}
+                    damage: {type: [string, "null"], description: What the scrub found}
         workers:
           type: array
           items:

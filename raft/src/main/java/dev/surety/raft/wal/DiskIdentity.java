@@ -156,6 +156,10 @@ public final class DiskIdentity {
   }
 
   static void writeMarker(Path file, DiskMarker marker) throws IOException {
+    FullDisk.retryWrite(() -> createMarkerFile(file, marker));
+  }
+
+  private static void createMarkerFile(Path file, DiskMarker marker) throws IOException {
     Path temporaryFile = file.resolveSibling("marker.tmp");
     Files.deleteIfExists(temporaryFile);
     FileTime createdAt = Files.getLastModifiedTime(Files.createFile(temporaryFile));

@@ -12,7 +12,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** File operations that survive a power loss. */
+/** File operations that survive a power loss. Those that need space wait for it. */
 public final class DurableFiles {
   private DurableFiles() {}
 
@@ -26,21 +26,21 @@ public final class DurableFiles {
   public static Path createDirectories(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
       Path parent = createDirectories(getParent(directory));
-      Files.createDirectories(directory);
-      syncPath(parent);
+      FullDisk.retryWrite(() -> Files.createDirectories(directory));
+      FullDisk.retryWrite(() -> syncPath(parent));
     }
     return directory;
   }
 
   public static void movePath(Path source, Path target) throws IOException {
-    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-    syncPath(getParent(target));
+    FullDisk.retryWrite(() -> Files.move(source, target, StandardCopyOption.ATOMIC_MOVE));
+    FullDisk.retryWrite(() -> syncPath(getParent(target)));
   }
 
   /** Replaces {@code file} atomically. */
   public static void writeFile(Path file, byte[] content) throws IOException {
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-    syncPath(Files.write(temporaryFile, content));
+    FullDisk.retryWrite(() -> syncPath(Files.write(temporaryFile, content)));
     movePath(temporaryFile, file);
   }
 

@@ -55,15 +55,14 @@ final class WalRecovery {
   /** Returns the header of the segment that continues the log. */
   SegmentHeader recoverLog(long salt) throws IOException {
     String damage = null;
-    for (int i = 0; i < files.size() && damage == null && !hasLeftovers; i++) {
-      try (Arena arena = Arena.ofConfined();
-          FileChannel channel = FileChannel.open(files.get(i))) {
-        damage =
-            replaySegment(
-                files.get(i),
-                channel
-                    .map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena)
-                    .asByteBuffer());
+    long maxBytes = files.stream().mapToLong(file -> file.toFile().length()).max().orElse(0);
+    try (Arena arena = Arena.ofConfined()) {
+      ByteBuffer segment = arena.allocate(maxBytes).asByteBuffer();
+      for (int i = 0; i < files.size() && damage == null && !hasLeftovers; i++) {
+        damage = readSegment(files.get(i), segment.clear());
+        if (damage == null) {
+          damage = replaySegment(files.get(i), segment.flip());
+        }
       }
     }
     if (damage != null || hasLeftovers) {
@@ -86,6 +85,17 @@ final class WalRecovery {
     }
     visitor.finishRecovery(WriteAheadLog.createPosition(lastSequence, lastSize), lastSalt);
     return new SegmentHeader(lastSequence + 1, lastSize, salt);
+  }
+
+  /** Returns a description of a read error, or null. In a mapping, one would end the process. */
+  private static @Nullable String readSegment(Path file, ByteBuffer segment) throws IOException {
+    FileChannel channel = FileChannel.open(file);
+    try (channel) {
+      while (channel.read(segment) > 0) {}
+      return null;
+    } catch (IOException e) {
+      return file + " cannot be read: " + e;
+    }
   }
 
   /** Returns a description of the damage, or null. */

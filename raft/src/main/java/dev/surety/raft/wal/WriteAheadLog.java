@@ -1,7 +1,5 @@
 package dev.surety.raft.wal;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.surety.raft.CorruptLogException;
@@ -203,6 +201,13 @@ final class WriteAheadLog implements AutoCloseable {
       record.encodeTo(output);
     }
     output.flip();
+    int startOffset = usedBytes;
+    FullDisk.retryWrite(() -> writeAndSync(output.duplicate(), startOffset));
+  }
+
+  /** A retry rewrites every byte, because a failed sync may have dropped the dirty pages. */
+  private void writeAndSync(ByteBuffer output, int startOffset) throws IOException {
+    usedBytes = startOffset;
     while (output.hasRemaining()) {
       // In slices, because the JDK copies a heap buffer to a direct one that it keeps per thread.
       ByteBuffer slice =
@@ -219,10 +224,10 @@ final class WriteAheadLog implements AutoCloseable {
   private void startSegment() throws IOException {
     isPreallocated = spare.getNow(false);
     Path file = directory.resolve(isPreallocated ? "spare" : "new");
-    channel =
-        isPreallocated
-            ? FileChannel.open(file, WRITE)
-            : FileChannel.open(file, WRITE, CREATE, TRUNCATE_EXISTING);
+    if (!isPreallocated) {
+      FullDisk.retryWrite(() -> Files.write(file, new byte[0]));
+    }
+    channel = FileChannel.open(file, WRITE);
     usedBytes = 0;
     writeBatch(stateRecords.get());
     DurableFiles.movePath(file, SegmentHeader.getPath(directory, header.sequence()));
