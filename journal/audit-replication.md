@@ -73,10 +73,10 @@ With four or more nodes, `--replace-after` ends the exposure.
 
 ## Remaining weaknesses
 
-- Old copies on two of three nodes at once, and an old copy on a node alone, are not detected.
+- Old copies on two of three nodes at once, and an old copy on a node alone, were not detected. Fixed since, like the next item: `disk-copies.md`.
 - A grown node that still lists only itself in `--peers`, restored from before it grew and cut off, serves alone until a peer reaches it.
   What it acknowledged meanwhile is set aside. Until its next status exchange it also answers Raft messages from that log.
-- A process that has run since one forced recovery accepts a second one that left it out. The procedure stops every node first.
+- A process that has run since one forced recovery accepted a second one that left it out. Fixed since.
 - A forced recovery fails if every survivor's `metadata` file is corrupt, although the log has its content.
 - Among several survivors, a database that is ahead of every log is not used.
 - Without TLS, the connections of workers and clients have no checksum besides TCP's. Those between nodes [got one later](frame-checksums.md).

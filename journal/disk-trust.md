@@ -50,5 +50,5 @@ acknowledged entries; that is a test too. `RandomFaultTest` mixes crashes of one
 
 ## The cost
 With one voter down, a restart of a second stops the group until the first returns, although plain Raft would go on. The restarted
-replica cannot be told apart from an old copy that committed entries with the absent voter. Not built: on a clean shutdown a replica
-could leave its last term and entry with its peers, which would cover planned restarts.
+replica cannot be told apart from an old copy that committed entries with the absent voter. That was a total outage for an ordinary restart, so a
+replica can now prove that its disk is current: `disk-proofs.md`. Copies of most disks are in `disk-copies.md`.

@@ -10,6 +10,7 @@ import dev.surety.harness.cluster.ManagedProcess;
 import dev.surety.harness.cluster.Readiness;
 import dev.surety.harness.cluster.Waits;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,6 +59,10 @@ final class NodeFaults implements FaultInjector {
       case KILL_TWO_NODES -> killNodes(order.subList(0, 2), random);
       case KILL_ALL_NODES -> killNodes(order, random);
       case RESTART_NODE -> restartNode(victim);
+      case RESTART_NODE_WHILE_ONE_IS_DOWN ->
+          restartWhileOneIsDown(order, () -> restartNode(victim), random);
+      case KILL_NODE_WHILE_ONE_IS_DOWN ->
+          restartWhileOneIsDown(order, () -> killNodes(order.subList(0, 1), random), random);
       case PAUSE_NODE -> pauseNodes(order.subList(0, 1), random);
       case PAUSE_TWO_NODES -> pauseNodes(order.subList(0, 2), random);
       case PAUSE_ALL_NODES -> pauseNodes(order, random);
@@ -85,12 +90,13 @@ final class NodeFaults implements FaultInjector {
 
   /** Throws ClusterException unless every node becomes ready. */
   void waitForRecovery() {
-    RecoveryWait.waitForRecovery(this::findProblem, System::nanoTime, timeline);
+    RecoveryWait.waitForRecovery(
+        () -> findProblem(cluster.getClient().getNodeUrls()), System::nanoTime, timeline);
   }
 
-  private Optional<String> findProblem() {
+  private Optional<String> findProblem(List<URI> nodeUrls) {
     restartCrashedNodes();
-    return Readiness.findProblem(cluster.getClient(), cluster.getClient().getNodeUrls(), 0);
+    return Readiness.findProblem(cluster.getClient(), nodeUrls, 0);
   }
 
   /** Only a full disk entitles a node to exit, and that fault restarts the node itself. */
@@ -119,6 +125,22 @@ final class NodeFaults implements FaultInjector {
       findings.report(Kind.NO_RECOVERY, getNode(index).getName() + " ignored SIGTERM for 60 s");
     }
     getNode(index).start();
+  }
+
+  /** The last node of {@code order} stays down until the other two serve every partition again. */
+  private void restartWhileOneIsDown(List<Integer> order, Runnable restart, Random random) {
+    waitForRecovery();
+    ManagedProcess downNode = getNode(order.getLast());
+    downNode.kill();
+    try {
+      sleepBetween(0, 3_000, random);
+      restart.run();
+      List<URI> urls = order.subList(0, 2).stream().map(cluster::getNodeUrl).toList();
+      RecoveryWait.waitForRecovery(() -> findProblem(urls), System::nanoTime, timeline);
+      sleepBetween(1_000, 3_000, random);
+    } finally {
+      downNode.start();
+    }
   }
 
   private void pauseNodes(List<Integer> indexes, Random random) {

@@ -10,6 +10,7 @@ import dev.surety.protocol.NodeStatus;
 import dev.surety.protocol.RecordRecovery;
 import dev.surety.raft.wal.DurableFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -38,7 +39,7 @@ record ForcedRecovery(
     if (!Files.exists(markerFile)) {
       return;
     }
-    boolean finished = Files.readString(markerFile).equals(FINISHED);
+    boolean finished = isFinished(markerFile);
     if (forced && finished) {
       throw new IOException("The forced recovery is finished; start without --force-recovery");
     }
@@ -53,15 +54,25 @@ record ForcedRecovery(
 
   /**
    * Returns whether a node with a given recovery count may adopt a higher one. A survivor may,
-   * unless another started with a higher count, from a recovery that this node never began.
+   * until its recovery is finished, unless another started with a higher count, from a recovery
+   * that this node never began.
    */
   static IntPredicate createJoinCheck(ClusterOptions options, Path markerFile, ClusterView view) {
     boolean interrupted = Files.exists(markerFile);
     return ownCount ->
         options.isForcedRecovery()
+            && !isFinished(markerFile)
             && (interrupted
                 || view.listReachable().stream()
                     .allMatch(node -> node.getRecoveringFromCount() <= ownCount));
+  }
+
+  private static boolean isFinished(Path markerFile) {
+    try {
+      return Files.exists(markerFile) && Files.readString(markerFile).equals(FINISHED);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Takes the next step. Returns what the node waits for, or null once the recovery is done. */
