@@ -16,7 +16,13 @@ public record PartitionSettings(
     Duration rescanInterval,
     Duration flushInterval,
     BooleanSupplier dropMark,
-    PartitionMemory memory) {
+    PartitionMemory memory,
+    BackfillPace backfillPace) {
+  /** After a deploy that affects idle streams, {@code pageSize} of them are woken at a time. */
+  public record BackfillPace(int pageSize, Duration pageInterval) {
+    public static final BackfillPace DEFAULT = new BackfillPace(100, Duration.ofMillis(50));
+  }
+
   public static final PartitionSettings DEFAULT =
       new PartitionSettings(Duration.ofSeconds(30), () -> false);
 
@@ -26,10 +32,19 @@ public record PartitionSettings(
 
   public PartitionSettings(
       Duration rescanInterval, Duration flushInterval, BooleanSupplier dropMark) {
-    this(rescanInterval, flushInterval, dropMark, PartitionMemory.createUnlimited());
+    this(
+        rescanInterval,
+        flushInterval,
+        dropMark,
+        PartitionMemory.createUnlimited(),
+        BackfillPace.DEFAULT);
   }
 
   public PartitionSettings withMemory(PartitionMemory newMemory) {
-    return new PartitionSettings(rescanInterval, flushInterval, dropMark, newMemory);
+    return new PartitionSettings(rescanInterval, flushInterval, dropMark, newMemory, backfillPace);
+  }
+
+  public PartitionSettings withBackfillPace(BackfillPace pace) {
+    return new PartitionSettings(rescanInterval, flushInterval, dropMark, memory, pace);
   }
 }

@@ -109,7 +109,7 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
   Partition partition;
 
   private final RefusalTracker refusals = new RefusalTracker(this::getMonotonicNs);
-  private final MemoryStore store = new MemoryStore();
+  private MemoryStore store = new MemoryStore();
   private final Deque<Runnable> tasks = new ArrayDeque<>();
   private final List<Runnable> stalledReplies = new ArrayList<>();
   private final List<Runnable> stalledCommits = new ArrayList<>();
@@ -192,6 +192,12 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
             next.setProviders(
                 0,
                 change.apply(next.getProviders(0).toBuilder()).setVersion(next.getVersion() + 1)));
+  }
+
+  /** Makes the partition a follower with an empty store, until {@link #restart}. */
+  void clearStore() {
+    store = new MemoryStore();
+    partition.replaceStore(new CorruptibleStore());
   }
 
   void configure(UnaryOperator<ClusterConfiguration.Builder> change) {

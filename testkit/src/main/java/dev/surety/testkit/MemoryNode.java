@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class MemoryNode implements LeaderLog, PeerGateway {
   /** Nothing is lost here, so periodic work would only make long advances of the clock slow. */
   private static final PartitionSettings SETTINGS =
-      new PartitionSettings(Duration.ofDays(1), Duration.ofDays(1), () -> false);
+      new PartitionSettings(Duration.ofDays(1), Duration.ofDays(1), () -> false)
+          .withBackfillPace(new PartitionSettings.BackfillPace(1000, Duration.ZERO));
 
   private final VirtualTime time;
   private final Partition partition;
@@ -53,13 +54,18 @@ final class MemoryNode implements LeaderLog, PeerGateway {
 
   /** Replaces the worker and commits {@code configuration}, as a deploy does. */
   void deploy(ClusterConfiguration configuration, HostRunner runner) {
-    if (worker != null) {
-      partition.removeWorker(worker);
-    }
+    stopWorker();
     partition.offerConfiguration(configuration);
     advanceTime(Duration.ZERO);
     worker = new MemoryWorker(runner);
     partition.addWorker(worker);
+  }
+
+  void stopWorker() {
+    if (worker != null) {
+      partition.removeWorker(worker);
+      worker = null;
+    }
   }
 
   void advanceTime(Duration duration) {

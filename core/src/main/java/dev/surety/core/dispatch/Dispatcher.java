@@ -9,6 +9,7 @@ import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.CheckpointCondition;
+import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.Commit;
 import dev.surety.protocol.Delivery;
@@ -23,6 +24,7 @@ import dev.surety.protocol.ProcessorFailure;
 import dev.surety.protocol.RecordFailure;
 import dev.surety.protocol.ResetState;
 import dev.surety.protocol.StateEntry;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -56,6 +58,11 @@ public final class Dispatcher {
   private final Map<String, ProcessorQueue> queues = new LinkedHashMap<>();
   private final Map<Long, PendingDelivery> deliveries = new LinkedHashMap<>();
 
+  private final RunningProcessorReporter reporter;
+
+  /** The configuration for which the active workers were selected. Null if that is due again. */
+  private @Nullable ClusterConfiguration selectionConfiguration;
+
   /** Starts at a random value, so that no two leaders use the same epoch. */
   private long nextEpoch;
 
@@ -68,6 +75,7 @@ public final class Dispatcher {
     this.state = context.state();
     this.onCommitSubmitted = onCommitSubmitted;
     nextEpoch = context.ports().random().nextLong(1, 1L << 62);
+    reporter = new RunningProcessorReporter(context, () -> selectionConfiguration = null);
     scanner =
         new IndexScanner<>(
             context,
@@ -103,26 +111,27 @@ public final class Dispatcher {
 
   public void addWorker(WorkerLink worker) {
     for (ProcessorDefinition processor : worker.getHello().getProcessorsList()) {
-      ProcessorQueue queue = getQueue(processor.getId());
-      queue.slots.add(new WorkerSlot(worker, processor));
-      List.copyOf(queue.parkedHosts).forEach(this::unparkHost); // Its version may be newer.
+      getQueue(processor.getId()).slots.add(new WorkerSlot(worker, processor));
     }
+    selectionConfiguration = null;
   }
 
   public void drainWorker(WorkerLink worker) {
+    selectionConfiguration = null;
     for (ProcessorQueue queue : queues.values()) {
       queue.slots.forEach(slot -> slot.draining |= slot.worker.equals(worker));
     }
   }
 
   public void removeWorker(WorkerLink worker) {
+    selectionConfiguration = null;
     queues.values().forEach(queue -> queue.slots.removeIf(slot -> slot.worker.equals(worker)));
     for (var iterator = deliveries.values().iterator(); iterator.hasNext(); ) {
       PendingDelivery delivery = iterator.next();
       if (delivery.slot.worker.equals(worker)) {
         iterator.remove();
         Host host = delivery.host;
-        host.tracedUntilOffset = Math.max(host.tracedUntilOffset, delivery.endOffset);
+        host.tracedUntilOffset = Math.max(host.tracedUntilOffset, delivery.range.endOffset());
         if (delivery.started) {
           submitFailure(delivery, "The worker exited or stopped responding during this event");
         } else {
@@ -130,6 +139,34 @@ public final class Dispatcher {
         }
       }
     }
+  }
+
+  /**
+   * Follows a change of the workers or registrations. It must precede the next append and the next
+   * delivery, so that the log has them on the right side of the change.
+   */
+  @SuppressWarnings("ReferenceEquality") // A configuration is immutable, and can be large.
+  public void selectActiveWorkers() {
+    if (selectionConfiguration == state.getConfiguration()) {
+      return;
+    }
+    selectionConfiguration = state.getConfiguration();
+    List<ProcessorDefinition> running = new ArrayList<>();
+    for (ProcessorDefinition registered : state.getConfiguration().getProcessorsList()) {
+      ProcessorQueue queue = getQueue(registered.getId());
+      if (queue.selectActiveSlots(registered)) {
+        List.copyOf(queue.parkedHosts).forEach(this::unparkHost);
+      }
+      if (queue.hasActiveSlot()) {
+        running.add(registered);
+      }
+    }
+    reporter.reportProcessors(running);
+  }
+
+  /** Returns the connected definition that gets events once it is registered, or null. */
+  public @Nullable ProcessorDefinition findSuccessor(String processorId) {
+    return getQueue(processorId).getSuccessor();
   }
 
   public void handleStarted(WorkerLink worker, long epoch) {
@@ -164,6 +201,7 @@ public final class Dispatcher {
 
   /** Sends what credit allows. Returns whether it stopped only to give other work a turn. */
   public boolean dispatchEvents() {
+    selectActiveWorkers();
     while (!markedStreams.isEmpty()) {
       addHosts(markedStreams.removeFirst());
     }
@@ -178,7 +216,6 @@ public final class Dispatcher {
   }
 
   private boolean dispatchQueue(ProcessorQueue queue) {
-    int stateVersion = state.getProcessor(queue.processorId).getStateVersion();
     long recordCount = 0;
     WorkerSlot slot = null;
     // A result returns its credit before its commit is applied, so the log needs its own bound.
@@ -196,7 +233,7 @@ public final class Dispatcher {
       }
       // With many workers, choosing by stream alone would cost one message for each delivery.
       if (slot == null || !slot.hasOpenBatch() || !canJoinBatch(host, checkpoint)) {
-        slot = queue.chooseSlot(host.id.stream(), stateVersion);
+        slot = queue.chooseSlot(host.id.stream());
       }
       if (slot == null) {
         break;
@@ -217,11 +254,10 @@ public final class Dispatcher {
   private long dispatchHost(
       ProcessorQueue queue, Host host, StreamKeys keys, Checkpoint checkpoint, WorkerSlot slot) {
     if (state.needsRebuild(checkpoint)) {
-      submitReset(host, keys, checkpoint);
-      return checkpoint.getSpilledEntryCount();
+      return startRebuild(host, keys, checkpoint);
     }
     ProcessorFailure failure = checkpoint.getFailure();
-    if (failure.getParked() && slot.processor.getVersion() <= failure.getProcessorVersion()) {
+    if (failure.getParked() && slot.processor.getVersion() == failure.getProcessorVersion()) {
       parkHost(host);
       return 0;
     }
@@ -230,16 +266,17 @@ public final class Dispatcher {
     boolean single = traced || cursor < host.singleUntilOffset;
     Delivery.Builder builder = Delivery.newBuilder();
     int eventLimit = single ? 1 : host.eventLimit;
-    long endOffset = DeliveryReader.readEvents(state, keys, checkpoint, eventLimit, builder);
+    DeliveryReader.Range range =
+        DeliveryReader.readEvents(state, keys, checkpoint, eventLimit, builder);
     CheckpointCondition condition = createCondition(checkpoint);
     if (builder.getEventsCount() == 0) {
       Commit.Builder commit =
-          Commit.newBuilder()
+          range
+              .createCommit(range.endOffset())
               .setCondition(condition)
-              .setNewCursor(endOffset)
               .setNewEpoch(checkpoint.getEpoch());
       submitForHost(host, Command.newBuilder().setCommit(commit));
-      return endOffset - cursor;
+      return range.endOffset() - cursor;
     }
     if (checkpoint.getSpilledEntryCount() == 0 || host.stateNeeded) {
       builder.setStateIncluded(true).addAllState(state.getProcessorState(keys, checkpoint));
@@ -257,8 +294,8 @@ public final class Dispatcher {
             .build();
     slot.addDelivery(delivery);
     deliveries.put(
-        delivery.getEpoch(), new PendingDelivery(host, slot, condition, delivery, endOffset));
-    return endOffset - cursor;
+        delivery.getEpoch(), new PendingDelivery(host, slot, condition, delivery, range));
+    return range.endOffset() - cursor;
   }
 
   private void addHosts(String stream) {
@@ -287,9 +324,10 @@ public final class Dispatcher {
     delivery.host.adaptEventLimit(result.getProcessedCount(), result.getOutputsCount());
     long newCursor = delivery.getCursorAfter(result.getProcessedCount());
     Commit.Builder commit =
-        Commit.newBuilder()
+        delivery
+            .range
+            .createCommit(newCursor)
             .setCondition(delivery.condition)
-            .setNewCursor(newCursor)
             .setNewEpoch(result.getEpoch())
             .addAllStateChanges(result.getStateChangesList())
             .addAllOutputs(result.getOutputsList());
@@ -315,7 +353,7 @@ public final class Dispatcher {
     Host host = delivery.host;
     if (result.getProcessedCount() > 1
         && delivery.condition.getCursor() >= host.singleUntilOffset) {
-      host.singleUntilOffset = delivery.endOffset;
+      host.singleUntilOffset = delivery.range.endOffset();
       resumeHost(host);
     } else {
       submitFailure(delivery, error);
@@ -340,14 +378,23 @@ public final class Dispatcher {
         result -> backOffHost(host));
   }
 
-  private void submitReset(Host host, StreamKeys keys, Checkpoint checkpoint) {
+  /** Returns how many records and state entries it read. */
+  private long startRebuild(Host host, StreamKeys keys, Checkpoint checkpoint) {
+    if (!DeliveryReader.searchStartOffset(state, keys, checkpoint, host)) {
+      resumeHost(host);
+      return RECORD_BUDGET;
+    }
     List<StateEntry> entries = state.getProcessorState(keys, checkpoint);
     ResetState.Builder reset =
-        ResetState.newBuilder().setCondition(createCondition(checkpoint)).setNewEpoch(nextEpoch++);
+        ResetState.newBuilder()
+            .setCondition(createCondition(checkpoint))
+            .setNewEpoch(nextEpoch++)
+            .setStartOffset(host.startSearchOffset);
     entries
         .subList(checkpoint.getInlineStateCount(), entries.size())
         .forEach(entry -> reset.addSpilledKeys(entry.getKey()));
     submitForHost(host, Command.newBuilder().setResetState(reset));
+    return checkpoint.getSpilledEntryCount() + checkpoint.getStartOffset() - host.startSearchOffset;
   }
 
   private void submitForHost(Host host, Command.Builder command) {
@@ -407,11 +454,13 @@ public final class Dispatcher {
     return queues.computeIfAbsent(processorId, ProcessorQueue::new);
   }
 
-  private static CheckpointCondition createCondition(Checkpoint checkpoint) {
+  private CheckpointCondition createCondition(Checkpoint checkpoint) {
     return CheckpointCondition.newBuilder()
         .setProcessorId(checkpoint.getProcessorId())
         .setCursor(checkpoint.getCursor())
         .setEpoch(checkpoint.getEpoch())
+        .setHandoverGeneration(
+            state.getDeployment(checkpoint.getProcessorId()).getHandoverGeneration())
         .build();
   }
 }

@@ -24,6 +24,9 @@ final class Host {
   /** The worker has no cached state, so the next delivery carries all of it. */
   boolean stateNeeded;
 
+  /** The lowest offset that an unfinished search for the start of a rebuild has reached. */
+  long startSearchOffset = Long.MAX_VALUE;
+
   Host(Id id) {
     this.id = id;
   }

@@ -18,8 +18,8 @@ final class PendingDelivery {
   final int byteCount;
   final boolean stateIncluded;
 
-  /** The offset after the last record that was read for the delivery. */
-  final long endOffset;
+  /** The records that were read for the delivery. */
+  final DeliveryReader.Range range;
 
   /** The worker has called the processor for this traced delivery. */
   boolean started;
@@ -31,11 +31,11 @@ final class PendingDelivery {
       WorkerSlot slot,
       CheckpointCondition condition,
       Delivery delivery,
-      long endOffset) {
+      DeliveryReader.Range range) {
     this.host = host;
     this.slot = slot;
     this.condition = condition;
-    this.endOffset = endOffset;
+    this.range = range;
     byteCount = delivery.getSerializedSize();
     stateIncluded = delivery.getStateIncluded();
     eventOffsets = new long[delivery.getEventsCount()];
@@ -44,7 +44,7 @@ final class PendingDelivery {
 
   /** Returns the cursor after the first {@code processedCount} events. */
   long getCursorAfter(int processedCount) {
-    return processedCount < eventOffsets.length ? eventOffsets[processedCount] : endOffset;
+    return processedCount < eventOffsets.length ? eventOffsets[processedCount] : range.endOffset();
   }
 
   /** Returns why {@code result} cannot be committed, or null. Not every SDK is ours. */

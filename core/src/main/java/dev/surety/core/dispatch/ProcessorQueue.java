@@ -1,5 +1,7 @@
 package dev.surety.core.dispatch;
 
+import dev.surety.protocol.Declarations;
+import dev.surety.protocol.ProcessorDefinition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -15,34 +17,55 @@ final class ProcessorQueue {
   final Set<Host> parkedHosts = new LinkedHashSet<>();
   final List<WorkerSlot> slots = new ArrayList<>();
 
+  private List<WorkerSlot> activeSlots = List.of();
+  private @Nullable ProcessorDefinition lastActiveDefinition;
+  private @Nullable ProcessorDefinition successor;
+
   ProcessorQueue(String processorId) {
     this.processorId = processorId;
   }
 
   /**
-   * Returns the worker for {@code stream} among those of the highest connected version, or null if
-   * none has credit. A worker of another state version cannot read the state.
+   * Selects the workers that get events: those of the highest connected version, if they declare
+   * the event types and state version of {@code registered}. Returns whether their definition
+   * differs from that of the workers that last got events.
    */
-  @Nullable WorkerSlot chooseSlot(String stream, int stateVersion) {
-    int version = Integer.MIN_VALUE;
-    for (WorkerSlot slot : slots) {
-      if (isUsable(slot, stateVersion)) {
-        version = Math.max(version, slot.processor.getVersion());
-      }
+  boolean selectActiveSlots(ProcessorDefinition registered) {
+    List<WorkerSlot> connected = slots.stream().filter(slot -> !slot.draining).toList();
+    int version = connected.stream().mapToInt(slot -> slot.processor.getVersion()).max().orElse(0);
+    List<WorkerSlot> newest =
+        connected.stream().filter(slot -> slot.processor.getVersion() == version).toList();
+    activeSlots =
+        newest.stream()
+            .filter(slot -> Declarations.areCompatible(slot.processor, registered))
+            .toList();
+    if (activeSlots.isEmpty()) {
+      successor = newest.isEmpty() ? null : newest.getFirst().processor;
+      return false;
     }
+    successor = null;
+    ProcessorDefinition previous = lastActiveDefinition;
+    lastActiveDefinition = activeSlots.getFirst().processor;
+    return previous == null || !previous.equals(lastActiveDefinition);
+  }
+
+  boolean hasActiveSlot() {
+    return !activeSlots.isEmpty();
+  }
+
+  /** Returns the connected definition that gets events once it is registered, or null. */
+  @Nullable ProcessorDefinition getSuccessor() {
+    return successor;
+  }
+
+  /** Returns the active worker for {@code stream}, or null if none has credit. */
+  @Nullable WorkerSlot chooseSlot(String stream) {
     WorkerSlot best = null;
-    for (WorkerSlot slot : slots) {
-      if (isUsable(slot, stateVersion)
-          && slot.processor.getVersion() == version
-          && slot.hasCredit()
-          && (best == null || slot.getWeight(stream) > best.getWeight(stream))) {
+    for (WorkerSlot slot : activeSlots) {
+      if (slot.hasCredit() && (best == null || slot.getWeight(stream) > best.getWeight(stream))) {
         best = slot;
       }
     }
     return best;
-  }
-
-  private static boolean isUsable(WorkerSlot slot, int stateVersion) {
-    return !slot.draining && slot.processor.getStateVersion() == stateVersion;
   }
 }

@@ -1,6 +1,7 @@
 package dev.surety.core.leader;
 
 import com.google.protobuf.ByteString;
+import dev.surety.core.PartitionSettings;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
 import dev.surety.core.store.BufferedStore;
@@ -12,9 +13,6 @@ import dev.surety.protocol.StreamHead;
 
 /** Wakes existing streams, at a paced rate, for a processor that has to read their history. */
 public final class BackfillRunner {
-  private static final int PAGE_SIZE = 100;
-  private static final long PAGE_INTERVAL_MS = 50;
-
   private final LeaderContext context;
   private boolean waiting;
 
@@ -27,10 +25,11 @@ public final class BackfillRunner {
     if (backfill == null || waiting || context.batcher().hasFullBatch()) {
       return;
     }
+    PartitionSettings.BackfillPace pace = context.settings().backfillPace();
     Key from =
         backfill.getNextKey().isEmpty() ? null : new Key(backfill.getNextKey().toByteArray());
     BufferedStore.Page<StreamHead> page =
-        context.state().scan(Table.STREAMS.createKey(), from, PAGE_SIZE, StreamHead.parser());
+        context.state().scan(Table.STREAMS.createKey(), from, pace.pageSize(), StreamHead.parser());
     AdvanceBackfill.Builder command =
         AdvanceBackfill.newBuilder().setConfigurationVersion(backfill.getConfigurationVersion());
     page.entries().forEach(entry -> command.addStreams(StreamKeys.parseStream(entry.key())));
@@ -42,6 +41,6 @@ public final class BackfillRunner {
         .batcher()
         .submit(
             Command.newBuilder().setAdvanceBackfill(command),
-            result -> context.scheduleAfter(PAGE_INTERVAL_MS, () -> waiting = false));
+            result -> context.scheduleAfter(pace.pageInterval().toMillis(), () -> waiting = false));
   }
 }

@@ -5,6 +5,7 @@ import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.core.reconcile.Reconciler;
 import dev.surety.core.state.CommandResult;
+import dev.surety.core.state.HeadUpdater;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
@@ -57,6 +58,7 @@ public final class RequestHandler {
   }
 
   public void handleRequest(PartitionRequest request, Consumer<PartitionResponse> onResponse) {
+    dispatcher.selectActiveWorkers();
     Command.Builder command = Command.newBuilder().setStream(request.getStream());
     switch (request.getRequestCase()) {
       case APPEND ->
@@ -160,7 +162,9 @@ public final class RequestHandler {
   }
 
   private PartitionResponse getStream(StreamKeys keys, String stateProcessorId) {
-    StreamView.Builder view = StreamView.newBuilder().setHead(state.getHead(keys));
+    StreamView.Builder view =
+        StreamView.newBuilder()
+            .setHead(HeadUpdater.describeHead(state, keys, dispatcher::findSuccessor));
     Checkpoint checkpoint = state.findCheckpoint(keys, stateProcessorId);
     if (checkpoint != null) {
       view.addAllState(state.getProcessorState(keys, checkpoint));

@@ -3,6 +3,7 @@ package dev.surety.core.record;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.StreamRecord;
+import java.util.List;
 
 /** Decides which records a processor sees. */
 public final class EventFilter {
@@ -13,12 +14,19 @@ public final class EventFilter {
     if (record.hasTimerFired()) {
       return record.getTimerFired().getProcessorId().equals(processor.getId());
     }
-    if (processor.getEventTypesCount() == 0) {
-      return record.hasEvent();
+    return processor.getEventTypesCount() == 0
+        ? record.hasEvent()
+        : matchesAnyPattern(processor.getEventTypesList(), record);
+  }
+
+  /** No pattern matches a timer. */
+  public static boolean matchesAnyPattern(List<String> patterns, StreamRecord record) {
+    if (record.hasTimerFired()) {
+      return false;
     }
     String type = RecordEvents.getType(record);
-    for (int index = 0; index < processor.getEventTypesCount(); index++) {
-      String pattern = processor.getEventTypes(index);
+    for (int index = 0; index < patterns.size(); index++) {
+      String pattern = patterns.get(index);
       if ((record.hasEvent() || pattern.startsWith(Limits.RESERVED_PREFIX))
           && matchesPattern(pattern, type)) {
         return true;

@@ -8,11 +8,13 @@ import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ObligationRequest;
+import dev.surety.protocol.OperatorAction;
 import dev.surety.protocol.ProcessorFailure;
 import dev.surety.protocol.ProcessorParked;
 import dev.surety.protocol.RecordFailure;
 import dev.surety.protocol.ResetState;
 import dev.surety.protocol.StreamRecord;
+import dev.surety.protocol.UndeclaredEvents;
 
 /** Applies the commands that move a processor's checkpoint. Each is conditional on the old one. */
 final class CheckpointApplier {
@@ -25,7 +27,8 @@ final class CheckpointApplier {
     Checkpoint checkpoint = stream.findCheckpoint(commit.getCondition());
     if (checkpoint == null
         || commit.getNewCursor() <= checkpoint.getCursor()
-        || commit.getNewCursor() > checkpoint.getPendingEnd()) {
+        || commit.getNewCursor() > checkpoint.getPendingEnd()
+        || commit.getNewCursor() > stream.getAbsenceOffset(checkpoint.getProcessorId())) {
       return CommandResult.STALE;
     }
     long previousOffset = checkpoint.getCursor() - 1;
@@ -59,6 +62,9 @@ final class CheckpointApplier {
       if (output.getSourceOffset() >= checkpoint.getRebuildUntilOffset()) {
         applyOutput(stream, checkpoint.getProcessorId(), output);
       }
+    }
+    if (commit.hasUndeclaredEvents()) {
+      recordUndeclaredEvents(stream, checkpoint.getProcessorId(), commit.getUndeclaredEvents());
     }
     return CommandResult.APPLIED;
   }
@@ -103,18 +109,36 @@ final class CheckpointApplier {
     for (String name : command.getSpilledKeysList()) {
       stream.store.delete(stream.keys.createKey(Table.SPILLED_STATE, processorId, name));
     }
+    long startOffset =
+        command.hasStartOffset() ? command.getStartOffset() : checkpoint.getStartOffset();
     stream.setCheckpoint(
         checkpoint.toBuilder()
+            .clearRebuildRequired()
             .clearInlineState()
             .clearSpilledEntryCount()
             .clearStateBytes()
             .clearFailure()
             .setEpoch(command.getNewEpoch())
-            .setCursor(checkpoint.getStartOffset())
+            .setStartOffset(startOffset)
+            .setCursor(startOffset)
             .setStateVersion(stream.state.getProcessor(processorId).getStateVersion())
             .setRebuildUntilOffset(
                 Math.max(checkpoint.getCursor(), checkpoint.getRebuildUntilOffset())));
     return CommandResult.APPLIED;
+  }
+
+  private static void recordUndeclaredEvents(
+      StreamWriter stream, String processorId, UndeclaredEvents events) {
+    OperatorAction.Builder action =
+        OperatorAction.newBuilder()
+            .setAction("skip_undeclared")
+            .setOperator("deploy")
+            .setProcessorId(processorId)
+            .setEventOffset(events.getFirstOffset())
+            .setComment(
+                "Unprocessed events of types that only earlier deploys declared: %d, at offsets %d to %d"
+                    .formatted(events.getCount(), events.getFirstOffset(), events.getLastOffset()));
+    stream.appendRecord(stream.createRecord().setOperatorAction(action).build());
   }
 
   private static void applyOutput(StreamWriter stream, String processorId, EventOutput output) {

@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.surety.protocol.AdvanceBackfill;
 import dev.surety.protocol.Backfill;
 import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.Deployments;
 import dev.surety.protocol.PartitionHeader;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.SetRunningProcessors;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +25,11 @@ final class ConfigurationApplier {
       return CommandResult.STALE;
     }
     ClusterConfiguration configuration = mergeConfigurations(old, offered);
-    PartitionHeader.Builder header = state.getHeader().toBuilder().setConfiguration(configuration);
-    if (needsBackfill(old.getProcessorsList(), configuration.getProcessorsList())) {
+    Deployments deployments =
+        DeploymentRules.applyDefinitions(
+            state.getDeployments(), old.getProcessorsList(), configuration.getProcessorsList());
+    PartitionHeader.Builder header = editHeader(state, deployments).setConfiguration(configuration);
+    if (needsBackfill(state, configuration.getProcessorsList(), deployments)) {
       header.setBackfill(Backfill.newBuilder().setConfigurationVersion(offered.getVersion()));
     }
     if (offered.getRecoveryCount() > old.getRecoveryCount()) {
@@ -50,11 +55,23 @@ final class ConfigurationApplier {
       stream.refreshCheckpoints();
       stream.finish();
     }
-    PartitionHeader.Builder header = state.getHeader().toBuilder().clearBackfill();
-    if (!command.getNextKey().isEmpty()) {
-      header.setBackfill(backfill.toBuilder().setNextKey(command.getNextKey()));
-    }
+    PartitionHeader.Builder header =
+        command.getNextKey().isEmpty()
+            ? editHeader(state, DeploymentRules.clearInheritedAbsences(state.getDeployments()))
+                .clearBackfill()
+            : state.getHeader().toBuilder()
+                .setBackfill(backfill.toBuilder().setNextKey(command.getNextKey()));
     state.setHeader(header.build());
+    return CommandResult.APPLIED;
+  }
+
+  static CommandResult applyRunningProcessors(PartitionState state, SetRunningProcessors command) {
+    Deployments deployments =
+        DeploymentRules.applyRunningProcessors(
+            state.getDeployments(),
+            state.getConfiguration().getProcessorsList(),
+            command.getProcessorsList());
+    state.setHeader(editHeader(state, deployments).build());
     return CommandResult.APPLIED;
   }
 
@@ -88,15 +105,22 @@ final class ConfigurationApplier {
   }
 
   private static boolean needsBackfill(
-      List<ProcessorDefinition> oldProcessors, List<ProcessorDefinition> processors) {
+      PartitionState state, List<ProcessorDefinition> processors, Deployments deployments) {
+    List<ProcessorDefinition> oldProcessors = state.getConfiguration().getProcessorsList();
     for (int index = 0; index < processors.size(); index++) {
       ProcessorDefinition processor = processors.get(index);
       if (index < oldProcessors.size()
           ? processor.getStateVersion() > oldProcessors.get(index).getStateVersion()
-          : StreamWriter.startsAtEarliest(processor)) {
+          : HeadUpdater.startsAtEarliest(processor)) {
         return true;
       }
     }
-    return false;
+    return !state.isApplyingUnversionedEntry()
+        && DeploymentRules.affectsIdleStreams(state.getDeployments(), deployments);
+  }
+
+  private static PartitionHeader.Builder editHeader(PartitionState state, Deployments deployments) {
+    PartitionHeader.Builder header = state.getHeader().toBuilder();
+    return state.isApplyingUnversionedEntry() ? header : header.setDeployments(deployments);
   }
 }

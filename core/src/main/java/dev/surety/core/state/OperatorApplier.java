@@ -169,7 +169,11 @@ final class OperatorApplier {
     }
     Checkpoint.Builder result = checkpoint.toBuilder().clearFailure();
     if (skip) {
-      result.setCursor(offset + 1).addSkippedOffsets(offset);
+      result.addSkippedOffsets(offset);
+      // After a deploy, the records before the failed event can be of newly declared types.
+      if (checkpoint.getCursor() >= Math.min(offset, checkpoint.getHandoverEndOffset())) {
+        result.setCursor(offset + 1);
+      }
     }
     stream.setCheckpoint(result);
     appendAction(

@@ -15,6 +15,7 @@ import dev.surety.core.store.Key;
 import dev.surety.protocol.Backfill;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.Deployments;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.LaneEnds;
 import dev.surety.protocol.OffsetValue;
@@ -22,6 +23,7 @@ import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.PartitionHeader;
 import dev.surety.protocol.PendingCleanup;
 import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.ProcessorDeployment;
 import dev.surety.protocol.ProviderCounts;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.StateEntry;
@@ -42,10 +44,11 @@ public final class PartitionState {
   final BufferedStore store;
 
   private final Map<String, ProviderDefinition> providers = new HashMap<>();
-  private final Map<String, ProcessorDefinition> processors = new HashMap<>();
+  private final Map<String, Integer> processorIndexes = new HashMap<>();
   private final Map<String, ProviderCounts.Builder> counts = new HashMap<>();
   private final HeadCache heads;
   private PartitionHeader header = PartitionHeader.getDefaultInstance();
+  private Deployments deployments = Deployments.getDefaultInstance();
   private long appliedIndex;
   private int entryFeatureVersion = FeatureVersions.LATEST;
 
@@ -80,7 +83,22 @@ public final class PartitionState {
   }
 
   public ProcessorDefinition getProcessor(String id) {
-    return requireStored(processors.get(id), "processor", id);
+    return getConfiguration().getProcessors(getProcessorIndex(id));
+  }
+
+  public ProcessorDeployment getDeployment(String processorId) {
+    return deployments.getProcessors(getProcessorIndex(processorId));
+  }
+
+  /** Whether the log says that no worker runs the processor's registered declaration. */
+  public boolean isAbsent(String processorId) {
+    return getDeployment(processorId).hasAbsenceGeneration();
+  }
+
+  /** Whether the processor may have been registered before its checkpoint's start offset. */
+  public boolean isStartUpperBound(StreamKeys keys, String processorId) {
+    return HeadUpdater.getOffsets(getHead(keys), getProcessorIndex(processorId))
+        .getStartIsUpperBound();
   }
 
   /** Returns the definition that the obligation's next call uses. */
@@ -117,9 +135,9 @@ public final class PartitionState {
     return result;
   }
 
-  /** Returns an empty head for a stream that has no record. */
+  /** Returns the head as of the latest deploy, also for a stream that has no record. */
   public StreamHead getHead(StreamKeys keys) {
-    return heads.getHead(keys);
+    return HeadUpdater.updateHead(this, heads.getHead(keys));
   }
 
   public @Nullable Checkpoint findCheckpoint(StreamKeys keys, String processorId) {
@@ -137,8 +155,9 @@ public final class PartitionState {
   }
 
   public boolean needsRebuild(Checkpoint checkpoint) {
-    return checkpoint.getStateVersion()
-        < getProcessor(checkpoint.getProcessorId()).getStateVersion();
+    return checkpoint.getRebuildRequired()
+        || checkpoint.getStateVersion()
+            < getProcessor(checkpoint.getProcessorId()).getStateVersion();
   }
 
   /** Returns the inline entries, then the spilled ones. */
@@ -232,6 +251,14 @@ public final class PartitionState {
     return store.getBaseReadCount();
   }
 
+  Deployments getDeployments() {
+    return deployments;
+  }
+
+  int getProcessorIndex(String id) {
+    return requireStored(processorIndexes.get(id), "processor", id);
+  }
+
   void putHead(StreamKeys keys, StreamHead head) {
     heads.putHead(keys, head);
   }
@@ -292,9 +319,10 @@ public final class PartitionState {
       providers.put(provider.getName(), provider);
       counts.computeIfAbsent(provider.getName(), this::loadCounts);
     }
-    for (ProcessorDefinition processor : getConfiguration().getProcessorsList()) {
-      processors.put(processor.getId(), processor);
+    for (int index = 0; index < getConfiguration().getProcessorsCount(); index++) {
+      processorIndexes.put(getConfiguration().getProcessors(index).getId(), index);
     }
+    deployments = DeploymentRules.loadDeployments(header);
   }
 
   private ProviderCounts.Builder loadCounts(String provider) {

@@ -155,6 +155,8 @@ public final class StateMachine {
           case OPERATOR -> new OperatorApplier(stream, command.getOperator()).applyRequest();
           case CONFIGURE ->
               ConfigurationApplier.applyConfiguration(state, command.getConfigure(), nowMs);
+          case SET_RUNNING_PROCESSORS ->
+              ConfigurationApplier.applyRunningProcessors(state, command.getSetRunningProcessors());
           case ADVANCE_BACKFILL ->
               ConfigurationApplier.applyBackfill(
                   state, command.getAdvanceBackfill(), observer, nowMs);

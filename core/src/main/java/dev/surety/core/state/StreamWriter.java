@@ -7,10 +7,9 @@ import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.CheckpointCondition;
 import dev.surety.protocol.OffsetValue;
 import dev.surety.protocol.ProcessorDefinition;
-import dev.surety.protocol.StartPosition;
+import dev.surety.protocol.ProcessorOffsets;
 import dev.surety.protocol.StreamHead;
 import dev.surety.protocol.StreamRecord;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,8 +100,19 @@ final class StreamWriter {
     boolean matches =
         checkpoint != null
             && checkpoint.getCursor() == condition.getCursor()
-            && checkpoint.getEpoch() == condition.getEpoch();
+            && checkpoint.getEpoch() == condition.getEpoch()
+            && state.getDeployment(condition.getProcessorId()).getHandoverGeneration()
+                == condition.getHandoverGeneration();
     return matches ? checkpoint : null;
+  }
+
+  /**
+   * Returns the offset that no commit may pass, because a deploy can move the cursor back to it.
+   */
+  long getAbsenceOffset(String processorId) {
+    return state.isAbsent(processorId)
+        ? getOffsets(processorId).getAbsenceOffset()
+        : getNextOffset();
   }
 
   void setCheckpoint(Checkpoint.Builder checkpoint) {
@@ -148,21 +158,8 @@ final class StreamWriter {
   private StreamHead.Builder getHead() {
     if (head == null) {
       head = state.getHead(keys).toBuilder();
-      addEarliestCheckpoints(head);
     }
     return head;
-  }
-
-  /** A processor that was registered after the stream's last change may have to see all of it. */
-  private void addEarliestCheckpoints(StreamHead.Builder builder) {
-    List<ProcessorDefinition> processors = state.getConfiguration().getProcessorsList();
-    for (int index = builder.getKnownProcessorCount(); index < processors.size(); index++) {
-      ProcessorDefinition processor = processors.get(index);
-      if (startsAtEarliest(processor) && builder.getNextOffset() > 0) {
-        builder.addCheckpoints(createCheckpoint(processor).setPendingEnd(builder.getNextOffset()));
-      }
-    }
-    builder.setKnownProcessorCount(processors.size());
   }
 
   private void markPending(ProcessorDefinition processor, long offset) {
@@ -170,30 +167,24 @@ final class StreamWriter {
     Checkpoint.Builder result =
         checkpoint != null
             ? checkpoint.toBuilder()
-            : createCheckpoint(processor).setStartOffset(startsAtEarliest(processor) ? 0 : offset);
+            : HeadUpdater.createCheckpoint(processor, getStartOffset(processor, offset));
     if (result.getCursor() >= result.getPendingEnd()) {
       result.setCursor(offset); // No record since the cursor concerns this processor.
     }
     setCheckpoint(result.setPendingEnd(offset + 1));
   }
 
+  private long getStartOffset(ProcessorDefinition processor, long firstEventOffset) {
+    return state.isApplyingUnversionedEntry() && !HeadUpdater.startsAtEarliest(processor)
+        ? firstEventOffset
+        : getOffsets(processor.getId()).getStartOffset();
+  }
+
+  private ProcessorOffsets getOffsets(String processorId) {
+    return HeadUpdater.getOffsets(getHead(), state.getProcessorIndex(processorId));
+  }
+
   private int findCheckpointIndex(String processorId) {
-    StreamHead.Builder builder = getHead();
-    for (int index = 0; index < builder.getCheckpointsCount(); index++) {
-      if (builder.getCheckpoints(index).getProcessorId().equals(processorId)) {
-        return index;
-      }
-    }
-    return -1;
-  }
-
-  private static Checkpoint.Builder createCheckpoint(ProcessorDefinition processor) {
-    return Checkpoint.newBuilder()
-        .setProcessorId(processor.getId())
-        .setStateVersion(processor.getStateVersion());
-  }
-
-  static boolean startsAtEarliest(ProcessorDefinition processor) {
-    return processor.getStartPosition() == StartPosition.START_POSITION_EARLIEST;
+    return HeadUpdater.findCheckpointIndex(getHead(), processorId);
   }
 }

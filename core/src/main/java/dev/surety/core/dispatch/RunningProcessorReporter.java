@@ -1,0 +1,51 @@
+package dev.surety.core.dispatch;
+
+import dev.surety.core.leader.LeaderContext;
+import dev.surety.protocol.Command;
+import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.SetRunningProcessors;
+import java.util.List;
+
+/**
+ * Commits which processors have a worker at this leader. A record that is appended while a
+ * processor has none is left for the next code that runs, whatever that declares.
+ */
+final class RunningProcessorReporter {
+  private final LeaderContext context;
+  private final Runnable onApplied;
+  private List<ProcessorDefinition> lastSubmitted = List.of();
+  private int pendingCount;
+
+  /**
+   * @param onApplied must cause another report, since a registration may have preceded the command
+   */
+  RunningProcessorReporter(LeaderContext context, Runnable onApplied) {
+    this.context = context;
+    this.onApplied = onApplied;
+  }
+
+  /** Submits {@code running}, a sublist of the registered processors, unless the log has it. */
+  void reportProcessors(List<ProcessorDefinition> running) {
+    if (running.equals(pendingCount > 0 ? lastSubmitted : listCommittedProcessors())) {
+      return;
+    }
+    lastSubmitted = running;
+    pendingCount++;
+    context
+        .batcher()
+        .submit(
+            Command.newBuilder()
+                .setSetRunningProcessors(
+                    SetRunningProcessors.newBuilder().addAllProcessors(running)),
+            result -> {
+              pendingCount--;
+              onApplied.run();
+            });
+  }
+
+  private List<ProcessorDefinition> listCommittedProcessors() {
+    return context.state().getConfiguration().getProcessorsList().stream()
+        .filter(processor -> !context.state().isAbsent(processor.getId()))
+        .toList();
+  }
+}

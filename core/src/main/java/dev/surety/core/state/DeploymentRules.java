@@ -1,0 +1,116 @@
+package dev.surety.core.state;
+
+import dev.surety.protocol.Declarations;
+import dev.surety.protocol.Deployments;
+import dev.surety.protocol.GenerationRange;
+import dev.surety.protocol.PartitionHeader;
+import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.ProcessorDeployment;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Records what a deploy changes for a whole partition, without touching a stream. Each change
+ * starts a generation, and {@link HeadUpdater} applies it to a stream when that is next read.
+ */
+final class DeploymentRules {
+  private DeploymentRules() {}
+
+  /** A header that only unversioned entries have written is in generation 1. */
+  static Deployments loadDeployments(PartitionHeader header) {
+    if (header.hasDeployments()) {
+      return header.getDeployments();
+    }
+    Deployments.Builder result = Deployments.newBuilder().setGeneration(1);
+    for (ProcessorDefinition processor : header.getConfiguration().getProcessorsList()) {
+      result.addProcessorsBuilder().setUnversionedDefinition(processor);
+    }
+    return result.build();
+  }
+
+  /** Requires {@code processors} to start with the ids of {@code oldProcessors}, in their order. */
+  static Deployments applyDefinitions(
+      Deployments old,
+      List<ProcessorDefinition> oldProcessors,
+      List<ProcessorDefinition> processors) {
+    long generation = old.getGeneration() + 1;
+    Deployments.Builder result = old.toBuilder();
+    for (int index = 0; index < processors.size(); index++) {
+      ProcessorDefinition processor = processors.get(index);
+      if (index >= oldProcessors.size()) {
+        result.addProcessorsBuilder().setAbsenceGeneration(generation);
+      } else if (!Declarations.areCompatible(oldProcessors.get(index), processor)) {
+        recordHandover(
+            result.getProcessorsBuilder(index), oldProcessors.get(index), processor, generation);
+      }
+    }
+    return finishChange(old, result);
+  }
+
+  /** Ends the absence of each processor that {@code running} can serve, and starts the others'. */
+  static Deployments applyRunningProcessors(
+      Deployments old, List<ProcessorDefinition> processors, List<ProcessorDefinition> running) {
+    Map<String, ProcessorDefinition> runningById = new HashMap<>();
+    running.forEach(processor -> runningById.put(processor.getId(), processor));
+    Deployments.Builder result = old.toBuilder();
+    for (int index = 0; index < processors.size(); index++) {
+      ProcessorDefinition code = runningById.get(processors.get(index).getId());
+      ProcessorDeployment.Builder deployment = result.getProcessorsBuilder(index);
+      if (code != null && Declarations.areCompatible(code, processors.get(index))) {
+        deployment.clearAbsenceGeneration();
+      } else if (!deployment.hasAbsenceGeneration()) {
+        deployment.setAbsenceGeneration(old.getGeneration() + 1);
+      }
+    }
+    return finishChange(old, result);
+  }
+
+  /** Whether the change from {@code old} can leave a processor behind on an idle stream. */
+  static boolean affectsIdleStreams(Deployments old, Deployments current) {
+    for (int index = 0; index < old.getProcessorsCount(); index++) {
+      ProcessorDeployment before = old.getProcessors(index);
+      ProcessorDeployment after = current.getProcessors(index);
+      if (after.getRebuildGeneration() > before.getRebuildGeneration()
+          || after.getInheritedAbsencesCount() > before.getInheritedAbsencesCount()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** After a backfill, no stored head is in a generation of an inherited absence. */
+  static Deployments clearInheritedAbsences(Deployments old) {
+    Deployments.Builder result = old.toBuilder();
+    result.getProcessorsBuilderList().forEach(ProcessorDeployment.Builder::clearInheritedAbsences);
+    return result.build();
+  }
+
+  private static void recordHandover(
+      ProcessorDeployment.Builder deployment,
+      ProcessorDefinition previous,
+      ProcessorDefinition next,
+      long generation) {
+    if (deployment.hasAbsenceGeneration()) {
+      deployment.addInheritedAbsences(
+          GenerationRange.newBuilder()
+              .setStart(deployment.getAbsenceGeneration())
+              .setEnd(generation));
+    }
+    deployment.setHandoverGeneration(generation).setAbsenceGeneration(generation);
+    if (next.getStateVersion() != previous.getStateVersion()) {
+      deployment.setRebuildGeneration(generation);
+    }
+    if (!Declarations.haveSameTypes(previous, next)) {
+      Set<String> patterns = new LinkedHashSet<>(deployment.getFormerEventTypesList());
+      patterns.addAll(Declarations.getPatterns(previous));
+      deployment.clearFormerEventTypes().addAllFormerEventTypes(patterns);
+    }
+  }
+
+  private static Deployments finishChange(Deployments old, Deployments.Builder result) {
+    return result.build().equals(old) ? old : result.setGeneration(old.getGeneration() + 1).build();
+  }
+}

@@ -1,0 +1,29 @@
+package dev.surety.protocol;
+
+import java.util.List;
+import java.util.Set;
+
+/** Compares two definitions of one processor. */
+public final class Declarations {
+  private Declarations() {}
+
+  /** Whether code of either definition can take the other's events and state. */
+  public static boolean areCompatible(ProcessorDefinition first, ProcessorDefinition second) {
+    return first.getStateVersion() == second.getStateVersion() && haveSameTypes(first, second);
+  }
+
+  public static boolean haveSameTypes(ProcessorDefinition first, ProcessorDefinition second) {
+    return Set.copyOf(getPatterns(first)).equals(Set.copyOf(getPatterns(second)));
+  }
+
+  /** Whether neither definition can replace the other as the registered one. */
+  public static boolean areConflicting(ProcessorDefinition first, ProcessorDefinition second) {
+    return first.getStartPosition() != second.getStartPosition()
+        || (first.getVersion() == second.getVersion() && !areCompatible(first, second));
+  }
+
+  /** Returns the event type patterns, with the default made explicit. */
+  public static List<String> getPatterns(ProcessorDefinition processor) {
+    return processor.getEventTypesCount() == 0 ? List.of("*") : processor.getEventTypesList();
+  }
+}
