@@ -5,10 +5,12 @@ import dev.surety.core.record.WireNames;
 import dev.surety.core.schedule.IssuerLease;
 import dev.surety.core.state.Table;
 import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.ObligationId;
 import dev.surety.protocol.Outcome;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.worker.host.LoadedProcessor;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -125,13 +127,16 @@ public final class SimulatedCluster {
       timeline.repeatWhile(() -> true, Scenario.REQUEST_LIFETIME_MS, logs.getLast()::electLeader);
     }
     var finalChecker = new FinalChecker(this);
+    Map<ObligationId, Long> unrecordedSinceMs = new HashMap<>();
     for (long waitedMs = 0; !hasSettled(clients, finalChecker); waitedMs += 2_000) {
       List<Table> indexes = finalChecker.listNonEmptyIndexes();
       var unrecorded = checker.listUnrecordedEffects();
-      PromiseChecker.require(
-          waitedMs < EVIDENCE_TIMEOUT_MS || unrecorded.isEmpty(),
-          "evidence was dropped",
-          unrecorded);
+      unrecordedSinceMs.keySet().retainAll(unrecorded);
+      for (ObligationId id : unrecorded) {
+        long sinceMs = unrecordedSinceMs.merge(id, waitedMs, Math::min);
+        PromiseChecker.require(
+            waitedMs - sinceMs < EVIDENCE_TIMEOUT_MS, "evidence was dropped", id);
+      }
       PromiseChecker.require(waitedMs < SETTLE_TIMEOUT_MS, "work never settled in", indexes);
       timeline.runFor(2_000);
     }
