@@ -23,6 +23,10 @@ class SimulationTest {
             "failed/declined",
             "failed/invalid",
             "failed/outcome_unknown",
+            "deploy/rollback",
+            "deploy/rebuild",
+            "deploy/inherited_event",
+            "deploy/skip_undeclared",
             "surety.processor.parked",
             "surety.timer.fired");
   }

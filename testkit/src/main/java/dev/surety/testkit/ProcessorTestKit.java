@@ -2,6 +2,7 @@ package dev.surety.testkit;
 
 import com.google.protobuf.ByteString;
 import dev.surety.core.metadata.MetadataRules;
+import dev.surety.core.metadata.RegistrationPolicy;
 import dev.surety.core.record.RecordEvents;
 import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.ClusterConfiguration;
@@ -20,7 +21,6 @@ import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ReadRequest;
 import dev.surety.protocol.ReadResponse;
-import dev.surety.protocol.RegisterProcessors;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.sdk.Event;
 import dev.surety.sdk.Json;
@@ -154,13 +154,19 @@ public final class ProcessorTestKit {
     deploy(factories);
   }
 
+  /** Stops the worker. Events wait for the next {@link #deploy(List)} or {@link #evict}. */
+  public void stopWorker() {
+    node.stopWorker();
+  }
+
   /** Replaces the worker with one that runs only the processor that {@code factory} creates. */
   public void deploy(Supplier<? extends Processor> factory) {
     deploy(List.of(factory));
   }
 
   /**
-   * Replaces the worker. Versions and start positions have the effect that they have in reality.
+   * Replaces the worker. Versions and start positions have the effect that they have on a cluster,
+   * except that a rollback takes no time.
    */
   public void deploy(List<Supplier<? extends Processor>> newFactories) {
     List<LoadedProcessor> processors =
@@ -260,13 +266,19 @@ public final class ProcessorTestKit {
   }
 
   private void registerProcessors(List<ProcessorDefinition> definitions) {
-    MetadataResponse response =
-        MetadataRules.applyCommand(
-            metadata,
-            MetadataCommand.newBuilder()
-                .setRegisterProcessors(
-                    RegisterProcessors.newBuilder().addAllProcessors(definitions))
-                .build());
+    applyMetadataCommand(RegistrationPolicy.createRegistration(definitions));
+    var policy = new RegistrationPolicy();
+    for (long elapsedNs : new long[] {0, RegistrationPolicy.ROLLBACK_DELAY.toNanos()}) {
+      MetadataCommand rollback =
+          policy.chooseRegistration(metadata.getConfiguration(), definitions, elapsedNs);
+      if (rollback != null) {
+        applyMetadataCommand(rollback);
+      }
+    }
+  }
+
+  private void applyMetadataCommand(MetadataCommand command) {
+    MetadataResponse response = MetadataRules.applyCommand(metadata, command);
     if (response.hasError()) {
       throw new IllegalArgumentException(response.getError().getMessage());
     }

@@ -37,7 +37,8 @@ final class NodeConnections {
   private volatile boolean everAccepted;
 
   /**
-   * @param onRefused called with the reason if a node refuses the worker before any has accepted it
+   * @param onRefused called with the reason if a node refuses the worker's hello, or refuses its
+   *     token before any node has accepted it
    */
   NodeConnections(
       List<URI> configuredUrls,
@@ -130,6 +131,7 @@ final class NodeConnections {
     private String nodeId;
 
     private String lastError = "";
+    private boolean helloRefused;
 
     Dialer(URI url, String nodeId) {
       super("surety-reader-" + url.getAuthority());
@@ -169,7 +171,7 @@ final class NodeConnections {
         }
       } catch (RefusedException e) {
         String message = url + " refused this worker: " + e.getMessage();
-        if (everAccepted) {
+        if (everAccepted && !helloRefused) {
           logError(message); // The token file may be in the middle of a rotation.
         } else {
           onRefused.accept(message);
@@ -190,6 +192,12 @@ final class NodeConnections {
         everAccepted = true;
         lastError = "";
         Log.logInfo("Connected to " + nodeId + " at " + url);
+      }
+      helloRefused = !message.getRefusal().isEmpty();
+      if (!message.getStandbyReason().isEmpty()) {
+        Log.logWarning("On standby at " + nodeId + ": " + message.getStandbyReason());
+      } else if (message.hasStandbyReason()) {
+        Log.logInfo("No longer on standby at " + nodeId);
       }
     }
 

@@ -44,7 +44,7 @@ final class NodeSession implements ResultSink {
   /**
    * Reads until the connection ends, and then throws.
    *
-   * @param onControlMessage receives each message that accepts the worker or lists the nodes
+   * @param onControlMessage receives each message about the worker's registration or the nodes
    */
   void runReader(WorkerHello hello, Consumer<NodeMessage> onControlMessage) throws IOException {
     try {
@@ -56,11 +56,15 @@ final class NodeSession implements ResultSink {
           unansweredCount.addAndGet(message.getDeliveriesCount());
           executor.submitDeliveries(message.getDeliveriesList(), this);
         }
-        if (!message.getRefusal().isEmpty()) {
-          throw new RefusedException(message.getRefusal());
-        }
-        if (message.getAccepted() || message.getNodeUrlsCount() > 0) {
+        boolean refused = !message.getRefusal().isEmpty();
+        if (refused
+            || message.getAccepted()
+            || message.getNodeUrlsCount() > 0
+            || message.hasStandbyReason()) {
           onControlMessage.accept(message);
+        }
+        if (refused) {
+          throw new RefusedException(message.getRefusal());
         }
         if (message.getDrained()) {
           drained = true;

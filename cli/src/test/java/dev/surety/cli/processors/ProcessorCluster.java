@@ -73,6 +73,17 @@ final class ProcessorCluster implements AutoCloseable {
     }
   }
 
+  /** Starts a worker with {@code version} beside the others. */
+  ManagedProcess startWorker(Class<?> version) throws IOException {
+    ManagedProcess worker = processes.addWorker();
+    worker
+        .getSpec()
+        .setOption("--processors", buildJar(version))
+        .setEnvironment("SURETY_CACHE_DIR", "");
+    worker.start();
+    return worker;
+  }
+
   /** Appends one batch. Each event has its index, after {@code idPrefix}, as its id. */
   void append(String stream, String idPrefix, List<String> types, Object data) {
     List<Object> events = new ArrayList<>();
@@ -151,7 +162,7 @@ final class ProcessorCluster implements AutoCloseable {
   private Path buildJar(Class<?> version) throws IOException {
     Path jar = directory.resolve(version.getSimpleName() + ".jar");
     try (var output = new ZipOutputStream(Files.newOutputStream(jar))) {
-      for (Class<?> type : List.of(ScriptedProcessor.class, version)) {
+      for (Class<?> type : List.of(version.getSuperclass(), version)) {
         String name = type.getName().replace('.', '/') + ".class";
         output.putNextEntry(new ZipEntry(name));
         try (InputStream input = type.getResourceAsStream('/' + name)) {

@@ -62,8 +62,7 @@ public final class MetadataRules {
       case SET_PROVIDER_PAUSED -> ProviderRules.setPaused(next, command.getSetProviderPaused());
       case SET_PROVIDER_LIMITS -> ProviderRules.setLimits(next, command.getSetProviderLimits());
       case REGISTER_PROCESSORS ->
-          ProcessorRules.registerProcessors(
-              next, command.getRegisterProcessors().getProcessorsList());
+          ProcessorRules.registerProcessors(next, command.getRegisterProcessors());
       case CREATE_TOKEN -> TokenRules.createToken(next, command.getCreateToken());
       case ROTATE_TOKEN -> TokenRules.rotateToken(next, command.getRotateToken());
       case REVOKE_TOKEN_ID -> TokenRules.revokeToken(next, command.getRevokeTokenId());

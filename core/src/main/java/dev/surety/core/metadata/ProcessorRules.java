@@ -6,8 +6,8 @@ import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.RegisterProcessors;
 import dev.surety.protocol.StartPosition;
-import java.util.List;
 
 /** Registrations of processors. */
 final class ProcessorRules {
@@ -16,17 +16,16 @@ final class ProcessorRules {
 
   private ProcessorRules() {}
 
-  static void registerProcessors(
-      ClusterMetadata.Builder state, List<ProcessorDefinition> processors) {
+  static void registerProcessors(ClusterMetadata.Builder state, RegisterProcessors command) {
     ClusterConfiguration.Builder configuration = state.getConfigurationBuilder();
-    for (ProcessorDefinition processor : processors) {
+    for (ProcessorDefinition processor : command.getProcessorsList()) {
       validateDefinition(processor);
       int index =
           MetadataRules.findIndex(
               configuration.getProcessorsList(), ProcessorDefinition::getId, processor.getId());
       if (index >= 0) {
         configuration.setProcessors(
-            index, chooseDefinition(configuration.getProcessors(index), processor));
+            index, chooseDefinition(configuration.getProcessors(index), processor, command));
       } else if (configuration.getProcessorsCount() < MAX_PROCESSOR_COUNT) {
         configuration.addProcessors(processor);
       } else {
@@ -50,7 +49,7 @@ final class ProcessorRules {
   }
 
   private static ProcessorDefinition chooseDefinition(
-      ProcessorDefinition registered, ProcessorDefinition offered) {
+      ProcessorDefinition registered, ProcessorDefinition offered, RegisterProcessors command) {
     if (offered.getStartPosition() != registered.getStartPosition()) {
       throw createRefusal(
           offered,
@@ -58,7 +57,7 @@ final class ProcessorRules {
               .formatted(registered.getStartPosition()));
     }
     if (offered.getVersion() < registered.getVersion()) {
-      return registered;
+      return command.getRolledBackList().contains(registered) ? offered : registered;
     }
     if (offered.getVersion() == registered.getVersion() && !offered.equals(registered)) {
       throw createRefusal(
@@ -66,7 +65,8 @@ final class ProcessorRules {
           "is registered in version %d with other event types or another state version; raise its version"
               .formatted(registered.getVersion()));
     }
-    if (offered.getStateVersion() < registered.getStateVersion()) {
+    if (offered.getStateVersion() < registered.getStateVersion()
+        && !command.getAllowLowerStateVersion()) {
       throw createRefusal(
           offered,
           "has state version %d, but %d is registered and it cannot decrease"

@@ -76,6 +76,7 @@ public final class ClusterAgent implements AutoCloseable {
   private final RestoreRecorder restores;
   private final LeaderBalancer balancer;
   private final ReplicaMover mover;
+  private final RegistrationUpdater registrations;
 
   // These belong to the supervisor thread.
   private boolean joined;
@@ -135,6 +136,7 @@ public final class ClusterAgent implements AutoCloseable {
             new SoleReplicaCheck(options, process.bootId(), raft, view, metadata, replicas));
     balancer = new LeaderBalancer(nodeId, view, replicas, loads);
     mover = new ReplicaMover(options, view, metadata, replicas, balancer);
+    registrations = new RegistrationUpdater(nodeId, view, metadata);
     copy.addListener(next -> partitions.applyMetadata(next, router));
     restores = new RestoreRecorder(raft, metadata);
     copy.addListener(restores::applyMetadata);
@@ -217,6 +219,7 @@ public final class ClusterAgent implements AutoCloseable {
       balancer.handOverImpairedGroups(clock.getMonotonicNs());
       balancer.balanceLeaders(current, clock.getMonotonicNs());
       mover.advanceMoves(current, clock.getMonotonicNs());
+      registrations.updateRegistrations(current, clock.getMonotonicNs());
     }
     logReadiness();
   }

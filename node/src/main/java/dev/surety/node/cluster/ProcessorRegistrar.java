@@ -1,11 +1,10 @@
 package dev.surety.node.cluster;
 
+import dev.surety.core.metadata.RegistrationPolicy;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.InvalidInputException;
-import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.ProcessorDefinition;
-import dev.surety.protocol.RegisterProcessors;
 import dev.surety.protocol.RequestError;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,12 +23,8 @@ record ProcessorRegistrar(
 
   /** A deploy with unchanged definitions needs neither the metadata group nor a round trip. */
   CompletableFuture<Void> registerProcessors(List<ProcessorDefinition> processors) {
-    MetadataCommand command =
-        MetadataCommand.newBuilder()
-            .setRegisterProcessors(RegisterProcessors.newBuilder().addAllProcessors(processors))
-            .build();
     return metadata
-        .submitUnlessApplied(command)
+        .submitUnlessApplied(RegistrationPolicy.createRegistration(processors))
         .thenCompose(
             response ->
                 response.hasError()
@@ -37,14 +32,17 @@ record ProcessorRegistrar(
                     : awaitBarrier(response.getMetadata(), System.nanoTime() + BARRIER_TIMEOUT_NS));
   }
 
+  /** Whether every partition has committed the processors of {@code registered}. */
+  static boolean hasBarrier(ClusterView view, ClusterMetadata registered) {
+    return IntStream.range(0, registered.getPartitionsCount())
+        .allMatch(
+            partition ->
+                view.getConfigurationVersion(partition) >= registered.getProcessorsVersion());
+  }
+
   private CompletableFuture<Void> awaitBarrier(ClusterMetadata registered, long deadlineNs) {
     boolean overdue = System.nanoTime() - deadlineNs >= 0;
-    boolean committed =
-        IntStream.range(0, registered.getPartitionsCount())
-            .allMatch(
-                partition ->
-                    view.getConfigurationVersion(partition) >= registered.getProcessorsVersion());
-    if (committed && hasPartitions.getAsBoolean()) {
+    if (hasBarrier(view, registered) && hasPartitions.getAsBoolean()) {
       return CompletableFuture.completedFuture(null);
     }
     if (overdue) {

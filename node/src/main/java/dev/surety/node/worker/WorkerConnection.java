@@ -70,10 +70,12 @@ final class WorkerConnection implements WorkerLink {
   private final NetSocketInternal socket;
   private final WorkerRegistry registry;
   private final Supplier<Map<String, String>> nodeUrls;
+  private final Supplier<Registrations> registrations;
   private final Consumer<WorkerConnection> onClosed;
   private volatile State state = State.AWAITING_HELLO;
   private volatile WorkerHello hello = WorkerHello.getDefaultInstance();
   private Map<String, String> sentNodeUrls = Map.of();
+  private String sentStandbyReason = "";
   private int silentTickCount;
   private boolean readingPaused;
   private long timerId;
@@ -83,11 +85,13 @@ final class WorkerConnection implements WorkerLink {
       NetSocket socket,
       WorkerRegistry registry,
       Supplier<Map<String, String>> nodeUrls,
+      Supplier<Registrations> registrations,
       Consumer<WorkerConnection> onClosed) {
     this.vertx = vertx;
     this.socket = (NetSocketInternal) socket;
     this.registry = registry;
     this.nodeUrls = nodeUrls;
+    this.registrations = registrations;
     this.onClosed = onClosed;
     context = vertx.getOrCreateContext();
   }
@@ -207,6 +211,7 @@ final class WorkerConnection implements WorkerLink {
       refuseWorker(refusal);
     } else {
       LOG.debug("Registration of worker {} failed, retrying", hello.getWorkerId(), cause);
+      writeStandbyReason("the registration waits for the metadata group and every partition");
       vertx.setTimer(REGISTRATION_RETRY_MS, ignored -> registerProcessors());
     }
   }
@@ -234,6 +239,25 @@ final class WorkerConnection implements WorkerLink {
       close("no message for " + WorkerProtocol.READ_TIMEOUT_MS + " ms");
     } else if (state != State.AWAITING_HELLO) {
       writeHeartbeat();
+    }
+    if (state == State.ACTIVE) {
+      reviewRegistrations();
+    }
+  }
+
+  private void reviewRegistrations() {
+    try {
+      writeStandbyReason(registrations.get().findStandbyReason(hello.getProcessorsList()));
+    } catch (InvalidInputException e) {
+      registry.removeWorker(this);
+      refuseWorker(e);
+    }
+  }
+
+  private void writeStandbyReason(String reason) {
+    if (!reason.equals(sentStandbyReason)) {
+      sentStandbyReason = reason;
+      writeMessage(NodeMessage.newBuilder().setStandbyReason(reason));
     }
   }
 

@@ -29,10 +29,12 @@ public final class WorkerGateway implements Handler<HttpServerRequest> {
   private final WorkerRegistry registry;
   private final Set<WorkerConnection> connections = ConcurrentHashMap.newKeySet();
   private volatile Map<String, String> nodeUrls = Map.of();
+  private volatile Registrations registrations = new Registrations(List.of());
 
   public WorkerGateway(NodeContext node) {
     this(node.nodeId(), node.vertx(), node.workers());
     node.metadata().addListener(this::updateNodeUrls);
+    node.metadata().addListener(this::updateRegistrations);
   }
 
   WorkerGateway(String nodeId, Vertx vertx, WorkerRegistry registry) {
@@ -71,9 +73,14 @@ public final class WorkerGateway implements Handler<HttpServerRequest> {
 
   private void addConnection(NetSocket socket) {
     var connection =
-        new WorkerConnection(vertx, socket, registry, () -> nodeUrls, connections::remove);
+        new WorkerConnection(
+            vertx, socket, registry, () -> nodeUrls, () -> registrations, connections::remove);
     connections.add(connection);
     connection.start();
+  }
+
+  void updateRegistrations(ClusterMetadata metadata) {
+    registrations = new Registrations(metadata.getConfiguration().getProcessorsList());
   }
 
   void updateNodeUrls(ClusterMetadata metadata) {

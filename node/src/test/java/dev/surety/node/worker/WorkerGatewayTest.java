@@ -177,6 +177,21 @@ class WorkerGatewayTest {
   }
 
   @Test
+  void laterRegistrationOfAConflictingDeclarationIsFatalForTheWorker() throws Exception {
+    startWorker(FakeNode.TOKEN, node.getUrl());
+    node.takeCall(FakeNode.Added.class);
+
+    ClusterMetadata.Builder metadata = ClusterMetadata.newBuilder();
+    metadata
+        .getConfigurationBuilder()
+        .addProcessors(ECHO.definition().toBuilder().setStateVersion(2));
+    node.gateway.updateRegistrations(metadata.build());
+
+    assertThat(fatalErrors.take()).contains("'echo' is now registered in version 1");
+    assertThat(node.gateway.listWorkers()).isEmpty();
+  }
+
+  @Test
   void wrongTokenIsFatalForTheWorker() throws Exception {
     startWorker("wrong", node.getUrl());
 

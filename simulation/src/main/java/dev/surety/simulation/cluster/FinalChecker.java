@@ -47,6 +47,7 @@ final class FinalChecker {
 
   void checkStream(String stream, boolean rebuilt) {
     List<StreamRecord> records = checker.getRecords(stream);
+    checker.deploys.checkStream(stream, checker.getState(stream));
     Set<String> eventIds = new HashSet<>();
     long nonceSum = 0;
     long missingTimerCount = 0;

@@ -59,8 +59,9 @@ final class NodeProcess implements Clock {
     permits = new PermitNode(node.id, bootId, clock, new SimulatedPermitTransport(cluster, this));
     var settings =
         new PartitionSettings(
-            Duration.ofMillis(cluster.scenario.dropMarkProbability() > 0 ? 500 : 3_600_000),
-            () -> timeline.drawChance(cluster.scenario.dropMarkProbability()));
+                Duration.ofMillis(cluster.scenario.dropMarkProbability() > 0 ? 500 : 3_600_000),
+                () -> timeline.drawChance(cluster.scenario.dropMarkProbability()))
+            .withBackfillPace(cluster.drawBackfillPace());
     for (int index = 0; index < Scenario.PARTITION_COUNT; index++) {
       var ports =
           new PartitionPorts(

@@ -63,6 +63,7 @@ final class PromiseChecker {
   final TimeChecker time;
   final List<MemoryStore> stores = new ArrayList<>();
   final List<StateMachine> machines = new ArrayList<>();
+  final DeployChecker deploys = new DeployChecker();
 
   private final Scenario scenario;
   private final Map<String, List<StreamRecord>> streams = new HashMap<>();
@@ -108,6 +109,7 @@ final class PromiseChecker {
             .committedProofCount++;
       }
     }
+    deploys.recordBatch(partition, batch);
     List<String> changedStreams = new ArrayList<>();
     machine.applyBatch(
         machine.getState().getAppliedIndex() + 1,
@@ -116,6 +118,7 @@ final class PromiseChecker {
           @Override
           public void onStreamChanged(String stream, boolean behind) {
             changedStreams.add(stream);
+            deploys.recordBacklog(stream, machine.getState());
           }
         });
     for (String stream : changedStreams) {
@@ -124,6 +127,7 @@ final class PromiseChecker {
       while (records.size() < machine.getState().getHead(keys).getNextOffset()) {
         StreamRecord record = machine.getState().getRecord(keys, records.size());
         checkRecord(new ObligationId(stream, records.size()), record);
+        deploys.checkRecord(stream, records.size(), record);
         records.add(record);
       }
     }

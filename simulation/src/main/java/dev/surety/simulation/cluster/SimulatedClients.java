@@ -65,7 +65,10 @@ final class SimulatedClients {
               .setType(SimulatedProcessors.ORDER_TYPE)
               .setData(drawOrder().encode()));
     }
-    AppendRequest request = builder.build();
+    appendToAnyStream(builder.build());
+  }
+
+  void appendToAnyStream(AppendRequest request) {
     unacknowledged.add(request);
     sendUntilAcknowledged(timeline.drawItem(STREAMS), request);
   }

@@ -1,19 +1,27 @@
 package dev.surety.simulation.cluster;
 
+import dev.surety.core.PartitionSettings.BackfillPace;
+import dev.surety.core.metadata.MetadataRules;
+import dev.surety.core.metadata.RegistrationPolicy;
 import dev.surety.core.record.RecordEvents;
 import dev.surety.core.record.WireNames;
 import dev.surety.core.schedule.IssuerLease;
 import dev.surety.core.state.Table;
 import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.MetadataResponse;
 import dev.surety.protocol.ObligationId;
 import dev.surety.protocol.Outcome;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.worker.host.LoadedProcessor;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the production state machine, dispatcher, reconciler, scheduler and host logic from one
@@ -44,6 +52,8 @@ public final class SimulatedCluster {
 
   private final boolean rebuilds;
   private final boolean replacesMachines;
+  private final boolean changesDeclarations;
+  private @Nullable SimulatedDeploys deploys;
   private ClusterConfiguration configuration;
   private int release = 1;
   private boolean faults = true;
@@ -56,6 +66,7 @@ public final class SimulatedCluster {
     rebuilds = timeline.drawChance(0.3);
     // Not drawn, so that the other seeds, which include the regression seeds, keep their runs.
     replacesMachines = seed % 4 == 1;
+    changesDeclarations = seed % 3 == 0;
     configuration =
         ClusterConfiguration.newBuilder()
             .setClusterId("cluster-" + seed)
@@ -88,6 +99,27 @@ public final class SimulatedCluster {
     return configuration;
   }
 
+  /** A slow backfill lets several deploys pass before it reaches a stream. */
+  BackfillPace drawBackfillPace() {
+    return changesDeclarations && timeline.drawChance(0.5)
+        ? new BackfillPace(1, Duration.ofSeconds(2))
+        : BackfillPace.DEFAULT;
+  }
+
+  /** Applies a registration as the metadata group does, and returns whether it is accepted. */
+  boolean tryRegister(MetadataCommand registration) {
+    MetadataResponse response =
+        MetadataRules.applyCommand(
+            ClusterMetadata.newBuilder().setVersion(1).setConfiguration(configuration).build(),
+            registration);
+    var processors = response.getMetadata().getConfiguration().getProcessorsList();
+    if (response.hasMetadata() && !processors.equals(configuration.getProcessorsList())) {
+      publishConfiguration(
+          configuration.toBuilder().clearProcessors().addAllProcessors(processors));
+    }
+    return response.hasMetadata();
+  }
+
   SimulatedNode getNode(String id) {
     return nodes.stream().filter(node -> node.id.equals(id)).findFirst().orElseThrow();
   }
@@ -109,6 +141,7 @@ public final class SimulatedCluster {
     deployRelease(1);
     clockFaults.stepClocks();
     var clients = new SimulatedClients(this);
+    deploys = changesDeclarations ? new SimulatedDeploys(this, clients) : null;
     timeline.repeatWhile(
         this::hasFaults, timeline.drawItem(List.of(300L, 1_000L, 3_000L)), this::injectFault);
     timeline.runFor(scenario.faultDurationMs());
@@ -145,6 +178,9 @@ public final class SimulatedCluster {
   }
 
   private boolean hasSettled(SimulatedClients clients, FinalChecker finalChecker) {
+    if (deploys != null && !(deploys.hasFinished() && checker.deploys.isRunningEverywhere())) {
+      return false;
+    }
     for (int index = 0; index < logs.size(); index++) {
       var state = checker.machines.get(index).getState();
       if (state.getConfiguration().getVersion() < configuration.getVersion()
@@ -208,11 +244,10 @@ public final class SimulatedCluster {
   private void deployRelease(int newRelease) {
     List<LoadedProcessor> processors =
         SimulatedProcessors.loadRelease(newRelease, rebuilds, timeline);
-    if (newRelease != release || workers.isEmpty()) {
-      ClusterConfiguration.Builder changed = configuration.toBuilder().clearProcessors();
-      processors.forEach(processor -> changed.addProcessors(processor.definition()));
-      publishConfiguration(changed);
-    }
+    MetadataCommand registration =
+        RegistrationPolicy.createRegistration(
+            processors.stream().map(LoadedProcessor::definition).toList());
+    PromiseChecker.require(tryRegister(registration), "release is refused", newRelease);
     release = newRelease;
     workers.forEach(SimulatedWorker::kill);
     workers.clear();
@@ -230,7 +265,7 @@ public final class SimulatedCluster {
   }
 
   private Map<String, Long> countRecords() {
-    Map<String, Long> counts = new TreeMap<>();
+    Map<String, Long> counts = new TreeMap<>(checker.deploys.counts);
     for (String stream : SimulatedClients.STREAMS) {
       for (var record : checker.getRecords(stream)) {
         counts.merge(RecordEvents.getType(record), 1L, Long::sum);

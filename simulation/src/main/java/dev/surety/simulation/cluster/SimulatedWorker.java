@@ -32,6 +32,10 @@ final class SimulatedWorker {
     List.copyOf(connections).forEach(Connection::close);
   }
 
+  boolean isConnected() {
+    return connections.stream().anyMatch(connection -> connection.process.isAlive());
+  }
+
   void evictHosts() {
     runner.getCache().evictAllHosts();
   }

@@ -1,0 +1,87 @@
+package dev.surety.cli.processors;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
+
+import dev.surety.harness.cluster.ManagedProcess;
+import dev.surety.sdk.StartPosition;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Deploys and rollbacks that change event types and state versions, with real processes. */
+class DeclarationChangeIT {
+  private static final String USAGE = "usage.recorded";
+  private static final String DISCOUNT = "discount";
+  private static final List<String> BOTH_USAGE_TYPES = List.of("usage.estimated", USAGE);
+
+  @TempDir Path directory;
+  @AutoClose private ProcessorCluster cluster;
+
+  @Test
+  void codeGetsTheTypesThatItDeclares() throws IOException {
+    startCluster(3, UsageProcessor.Earliest1.class);
+    deployAndWait(UsageProcessor.Renamed2.class);
+    cluster.deploy(UsageProcessor.Earliest1.class);
+    cluster.append("rollback", "e", BOTH_USAGE_TYPES, "");
+    cluster.awaitEffects("rollback", List.of("e1:100"));
+    assertThat(cluster.processes.getWorkers())
+        .anyMatch(
+            worker -> contentOf(worker.getLogFile().toFile()).contains("version 2 is registered"));
+
+    ManagedProcess canary = cluster.startWorker(UsageProcessor.Widened2.class);
+    cluster.processes.waitUntilReady();
+    cluster.append("overlap", "e", BOTH_USAGE_TYPES, "");
+    cluster.awaitEffects("overlap", List.of("e0:100", "e1:100"));
+
+    canary.kill();
+    cluster.processes.waitUntilReady();
+    cluster.append("aborted", "e", BOTH_USAGE_TYPES, "");
+    cluster.awaitEffects("aborted", List.of("e1:100"));
+
+    ManagedProcess conflicting = cluster.startWorker(UsageProcessor.Conflicting1.class);
+    assertThat(conflicting.waitForExit(Duration.ofMinutes(3))).isTrue();
+    assertThat(conflicting.getLogFile()).content().contains("raise its version");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void stateFollowsTheStateVersionUpAndDown(StartPosition start) throws IOException {
+    boolean latest = start == StartPosition.LATEST;
+    Class<?> firstVersion = latest ? UsageProcessor.Latest1.class : UsageProcessor.Earliest1.class;
+    startCluster(1, firstVersion);
+    cluster.append("a", "e", List.of(USAGE, DISCOUNT), "");
+    cluster.append("b", "e", List.of(DISCOUNT, USAGE), "");
+    cluster.append("c", "e", List.of(DISCOUNT), "");
+    cluster.awaitEffects("a", List.of("e0:100"));
+    cluster.awaitEffects("b", List.of("e1:100"));
+
+    cluster.deploy(latest ? UsageProcessor.Latest2.class : UsageProcessor.Earliest2.class);
+    List.of("a", "b", "c").forEach(stream -> cluster.append(stream, "up", List.of(USAGE), ""));
+    cluster.awaitEffects("a", List.of("e0:100", "up0:50"));
+    cluster.awaitEffects("b", List.of("e1:100", "up0:50"));
+    cluster.awaitEffects("c", List.of("up0:50"));
+
+    deployAndWait(firstVersion);
+    List.of("a", "b", "c").forEach(stream -> cluster.append(stream, "down", List.of(USAGE), ""));
+    cluster.awaitEffects("a", List.of("e0:100", "up0:50", "down0:100"));
+    cluster.awaitEffects("b", List.of("e1:100", "up0:50", "down0:100"));
+    cluster.awaitEffects("c", List.of("up0:50", "down0:100"));
+  }
+
+  private void startCluster(int nodeCount, Class<?> version) throws IOException {
+    cluster = new ProcessorCluster(directory, nodeCount, version);
+    cluster.processes.start();
+  }
+
+  private void deployAndWait(Class<?> version) throws IOException {
+    cluster.deploy(version);
+    cluster.processes.waitUntilReady();
+  }
+}

@@ -1,0 +1,47 @@
+package dev.surety.node.worker;
+
+import dev.surety.core.metadata.RegistrationPolicy;
+import dev.surety.protocol.Declarations;
+import dev.surety.protocol.InvalidInputException;
+import dev.surety.protocol.ProcessorDefinition;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+
+/** The registered processors, which can change while a worker is connected. */
+final class Registrations {
+  private final Map<String, ProcessorDefinition> definitions;
+
+  Registrations(List<ProcessorDefinition> processors) {
+    definitions =
+        processors.stream()
+            .collect(Collectors.toUnmodifiableMap(ProcessorDefinition::getId, each -> each));
+  }
+
+  /**
+   * Returns why some of a worker's {@code processors} get no events, or an empty string. Throws
+   * {@link InvalidInputException} if one of them never will.
+   */
+  String findStandbyReason(List<ProcessorDefinition> processors) {
+    var reasons = new StringJoiner("; ");
+    for (ProcessorDefinition processor : processors) {
+      ProcessorDefinition registered = definitions.getOrDefault(processor.getId(), processor);
+      if (Declarations.areConflicting(registered, processor)) {
+        throw new InvalidInputException(
+            "Processor '%s' is now registered in version %d with another declaration"
+                .formatted(processor.getId(), registered.getVersion()));
+      }
+      if (registered.getVersion() > processor.getVersion()) {
+        reasons.add(
+            "processor '%s' has version %d, and version %d is registered until it has had no worker for %d s"
+                .formatted(
+                    processor.getId(),
+                    processor.getVersion(),
+                    registered.getVersion(),
+                    RegistrationPolicy.ROLLBACK_DELAY.toSeconds()));
+      }
+    }
+    return reasons.toString();
+  }
+}

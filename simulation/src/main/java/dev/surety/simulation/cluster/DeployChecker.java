@@ -1,0 +1,257 @@
+package dev.surety.simulation.cluster;
+
+import static dev.surety.simulation.cluster.LedgerRelease.declaresType;
+import static dev.surety.simulation.cluster.PromiseChecker.require;
+
+import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.StreamKeys;
+import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.Command;
+import dev.surety.protocol.CommandBatch;
+import dev.surety.protocol.Event;
+import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.StartPosition;
+import dev.surety.protocol.StreamHash;
+import dev.surety.protocol.StreamRecord;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The model of "Deploys and rollbacks" in docs/writing-processors.md, for {@link LedgerRelease}. It
+ * keeps every event and every registration of the committed logs, and folds each stream's history.
+ */
+final class DeployChecker {
+  private static final class LedgerEvent {
+    final String stream;
+    final String type;
+    long offset = -1;
+
+    /** It precedes the first registration of a LATEST processor. */
+    boolean beforeStart;
+
+    boolean declaredWhenAppended;
+
+    /** Code that does not declare it has run since its append. */
+    boolean mayBePassed;
+
+    /** Such code was running at its append, and had no backlog on the stream. */
+    boolean mustBePassed;
+
+    boolean reportedAsSkipped;
+
+    /** How many registrations preceded its receipt. 0 if it has none. */
+    int receiptRegistrationCount;
+
+    LedgerEvent(String stream, String type) {
+      this.stream = stream;
+      this.type = type;
+    }
+  }
+
+  private static final class PartitionHistory {
+    /** By id, in the order of their appends. */
+    final Map<String, LedgerEvent> events = new LinkedHashMap<>();
+
+    final List<ProcessorDefinition> registrations = new ArrayList<>();
+    long configurationVersion;
+
+    /** The index of the last registration that changed the state version. */
+    int rebuildIndex;
+
+    boolean running;
+  }
+
+  /** What the runs have exercised. */
+  final Map<String, Long> counts = new TreeMap<>();
+
+  private final Map<Integer, PartitionHistory> partitions = new HashMap<>();
+  private final List<String> violations = new ArrayList<>();
+
+  static @Nullable ProcessorDefinition findDefinition(ClusterConfiguration configuration) {
+    return findDefinition(configuration.getProcessorsList());
+  }
+
+  private static @Nullable ProcessorDefinition findDefinition(List<ProcessorDefinition> all) {
+    return all.stream()
+        .filter(each -> each.getId().equals(LedgerRelease.ID))
+        .findAny()
+        .orElse(null);
+  }
+
+  void recordViolation(String message) {
+    violations.add(message);
+  }
+
+  boolean isRunningEverywhere() {
+    return partitions.values().stream().allMatch(history -> history.running);
+  }
+
+  /** Must precede the application of {@code batch}. */
+  void recordBatch(int partition, CommandBatch batch) {
+    require(violations.isEmpty(), "wrong delivery", violations);
+    PartitionHistory history = getHistory(partition);
+    for (Command command : batch.getCommandsList()) {
+      if (command.getConfigure().getVersion() > history.configurationVersion) {
+        history.configurationVersion = command.getConfigure().getVersion();
+        recordRegistration(history, findDefinition(command.getConfigure()));
+      } else if (command.hasSetRunningProcessors()) {
+        ProcessorDefinition code =
+            findDefinition(command.getSetRunningProcessors().getProcessorsList());
+        history.running =
+            code != null && haveSameDeclaration(code, history.registrations.getLast());
+        history.events.values().forEach(event -> event.mayBePassed |= isPassing(history, event));
+      }
+      for (Event event : command.getAppend().getEventsList()) {
+        if (SimulatedDeploys.TYPES.contains(event.getType())) {
+          history.events.computeIfAbsent(
+              event.getId(), id -> createEvent(history, command.getStream(), event.getType()));
+        }
+      }
+    }
+  }
+
+  /** A processor that is behind has not passed the stream's newest events. */
+  void recordBacklog(String stream, PartitionState state) {
+    Checkpoint checkpoint = state.findCheckpoint(new StreamKeys(stream), LedgerRelease.ID);
+    if (checkpoint != null && state.isBehind(checkpoint)) {
+      listEvents(stream).forEach(event -> event.mustBePassed &= event.offset >= 0);
+    }
+  }
+
+  void checkRecord(String stream, long offset, StreamRecord record) {
+    PartitionHistory history = getHistory(stream);
+    LedgerEvent appended = history.events.get(record.getEvent().getId());
+    if (appended != null) {
+      appended.offset = offset;
+    } else if (record.getEvent().getType().equals(LedgerRelease.RECEIPT_TYPE)) {
+      long sourceOffset = Long.parseLong(record.getEvent().getData().toStringUtf8());
+      for (LedgerEvent event : listEvents(stream)) {
+        require(
+            event.offset < sourceOffset || event.receiptRegistrationCount == 0,
+            "output is repeated or out of order",
+            record);
+        if (event.offset == sourceOffset) {
+          require(!event.beforeStart && !event.mustBePassed, "output for a past event", record);
+          event.receiptRegistrationCount = history.registrations.size();
+          counts.merge(
+              event.declaredWhenAppended ? "deploy/event" : "deploy/inherited_event",
+              1L,
+              Long::sum);
+        }
+      }
+    } else if (record.getOperatorAction().getAction().equals("skip_undeclared")) {
+      long firstOffset = record.getOperatorAction().getEventOffset();
+      listEvents(stream).forEach(event -> event.reportedAsSkipped |= event.offset >= firstOffset);
+      counts.merge("deploy/skip_undeclared", 1L, Long::sum);
+    }
+  }
+
+  /** Checks a stream of a cluster that has settled. */
+  void checkStream(String stream, PartitionState state) {
+    PartitionHistory history = getHistory(stream);
+    List<ProcessorDefinition> stateWriters =
+        history.registrations.subList(history.rebuildIndex, history.registrations.size());
+    String actual = readOffsets(stream, state);
+    var expected = new StringBuilder();
+    for (LedgerEvent event : listEvents(stream)) {
+      if (event.beforeStart) {
+        continue;
+      }
+      boolean processed = event.receiptRegistrationCount > 0;
+      String subject = stream + " at offset " + event.offset;
+      require(processed || event.mayBePassed, "event is lost", subject);
+      require(
+          processed || !event.declaredWhenAppended || event.reportedAsSkipped,
+          "event is skipped silently",
+          subject);
+      long declaringCount =
+          stateWriters.stream().filter(code -> declaresType(code, event.type)).count();
+      // If the types changed after the state version, either code may have replayed the event.
+      boolean replayed =
+          history.rebuildIndex > 0
+              && (declaringCount == stateWriters.size()
+                  || (declaringCount > 0 && ("," + actual).contains("," + event.offset + ",")));
+      boolean processedSinceRebuild =
+          event.receiptRegistrationCount > history.rebuildIndex && declaringCount > 0;
+      if (replayed || processedSinceRebuild) {
+        expected.append(event.offset).append(',');
+      }
+    }
+    require(
+        actual.contentEquals(expected),
+        "state differs from the fold of the history",
+        "%s: expected [%s], actual [%s]".formatted(stream, expected, actual));
+  }
+
+  private void recordRegistration(PartitionHistory history, @Nullable ProcessorDefinition next) {
+    if (next == null) {
+      return;
+    }
+    if (history.registrations.isEmpty()) {
+      boolean latest = next.getStartPosition() == StartPosition.START_POSITION_LATEST;
+      history.events.values().forEach(event -> event.beforeStart = latest);
+    } else {
+      ProcessorDefinition previous = history.registrations.getLast();
+      history.running &= haveSameDeclaration(previous, next);
+      if (next.getStateVersion() != previous.getStateVersion()) {
+        history.rebuildIndex = history.registrations.size();
+        counts.merge("deploy/rebuild", 1L, Long::sum);
+      }
+      if (next.getVersion() < previous.getVersion()) {
+        counts.merge("deploy/rollback", 1L, Long::sum);
+      }
+    }
+    history.registrations.add(next);
+  }
+
+  private static LedgerEvent createEvent(PartitionHistory history, String stream, String type) {
+    var event = new LedgerEvent(stream, type);
+    event.declaredWhenAppended =
+        !history.registrations.isEmpty() && declaresType(history.registrations.getLast(), type);
+    event.mayBePassed = isPassing(history, event);
+    event.mustBePassed = event.mayBePassed;
+    return event;
+  }
+
+  private static boolean isPassing(PartitionHistory history, LedgerEvent event) {
+    return history.running && !declaresType(history.registrations.getLast(), event.type);
+  }
+
+  private static boolean haveSameDeclaration(
+      ProcessorDefinition first, ProcessorDefinition second) {
+    return first.getStateVersion() == second.getStateVersion()
+        && first.getEventTypesList().equals(second.getEventTypesList());
+  }
+
+  private static String readOffsets(String stream, PartitionState state) {
+    var keys = new StreamKeys(stream);
+    Checkpoint checkpoint = state.findCheckpoint(keys, LedgerRelease.ID);
+    return checkpoint == null
+        ? ""
+        : state.getProcessorState(keys, checkpoint).stream()
+            .filter(entry -> entry.getKey().equals(LedgerRelease.OFFSETS.name()))
+            .map(entry -> LedgerRelease.OFFSETS.decodeValue(entry.getValueJson().toByteArray()))
+            .findAny()
+            .orElse("");
+  }
+
+  private List<LedgerEvent> listEvents(String stream) {
+    return getHistory(stream).events.values().stream()
+        .filter(event -> event.stream.equals(stream))
+        .toList();
+  }
+
+  private PartitionHistory getHistory(String stream) {
+    return getHistory(StreamHash.getPartition(stream, Scenario.PARTITION_COUNT));
+  }
+
+  private PartitionHistory getHistory(int partition) {
+    return partitions.computeIfAbsent(partition, index -> new PartitionHistory());
+  }
+}
