@@ -159,7 +159,7 @@ final class CheckpointApplier {
               .setSourceOffset(output.getSourceOffset())
               .setTraceparent(traceparent)
               .setTracestate(tracestate);
-      ObligationWriter.recordObligation(stream, recorded, sourceTimeMs, source.getRecoveryCount());
+      ObligationWriter.recordObligation(stream, recorded, sourceTimeMs, source);
     }
     for (int index = 0; index < output.getEmittedEventsCount(); index++) {
       Event.Builder event =
@@ -169,20 +169,15 @@ final class CheckpointApplier {
       if (!traceparent.isEmpty()) {
         event.putAttributes("traceparent", traceparent);
       }
-      stream.appendRecord(
-          stream
-              .createRecord(source.getRecoveryCount())
-              .setOriginTimeMs(sourceTimeMs)
-              .setEvent(event)
-              .build());
+      StreamRecord.Builder emitted = stream.createRecord(source.getRecoveryCount());
+      if (source.hasForgottenTime()) {
+        emitted.setForgottenTime(source.getForgottenTime());
+      }
+      stream.appendRecord(emitted.setOriginTimeMs(sourceTimeMs).setEvent(event).build());
     }
     for (int index = 0; index < output.getTimerChangesCount(); index++) {
       TimerApplier.applyChange(
-          stream,
-          processorId,
-          output.getTimerChanges(index),
-          ids.deriveTimerId(index),
-          source.getRecoveryCount());
+          stream, processorId, output.getTimerChanges(index), ids.deriveTimerId(index), source);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.surety.core.state;
 import dev.surety.core.effect.Attempts;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.EvidenceRules;
+import dev.surety.core.effect.ForgottenAttempts;
 import dev.surety.core.effect.Step;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Contract;
@@ -62,6 +63,7 @@ final class EffectApplier {
         stream.state.isApplyingUnversionedEntry()
             ? EvidenceRules.applyProof(obligation, contract, evidence)
             : EvidenceRules.applyEvidence(obligation, contract, evidence);
+    transition = ForgottenAttempts.limitToRetention(obligation, evidence, transition, stream.nowMs);
     OpenObligation result = transition.obligation();
     if (result.getAcceptanceInDoubt() && !obligation.getAcceptanceInDoubt()) {
       result = Attempts.startDoubt(result.toBuilder(), stream.nowMs).build();

@@ -1,6 +1,7 @@
 package dev.surety.core.state;
 
 import dev.surety.core.effect.EffectRules;
+import dev.surety.core.effect.ForgottenAttempts;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.InputValidator;
@@ -44,7 +45,8 @@ final class ObligationWriter {
       StreamWriter stream,
       ObligationRecorded.Builder recorded,
       long sourceTimeMs,
-      int recoveryCount) {
+      StreamRecord source) {
+    int recoveryCount = source.getRecoveryCount();
     ObligationRequest request = recorded.getRequest();
     OpenObligation.Builder open =
         OpenObligation.newBuilder()
@@ -56,6 +58,11 @@ final class ObligationWriter {
             .setRecordedAtMs(stream.nowMs)
             .setSourceTimeMs(sourceTimeMs)
             .setRecoveryCount(recoveryCount);
+    if (stream.state.mayRepeatForgottenWork(recoveryCount)) {
+      open.setRecordedAgain(true)
+          .setSourceTimeMs(
+              Math.min(open.getSourceTimeMs(), ForgottenAttempts.getEarliestTimeMs(source)));
+    }
     long ttlMs = getTtlMs(stream, request);
     if (ttlMs >= 0) {
       long expiresAtMs = Math.min(sourceTimeMs + ttlMs, InputValidator.MAX_TIME_MS);

@@ -148,8 +148,10 @@ final class OperatorApplier {
             .setProcessorId(original.getProcessorId())
             .setSourceOffset(original.getSourceOffset())
             .setResubmittedFromOffset(offset);
-    int recoveryCount = stream.state.getConfiguration().getRecoveryCount();
-    long newOffset = ObligationWriter.recordObligation(stream, copy, stream.nowMs, recoveryCount);
+
+    long newOffset =
+        ObligationWriter.recordObligation(
+            stream, copy, stream.nowMs, stream.createRecord().build());
     stream.replaceRecord(
         offset,
         record.toBuilder()

@@ -7,6 +7,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.surety.core.effect.Attempts;
 import dev.surety.core.effect.EffectRules;
+import dev.surety.core.effect.ForgottenAttempts;
 import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.store.BaseStore;
@@ -217,16 +218,26 @@ public final class PartitionState {
     return requireStored(findOpenObligation(keys, offset), "open obligation at offset", offset);
   }
 
-  /** Work that predates a forced recovery may have had attempts that the log has forgotten. */
+  /** Whether a forgotten history may also have done the work that has {@code recoveryCount}. */
+  boolean mayRepeatForgottenWork(int recoveryCount) {
+    return recoveryCount < getConfiguration().getRecoveryCount() && !isApplyingUnversionedEntry();
+  }
+
+  /**
+   * Work that predates a restore or a forced recovery may have had attempts that the log has
+   * forgotten.
+   */
   public OpenObligation accountForRecovery(OpenObligation stored) {
     int recoveryCount = getConfiguration().getRecoveryCount();
     if (stored.getRecoveryCount() >= recoveryCount) {
       return stored;
     }
-    return Attempts.assumeForgottenAttempt(stored, getProvider(stored), header.getRecoveredAtMs())
-        .toBuilder()
-        .setRecoveryCount(recoveryCount)
-        .build();
+    ProviderDefinition provider = getProvider(stored);
+    OpenObligation accounted =
+        isApplyingUnversionedEntry()
+            ? Attempts.assumeForgottenAttempt(stored, provider, header.getRecoveredAtMs())
+            : ForgottenAttempts.addDoubt(stored, provider, header.getRecoveredAtMs());
+    return accounted.toBuilder().setRecoveryCount(recoveryCount).build();
   }
 
   /** Scans the keys with {@code prefix}, starting at {@code from} unless that is null. */

@@ -1,8 +1,11 @@
 package dev.surety.core.state;
 
+import dev.surety.core.effect.ForgottenAttempts;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.FireTimer;
+import dev.surety.protocol.ForgottenTime;
 import dev.surety.protocol.PendingTimer;
+import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.TimerChange;
 import dev.surety.protocol.TimerFired;
 
@@ -15,21 +18,25 @@ final class TimerApplier {
       String processorId,
       TimerChange change,
       String eventId,
-      int recoveryCount) {
+      StreamRecord source) {
     Key key = stream.keys.createKey(Table.TIMERS, processorId, change.getName());
     PendingTimer old = stream.store.get(key, PendingTimer.parser());
     if (old != null) {
       deleteTimer(stream, key, old);
     }
     if (change.hasDueAtMs()) {
-      PendingTimer timer =
+      PendingTimer.Builder builder =
           PendingTimer.newBuilder()
               .setDueAtMs(change.getDueAtMs())
               .setDueAtRoundingNs(change.getDueAtRoundingNs())
               .setDataJson(change.getDataJson())
               .setEventId(eventId)
-              .setRecoveryCount(recoveryCount)
-              .build();
+              .setRecoveryCount(source.getRecoveryCount());
+      if (stream.state.mayRepeatForgottenWork(source.getRecoveryCount())) {
+        builder.setForgottenTime(
+            ForgottenAttempts.boundTimer(source, change.getDueAtMs() - stream.nowMs));
+      }
+      PendingTimer timer = builder.build();
       stream.store.insert(key, timer);
       stream.store.insert(createDueKey(key, timer), StreamWriter.EMPTY_VALUE);
       stream.observer.onTimerSet(timer.getDueAtMs());
@@ -51,8 +58,23 @@ final class TimerApplier {
             .setDueAtMs(timer.getDueAtMs())
             .setDueAtRoundingNs(timer.getDueAtRoundingNs())
             .setEventId(timer.getEventId());
-    stream.appendRecord(stream.createRecord(timer.getRecoveryCount()).setTimerFired(fired).build());
+    stream.appendRecord(createFiredRecord(stream, timer).setTimerFired(fired).build());
     return CommandResult.APPLIED;
+  }
+
+  /** A timer that no forgotten history can have fired passes no doubt on to its descendants. */
+  private static StreamRecord.Builder createFiredRecord(StreamWriter stream, PendingTimer timer) {
+    if (!stream.state.mayRepeatForgottenWork(timer.getRecoveryCount())) {
+      return stream.createRecord(timer.getRecoveryCount());
+    }
+    ForgottenTime time =
+        timer.hasForgottenTime()
+            ? timer.getForgottenTime()
+            : ForgottenTime.newBuilder().setEarliestMs(timer.getDueAtMs()).build();
+    return ForgottenAttempts.mayHaveReached(
+            time.getEarliestMs(), stream.state.getHeader().getRecoveredAtMs())
+        ? stream.createRecord(timer.getRecoveryCount()).setForgottenTime(time)
+        : stream.createRecord();
   }
 
   private static void deleteTimer(StreamWriter stream, Key key, PendingTimer timer) {

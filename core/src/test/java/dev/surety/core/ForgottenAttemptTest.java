@@ -1,0 +1,119 @@
+package dev.surety.core;
+
+import static dev.surety.core.PartitionFixture.KEYS_ONLY;
+import static dev.surety.core.PartitionFixture.createEvent;
+import static dev.surety.core.PartitionFixture.createObligation;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.surety.protocol.CallKind;
+import dev.surety.protocol.Cause;
+import dev.surety.protocol.Contract;
+import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.TimerChange;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** After a restore, evidence counts only within the provider's retention. */
+class ForgottenAttemptTest {
+  private static final Contract LOOKUP_ONLY =
+      Contract.newBuilder().setLookupLagMs(0).setRequestLifetimeMs(1_000).build();
+
+  @ParameterizedTest
+  @CsvSource({"true, 10, 1", "true, 61, 0", "false, 61, 1", "false, 121, 0"})
+  void absentAllowsAResendOnlyWithinTheRetention(
+      boolean hasKeys, int copyAgeSeconds, int expectedSendCount) {
+    PartitionFixture fixture =
+        createFixture(hasKeys ? LOOKUP_ONLY.toBuilder().mergeFrom(KEYS_ONLY).build() : LOOKUP_ONLY);
+    fixture.append("s", createEvent("a", "t"));
+
+    restoreAfter(fixture, Duration.ofSeconds(copyAgeSeconds));
+
+    assertThat(countSends(fixture)).isEqualTo(expectedSendCount);
+    assertThat(getCause(fixture))
+        .isEqualTo(expectedSendCount == 0 ? Cause.CAUSE_OUTCOME_UNKNOWN : Cause.CAUSE_NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, CAUSE_DEADLINE", "61, CAUSE_OUTCOME_UNKNOWN"})
+  void abortProvesAbsenceOnlyWithinTheRetention(int copyAgeSeconds, Cause expected) {
+    PartitionFixture fixture = createFixture(KEYS_ONLY.toBuilder().setAbort(true).build());
+    fixture.processor = event -> List.of(createObligation("t").setTtlMs(5_000).build());
+    fixture.append("s", createEvent("a", "t"));
+
+    restoreAfter(fixture, Duration.ofSeconds(copyAgeSeconds));
+
+    assertThat(getCause(fixture)).isEqualTo(expected);
+  }
+
+  @Test
+  void recurringTimerRepeatsNoForgottenTickAndThenLosesItsDoubt() {
+    PartitionFixture fixture = createFixture(KEYS_ONLY);
+    fixture.timerChanges =
+        event ->
+            List.of(
+                TimerChange.newBuilder()
+                    .setName("hourly")
+                    .setDueAtMs(fixture.getWallMs() + 3_600_000)
+                    .build());
+    fixture.processor = event -> List.of(createObligation("t").build());
+    fixture.append("s", createEvent("a", "t"));
+
+    // The forgotten history had two ticks, which now come 0 and 60 minutes after the restore.
+    restoreAfter(fixture, Duration.ofMinutes(150));
+    fixture.advanceTime(Duration.ofMinutes(90));
+    assertThat(countSends(fixture)).isZero();
+
+    fixture.advanceTime(Duration.ofHours(2));
+    assertThat(countSends(fixture)).isOne();
+    long offset = fixture.calls.getLast().id().offset();
+    assertThat(fixture.getObligation("s", offset).getSettled().getHistory().getAttemptCount())
+        .isOne();
+  }
+
+  @Test
+  void obligationThatWasNotDueYetHasNoDoubt() {
+    PartitionFixture fixture = createFixture(KEYS_ONLY);
+    long notBeforeMs = fixture.getWallMs() + 3_600_000;
+    fixture.processor = event -> List.of(createObligation("t").setNotBeforeMs(notBeforeMs).build());
+    fixture.append("s", createEvent("a", "t"));
+
+    restoreAfter(fixture, Duration.ofMinutes(5));
+    fixture.advanceTime(Duration.ofHours(1));
+
+    assertThat(countSends(fixture)).isOne();
+  }
+
+  /** The provider knows of no earlier request, and nothing is sent before the restore. */
+  private static PartitionFixture createFixture(Contract contract) {
+    var fixture = new PartitionFixture(contract);
+    fixture.permitsAvailable = false;
+    fixture.provider =
+        call ->
+            switch (call.kind()) {
+              case CALL_KIND_LOOKUP -> EvidenceKind.EVIDENCE_KIND_ABSENT;
+              case CALL_KIND_ABORT -> EvidenceKind.EVIDENCE_KIND_ABORTED;
+              default -> EvidenceKind.EVIDENCE_KIND_APPLIED;
+            };
+    return fixture;
+  }
+
+  private static void restoreAfter(PartitionFixture fixture, Duration copyAge) {
+    fixture.partition.stopLeading();
+    fixture.advanceTime(copyAge);
+    fixture.configure(configuration -> configuration.setRecoveryCount(1));
+    fixture.permitsAvailable = true;
+    fixture.restart();
+    fixture.advanceTime(Duration.ofSeconds(15));
+  }
+
+  private static long countSends(PartitionFixture fixture) {
+    return fixture.calls.stream().filter(call -> call.kind() == CallKind.CALL_KIND_SEND).count();
+  }
+
+  private static Cause getCause(PartitionFixture fixture) {
+    return fixture.getObligation("s", 1).getSettled().getOutcome().getCause();
+  }
+}
