@@ -51,6 +51,7 @@ final class ActiveCall implements ConnectionPool.Waiter {
   private final Exchange exchange;
   private final Consumer<Evidence> onEvidence;
   private final long startNs;
+  private final SendLease lease;
   private final ReplyReservation reservation;
   private @Nullable ScheduledFuture<?> timeout;
   private @Nullable PooledConnection connection;
@@ -59,12 +60,14 @@ final class ActiveCall implements ConnectionPool.Waiter {
   private @Nullable JsonAbridger abridger;
   private boolean readingPaused;
   private boolean writeStarted;
+  private boolean responseStarted;
   private boolean finished;
 
   ActiveCall(
       ContextInternal context,
       Clock clock,
       ConnectionPool pool,
+      KillDeadlines killDeadlines,
       ProviderCall call,
       Endpoint endpoint,
       Exchange exchange,
@@ -77,6 +80,7 @@ final class ActiveCall implements ConnectionPool.Waiter {
     this.exchange = exchange;
     this.onEvidence = onEvidence;
     reservation = new ReplyReservation(pool.getBudgets());
+    lease = new SendLease(call, clock, killDeadlines);
     startNs = clock.getMonotonicNs();
   }
 
@@ -133,14 +137,37 @@ final class ActiveCall implements ConnectionPool.Waiter {
         failCall("no connection was available within half of call_timeout");
       } else if (!call.tryStartPermit().getAsBoolean()) {
         failCall("the rate-limit permit was revoked");
-      } else if (clock.getMonotonicNs() >= call.leaseEndNs()) {
+      } else if (!lease.tryStartWrite()) {
         failCall("the send lease ended");
       } else {
         writeStarted = true;
         requestWritten = body == null ? request.end() : request.end(body);
+        watchWrite(requestWritten);
       }
     } catch (RuntimeException e) {
       onError(e);
+    }
+  }
+
+  private void watchWrite(Future<Void> written) {
+    long callTimeoutNs = TimeUnit.MILLISECONDS.toNanos(call.provider().getCallTimeoutMs());
+    written.onComplete(
+        ignored -> {
+          if (responseStarted) {
+            lease.release();
+          } else {
+            lease.finishWrite(startNs + callTimeoutNs);
+          }
+        });
+    if (!written.isComplete() && lease.getWriteTimeoutNs() < callTimeoutNs) {
+      ScheduledFuture<?> writeTimeout =
+          context
+              .nettyEventLoop()
+              .schedule(
+                  () -> failCall("the request was not written before its deadline"),
+                  lease.getWriteTimeoutNs(),
+                  TimeUnit.NANOSECONDS);
+      written.onComplete(ignored -> writeTimeout.cancel(false));
     }
   }
 
@@ -156,6 +183,10 @@ final class ActiveCall implements ConnectionPool.Waiter {
   }
 
   private void readResponse(HttpClientResponse response) {
+    responseStarted = true;
+    if (requestWritten != null && requestWritten.isComplete()) {
+      lease.release();
+    }
     response.exceptionHandler(this::onError);
     response.handler(chunk -> readChunk(response, chunk));
     response.endHandler(ignored -> completeCall(response, isConnectionReusable(response)));
@@ -286,7 +317,12 @@ final class ActiveCall implements ConnectionPool.Waiter {
       connection.abort();
     }
     // The JDK closes a registered socket in its next selection, which precedes a timer.
-    context.setTimer(1, id -> onEvidence.accept(evidence));
+    context.setTimer(
+        1,
+        id -> {
+          lease.release();
+          onEvidence.accept(evidence);
+        });
   }
 
   /** Returns false if the call has finished before. */

@@ -49,6 +49,7 @@ public final class HttpProviderGateway implements ProviderGateway {
   private final ConnectorRegistry registry;
   private final Clock clock;
   private final ProviderBudgets budgets;
+  private final KillDeadlines killDeadlines;
   private final HttpClientAgent client;
   private final long evictionTimerId;
   private final Map<Endpoint.Origin, ConnectionPool> pools = new HashMap<>();
@@ -57,15 +58,25 @@ public final class HttpProviderGateway implements ProviderGateway {
   private long nextCleanupWarningNs = Long.MIN_VALUE;
 
   public HttpProviderGateway(Context context, ConnectorRegistry registry, Clock clock) {
-    this(context, registry, clock, ProviderBudgets.of(Long.MAX_VALUE, Integer.MAX_VALUE));
+    this(
+        context,
+        registry,
+        clock,
+        ProviderBudgets.of(Long.MAX_VALUE, Integer.MAX_VALUE),
+        KillTimer.NONE);
   }
 
   public HttpProviderGateway(
-      Context context, ConnectorRegistry registry, Clock clock, ProviderBudgets budgets) {
+      Context context,
+      ConnectorRegistry registry,
+      Clock clock,
+      ProviderBudgets budgets,
+      KillTimer killTimer) {
     this.budgets = budgets;
     this.context = (ContextInternal) context;
     this.registry = registry;
     this.clock = clock;
+    killDeadlines = new KillDeadlines(killTimer);
     var options =
         new HttpClientOptions()
             .setConnectTimeout(CONNECT_TIMEOUT_MS)
@@ -115,7 +126,8 @@ public final class HttpProviderGateway implements ProviderGateway {
         pools.computeIfAbsent(
             endpoint.origin(),
             origin -> new ConnectionPool(context, client, clock, origin, budgets));
-    new ActiveCall(context, clock, pool, call, endpoint, exchange, onEvidence).start();
+    new ActiveCall(context, clock, pool, killDeadlines, call, endpoint, exchange, onEvidence)
+        .start();
   }
 
   /** Closes every connection. Calls in flight end with evidence. */

@@ -52,8 +52,18 @@ final class GatewayFixture implements Clock, AutoCloseable {
   private final AtomicInteger callbackErrorCount = new AtomicInteger();
 
   GatewayFixture(ConnectorRegistry registry) throws IOException {
+    this(registry, KillTimer.NONE);
+  }
+
+  GatewayFixture(ConnectorRegistry registry, KillTimer killTimer) throws IOException {
     this.registry = registry;
-    gateway = new HttpProviderGateway(context, registry, this);
+    gateway =
+        new HttpProviderGateway(
+            context,
+            registry,
+            this,
+            ProviderBudgets.of(Long.MAX_VALUE, Integer.MAX_VALUE),
+            killTimer);
   }
 
   /** Configures the provider from the entries of a YAML flow mapping. $URL is the server's. */

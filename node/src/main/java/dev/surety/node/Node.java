@@ -1,6 +1,7 @@
 package dev.surety.node;
 
 import dev.surety.connectors.HttpProviderGateway;
+import dev.surety.connectors.KillTimer;
 import dev.surety.connectors.ProviderBudgets;
 import dev.surety.connectors.ProviderConfiguration;
 import dev.surety.core.memory.HeapShare;
@@ -12,6 +13,7 @@ import dev.surety.node.http.ApiBackend;
 import dev.surety.node.http.ApiServer;
 import dev.surety.node.http.LimitedTransport;
 import dev.surety.node.partition.EventLoops;
+import dev.surety.node.process.LinuxKillTimer;
 import dev.surety.node.process.ProcessHistory;
 import dev.surety.node.storage.DataDirectory;
 import dev.surety.node.storage.DiskLimits;
@@ -63,7 +65,7 @@ public final class Node implements AutoCloseable {
           vertx.close().await();
           history.recordStop(); // Only the event loops write to providers.
         });
-    EventLoops loops = createLoops(vertx, options, clock);
+    EventLoops loops = createLoops(vertx, options, clock, failures);
     List<Context> eventLoops = loops.primary().stream().map(EventLoops.Loop::context).toList();
     RaftNode raft =
         registerResource(
@@ -158,17 +160,41 @@ public final class Node implements AutoCloseable {
     return options.withSnapshots(disk.limitLog(options.snapshots())).withLimits(limits);
   }
 
-  private EventLoops createLoops(Vertx vertx, NodeOptions options, Clock clock) {
+  private EventLoops createLoops(
+      Vertx vertx, NodeOptions options, Clock clock, FailureHandler failures) {
     var budgets =
         ProviderBudgets.of(ProcessLimits.HEAP_BYTES, ProcessLimits.PROVIDER_CONNECTION_COUNT);
     return EventLoops.create(
         vertx,
         options.eventLoopCount(),
         eventLoop -> {
-          var providers = new HttpProviderGateway(eventLoop, options.connectors(), clock, budgets);
+          var providers =
+              new HttpProviderGateway(
+                  eventLoop,
+                  options.connectors(),
+                  clock,
+                  budgets,
+                  createKillTimer(eventLoop, clock, failures));
           resources.push(() -> providers.close().await());
           return providers;
         });
+  }
+
+  private KillTimer createKillTimer(Context eventLoop, Clock clock, FailureHandler failures) {
+    if (!LinuxKillTimer.SUPPORTED) {
+      return KillTimer.NONE;
+    }
+    var timer = new LinuxKillTimer(clock);
+    resources.addLast(timer); // It outlives the event loop.
+    eventLoop.runOnContext(
+        _ -> {
+          try {
+            timer.open();
+          } catch (IllegalStateException e) {
+            failures.failNode("The node cannot create the timer that enforces max_sender_pause", e);
+          }
+        });
+    return timer;
   }
 
   private static Vertx createVertx(int eventLoopCount) {

@@ -1,10 +1,13 @@
 package dev.surety.core.effect;
 
 import dev.surety.protocol.Contract;
+import dev.surety.protocol.ProviderDefinition;
+import java.util.OptionalLong;
 
 /** What follows from a provider's contract. */
 public final class Contracts {
   private static final long MAX_SEND_LEASE_MS = 5_000;
+  private static final long MAX_WRITE_DELAY_MS = 86_400_000;
 
   private Contracts() {}
 
@@ -32,5 +35,30 @@ public final class Contracts {
       leaseMs = Math.min(leaseMs, contract.getRequestLifetimeMs());
     }
     return leaseMs;
+  }
+
+  /**
+   * Returns how long after its send lease a request can still be written without harm, or nothing
+   * if the provider refuses a late one.
+   */
+  public static OptionalLong getMaxWriteDelayMs(ProviderDefinition provider) {
+    Contract contract = provider.getContract();
+    if (contract.getEnforcesDeadline()) {
+      return OptionalLong.empty();
+    }
+    long leaseMs = getSendLeaseMs(contract);
+    long delayMs = MAX_WRITE_DELAY_MS;
+    if (contract.hasKeyRetentionMs()) {
+      // The rest of the margin is for the network and for clock error.
+      delayMs = Math.min(delayMs, (getKeyWindowMs(contract) - leaseMs) / 2);
+    }
+    if (contract.hasRequestLifetimeMs()) {
+      delayMs = Math.min(delayMs, provider.getMaxSenderPauseMs());
+    }
+    if (contract.getCleanup()) {
+      // A cleanup's delay counts from the outcome, which can precede the end of the lease.
+      delayMs = Math.clamp(provider.getMaxSenderPauseMs() - leaseMs, 0, delayMs);
+    }
+    return OptionalLong.of(delayMs);
   }
 }

@@ -53,8 +53,9 @@ final class LapseClock {
     }
     long nowNs = clock.getMonotonicNs();
     long waitNs = MILLISECONDS.toNanos(getWaitMs(contract));
-    long maxSendDelayNs =
-        MILLISECONDS.toNanos(Contracts.getSendLeaseMs(contract) + provider.getMaxSenderPauseMs());
+    // A running sender that is cut off transmits until its call_timeout.
+    long pauseMs = Math.max(provider.getMaxSenderPauseMs(), provider.getCallTimeoutMs());
+    long maxSendDelayNs = MILLISECONDS.toNanos(Contracts.getSendLeaseMs(contract) + pauseMs);
     List<Integer> lapsed = new ArrayList<>();
     long nextReconcileNs = Long.MAX_VALUE;
     long lastLapseNs = Long.MIN_VALUE;
