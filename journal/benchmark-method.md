@@ -62,3 +62,14 @@ without an effect now counts too.
 One run each. Seven JVMs ran profiling code and queued for C2 on two cores, and obligations with a
 5 s TTL expired meanwhile. Below 6 cores, `demo` and `cluster up` now use C1 alone. `bench` keeps the
 defaults on any machine.
+
+## Production deploys and gray failures
+
+- A held event has to block in the old worker and not in the new one, and a processor cannot see that an event is redelivered. A marker file does not work on separate machines.
+  So the event carries a time 5 s before its send, and a worker that loaded the processor before that time blocks. The run fails if a held event completes before the kill.
+- `deploy-production` still activates its hosts with one burst, as `deploy-storm` does. Only the second burst, for comparison, is gone.
+- In `deploy-blocking`, two events of one stream take 1 s even without a fault. So the figure is the longest time without progress, and not the time from the send.
+  The pause is timed from SIGSTOP: a figure under 4 s needs the other worker to take over.
+- Isolating one node without privileges needs a proxy on its HTTP port, and one for its provider calls. All nodes share the provider's URL, so a preloaded `connect` changes the port.
+  Network namespaces need root. A proxy completes the TCP handshake where a lost machine would not, so a connect timeout cannot detect this isolation.
+- Starvation uses affinity and busy loops, because a lower priority cannot be undone without privileges. At 150 events/s it cost only 0.3 to 0.4 s.

@@ -38,6 +38,7 @@ the leader never asks the deposed one.
 A count per calendar second depends on where the seconds start, and a strict sliding window fails whenever a busy machine delays the mock
 for a few milliseconds. The rule is the provider's own: a token bucket of the configured rate that holds one second. It allows up to
 twice the limit in one second after an idle one, so the report also has each provider's peak per sliding second.
+That rule missed a real excess, and [was replaced](fault-test-strength.md#the-rate-checks).
 
 ## Faults without root
 | Fault | Chosen | Not chosen |

@@ -128,7 +128,7 @@ class Provider {
     const refusal = body.payload.payload.refusal;
     if (refusal === 'invalid') {
       this.#logDecision('invalid', key, body);
-      return { status: 422, body: { message: 'the payload asks for a rejection' } };
+      return { status: 422, body: { state: 'invalid', message: 'the payload asks for a rejection' } };
     }
     const decide = () => {
       const decision = refusal ?? 'applied';

@@ -42,6 +42,9 @@ showed the copied entries. The node, worker, HTTP and npm tests never failed.
 
 After the fixes, every test outside the connectors passed once with a stall every 5 s on average, and the changed classes passed once on 2 cores.
 
+An independent review rejected the changes to the vendor scenarios, the timer and the event timeout as weaker tests.
+[They were restored](../fault-test-strength.md#restored-tests).
+
 ### What can still fail
 
 `surety demo` fails if more than 5% of its obligations expire, which is about 75, and a tenth of them have a TTL of 5 s. That is a
