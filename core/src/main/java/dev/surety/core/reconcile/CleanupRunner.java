@@ -18,6 +18,7 @@ import dev.surety.protocol.ObligationId;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.PendingCleanup;
 import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.ResourceBudget;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -29,6 +30,7 @@ import java.util.Set;
 public final class CleanupRunner {
   private static final int MAX_TRACKED_COUNT = 1_024;
   private static final long FIRST_RETRY_MS = 1_000;
+  private static final long MAX_MEMORY_RETRY_MS = 10_000;
 
   /** After this time, it is enough that the current settings find no object. */
   private static final long MAX_PINNED_RETRY_MS = 86_400_000;
@@ -129,12 +131,22 @@ public final class CleanupRunner {
       permit.cancel(); // The provider's budget outlives a replica with an unreadable record.
       throw e;
     }
+    ResourceBudget budget = context.settings().memory().calls;
+    long costBytes = CallAdmission.computeCostBytes(call.obligation().getRequest());
+    if (!budget.tryReserve(costBytes, /* headroom= */ budget.getLimit() / 2)) {
+      permit.cancel();
+      context.scheduleAfter(
+          context.ports().random().nextLong(MAX_MEMORY_RETRY_MS),
+          () -> requestPermit(id, failureCount));
+      return;
+    }
     context
         .ports()
         .providers()
         .startCall(
             call,
             reply -> {
+              budget.release(costBytes);
               ProviderDefinition current =
                   context.state().getCurrentProvider(obligation.getProvider());
               boolean outdated =

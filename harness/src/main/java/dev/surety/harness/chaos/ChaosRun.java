@@ -101,7 +101,7 @@ final class ChaosRun {
         generator.startRun(
             workload, options.eventsPerSecond(), options.duration().plus(MAX_OVERRUN));
     Waits.sleep(WARM_UP);
-    target.injectFaults(schedule, options.duration());
+    target.injectFaults(schedule, options.duration(), generator, streamPrefix);
     load.stop();
     timeline.record("the faults have stopped");
     target.waitForRecovery();

@@ -2,16 +2,19 @@ package dev.surety.harness.chaos;
 
 import dev.surety.harness.cluster.Commands;
 import dev.surety.harness.cluster.Directories;
+import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** Damages the data directory of a node that is not running. */
-final class DiskDamage {
+/** Damages the data directory of a node. */
+public final class DiskDamage {
   private static final int MAX_TORN_BYTES = 64 << 10;
   private static final int MAX_CORRUPT_BYTES = 512;
   private static final String LOG_SEGMENTS = ".*\\.wal";
@@ -21,7 +24,12 @@ final class DiskDamage {
    * Drawn with equal weight, because a uniform draw of files would hardly hit the few small ones.
    */
   private static final List<String> FILE_CLASSES =
-      List.of(LOG_SEGMENTS, "state/.*\\.sst", "state/.*(?<!\\.sst)", "raft/(?!wal/).*", "[^/]*");
+      List.of(
+          LOG_SEGMENTS,
+          "state/.*\\.sst",
+          "state/.*(?<!\\.sst)",
+          "raft/(?!wal/).*",
+          "(?!reserve)[^/]*");
 
   private DiskDamage() {}
 
@@ -64,6 +72,32 @@ final class DiskDamage {
     random.nextBytes(bytes);
     overwrite(file, position, bytes);
     return "%d bytes at %d of %s".formatted(bytes.length, position, dataDirectory.relativize(file));
+  }
+
+  /** Returns the most recently written table file of a node that may be running. */
+  public static Optional<Path> findNewestTable(Path dataDirectory) {
+    long completedBeforeMs = System.currentTimeMillis() - 1_000;
+    return listChildren(dataDirectory.resolve("state").toFile())
+        .filter(state -> state.getName().matches("partition-\\d+"))
+        .flatMap(DiskDamage::listChildren)
+        .filter(
+            file ->
+                file.getName().endsWith(".sst")
+                    && file.length() > 0
+                    && file.lastModified() < completedBeforeMs)
+        .max(Comparator.comparingLong(File::lastModified))
+        .map(File::toPath);
+  }
+
+  /** Flips a bit in the first data block of {@code tableFile}. */
+  static void flipBit(Path tableFile, RandomGenerator random) throws IOException {
+    int position = random.nextInt(Long.BYTES);
+    int flipped = Files.readAllBytes(tableFile)[position] ^ (1 << random.nextInt(Byte.SIZE));
+    overwrite(tableFile, position, new byte[] {(byte) flipped});
+  }
+
+  private static Stream<File> listChildren(File directory) {
+    return Stream.ofNullable(directory.listFiles()).flatMap(Stream::of);
   }
 
   static void copyDirectory(Path source, Path destination) {

@@ -5,12 +5,20 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.surety.harness.cluster.LocalCluster;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 
-/** Makes a running node's disk slow or full, through the library that disk_faults.c describes. */
-final class DiskShim {
+/** Makes a running node's disk slow, full or unreadable, through the library disk_faults.c. */
+public final class DiskShim {
+
+  /** In the order of the library's constants. */
+  private static final int SPACE_AVAILABLE = 0;
+
+  private static final int SPACE_NONE = 1;
+  private static final int SPACE_TAKEN = 2;
 
   private final Path directory;
 
@@ -19,7 +27,7 @@ final class DiskShim {
    *
    * @throws dev.surety.harness.cluster.ClusterException if there is no working gcc
    */
-  DiskShim(Path runDirectory, LocalCluster cluster) throws IOException {
+  public DiskShim(Path runDirectory, LocalCluster cluster) throws IOException {
     directory = Files.createDirectories(runDirectory.resolve("disk-shim"));
     PreloadLibrary.installLibrary("disk_faults", directory, cluster);
     for (int index = 0; index < cluster.getNodes().size(); index++) {
@@ -33,23 +41,37 @@ final class DiskShim {
     }
   }
 
-  void setFull(int nodeIndex) throws IOException {
-    writeControl(nodeIndex, 1, 0);
+  /** Makes every write fail, whatever the node deletes. */
+  public void setFull(int nodeIndex) throws IOException {
+    writeControl(nodeIndex, SPACE_NONE, 0, 0);
   }
 
-  /** The delay is rounded down to 10 ms, and is at most 2.55 s. */
+  /** Fills the disk once, so that the node can write again after it has truncated a file. */
+  public void takeFreeSpace(int nodeIndex) throws IOException {
+    writeControl(nodeIndex, SPACE_TAKEN, 0, 0);
+  }
+
+  /** Makes each read of {@code file} fail with EIO, under all of its names. */
+  public void setUnreadable(int nodeIndex, Path file) throws IOException {
+    // The link keeps the file system from giving the inode to a new file.
+    Path link = Files.createLink(directory.resolve("unreadable-" + System.nanoTime()), file);
+    writeControl(nodeIndex, SPACE_AVAILABLE, 0, (Long) Files.getAttribute(link, "unix:ino"));
+  }
+
   void setSyncDelay(int nodeIndex, Duration delay) throws IOException {
-    writeControl(nodeIndex, 0, Math.min(255, delay.toMillis() / 10));
+    writeControl(nodeIndex, SPACE_AVAILABLE, delay.toMillis(), 0);
   }
 
-  void clearFault(int nodeIndex) throws IOException {
-    writeControl(nodeIndex, 0, 0);
+  public void clearFault(int nodeIndex) throws IOException {
+    writeControl(nodeIndex, SPACE_AVAILABLE, 0, 0);
   }
 
-  private void writeControl(int nodeIndex, int full, long delayUnits) throws IOException {
+  private void writeControl(int nodeIndex, int space, long syncDelayMs, long unreadableInode)
+      throws IOException {
+    ByteBuffer faults = ByteBuffer.allocate(3 * Long.BYTES).order(ByteOrder.nativeOrder());
+    faults.putLong(space).putLong(syncDelayMs).putLong(unreadableInode);
     // No truncation: a node that reads the mapping of an empty file gets SIGBUS.
-    Files.write(
-        getControlFile(nodeIndex), new byte[] {(byte) full, (byte) delayUnits}, CREATE, WRITE);
+    Files.write(getControlFile(nodeIndex), faults.array(), CREATE, WRITE);
   }
 
   private Path getControlFile(int nodeIndex) {

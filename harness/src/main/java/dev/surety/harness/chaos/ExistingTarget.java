@@ -2,6 +2,7 @@ package dev.surety.harness.chaos;
 
 import dev.surety.harness.check.ClockOffsets;
 import dev.surety.harness.cluster.ClusterClient;
+import dev.surety.harness.load.LoadGenerator;
 import dev.surety.harness.provider.MockProviders;
 import java.io.IOException;
 import java.time.Duration;
@@ -50,7 +51,9 @@ record ExistingTarget(
   }
 
   @Override
-  public void injectFaults(FaultSchedule schedule, Duration duration) throws IOException {
+  public void injectFaults(
+      FaultSchedule schedule, Duration duration, LoadGenerator generator, String streamPrefix)
+      throws IOException {
     // The faults that others inject are unknown, and any of them may be an outage.
     schedule.getOutages().startOutage(Fault.Track.NODES, System.currentTimeMillis());
     schedule.runTracks(

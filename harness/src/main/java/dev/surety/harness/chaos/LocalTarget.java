@@ -8,6 +8,7 @@ import dev.surety.harness.cluster.ClusterOptions;
 import dev.surety.harness.cluster.LocalCluster;
 import dev.surety.harness.cluster.ManagedProcess;
 import dev.surety.harness.cluster.PortRange;
+import dev.surety.harness.load.LoadGenerator;
 import dev.surety.harness.provider.MockProviders;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -48,6 +49,12 @@ final class LocalTarget implements ChaosTarget {
         .getSpec()
         .setOption("--seed", options.seed())
         .addArguments(options.providers() == ProviderSet.VENDOR ? List.of("--vendor") : List.of());
+    cluster
+        .getNodes()
+        .forEach(node -> node.getSpec().setDescriptorLimit(ClientFaults.DESCRIPTOR_LIMIT));
+    if (options.providers() == ProviderSet.VENDOR) {
+      unavailableFaults.put(Fault.LARGE_PAYLOADS, "the vendors take no payload of this size");
+    }
     links = new PeerLinks(cluster);
     nodeFaults = new NodeFaults(cluster, links, installDiskShim(), timeline, findings);
     workerFaults = new WorkerFaults(cluster.getWorkers(), timeline, findings);
@@ -84,13 +91,17 @@ final class LocalTarget implements ChaosTarget {
   }
 
   @Override
-  public void injectFaults(FaultSchedule schedule, Duration duration) throws IOException {
+  public void injectFaults(
+      FaultSchedule schedule, Duration duration, LoadGenerator generator, String streamPrefix)
+      throws IOException {
     schedule.runTracks(
         Map.of(
             Fault.Track.NODES,
             nodeFaults,
             Fault.Track.WORKERS,
             workerFaults,
+            Fault.Track.CLIENTS,
+            new ClientFaults(cluster, generator, streamPrefix, timeline),
             Fault.Track.PROVIDERS,
             new ProviderFaults(mocks, options.providers().listNames(), timeline)),
         duration);
@@ -127,6 +138,7 @@ final class LocalTarget implements ChaosTarget {
     }
     unavailableFaults.put(Fault.SLOW_DISK, reason);
     unavailableFaults.put(Fault.FULL_DISK, reason);
+    unavailableFaults.put(Fault.READ_ERROR, reason);
     return null;
   }
 }

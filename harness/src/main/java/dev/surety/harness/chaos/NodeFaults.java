@@ -11,6 +11,8 @@ import dev.surety.harness.cluster.Readiness;
 import dev.surety.harness.cluster.Waits;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -99,7 +101,6 @@ final class NodeFaults implements FaultInjector {
     return Readiness.findProblem(cluster.getClient(), nodeUrls, 0);
   }
 
-  /** Only a full disk entitles a node to exit, and that fault restarts the node itself. */
   private void restartCrashedNodes() {
     for (ManagedProcess node : cluster.getNodes()) {
       if (node.hasCrashed()) {
@@ -183,15 +184,15 @@ final class NodeFaults implements FaultInjector {
   private void fillDisks(List<Integer> indexes, Random random) throws IOException {
     DiskShim shim = Objects.requireNonNull(diskShim);
     for (int index : indexes) {
-      shim.setFull(index);
+      if (random.nextBoolean()) {
+        shim.setFull(index);
+      } else {
+        shim.takeFreeSpace(index);
+      }
     }
     sleepBetween(2_000, 5_000, random);
     for (int index : indexes) {
-      // A node that cannot write exits. It may be doing so now, so it is restarted in any case.
-      findings.addCount("full_disk_exit_count", getNode(index).hasCrashed() ? 1 : 0);
-      getNode(index).kill();
       shim.clearFault(index);
-      getNode(index).start();
     }
   }
 
@@ -209,6 +210,7 @@ final class NodeFaults implements FaultInjector {
                     : DiskDamage.corruptFile(data, random)));
         getNode(victim).start();
       }
+      case READ_ERROR, FLIPPED_BIT -> damageTable(fault, victim, random);
       case WIPED_DISK -> cluster.replaceNode(victim);
       case OLD_DISK, OLD_DISK_FROM_LAST_RUN -> {
         Path copy = copyDisk(victim, fault == Fault.OLD_DISK);
@@ -222,6 +224,37 @@ final class NodeFaults implements FaultInjector {
           loseWritesOfQuorumMember(order, copyDisk(victim, random.nextBoolean()), random);
       default -> throw new IllegalArgumentException("fault: not a node fault: " + fault);
     }
+  }
+
+  /** Damages a table file of a running node, and waits until the node has discarded the replica. */
+  private void damageTable(Fault fault, int index, Random random) throws IOException {
+    Path data = cluster.getDataDirectory(index);
+    Path table = DiskDamage.findNewestTable(data).orElse(null);
+    if (table == null) {
+      timeline.record(fault + ": there is no table file yet");
+      return;
+    }
+    long writtenAtMs;
+    try {
+      if (fault == Fault.READ_ERROR) {
+        Objects.requireNonNull(diskShim).setUnreadable(index, table);
+      } else {
+        DiskDamage.flipBit(table, random);
+      }
+      writtenAtMs = Files.getLastModifiedTime(table).toMillis();
+    } catch (NoSuchFileException e) {
+      timeline.record(fault + ": a compaction has deleted " + data.relativize(table));
+      return;
+    }
+    timeline.record(fault + ": " + data.relativize(table));
+    RecoveryWait.waitForRecovery(
+        () ->
+            table.toFile().lastModified() == writtenAtMs
+                ? findProblem(cluster.getClient().getNodeUrls())
+                    .or(() -> Optional.of(table + " is damaged and still in use"))
+                : Optional.empty(),
+        System::nanoTime,
+        timeline);
   }
 
   /** Copies a node's disk, either between two runs of its process or during one. */

@@ -52,6 +52,7 @@ final class ProviderFaults implements FaultInjector {
       case PROVIDER_THROTTLING -> behavior.withRequestsPerSecond(behavior.requestsPerSecond() / 10);
       case AMBIGUOUS_CALLS -> behavior.withAmbiguity(0.3, Ending.AMBIGUOUS);
       case LATE_EFFECTS -> behavior.withAmbiguity(0.3, List.of(Ending.APPLIED_LATE));
+      case LARGE_REPLIES -> behavior.withReplyPadding(1_000_000);
       default -> throw new IllegalArgumentException("fault: not a provider fault: " + fault);
     };
   }

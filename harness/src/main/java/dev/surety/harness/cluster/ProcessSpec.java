@@ -13,6 +13,7 @@ public final class ProcessSpec {
   private final List<String> arguments = new ArrayList<>();
   private final Map<String, String> environment = new LinkedHashMap<>();
   private @Nullable String cores;
+  private int descriptorLimit;
   private @Nullable Path home;
 
   public ProcessSpec(String subcommand) {
@@ -66,9 +67,18 @@ public final class ProcessSpec {
     return this;
   }
 
+  /** Lowers the soft and the hard limit on open files. */
+  public ProcessSpec setDescriptorLimit(int limit) {
+    descriptorLimit = limit;
+    return this;
+  }
+
   /** Returns an argument list that needs no particular environment or working directory. */
   public List<String> buildCommand() {
     var command = new ArrayList<String>();
+    if (descriptorLimit > 0) {
+      command.addAll(List.of("sh", "-c", "ulimit -n " + descriptorLimit + "; exec \"$@\"", "sh"));
+    }
     if (!environment.isEmpty()) {
       command.add("env");
       environment.forEach((name, value) -> command.add(name + "=" + value));

@@ -5,6 +5,7 @@ import java.util.random.RandomGenerator;
 /** Events for the relay processor, padded to 256 bytes. */
 public final class RelayWorkload {
   private static final int EVENT_BYTES = 256;
+  private static final int LARGE_PAYLOAD_BYTES = 1_000_000;
 
   private RelayWorkload() {}
 
@@ -32,6 +33,17 @@ public final class RelayWorkload {
       RandomGenerator random = EventData.createRandom(seed, index);
       String state = setsState ? "," + EventData.formatState(random, EventData.STATE_BYTES) : "";
       return createEvent(streams.getName(index % streams.getCount()), effects + state, random);
+    };
+  }
+
+  /** Each event has one effect, with a payload of 1 MB and a target of its own. */
+  public static Workload createLarge(long seed, StreamSet streams, String provider) {
+    return index -> {
+      RandomGenerator random = EventData.createRandom(seed, index);
+      String data =
+          "{\"effects\":[{\"provider\":\"%s\",\"target\":\"large-%d\",\"payload\":\"%s\"}]}"
+              .formatted(provider, index, EventData.createText(random, LARGE_PAYLOAD_BYTES));
+      return new LoadEvent(streams.sampleName(random), EventData.RELAY_TYPE, data);
     };
   }
 

@@ -8,6 +8,7 @@ import java.util.List;
  * @param requestsPerSecond the real limit, whose token bucket holds one second; zero for none
  * @param ambiguousShare the share of admitted calls whose ending is drawn from {@code endings}
  * @param declinedShare the share of keys that are declined
+ * @param replyPaddingBytes the whitespace that follows the JSON of each complete reply
  */
 public record Behavior(
     double requestsPerSecond,
@@ -16,7 +17,8 @@ public record Behavior(
     List<Ending> endings,
     double declinedShare,
     double latencyMedianMs,
-    double latencyP99Ms) {
+    double latencyP99Ms,
+    int replyPaddingBytes) {
 
   /** The providers of the Balsa workload. */
   public static final Behavior BALSA =
@@ -62,9 +64,48 @@ public record Behavior(
     }
   }
 
+  /** A behavior without padding. */
+  public Behavior(
+      double requestsPerSecond,
+      Outage outage,
+      double ambiguousShare,
+      List<Ending> endings,
+      double declinedShare,
+      double latencyMedianMs,
+      double latencyP99Ms) {
+    this(
+        requestsPerSecond,
+        outage,
+        ambiguousShare,
+        endings,
+        declinedShare,
+        latencyMedianMs,
+        latencyP99Ms,
+        0);
+  }
+
+  public Behavior withReplyPadding(int byteCount) {
+    return new Behavior(
+        requestsPerSecond,
+        outage,
+        ambiguousShare,
+        endings,
+        declinedShare,
+        latencyMedianMs,
+        latencyP99Ms,
+        byteCount);
+  }
+
   public Behavior withRequestsPerSecond(double limit) {
     return new Behavior(
-        limit, outage, ambiguousShare, endings, declinedShare, latencyMedianMs, latencyP99Ms);
+        limit,
+        outage,
+        ambiguousShare,
+        endings,
+        declinedShare,
+        latencyMedianMs,
+        latencyP99Ms,
+        replyPaddingBytes);
   }
 
   public Behavior withOutage(Outage kind) {
@@ -75,16 +116,31 @@ public record Behavior(
         endings,
         declinedShare,
         latencyMedianMs,
-        latencyP99Ms);
+        latencyP99Ms,
+        replyPaddingBytes);
   }
 
   public Behavior withAmbiguity(double share, List<Ending> kinds) {
     return new Behavior(
-        requestsPerSecond, outage, share, kinds, declinedShare, latencyMedianMs, latencyP99Ms);
+        requestsPerSecond,
+        outage,
+        share,
+        kinds,
+        declinedShare,
+        latencyMedianMs,
+        latencyP99Ms,
+        replyPaddingBytes);
   }
 
   public Behavior withDeclinedShare(double share) {
     return new Behavior(
-        requestsPerSecond, outage, ambiguousShare, endings, share, latencyMedianMs, latencyP99Ms);
+        requestsPerSecond,
+        outage,
+        ambiguousShare,
+        endings,
+        share,
+        latencyMedianMs,
+        latencyP99Ms,
+        replyPaddingBytes);
   }
 }

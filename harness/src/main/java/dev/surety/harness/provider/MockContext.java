@@ -189,7 +189,10 @@ public final class MockContext {
     }
     response.putHeader("content-type", "application/json");
     switch (ending) {
-      case NORMAL, APPLIED_LATE -> response.setStatusCode(status).end(json);
+      case NORMAL, APPLIED_LATE ->
+          response
+              .setStatusCode(status)
+              .end(json + " ".repeat(json.isEmpty() ? 0 : behavior.replyPaddingBytes()));
       case APPLIED_THEN_500 -> response.setStatusCode(500).end("{\"error\":\"internal\"}");
       case STALLED_BODY ->
           response

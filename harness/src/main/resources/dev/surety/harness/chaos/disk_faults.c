@@ -1,26 +1,39 @@
-// An LD_PRELOAD library that makes the files under $DISK_FAULT_DIRECTORY slow or full.
-// $DISK_FAULT_CONTROL names a shared two-byte file: byte 0 is non-zero while the disk is full, and
-// byte 1 is the delay of each sync in units of 10 ms.
+// An LD_PRELOAD library that makes the files under $DISK_FAULT_DIRECTORY slow, full or unreadable.
+// $DISK_FAULT_CONTROL names a shared file that holds one `struct faults`.
 #define _GNU_SOURCE
+#undef _FORTIFY_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
-static const unsigned char no_fault[2];
-static const volatile unsigned char *control = no_fault;
+// With SPACE_TAKEN, the only free space is what this process gains by truncating files.
+enum { SPACE_AVAILABLE, SPACE_NONE, SPACE_TAKEN };
+
+struct faults {
+  int64_t space;
+  int64_t sync_delay_ms;
+  int64_t unreadable_inode;
+};
+
+static const struct faults no_fault;
+static const volatile struct faults *control = &no_fault;
 static const char *directory;
+static _Atomic int64_t released_bytes;
 
 __attribute__((constructor)) static void map_control_file(void) {
   const char *path = getenv("DISK_FAULT_CONTROL");
   directory = getenv("DISK_FAULT_DIRECTORY");
   int fd = path && directory ? open(path, O_RDONLY) : -1;
-  void *mapping = fd < 0 ? MAP_FAILED : mmap(NULL, 2, PROT_READ, MAP_SHARED, fd, 0);
+  void *mapping = fd < 0 ? MAP_FAILED : mmap(NULL, sizeof no_fault, PROT_READ, MAP_SHARED, fd, 0);
   if (mapping == MAP_FAILED) {
     perror("disk_faults: cannot map DISK_FAULT_CONTROL");
     _exit(1);
@@ -37,31 +50,80 @@ static int is_affected(int fd) {
          memcmp(path, directory, prefix_length) == 0 && path[prefix_length] == '/';
 }
 
-static int is_full(int fd) { return control[0] && is_affected(fd); }
-
-static int delay_sync(int fd) {
-  if (control[1] && is_affected(fd)) usleep(control[1] * 10000);
-  return is_full(fd);
+static int is_full(int fd) {
+  int has_space = control->space == SPACE_AVAILABLE ||
+                  (control->space == SPACE_TAKEN && released_bytes > 0);
+  return !has_space && is_affected(fd);
 }
 
-// Defines `name`, which fails with ENOSPC if `fails` is true and otherwise calls the real function.
-#define INTERCEPT(type, name, fails, parameters, arguments) \
+static int get_write_error(int fd) { return is_full(fd) ? ENOSPC : 0; }
+
+static int get_read_error(int fd) {
+  struct stat file;
+  int64_t inode = control->unreadable_inode;
+  return inode && fstat(fd, &file) == 0 && file.st_ino == inode && is_affected(fd) ? EIO : 0;
+}
+
+static int delay_sync(int fd) {
+  if (control->sync_delay_ms && is_affected(fd)) usleep(control->sync_delay_ms * 1000);
+  return get_write_error(fd);
+}
+
+static int count_truncation(int fd, off64_t size) {
+  struct stat file;
+  if (control->space == SPACE_TAKEN && is_affected(fd) && fstat(fd, &file) == 0 &&
+      file.st_size > size) {
+    released_bytes += file.st_size - size;
+  }
+  return 0;
+}
+
+// Defines `name`, which fails with `error` unless that is 0, and otherwise calls the real function.
+#define INTERCEPT(type, name, error, parameters, arguments) \
   type name parameters {                                    \
     static type(*real) parameters;                          \
     if (!real) real = dlsym(RTLD_NEXT, #name);              \
-    if (fails) {                                            \
-      errno = ENOSPC;                                       \
+    int code = error;                                       \
+    if (code) {                                             \
+      errno = code;                                         \
       return -1;                                            \
     }                                                       \
     return real arguments;                                  \
   }
 
-INTERCEPT(ssize_t, write, is_full(fd), (int fd, const void *data, size_t size), (fd, data, size))
-INTERCEPT(ssize_t, writev, is_full(fd), (int fd, const struct iovec *parts, int count),
-          (fd, parts, count))
-INTERCEPT(ssize_t, pwrite, is_full(fd), (int fd, const void *data, size_t size, off_t offset),
+// Defines `name`, which reports the free space that the fault leaves.
+#define INTERCEPT_STATVFS(name)                                                      \
+  int name(const char *path, struct name *result) {                                  \
+    static int (*real)(const char *, struct name *);                                 \
+    if (!real) real = dlsym(RTLD_NEXT, #name);                                       \
+    int status = real(path, result);                                                 \
+    if (control->space != SPACE_TAKEN) released_bytes = 0;                           \
+    if (!status && control->space && !strncmp(path, directory, strlen(directory))) { \
+      result->f_bavail = result->f_bfree = released_bytes / result->f_frsize;        \
+    }                                                                                \
+    return status;                                                                   \
+  }
+
+INTERCEPT_STATVFS(statvfs)
+INTERCEPT_STATVFS(statvfs64)
+INTERCEPT(int, ftruncate, count_truncation(fd, size), (int fd, off_t size), (fd, size))
+INTERCEPT(int, ftruncate64, count_truncation(fd, size), (int fd, off64_t size), (fd, size))
+INTERCEPT(ssize_t, read, get_read_error(fd), (int fd, void *data, size_t size), (fd, data, size))
+INTERCEPT(ssize_t, pread, get_read_error(fd), (int fd, void *data, size_t size, off_t offset),
           (fd, data, size, offset))
-INTERCEPT(ssize_t, pwrite64, is_full(fd), (int fd, const void *data, size_t size, off64_t offset),
+INTERCEPT(ssize_t, pread64, get_read_error(fd), (int fd, void *data, size_t size, off64_t offset),
+          (fd, data, size, offset))
+
+INTERCEPT(ssize_t, write, get_write_error(fd),
+          (int fd, const void *data, size_t size), (fd, data, size))
+INTERCEPT(ssize_t, writev, get_write_error(fd),
+          (int fd, const struct iovec *parts, int count),
+          (fd, parts, count))
+INTERCEPT(ssize_t, pwrite, get_write_error(fd),
+          (int fd, const void *data, size_t size, off_t offset),
+          (fd, data, size, offset))
+INTERCEPT(ssize_t, pwrite64, get_write_error(fd),
+          (int fd, const void *data, size_t size, off64_t offset),
           (fd, data, size, offset))
 INTERCEPT(int, fsync, delay_sync(fd), (int fd), (fd))
 INTERCEPT(int, fdatasync, delay_sync(fd), (int fd), (fd))

@@ -10,6 +10,7 @@ import dev.surety.harness.check.Violation.Kind;
 import dev.surety.harness.cluster.ClusterClient;
 import dev.surety.harness.cluster.ClusterException;
 import dev.surety.harness.cluster.FakeNode;
+import dev.surety.harness.load.LoadGenerator;
 import dev.surety.harness.provider.MockProviderServer;
 import dev.surety.harness.provider.MockProviders;
 import dev.surety.harness.provider.StandardMocks;
@@ -118,7 +119,8 @@ class ChaosRunTest {
     }
 
     @Override
-    public void injectFaults(FaultSchedule schedule, Duration duration) {}
+    public void injectFaults(
+        FaultSchedule schedule, Duration duration, LoadGenerator generator, String streamPrefix) {}
 
     @Override
     public void waitForRecovery() {
