@@ -11,6 +11,7 @@ import dev.surety.core.port.PermitRequest;
 import dev.surety.core.port.PermitSource;
 import dev.surety.core.port.ProviderCall;
 import dev.surety.core.port.RefusalLog;
+import dev.surety.core.port.TimeRange;
 import dev.surety.core.port.WorkerLink;
 import dev.surety.core.query.Responses;
 import dev.surety.core.schedule.RefusalTracker;
@@ -93,6 +94,7 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
 
   boolean peersReachable = true;
   boolean forwardingFails;
+  boolean timeConfirmed = true;
   boolean permitsAvailable = true;
   boolean workerResponds = true;
   int entryCount;
@@ -115,6 +117,7 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
   private final List<Runnable> stalledCommits = new ArrayList<>();
   private final PartitionSettings settings;
   private ClusterConfiguration configuration;
+  private TimeRange wallOffsets = TimeRange.of(0);
   private long nowNs;
   private long term;
 
@@ -217,6 +220,11 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
     runUntilIdle();
   }
 
+  /** Sets how far the bounds of the partition's time are from {@link #getWallMs}. */
+  void setWallOffsets(long earliestOffsetMs, long latestOffsetMs) {
+    wallOffsets = new TimeRange(earliestOffsetMs, latestOffsetMs);
+  }
+
   void finishStalledCalls() {
     tasks.addAll(stalledReplies);
     stalledReplies.clear();
@@ -299,6 +307,17 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
   @Override
   public long getWallMs() {
     return 1_000_000 + wallStepMs + nowNs / 1_000_000;
+  }
+
+  @Override
+  public TimeRange getTimeRange() {
+    return new TimeRange(
+        getWallMs() + wallOffsets.earliestMs(), getWallMs() + wallOffsets.latestMs());
+  }
+
+  @Override
+  public boolean isConfirmed() {
+    return timeConfirmed;
   }
 
   @Override

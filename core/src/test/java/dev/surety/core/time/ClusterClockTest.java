@@ -87,14 +87,14 @@ class ClusterClockTest {
     followsEachStepOfAllClocks();
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {-DAY_MS, -30_000, 30_000, DAY_MS})
-  void decidesADisagreementByTheHoldoverClocks(long offsetMs) {
+  @Test
+  void decidesADisagreementByTheHoldoverClocks() {
     stopThirdNode();
-    first.wallOffsetMs = offsetMs;
-    exchangeReadings(HOUR_MS);
-
-    assertOffsets(0, 0);
+    for (long offsetMs : new long[] {-DAY_MS, -30_000, 30_000, DAY_MS}) {
+      first.wallOffsetMs = offsetMs;
+      exchangeReadings(HOUR_MS);
+      assertOffsets(0, 0);
+    }
     assertThat(runningNodes).filteredOn(node -> node.clock.isOutlier()).containsExactly(first);
   }
 
