@@ -30,6 +30,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.provider }} is down or rejects its credentials. Run: surety providers list"
+      - alert: SuretyObligationsBlocked
+        expr: max by (provider) (surety_provider_refused + surety_provider_outdated_settings) > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.provider }} refuses obligations, or their settings are outdated. Run: surety obligations list"
       - alert: SuretyTargetsFailing
         expr: max by (provider) (surety_provider_failing_targets) > 0
         for: 10m

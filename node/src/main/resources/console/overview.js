@@ -132,6 +132,11 @@ function createConditions(provider) {
     provider.breaker_state === 'open' && createBadge('circuit open', 'bad'),
     provider.failing_target_count > 0 &&
       createBadge(`failing targets: ${formatCount(provider.failing_target_count)}`, 'bad'),
+    provider.refused_count > 0 && createBadge(`refused: ${formatCount(provider.refused_count)}`, 'bad'),
+    provider.outdated_settings_count > 0 &&
+      createBadge(`outdated settings: ${formatCount(provider.outdated_settings_count)}`, 'bad'),
+    provider.retry_after_ms > 0 &&
+      createBadge(`Retry-After: ${formatCount(Math.ceil(provider.retry_after_ms / 1000))} s`, 'warning'),
     limit < 0.99 * (provider.limit.per_second ?? Infinity) &&
       createBadge(`throttled to ${formatCount(limit)}/s`, 'warning'),
     ...provider.paused_accounts.map((account) => createBadge(`${account} paused`, 'warning')),

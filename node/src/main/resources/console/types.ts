@@ -11,6 +11,9 @@ export interface Provider {
   effective_limit_per_second: number | null;
   breaker_state: 'closed' | 'open';
   failing_target_count: number;
+  refused_count: number;
+  outdated_settings_count: number;
+  retry_after_ms: number;
   calls_per_second: number;
   drain_seconds: number | null;
   open_count: number;

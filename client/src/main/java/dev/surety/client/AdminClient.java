@@ -58,6 +58,14 @@ public final class AdminClient {
     return decideObligation(id, "resolve", finding.fields.deepCopy().put("comment", comment));
   }
 
+  /**
+   * Lets an obligation use its provider's current settings. Unless they reach the same account as
+   * its earlier calls did, the effect can be repeated.
+   */
+  public ObligationStatus repinObligation(String id, String comment) {
+    return decideObligation(id, "repin", Map.of("comment", comment));
+  }
+
   /** Returns the new obligation. */
   public ObligationStatus resubmitObligation(String id, String comment) {
     return decideObligation(id, "resubmit", Map.of("comment", comment));

@@ -44,6 +44,7 @@ public final class ProviderConfiguration {
           "contract",
           "call_timeout",
           "doubt_timeout",
+          "refusal_timeout",
           "max_sender_pause",
           "poll_interval",
           "rate_limit",
@@ -114,6 +115,7 @@ public final class ProviderConfiguration {
             .putAllSettings(parseSettings(provider, settings))
             .setCallTimeoutMs(parseTimeoutMs(provider, "call_timeout", DEFAULT_CALL_TIMEOUT_MS))
             .setDoubtTimeoutMs(parseTimeoutMs(provider, "doubt_timeout", DEFAULT_DOUBT_TIMEOUT_MS))
+            .setRefusalTimeoutMs(parseTimeoutMs(provider, "refusal_timeout", 0))
             .setMaxSenderPauseMs(
                 parseTimeoutMs(provider, "max_sender_pause", DEFAULT_MAX_SENDER_PAUSE_MS))
             .setPollIntervalMs(parseTimeoutMs(provider, "poll_interval", DEFAULT_POLL_INTERVAL_MS))

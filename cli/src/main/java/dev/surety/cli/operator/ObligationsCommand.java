@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
 /** Lists and explains obligations, and records an operator's decisions. */
 @Command(
     name = "obligations",
-    description = "List, explain, cancel, resolve or resubmit obligations.")
+    description = "List, explain, cancel, resolve, repin or resubmit obligations.")
 public final class ObligationsCommand {
   /** The obligation that a decision is about, and the reason for the record. */
   static final class Decision {
@@ -166,6 +166,17 @@ public final class ObligationsCommand {
                 client
                     .getAdmin()
                     .resolveDoubt(decision.id, finding.toFinding(), decision.comment)));
+  }
+
+  @Command(
+      name = "repin",
+      description =
+          "Confirm that the provider's current settings reach the same account as an obligation's earlier calls.")
+  void repinObligation(@Mixin Connection connection, @Mixin Decision decision) throws IOException {
+    connection.runCommand(
+        (client, output) ->
+            printObligation(
+                output, client.getAdmin().repinObligation(decision.id, decision.comment)));
   }
 
   @Command(

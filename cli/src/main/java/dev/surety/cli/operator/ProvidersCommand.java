@@ -5,6 +5,7 @@ import static dev.surety.cli.operator.Output.createColumn;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.cli.operator.Converters.TextConverter;
 import dev.surety.cli.operator.Output.Column;
+import dev.surety.client.ObligationStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,9 +87,31 @@ public final class ProvidersCommand {
     setPaused(connection, scope, true);
   }
 
-  @Command(name = "resume", description = "End a pause.")
+  @Command(name = "resume", description = "End a pause, and every Retry-After of the provider.")
   void resumeProvider(@Mixin Connection connection, @Mixin PauseScope scope) throws IOException {
     setPaused(connection, scope, false);
+  }
+
+  @Command(
+      name = "repin",
+      description =
+          "Confirm that the current settings reach the same account, for each obligation that waits with outdated_settings.")
+  void repinObligations(@Mixin Connection connection, @Mixin PauseScope scope) throws IOException {
+    connection.runCommand(
+        (client, output) ->
+            output.printTable(
+                client
+                    .listObligations(null, ObligationStatus.Filter.OPEN, scope.provider)
+                    .filter(open -> open.waitingReason().orElse("").equals("outdated_settings"))
+                    .filter(
+                        open ->
+                            scope.account == null
+                                || scope.account.equals(open.json().path("account").textValue()))
+                    .map(open -> client.getAdmin().repinObligation(open.id(), "").json())
+                    .iterator(),
+                List.of(
+                    createColumn("REPINNED", "obligation_id"), createColumn("STREAM", "stream")),
+                "No obligation waits with outdated settings"));
   }
 
   @Command(name = "limit", description = "Change a provider's rate or concurrency limit.")
@@ -171,6 +194,16 @@ public final class ProvidersCommand {
     }
     if (provider.path("failing_target_count").asLong() > 0) {
       conditions.add("failing targets: " + provider.get("failing_target_count"));
+    }
+    if (provider.path("refused_count").asLong() > 0) {
+      conditions.add("refused: " + provider.get("refused_count"));
+    }
+    if (provider.path("outdated_settings_count").asLong() > 0) {
+      conditions.add("outdated settings: " + provider.get("outdated_settings_count"));
+    }
+    long retryAfterMs = provider.path("retry_after_ms").asLong();
+    if (retryAfterMs > 0) {
+      conditions.add("Retry-After: " + Math.ceilDiv(retryAfterMs, 1000) + " s");
     }
     JsonNode effectiveLimit = provider.path("effective_limit_per_second");
     double configuredLimit = provider.at("/limit/per_second").asDouble(Double.POSITIVE_INFINITY);

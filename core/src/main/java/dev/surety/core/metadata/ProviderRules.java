@@ -53,6 +53,9 @@ final class ProviderRules {
 
   static void setPaused(ClusterMetadata.Builder state, SetProviderPaused command) {
     ProviderDefinition.Builder provider = getProvider(state, command.getProvider());
+    if (command.getEndsRetryAfter()) {
+      provider.setResumeCount(provider.getResumeCount() + 1);
+    }
     if (command.getAccount().isEmpty()) {
       provider.setPaused(command.getPaused());
       return;

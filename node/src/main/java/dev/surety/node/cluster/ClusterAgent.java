@@ -12,6 +12,7 @@ import dev.surety.node.RequestRouter;
 import dev.surety.node.StatusService;
 import dev.surety.node.WorkerRegistry;
 import dev.surety.node.partition.EventLoops;
+import dev.surety.node.partition.EvidenceFile;
 import dev.surety.node.partition.LocalPartitions;
 import dev.surety.node.partition.WorkerFanOut;
 import dev.surety.node.permit.PermitService;
@@ -53,12 +54,17 @@ public final class ClusterAgent implements AutoCloseable {
   private static final Duration SUPERVISE_INTERVAL = Duration.ofMillis(100);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(20);
   private static final Duration HAND_OVER_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Calls end by their call_timeout, so this matters only for a very long one. */
+  private static final Duration CALL_DRAIN_TIMEOUT = Duration.ofMinutes(2);
+
   private static final long SLOW_START_NS = TimeUnit.SECONDS.toNanos(5);
 
   private final ClusterOptions options;
   private final DataDirectory directory;
   private final Clock clock;
   private final FailureHandler failures;
+  private final EvidenceFile evidenceFile;
   private final ScheduledExecutorService supervisorThread = createThread("supervisor");
   private final ScheduledExecutorService gossipThread = createThread("gossip");
   private final AtomicBoolean gossipRequested = new AtomicBoolean();
@@ -102,6 +108,7 @@ public final class ClusterAgent implements AutoCloseable {
     this.directory = directory;
     this.clock = clock;
     this.failures = failures;
+    evidenceFile = new EvidenceFile(directory.getEvidenceFile());
     String nodeId = options.getNodeId();
     view = new ClusterView(nodeId, raft.getNetwork()::isReachable);
     copy =
@@ -118,14 +125,31 @@ public final class ClusterAgent implements AutoCloseable {
     var loads = new LoadMonitor(nodeId, view);
     health =
         new NodeHealth(
-            options, process.bootId(), view, copy, replicas, disk, scrubber, loads, clock);
+            options,
+            process.bootId(),
+            view,
+            copy,
+            replicas,
+            disk,
+            scrubber,
+            loads,
+            this::countUnfinishedCalls,
+            clock);
     gossiper = new Gossiper(options, raft.getNetwork(), view, copy, clock);
     var election = new MetadataElection(metadata, copy, replicas);
     permits = new PermitService(nodeId, raft.getNetwork(), clock, election);
     partitions =
         new LocalPartitions(
             new LocalPartitions.Dependencies(
-                nodeId, process, clock, loops, raft.getNetwork(), permits, storage, failures));
+                nodeId,
+                process,
+                clock,
+                loops,
+                raft.getNetwork(),
+                permits,
+                storage,
+                evidenceFile,
+                failures));
     router = new PartitionRouter(nodeId, partitions, view::getLeaderId, raft.getNetwork(), clock);
     join =
         new ClusterJoin(
@@ -188,8 +212,10 @@ public final class ClusterAgent implements AutoCloseable {
         balancer.handOverAll()
             && waitUntil(() -> !balancer.handOverAll() && !balancer.isElectionPending())
             && replicas.listStatuses().stream().noneMatch(ReplicaStatus::getLeading);
-    if (handedOver && waitUntil(() -> partitions.getOpenCallCount() == 0)) {
-      // The last evidence, and the requests that this node forwards, are still on their way.
+    partitions.stopStartingCalls();
+    waitUntil(CALL_DRAIN_TIMEOUT, () -> partitions.getOpenCallCount() == 0);
+    if (handedOver && waitUntil(() -> countUnfinishedCalls() == 0)) {
+      // The requests that this node forwards are still on their way.
       LockSupport.parkNanos(GOSSIP_INTERVAL.toNanos());
     }
   }
@@ -200,9 +226,14 @@ public final class ClusterAgent implements AutoCloseable {
     supervisorThread.close();
     scrubber.close();
     replicas.close();
+    evidenceFile.close();
     permits.close();
     gossipThread.close();
     copy.close();
+  }
+
+  private long countUnfinishedCalls() {
+    return partitions.getOpenCallCount() + evidenceFile.listRequests().size();
   }
 
   private void superviseNode() throws IOException {
@@ -316,7 +347,11 @@ public final class ClusterAgent implements AutoCloseable {
   }
 
   private boolean waitUntil(BooleanSupplier condition) {
-    long deadlineNs = clock.getMonotonicNs() + HAND_OVER_TIMEOUT.toNanos();
+    return waitUntil(HAND_OVER_TIMEOUT, condition);
+  }
+
+  private boolean waitUntil(Duration timeout, BooleanSupplier condition) {
+    long deadlineNs = clock.getMonotonicNs() + timeout.toNanos();
     do {
       LockSupport.parkNanos(SUPERVISE_INTERVAL.toNanos());
       if (condition.getAsBoolean()) {

@@ -13,6 +13,7 @@ import dev.surety.protocol.WorkerStatus;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ final class NodeHealth implements StatusService {
   private final DiskMonitor disk;
   private final Scrubber scrubber;
   private final LoadMonitor loads;
+  private final LongSupplier countUnfinishedCalls;
   private final ClusterClock clock;
   private volatile Supplier<List<WorkerStatus>> workers = List::of;
   private volatile @Nullable String startupStep = "The node is starting";
@@ -41,6 +43,7 @@ final class NodeHealth implements StatusService {
       DiskMonitor disk,
       Scrubber scrubber,
       LoadMonitor loads,
+      LongSupplier countUnfinishedCalls,
       ClusterClock clock) {
     this.view = view;
     this.copy = copy;
@@ -48,6 +51,7 @@ final class NodeHealth implements StatusService {
     this.disk = disk;
     this.scrubber = scrubber;
     this.loads = loads;
+    this.countUnfinishedCalls = countUnfinishedCalls;
     this.clock = clock;
     NodeStatus.Builder status =
         NodeStatus.newBuilder()
@@ -93,6 +97,7 @@ final class NodeHealth implements StatusService {
             .setSequenceNumber(++sequenceNumber)
             .setJoined(joined)
             .setStopping(stopping)
+            .setUnfinishedCallCount(countUnfinishedCalls.getAsLong())
             .setDiskFreeBytes(disk.getFreeBytes())
             .setDiskFull(disk.isFull())
             .setScrubbedAtMs(scrubber.getFinishedAtMs())

@@ -5,6 +5,7 @@ import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.MemberState;
 import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.ReplicaStatus;
 import dev.surety.protocol.SetMemberState;
 import java.util.List;
 
@@ -97,9 +98,23 @@ final class ClusterRoutes {
     changeMembers(exchange, MetadataCommand.newBuilder().setSetMemberState(command));
   }
 
+  /** A removed node exits at once, and can commit nothing more. */
   private void removeMember(Exchange exchange) {
-    changeMembers(
-        exchange, MetadataCommand.newBuilder().setRemoveMemberId(exchange.getParameter("member")));
+    String id = exchange.getParameter("member");
+    exchange.whenComplete(
+        api.backend().status().collectStatuses(),
+        statuses -> {
+          if (statuses.stream()
+              .anyMatch(
+                  node ->
+                      node.getNodeId().equals(id)
+                          && node.getReachable()
+                          && node.getReplicasList().stream().noneMatch(ReplicaStatus::getLeading)
+                          && node.getUnfinishedCallCount() > 0)) {
+            throw new ApiException(503, "Node '" + id + "' is still finishing calls to providers");
+          }
+          changeMembers(exchange, MetadataCommand.newBuilder().setRemoveMemberId(id));
+        });
   }
 
   private void changeMembers(Exchange exchange, MetadataCommand.Builder command) {

@@ -83,6 +83,7 @@ final class ObligationRoutes {
         Route.get(PATH, Access.READ, this::getObligation),
         Route.post(PATH + "/cancel", Access.ADMIN, this::cancelObligation),
         Route.post(PATH + "/resolve", Access.ADMIN, this::resolveDoubt),
+        Route.post(PATH + "/repin", Access.ADMIN, this::repinObligation),
         Route.post(PATH + "/resubmit", Access.ADMIN, this::resubmitObligation));
   }
 
@@ -131,6 +132,15 @@ final class ObligationRoutes {
         fields ->
             runAction(
                 exchange, createAction(exchange, fields).setResubmitOffset(getOffset(exchange))));
+  }
+
+  private void repinObligation(Exchange exchange) {
+    RequestFields.readFields(
+        exchange,
+        List.of("comment"),
+        fields ->
+            runAction(
+                exchange, createAction(exchange, fields).setRepinOffset(getOffset(exchange))));
   }
 
   private void resolveDoubt(Exchange exchange) {

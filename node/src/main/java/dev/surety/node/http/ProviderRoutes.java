@@ -102,7 +102,8 @@ final class ProviderRoutes {
         SetProviderPaused.newBuilder()
             .setProvider(exchange.getParameter("provider"))
             .setAccount(exchange.getParameter("account"))
-            .setPaused(paused);
+            .setPaused(paused)
+            .setEndsRetryAfter(!paused);
     changeProvider(exchange, MetadataCommand.newBuilder().setSetProviderPaused(command));
   }
 

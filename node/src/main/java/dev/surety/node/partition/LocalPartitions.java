@@ -28,6 +28,7 @@ import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.SenderProbe;
 import dev.surety.protocol.SenderProbeReply;
+import dev.surety.protocol.StreamHash;
 import dev.surety.raft.PeerNetwork;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -52,6 +53,7 @@ public final class LocalPartitions implements LocalLeaders {
       PeerNetwork network,
       PermitService permits,
       RocksResources storage,
+      EvidenceFile evidenceFile,
       FailureHandler failures) {}
 
   private final Dependencies dependencies;
@@ -62,6 +64,7 @@ public final class LocalPartitions implements LocalLeaders {
   private final ChangeAssembler changeAssembler = new ChangeAssembler();
   private final PartitionMemory memory = new PartitionMemory(ProcessLimits.HEAP_BYTES);
   private final LongAdder openCallCount = new LongAdder();
+  private volatile boolean stopping;
   private volatile List<PartitionRuntime> runtimes = List.of();
 
   public LocalPartitions(Dependencies dependencies) {
@@ -80,7 +83,15 @@ public final class LocalPartitions implements LocalLeaders {
     for (PartitionRuntime runtime : current) {
       runtime.postTask(partition -> partition.offerConfiguration(metadata.getConfiguration()));
     }
+    boolean created = runtimes.isEmpty();
     runtimes = current;
+    if (created && !current.isEmpty()) {
+      for (PartitionRequest request : dependencies.evidenceFile().listRequests()) {
+        postTask(
+            StreamHash.getPartition(request.getStream(), current.size()),
+            partition -> partition.forwardEvidence(request));
+      }
+    }
   }
 
   @Override
@@ -101,6 +112,10 @@ public final class LocalPartitions implements LocalLeaders {
   @Override
   public boolean isLeading(int index) {
     return runtimes.get(index).isLeading();
+  }
+
+  public void stopStartingCalls() {
+    stopping = true;
   }
 
   /** Returns how many requests to providers are in flight. */
@@ -199,9 +214,10 @@ public final class LocalPartitions implements LocalLeaders {
                 dependencies.process(),
                 dependencies.clock(),
                 new SplittableRandom(),
-                dependencies.permits().createSource(thread),
+                new StoppablePermits(dependencies.permits().createSource(thread), () -> stopping),
                 bindProviders(loop.providers(), thread),
-                new SenderMessages(index, thread, dependencies.network(), router)),
+                new SenderMessages(
+                    index, thread, dependencies.network(), router, dependencies.evidenceFile())),
         dependencies.permits()::applyConfiguration,
         dependencies.failures());
   }

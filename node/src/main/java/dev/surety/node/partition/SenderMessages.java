@@ -1,6 +1,7 @@
 package dev.surety.node.partition;
 
 import dev.surety.core.port.PeerGateway;
+import dev.surety.core.reconcile.EvidenceOutbox;
 import dev.surety.node.Messages;
 import dev.surety.node.PeerServices;
 import dev.surety.node.RequestRouter;
@@ -16,7 +17,11 @@ import java.util.function.Consumer;
 
 /** Carries one partition's messages between its past and present leaders. */
 record SenderMessages(
-    int partition, Executor partitionThread, PeerNetwork network, RequestRouter router)
+    int partition,
+    Executor partitionThread,
+    PeerNetwork network,
+    RequestRouter router,
+    EvidenceFile evidenceFile)
     implements PeerGateway {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
@@ -36,8 +41,15 @@ record SenderMessages(
 
   @Override
   public void forwardToLeader(PartitionRequest request, Consumer<PartitionResponse> onResponse) {
+    evidenceFile.addRequest(request);
     router
         .routeRequest(partition, request)
-        .thenAccept(response -> partitionThread.execute(() -> onResponse.accept(response)));
+        .thenAccept(
+            response -> {
+              if (EvidenceOutbox.isCommitted(response)) {
+                evidenceFile.removeRequest(request);
+              }
+              partitionThread.execute(() -> onResponse.accept(response));
+            });
   }
 }

@@ -64,6 +64,10 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
+  public Path getEvidenceFile() {
+    return root.resolve("evidence");
+  }
+
   public Path getRaftDirectory() {
     return root.resolve("raft");
   }

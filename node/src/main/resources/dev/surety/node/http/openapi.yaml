@@ -458,6 +458,9 @@ paths:
   /v1/obligations/{obligation}/cancel:
     parameters: *obligation
     post: {operationId: cancelObligation, summary: Withdraw an obligation. 409 if that is too late, x-scope: admin, requestBody: &comment {$ref: "#/components/requestBodies/Comment"}, responses: *obligationResponses}
+  /v1/obligations/{obligation}/repin:
+    parameters: *obligation
+    post: {operationId: repinObligation, summary: Let a pinned obligation use its provider's current settings, x-scope: admin, requestBody: *comment, responses: *obligationResponses}
   /v1/obligations/{obligation}/resubmit:
     parameters: *obligation
     post: {operationId: resubmitObligation, summary: Record a failed or expired obligation again, x-scope: admin, requestBody: *comment, responses: *obligationResponses}
