@@ -2,6 +2,7 @@ package dev.surety.core.schedule;
 
 import dev.surety.protocol.PermitScope;
 import dev.surety.protocol.ProviderTotals;
+import dev.surety.protocol.ScopeClaim;
 import dev.surety.protocol.ScopeFault;
 import dev.surety.protocol.ScopeGrant;
 import dev.surety.protocol.ScopeReport;
@@ -31,6 +32,7 @@ final class Budget extends TimerQueue.Element {
   private final HolderSelector selector = new HolderSelector();
   private final ProbeSchedule probes = new ProbeSchedule();
   private final RateWindow window;
+  private final ClaimableSlots claimable = new ClaimableSlots();
   private AdaptiveRate adaptiveRate = new AdaptiveRate();
   private ScopeLimit limit;
   private double ratePerSecond;
@@ -43,6 +45,16 @@ final class Budget extends TimerQueue.Element {
   private int reservedCount;
 
   private int inFlightCount;
+
+  /** Slots that are unused but may still be claimed, valid during {@link #issueTokens}. */
+  private int claimableRateCount;
+
+  private int claimablePermitCount;
+
+  /** The concurrency slots that nodes have claimed from the previous issuer. */
+  private int inheritedPermitCount;
+
+  private boolean hasInherited;
 
   Budget(PermitScope id, ScopeLimit limit, long issuerStartNs) {
     this.id = id;
@@ -75,7 +87,19 @@ final class Budget extends TimerQueue.Element {
     }
   }
 
-  void applyReport(IssuerSession session, ScopeReport report, long nowNs) {
+  void inheritSlots(ScopeClaim claim, long nowNs) {
+    hasInherited = true;
+    inheritedPermitCount += claim.getPermitCount();
+    // Without a rate limit, every slot of the window is usable.
+    window.inheritSlots(
+        limit.hasRate() ? claim.getStartAgesUsCount() + claim.getTokenCount() : Integer.MAX_VALUE);
+    claim
+        .getStartAgesUsList()
+        .forEach(ageUs -> window.recordStart(nowNs - ageUs * Timing.MICROSECOND_NS));
+  }
+
+  /** {@code sentNs} is the time of {@code report} on its node's clock. */
+  void applyReport(IssuerSession session, ScopeReport report, long sentNs, long nowNs) {
     Holder holder = holders.computeIfAbsent(session.nodeId, nodeId -> new Holder(this));
     holder.session = session;
     holder.expiryNs = Timing.NEVER;
@@ -87,8 +111,10 @@ final class Budget extends TimerQueue.Element {
     int newReservedCount = report.getTokenCount() + report.getUnstartedCount() + undeliveredCount;
     window.refundTokens(
         Math.max(0, holder.reservedCount - report.getStartAgesUsCount() - newReservedCount));
+    long windowNs = limit.getWindowNs();
     for (long ageUs : report.getStartAgesUsList()) {
-      window.recordStart(nowNs - ageUs * Timing.MICROSECOND_NS);
+      long ageNs = ageUs * Timing.MICROSECOND_NS;
+      recordStart(session, nowNs - ageNs, sentNs - ageNs + windowNs);
     }
     holder.report = report;
     holder.reservedCount = newReservedCount;
@@ -100,12 +126,15 @@ final class Budget extends TimerQueue.Element {
   }
 
   /** Assumes the worst: the node has used every token, and its calls run until {@code expiryNs}. */
-  void detachHolder(Holder holder, long nowNs, long expiryNs) {
+  void detachHolder(IssuerSession session, Holder holder, long nowNs, long expiryNs) {
     int deliveredCount = holder.reservedCount - holder.undeliveredTokensNs.size();
     for (int count = 0; count < deliveredCount; count++) {
-      window.recordStart(nowNs);
+      recordStart(session, nowNs, Timing.NEVER);
     }
     holder.inFlightCount += deliveredCount;
+    if (limit.hasConcurrency()) {
+      claimable.addPermits(session, holder.inFlightCount);
+    }
     holder.reservedCount = 0;
     holder.demandCount = 0;
     holder.undeliveredTokensNs.clear();
@@ -127,7 +156,14 @@ final class Budget extends TimerQueue.Element {
       holders.values().forEach(Holder::requestDelivery);
     }
     long nextWakeNs = refreshHolders(nowNs);
-    if (holders.isEmpty()) {
+    claimableRateCount =
+        claimable.countExpiredSlots(
+            nowNs + Timing.LOOKAHEAD_NS + roundTripNs - window.getWindowNs(), nowNs);
+    claimablePermitCount = claimable.countPermits(holders, nowNs);
+    if (hasTransientSlots(nowNs)) {
+      // No report of this scope announces their end.
+      nextWakeNs = Math.min(nextWakeNs, nowNs + Timing.BUSY_SYNC_NS);
+    } else if (holders.isEmpty()) {
       return getIdleNs();
     }
     if (limit.paused() || (!limit.isLimited() && !isThrottled() && !probes.hasFault())) {
@@ -139,7 +175,7 @@ final class Budget extends TimerQueue.Element {
   }
 
   boolean isRemovable(long nowNs) {
-    return holders.isEmpty() && nowNs >= getIdleNs();
+    return holders.isEmpty() && nowNs >= getIdleNs() && !hasTransientSlots(nowNs);
   }
 
   ScopeGrant.Builder createGrant(Holder holder, long nowNs) {
@@ -235,7 +271,7 @@ final class Budget extends TimerQueue.Element {
         (holder = selector.selectHolder(holders.values(), maxReservedCount)) != null; ) {
       long dueNs = getNextTokenNs(nowNs, roundTripNs);
       if (dueNs > nowNs + lookaheadNs) {
-        if (dueNs == Timing.NEVER || window.isFull(reservedCount)) {
+        if (dueNs == Timing.NEVER || window.isFull(reservedCount + claimableRateCount)) {
           recallSpares(nowNs);
         }
         return dueNs == Timing.NEVER ? dueNs : dueNs - lookaheadNs;
@@ -305,22 +341,42 @@ final class Budget extends TimerQueue.Element {
 
   private long getNextTokenNs(long nowNs, long roundTripNs) {
     int concurrency = probes.hasFault() ? 1 : limit.concurrency();
+    boolean isInheriting = hasInherited && nowNs < issuerStartNs && !probes.hasFault();
+    if (isInheriting && limit.hasConcurrency()) {
+      concurrency = Math.min(concurrency, inheritedPermitCount);
+    }
     int clusterLimit = Math.max(4, getReservationLimit(CLUSTER_RESERVATION_DIVISOR, roundTripNs));
-    if (reservedCount + inFlightCount >= concurrency || reservedCount >= clusterLimit) {
+    if (reservedCount + inFlightCount + claimablePermitCount >= concurrency
+        || reservedCount >= clusterLimit) {
       return Timing.NEVER;
     }
     long notBeforeNs =
-        Math.max(issuerStartNs, Math.max(adaptiveRate.getResumeNs(), probes.getNotBeforeNs()));
-    return Math.max(Math.max(nowNs, notBeforeNs), window.getNextTokenNs(reservedCount));
+        Math.max(
+            isInheriting ? nowNs : issuerStartNs,
+            Math.max(adaptiveRate.getResumeNs(), probes.getNotBeforeNs()));
+    return Math.max(
+        Math.max(nowNs, notBeforeNs), window.getNextTokenNs(reservedCount + claimableRateCount));
   }
 
   private void assignToken(Holder holder, long dueNs) {
-    window.issueToken(reservedCount, dueNs);
+    window.issueToken(reservedCount + claimableRateCount, dueNs);
     probes.recordProbe(dueNs);
     reservedCount++;
     holder.reservedCount++;
     holder.undeliveredTokensNs.add(dueNs);
     holder.requestDelivery();
+  }
+
+  private void recordStart(IssuerSession session, long startNs, long freeNs) {
+    window.recordStart(startNs);
+    if (limit.hasRate()) {
+      claimable.addRateSlot(session, startNs, freeNs);
+    }
+  }
+
+  private boolean hasTransientSlots(long nowNs) {
+    return claimableRateCount + claimablePermitCount > 0
+        || (hasInherited && nowNs < window.getFullCapacityNs());
   }
 
   private boolean isThrottled() {

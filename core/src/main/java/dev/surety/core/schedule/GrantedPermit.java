@@ -32,6 +32,7 @@ final class GrantedPermit implements Permit {
 
   private final PermitScheduler scheduler;
   private final Scope innermostScope;
+  private final PermitRequest request;
   private final String account;
   private final String target;
 
@@ -51,6 +52,7 @@ final class GrantedPermit implements Permit {
       PermitScheduler scheduler, Scope innermostScope, PermitRequest request, long nowNs) {
     this.scheduler = scheduler;
     this.innermostScope = innermostScope;
+    this.request = request;
     account = request.account();
     target = request.target();
     firstSend = request.purpose() == PermitRequest.Purpose.SEND;
@@ -76,6 +78,9 @@ final class GrantedPermit implements Permit {
     startNs = nowNs;
     for (Scope scope = innermostScope; scope != null; scope = scope.parent) {
       scope.recordStart(nowNs);
+      if (scheduler.hasLease(nowNs)) {
+        scope.slots.recordStart(scope.getLimit(), nowNs);
+      }
       if (firstSend) {
         scope.health.recordFirstSend(nowNs);
       }
@@ -84,6 +89,7 @@ final class GrantedPermit implements Permit {
     if (getAccountOrProvider(nowNs).stallDetector.recordStart(target, monitored, nowNs)) {
       getOrCreateTargetScope(nowNs); // Only a target with a scope can be suspended.
     }
+    scheduler.calls.recordStart(request, nowNs);
     scheduler.recordChanges(innermostScope);
     return true;
   }
@@ -104,6 +110,7 @@ final class GrantedPermit implements Permit {
     EvidenceKind kind = evidence.getKind();
     boolean failed = FAILURE_KINDS.contains(kind);
     boolean refused = REFUSAL_KINDS.contains(kind) || evidence.getMisconfigured();
+    scheduler.calls.recordEnd(request, evidence, state == State.GRANTED ? grantNs : startNs, nowNs);
     if (state == State.GRANTED) {
       releaseTokens(); // No request was written, so the evidence is no reply from the provider.
     } else {

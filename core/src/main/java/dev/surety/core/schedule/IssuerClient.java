@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class IssuerClient {
   private static final long RETRY_NS = 25 * Timing.MILLISECOND_NS;
+  private static final int RELEASE_ROUND_TRIP_COUNT = 3;
 
   private final PermitScheduler scheduler;
   private final ReportQueue reports;
@@ -25,6 +26,15 @@ final class IssuerClient {
   private boolean awaitingReply;
   private long lastRequestNs = Timing.DISTANT_PAST;
   private long notBeforeNs;
+  private long releasedUntilNs = Timing.DISTANT_PAST;
+
+  /** The issuer's term, or 0 until it has accepted a request of this session. */
+  private long term;
+
+  private long acceptedRequestNs;
+
+  /** What the last accepted session left, until the second request of the next one. */
+  private @Nullable SlotClaims claims;
 
   IssuerClient(
       PermitScheduler scheduler, ReportQueue reports, PermitTransport transport, long bootId) {
@@ -37,7 +47,7 @@ final class IssuerClient {
   long getNextWakeNs() {
     return awaitingReply || scheduler.getProviders().isEmpty()
         ? Timing.NEVER
-        : Math.max(notBeforeNs, lastRequestNs + reports.getSyncIntervalNs());
+        : Math.max(notBeforeNs, lastRequestNs + (claims == null ? reports.getSyncIntervalNs() : 0));
   }
 
   void runDueWork(@Nullable String leaderId, long nowNs) {
@@ -56,15 +66,30 @@ final class IssuerClient {
   }
 
   private void sendRequest(String leaderId, long nowNs) {
+    // The issuer assigns a slot before it is free, and the next request may be an idle node's.
+    releasedUntilNs =
+        Math.max(
+            releasedUntilNs,
+            nowNs
+                + Timing.IDLE_SYNC_NS
+                + Timing.LOOKAHEAD_NS
+                + RELEASE_ROUND_TRIP_COUNT * roundTrips.getMedianNs());
     PermitSyncRequest.Builder request =
         PermitSyncRequest.newBuilder()
             .setSessionId(sessionId)
             .setSequence(sequence++)
+            .setSentNs(nowNs)
+            .setReleasedUntilNs(releasedUntilNs)
             .setRoundTripUs(roundTrips.getMedianNs() / Timing.MICROSECOND_NS);
+    if (claims != null && term > 0) {
+      claims.addToRequest(request, term, nowNs);
+      claims = null;
+    }
     List<Scope> scopes = reports.takeScopes(scheduler.getProviders());
     for (Scope scope : scopes) {
       ScopeReport report = scope.createReport(nowNs);
       reports.setRequestedCount(scope, report.getDemandCount());
+      scope.slots.recordReport(report);
       request.addReports(report);
     }
     awaitingReply = true;
@@ -88,6 +113,9 @@ final class IssuerClient {
       return;
     }
     roundTrips.recordSample(nowNs - lastRequestNs);
+    term = reply.getTerm();
+    acceptedRequestNs = lastRequestNs;
+    reportedScopes.forEach(scope -> scope.slots.recordAcceptance());
     awaitingReply = false;
     notBeforeNs = lastRequestNs + reply.getMinIntervalUs() * Timing.MICROSECOND_NS;
     List<Scope> changedScopes = new ArrayList<>();
@@ -118,6 +146,12 @@ final class IssuerClient {
 
   /** Drops every token, and makes the next request open a session with a full report. */
   private void endSession(long nowNs) {
+    if (term > 0) {
+      var ended = new SlotClaims(term, acceptedRequestNs, releasedUntilNs);
+      scheduler.getProviders().forEach(provider -> provider.visitTree(ended::addScope));
+      claims = ended;
+      term = 0;
+    }
     sessionId++;
     sequence = 0;
     awaitingReply = false;
@@ -128,6 +162,7 @@ final class IssuerClient {
       provider.visitTree(
           scope -> {
             scope.dropTokens();
+            scope.slots.clear();
             scope.health.repeatFaultReport();
             reports.setRequestedCount(scope, 0);
             scheduler.setAwaited(scope, false);

@@ -11,7 +11,7 @@ import java.util.List;
  * predecessor depends on it. Every later issuer therefore reads how long it has to wait.
  */
 public final class IssuerLease {
-  /** Every release waits for a lease of this duration, so it needs no record. */
+  /** Every issuer waits for a lease of this duration, so it needs no record. */
   public static final int MIN_DURATION_MS = 400;
 
   static final long MIN_DURATION_NS = MIN_DURATION_MS * Timing.MILLISECOND_NS;
@@ -25,6 +25,7 @@ public final class IssuerLease {
 
   private final PermitTransport transport;
   private final long term;
+  private final long fenceDurationNs;
   private final long fenceEndNs;
   private long targetNs = MIN_DURATION_NS;
   private long targetExpiryNs;
@@ -40,7 +41,8 @@ public final class IssuerLease {
   IssuerLease(PermitTransport transport, long term, long nowNs) {
     this.transport = transport;
     this.term = term;
-    fenceEndNs = nowNs + getRecordedNs() + Timing.LEASE_MARGIN_NS;
+    fenceDurationNs = getRecordedNs() + Timing.LEASE_MARGIN_NS;
+    fenceEndNs = nowNs + fenceDurationNs;
   }
 
   /** Returns the lease record: the longest duration of any member, and at least the minimum. */
@@ -58,15 +60,13 @@ public final class IssuerLease {
     }
     if (!writing && nowNs >= nextWriteNs) {
       nextWriteNs = nowNs + Timing.IDLE_SYNC_NS;
-      updateRecord(isExtensionSupported() ? targetNs : MIN_DURATION_NS, nowNs);
+      updateRecord(targetNs, nowNs);
     }
   }
 
   /** Returns the duration for a confirmation that starts now. */
   long getDurationNs() {
-    return committedNs > MIN_DURATION_NS && isExtensionSupported()
-        ? Math.min(committedNs, targetNs)
-        : MIN_DURATION_NS;
+    return Math.min(committedNs, targetNs);
   }
 
   boolean isExtended() {
@@ -87,6 +87,15 @@ public final class IssuerLease {
   /** Returns the time before which no token is due, because a predecessor's may still be valid. */
   long getFenceEndNs() {
     return fenceEndNs;
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  /** Whether the predecessor keeps the slots of a claim with {@code ageNs} until its lease ends. */
+  boolean isClaimValid(long ageNs) {
+    return ageNs + fenceDurationNs <= Timing.CLAIM_RETENTION_NS;
   }
 
   private long getRecordedNs() {
@@ -110,9 +119,5 @@ public final class IssuerLease {
             committedNs = nextNs;
           }
         });
-  }
-
-  private boolean isExtensionSupported() {
-    return transport.getMembers().stream().allMatch(Member::hasPermitLeaseMs);
   }
 }

@@ -18,8 +18,18 @@ final class IssuerSession {
   /** Without a further request, the node's tokens have expired by this time. */
   long expiryNs;
 
+  long lastRequestNs;
+
+  /** On the node's clock: it claims no slot of this session that is free again by this time. */
+  long releasedUntilNs = Timing.DISTANT_PAST;
+
   IssuerSession(String nodeId, long id) {
     this.nodeId = nodeId;
     this.id = id;
+  }
+
+  /** Whether the node may claim a slot that is free again at {@code freeNs} on its clock. */
+  boolean mayClaim(long freeNs, long nowNs) {
+    return freeNs > releasedUntilNs && nowNs < lastRequestNs + Timing.CLAIM_RETENTION_NS;
   }
 }

@@ -5,9 +5,11 @@ import dev.surety.protocol.PermitSyncReply;
 import dev.surety.protocol.PermitSyncRequest;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.ProviderTotals;
+import dev.surety.protocol.ScopeClaim;
 import dev.surety.protocol.ScopeFault;
 import dev.surety.protocol.ScopeGrant;
 import dev.surety.protocol.ScopeReport;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,6 +30,10 @@ final class PermitIssuer {
   final IssuerLease lease;
   private final Map<String, ProviderDefinition> definitions;
   private final Map<String, IssuerSession> sessions = new LinkedHashMap<>();
+
+  /** Ended sessions whose nodes may still claim their slots. */
+  private final List<IssuerSession> endedSessions = new ArrayList<>();
+
   private final Map<PermitScope, Budget> budgets = new LinkedHashMap<>();
   private final Set<Budget> misconfiguredBudgets = new LinkedHashSet<>();
   private final Set<Budget> retryAfterBudgets = new LinkedHashSet<>();
@@ -85,13 +91,26 @@ final class PermitIssuer {
     session.roundTripNs = request.getRoundTripUs() * Timing.MICROSECOND_NS;
     session.expiryNs =
         Math.max(nowNs + Timing.MIN_SESSION_TIMEOUT_NS, lease.getEndNs() + Timing.LEASE_MARGIN_NS);
+    session.lastRequestNs = nowNs;
+    if (request.getSequence() > 0) {
+      releaseSlots(session, request.getReleasedUntilNs());
+    }
+    endedSessions.removeIf(ended -> !ended.mayClaim(Timing.NEVER, nowNs));
     for (ScopeReport report : request.getReportsList()) {
-      applyReport(session, report, nowNs);
+      applyReport(session, report, request.getSentNs(), nowNs);
+    }
+    if (lease.isClaimValid(request.getClaimAgeUs() * Timing.MICROSECOND_NS)) {
+      for (ScopeClaim claim : request.getClaimsList()) {
+        Budget budget = getOrCreateBudget(claim.getScope());
+        budget.inheritSlots(claim, nowNs);
+        timers.setWakeNs(budget, nowNs);
+      }
     }
     issueDueTokens(nowNs, lease.isExtended() ? getRoundTripNs() : 0);
     PermitSyncReply.Builder reply =
         PermitSyncReply.newBuilder()
             .setAccepted(true)
+            .setTerm(lease.getTerm())
             .setLeaseUs(Math.max(0, lease.getEndNs() - nowNs) / Timing.MICROSECOND_NS)
             .setMinIntervalUs(MIN_INTERVAL_PER_NODE_US * sessions.size());
     session.deliveries.forEach(holder -> reply.addGrants(createGrant(holder, nowNs)));
@@ -99,16 +118,27 @@ final class PermitIssuer {
     return reply.build();
   }
 
-  private void applyReport(IssuerSession session, ScopeReport report, long nowNs) {
-    Budget budget =
-        budgets.computeIfAbsent(
-            report.getScope(),
-            id ->
-                new Budget(
-                    id,
-                    ScopeLimit.of(definitions.get(id.getProvider()), id),
-                    lease.getFenceEndNs()));
-    budget.applyReport(session, report, nowNs);
+  /** A node gives up the claims of its earlier sessions once it knows that this one is open. */
+  private void releaseSlots(IssuerSession session, long releasedUntilNs) {
+    session.releasedUntilNs = releasedUntilNs;
+    for (IssuerSession ended : endedSessions) {
+      if (ended.nodeId.equals(session.nodeId)) {
+        ended.releasedUntilNs = Timing.NEVER;
+      }
+    }
+  }
+
+  private Budget getOrCreateBudget(PermitScope scope) {
+    return budgets.computeIfAbsent(
+        scope,
+        id ->
+            new Budget(
+                id, ScopeLimit.of(definitions.get(id.getProvider()), id), lease.getFenceEndNs()));
+  }
+
+  private void applyReport(IssuerSession session, ScopeReport report, long sentNs, long nowNs) {
+    Budget budget = getOrCreateBudget(report.getScope());
+    budget.applyReport(session, report, sentNs, nowNs);
     if (report.getRetryAfterUs() > 0 && retryAfterBudgets.size() < MAX_RETRY_AFTER_SCOPE_COUNT) {
       retryAfterBudgets.add(budget);
     }
@@ -167,12 +197,14 @@ final class PermitIssuer {
 
   private void endSession(IssuerSession session, long nowNs) {
     sessions.remove(session.nodeId);
+    endedSessions.add(session);
     for (Holder holder : session.holders) {
       long callTimeoutMs =
           definitions
               .getOrDefault(holder.budget.id.getProvider(), ProviderDefinition.getDefaultInstance())
               .getCallTimeoutMs();
-      holder.budget.detachHolder(holder, nowNs, nowNs + callTimeoutMs * Timing.MILLISECOND_NS);
+      holder.budget.detachHolder(
+          session, holder, nowNs, nowNs + callTimeoutMs * Timing.MILLISECOND_NS);
       timers.setWakeNs(holder.budget, nowNs);
     }
   }

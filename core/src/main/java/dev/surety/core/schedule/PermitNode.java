@@ -6,12 +6,15 @@ import dev.surety.core.port.PermitRequest;
 import dev.surety.core.port.PermitSource;
 import dev.surety.core.port.RefusalLog;
 import dev.surety.core.schedule.ProviderStatus.BreakerState;
+import dev.surety.protocol.AccountCalls;
+import dev.surety.protocol.AccountId;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.PermitSyncReply;
 import dev.surety.protocol.PermitSyncRequest;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.ProviderTotals;
 import dev.surety.protocol.ScopeFault;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -104,6 +107,13 @@ public final class PermitNode {
   /** Returns each provider's status, by name. Without an issuer, it covers this node only. */
   public List<ProviderStatus> getStatus() {
     return scheduler.getProviders().stream().map(this::createStatus).toList();
+  }
+
+  /**
+   * Describes the calls with {@code requestedIds}, and with the accounts that fail on this node.
+   */
+  public List<AccountCalls> listAccountCalls(Collection<AccountId> requestedIds) {
+    return scheduler.calls.listAccountCalls(requestedIds, scheduler.getNowNs());
   }
 
   private ProviderStatus createStatus(Scope provider) {

@@ -25,6 +25,7 @@ final class PermitScheduler {
   private static final int MAX_DISPATCH_COUNT = 2048;
 
   final RefusalTracker refusals = new RefusalTracker(this::getNowNs);
+  final CallTracker calls = new CallTracker();
 
   private final Clock clock;
   private final long originNs;

@@ -22,9 +22,9 @@ public interface PermitTransport {
   List<Member> getMembers();
 
   /**
-   * Sets {@code permit_lease_ms} of every member that has one, if this node leads in {@code term}.
-   * Reports true once that is committed and in {@link #getMembers}, and false if the result is
-   * unknown. Even then, a write never commits after a later write or a later term's confirmation.
+   * Sets {@code permit_lease_ms} of every member, if this node leads in {@code term}. Reports true
+   * once that is committed and in {@link #getMembers}, and false if the result is unknown. Even
+   * then, a write never commits after a later write or a later term's confirmation.
    */
   void recordLease(long term, int leaseMs, Consumer<Boolean> onResult);
 

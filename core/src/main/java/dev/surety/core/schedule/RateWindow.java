@@ -29,6 +29,12 @@ final class RateWindow {
   private long intervalNs;
   private long windowNs;
 
+  /** The slots that nodes have claimed from the previous issuer. */
+  private long inheritedCount;
+
+  /** Whether only the inherited slots are known to be unused by the previous issuer. */
+  private boolean isInheriting;
+
   /** A previous issuer may have started a whole window's calls as late as {@code issuerStartNs}. */
   RateWindow(long issuerStartNs) {
     this.issuerStartNs = issuerStartNs;
@@ -36,10 +42,15 @@ final class RateWindow {
   }
 
   /** The window is the longest whole number of intervals within a second, and at least one. */
+  static long computeWindowNs(double ratePerSecond) {
+    return (long) Math.ceil(Math.max(1, (int) ratePerSecond) * (Timing.SECOND_NS / ratePerSecond));
+  }
+
   void setRate(double ratePerSecond, long nowNs) {
     capacity = Math.max(1, (int) ratePerSecond);
     intervalNs = (long) Math.ceil(Timing.SECOND_NS / ratePerSecond);
-    windowNs = (long) Math.ceil(capacity * (Timing.SECOND_NS / ratePerSecond));
+    windowNs = computeWindowNs(ratePerSecond);
+    isInheriting = inheritedCount > 0 && nowNs < getFullCapacityNs();
     while (!startsNs.isEmpty() && startsNs.element() + windowNs <= nowNs) {
       startsNs.remove();
     }
@@ -50,21 +61,38 @@ final class RateWindow {
     return capacity;
   }
 
+  long getWindowNs() {
+    return windowNs;
+  }
+
+  /** Returns the time from which no call of the previous issuer is in the window. */
+  long getFullCapacityNs() {
+    return issuerStartNs + Math.min(windowNs, MAX_FIRST_WAIT_NS);
+  }
+
+  /** The caller records the last start of each of these slots that is not free yet. */
+  void inheritSlots(int slotCount) {
+    inheritedCount += slotCount;
+    if (slotCount > 0 && !issuedToken) {
+      lastPacedNs = Timing.DISTANT_PAST;
+    }
+  }
+
   boolean isFull(int reservedCount) {
-    return reservedCount + startsNs.size() >= capacity;
+    return reservedCount + startsNs.size() >= getUsableCount();
   }
 
   /** Returns NEVER while the {@code reservedCount} tokens that may still start fill the window. */
   long getNextTokenNs(int reservedCount) {
-    if (reservedCount >= capacity) {
+    if (reservedCount >= getUsableCount()) {
       return Timing.NEVER;
     }
-    while (reservedCount + startsNs.size() > capacity) {
+    while (reservedCount + startsNs.size() > getUsableCount()) {
       evictOldestStart();
     }
     long blockingStartNs =
         isFull(reservedCount) ? Math.max(evictedStartNs, startsNs.element()) : evictedStartNs;
-    long firstTokenNs = issuerStartNs + Math.min(windowNs, MAX_FIRST_WAIT_NS);
+    long firstTokenNs = isInheriting ? Timing.DISTANT_PAST : getFullCapacityNs();
     return Math.max(getNextPacedNs(), Math.max(firstTokenNs, blockingStartNs + windowNs));
   }
 
@@ -91,6 +119,10 @@ final class RateWindow {
   /** Returns the time from which a new instance would allow no more than this one. */
   long getIdleNs() {
     return Math.max(lastPacedNs + intervalNs, lastStartNs + windowNs);
+  }
+
+  private int getUsableCount() {
+    return isInheriting ? (int) Math.min(inheritedCount, capacity) : capacity;
   }
 
   private long getNextPacedNs() {

@@ -8,7 +8,7 @@ import java.util.List;
 /** The scopes that a node has to report to the issuer, and how soon. */
 final class ReportQueue {
   /** Bounds a request's size, and so the time for which it occupies the issuer. */
-  private static final int MAX_REPORT_COUNT = 2048;
+  static final int MAX_REPORT_COUNT = 2048;
 
   private final ArrayDeque<Scope> dirtyScopes = new ArrayDeque<>();
   private boolean urgent;

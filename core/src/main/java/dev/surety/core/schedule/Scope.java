@@ -25,6 +25,7 @@ final class Scope extends TimerQueue.Element {
   final Map<String, Scope> children = new HashMap<>();
   final ScopeHealth health;
   final StallDetector stallDetector = new StallDetector();
+  final ScopeSlots slots = new ScopeSlots();
   @Nullable FairQueue queue;
 
   /** Whether a waiter has moved here and the issuer's first answer is outstanding. */
@@ -116,6 +117,7 @@ final class Scope extends TimerQueue.Element {
           ScopeLimit newLimit = ScopeLimit.of(newDefinition, scope.id);
           if (!newLimit.equals(scope.limit)) {
             scope.limit = newLimit;
+            scope.slots.clear();
             scope.dropTokens();
           }
         });
@@ -141,6 +143,10 @@ final class Scope extends TimerQueue.Element {
 
   int getWaiterCount() {
     return queue == null ? 0 : queue.size();
+  }
+
+  int getDueTokenCount() {
+    return dueTokenCount;
   }
 
   int getUnstartedCount() {

@@ -54,6 +54,10 @@ record ScopeLimit(double ratePerSecond, int concurrency, boolean paused) {
     return Double.isFinite(ratePerSecond);
   }
 
+  long getWindowNs() {
+    return RateWindow.computeWindowNs(ratePerSecond);
+  }
+
   boolean hasConcurrency() {
     return concurrency != Integer.MAX_VALUE;
   }

@@ -27,5 +27,8 @@ final class Timing {
   /** The issuer keeps a session for at least this long after its last request. */
   static final long MIN_SESSION_TIMEOUT_NS = 500 * MILLISECOND_NS;
 
+  /** The issuer keeps a silent node's slots this long: an election, a lease and its margin. */
+  static final long CLAIM_RETENTION_NS = 2 * SECOND_NS;
+
   private Timing() {}
 }

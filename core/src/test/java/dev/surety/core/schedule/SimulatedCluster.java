@@ -73,11 +73,7 @@ final class SimulatedCluster {
           () -> {
             boolean commits = sent && writeTerm == term;
             if (commits) {
-              members.replaceAll(
-                  member ->
-                      member.hasPermitLeaseMs()
-                          ? member.toBuilder().setPermitLeaseMs(leaseMs).build()
-                          : member);
+              members.replaceAll(member -> member.toBuilder().setPermitLeaseMs(leaseMs).build());
             }
             schedule(0, () -> onResult.accept(commits && random.nextDouble() >= lossProbability));
           });

@@ -56,15 +56,13 @@ class SlowNetworkTest extends SchedulingFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"unchanged", "removed", "rolled back"})
+  @ValueSource(strings = {"unchanged", "removed"})
   void secondSuccessorAlsoWaitsForTheExtendedLease(String firstIssuerState) {
     isolateNodeWithPermits(1.8);
     cluster.electLeader(1);
     runFor(0.15);
-    switch (firstIssuerState) {
-      case "removed" -> cluster.members.removeFirst();
-      case "rolled back" -> cluster.members.set(0, Member.newBuilder().setId("0").build());
-      default -> {}
+    if (firstIssuerState.equals("removed")) {
+      cluster.members.removeFirst();
     }
     cluster.getNode(0).kill();
     cluster.electLeader(-1);
@@ -110,21 +108,6 @@ class SlowNetworkTest extends SchedulingFixture {
 
     assertThat(runFor(5).filterCalls(call -> call.nodeIndex() == 2).countCalls()).isGreaterThan(10);
     assertThat(lanes.log.getPeakCount(1)).isLessThanOrEqualTo(200);
-  }
-
-  @Test
-  void leaseIsNotExtendedUntilEveryMemberSupportsIt() {
-    startCluster(3, createProvider(200));
-    Member upgraded = cluster.members.set(2, Member.newBuilder().setId("2").build());
-    setRoundTrip(0.5);
-    lanes.addBacklog(5000, 3);
-    runFor(2);
-
-    assertThat(runFor(20).countCalls()).isZero();
-    assertThat(cluster.members).extracting(Member::getPermitLeaseMs).containsExactly(400, 400, 0);
-
-    cluster.members.set(2, upgraded);
-    assertThat(runFor(20).countCalls()).isGreaterThan(1500);
   }
 
   @Test

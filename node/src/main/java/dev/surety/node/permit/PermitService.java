@@ -9,10 +9,13 @@ import dev.surety.core.port.PermitSource;
 import dev.surety.core.port.RefusalLog;
 import dev.surety.core.schedule.PermitNode;
 import dev.surety.core.schedule.ProviderStatus;
+import dev.surety.protocol.AccountCalls;
+import dev.surety.protocol.AccountId;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.WaitReason;
 import dev.surety.raft.PeerNetwork;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -88,6 +91,11 @@ public final class PermitService implements AutoCloseable {
   /** Returns the cluster-wide status of each provider, as of the last exchange with the issuer. */
   public List<ProviderStatus> getStatus() {
     return callLocked(node::getStatus);
+  }
+
+  /** See {@link PermitNode#listAccountCalls}. */
+  public List<AccountCalls> listAccountCalls(Collection<AccountId> requestedIds) {
+    return callLocked(() -> node.listAccountCalls(requestedIds));
   }
 
   @Override
