@@ -8,6 +8,8 @@ import { logMessage, waitUntil } from './commands.ts';
 import { NODE_URLS, NODES } from './layout.ts';
 
 const VERIFICATION_TIMEOUT_MS = 30_000;
+const MAX_ERROR_MS = 100;
+const PROBE_COUNT = 20;
 
 /** Returns the environment of a process that reads the offset of `nodeId` again every 2 s at most. */
 export function listClockVariables(nodeId: string): string[] {
@@ -30,21 +32,25 @@ export function setClockOffsets(offsetsSeconds: number[]): void {
   appendFileSync('clocks.log', `${new Date().toISOString()} ${JSON.stringify(offsetsSeconds)}\n`);
 }
 
-/** The control: each of `offsetsSeconds` must appear in the `committed_at` of a new event. */
+/** The control: the nodes must report `offsetsSeconds`, whose median is 0, and still date new events by the real time. */
 export async function verifyClockOffsets(offsetsSeconds: number[]): Promise<void> {
   const client = createClient(NODE_URLS);
-  let unseenOffsets = offsetsSeconds;
-  await waitUntil(`commits at offsets of ${offsetsSeconds} s`, VERIFICATION_TIMEOUT_MS, async () => {
+  await waitUntil(`reported offsets of ${offsetsSeconds} s`, VERIFICATION_TIMEOUT_MS, async () => {
+    const { nodes } = await client.getDocument<{ nodes: { id: string; clock_offset_ms: number | null }[] }>('/v1/cluster');
+    return offsetsSeconds.every((seconds, index) => {
+      const reportedMs = nodes.find(({ id }) => id === NODES[index].id)?.clock_offset_ms ?? Number.NaN;
+      return Math.abs(reportedMs - seconds * 1000) <= MAX_ERROR_MS;
+    });
+  });
+  let maxErrorMs = 0;
+  for (let probeIndex = 0; probeIndex < PROBE_COUNT; probeIndex++) {
     const path = `${getStreamPath(`clock-${randomUUID()}`)}/events`;
     const startMs = Date.now();
     await client.getDocument(path, { id: 'probe', type: 'filler' });
     const endMs = Date.now();
     const committedMs = Date.parse((await client.getDocument<Page>(`${path}?from=0`)).records[0].committed_at);
-    unseenOffsets = unseenOffsets.filter((seconds) => {
-      const realTimeMs = committedMs - seconds * 1000;
-      return realTimeMs < startMs || realTimeMs > endMs;
-    });
-    return unseenOffsets.length === 0;
-  });
-  logMessage(`  control: leaders committed at offsets of ${offsetsSeconds} s`);
+    maxErrorMs = Math.max(maxErrorMs, startMs - committedMs, committedMs - endMs);
+  }
+  if (maxErrorMs > MAX_ERROR_MS) throw new Error(`committed_at: expected the real time, actual error ${maxErrorMs} ms`);
+  logMessage(`  control: nodes report offsets of ${offsetsSeconds} s, and dates err by ${maxErrorMs} ms at most`);
 }

@@ -145,6 +145,13 @@ function createConditions(provider) {
   return badges.length > 0 ? badges : [createBadge('ok', 'good')];
 }
 
+/** @param {Cluster['nodes'][number]} node */
+function describeClock(node) {
+  if ((node.clock_uncertainty_ms ?? 0) > 1000) return createBadge('clocks disagree', 'bad');
+  const offset = node.clock_offset_ms === null ? '' : `${String(node.clock_offset_ms)} ms`;
+  return node.clock_outlier ? createBadge(offset, 'warning') : offset;
+}
+
 /** @param {Cluster} cluster */
 function createNodePanel(cluster) {
   const rows = cluster.nodes.map((node) => [
@@ -154,8 +161,9 @@ function createNodePanel(cluster) {
     node.url,
     `${String(node.leader_count)} of ${String(node.replica_count)}`,
     `${formatCount(node.stored_bytes / 2 ** 20)} MiB`,
+    describeClock(node),
   ]);
-  return createPanel('Nodes', createTable(['Node', 'Health', 'State', 'URL', 'Leads', 'Stored'], rows, ''));
+  return createPanel('Nodes', createTable(['Node', 'Health', 'State', 'URL', 'Leads', 'Stored', 'Clock'], rows, ''));
 }
 
 /** @param {Cluster} cluster */

@@ -42,6 +42,9 @@ export interface Cluster {
     leader_count: number;
     replica_count: number;
     stored_bytes: number;
+    clock_offset_ms: number | null;
+    clock_uncertainty_ms: number | null;
+    clock_outlier: boolean;
   }[];
   partitions: { available: boolean }[];
   workers: { id: string }[];

@@ -101,6 +101,7 @@ public final class Node implements AutoCloseable {
     var backend =
         new ApiBackend(
             nodeId,
+            clock,
             context.router(),
             context.metadata(),
             context.status(),

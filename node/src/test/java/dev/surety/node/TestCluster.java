@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import com.google.protobuf.ByteString;
+import dev.surety.core.port.Clock;
 import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.Event;
 import dev.surety.protocol.PartitionRequest;
@@ -42,6 +43,9 @@ final class TestCluster implements AutoCloseable {
 
   /** The failures that would have ended a node's process, as "reason: cause". */
   final List<String> failures = new CopyOnWriteArrayList<>();
+
+  /** How far each node's wall clock is ahead. A change takes effect at once. */
+  final Map<String, Long> wallOffsetsMs = new ConcurrentHashMap<>();
 
   final Map<String, Integer> apiPorts = new ConcurrentHashMap<>();
 
@@ -100,7 +104,25 @@ final class TestCluster implements AutoCloseable {
             parsed.connectors(),
             parsed.eventLoopCount(),
             parsed.storageMemoryBytes());
-    nodes.put(id, Node.start(options, (reason, cause) -> failures.add(reason + ": " + cause)));
+    nodes.put(
+        id,
+        Node.start(
+            options, createClock(id), (reason, cause) -> failures.add(reason + ": " + cause)));
+  }
+
+  private Clock createClock(String id) {
+    var systemClock = new SystemClock();
+    return new Clock() {
+      @Override
+      public long getWallMs() {
+        return systemClock.getWallMs() + wallOffsetsMs.getOrDefault(id, 0L);
+      }
+
+      @Override
+      public long getMonotonicNs() {
+        return systemClock.getMonotonicNs();
+      }
+    };
   }
 
   void stopNode(String id) {
@@ -206,7 +228,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   /** Repeats the request while it is unavailable, as a client does. */
-  private PartitionResponse runRequest(String nodeId, PartitionRequest.Builder request) {
+  PartitionResponse runRequest(String nodeId, PartitionRequest.Builder request) {
     List<PartitionResponse> responses = new ArrayList<>();
     waitUntil(
         "a request succeeds",

@@ -36,6 +36,7 @@ public final class ClusterCommand {
           createColumn("LEADS", "leader_count"),
           createColumn("REPLICAS", "replica_count"),
           new Column<>("MIB", node -> Long.toString(node.path("stored_bytes").asLong() >> 20)),
+          createColumn("CLOCK MS", "clock_offset_ms"),
           new Column<>(
               "HEALTH",
               node ->

@@ -1,5 +1,6 @@
 package dev.surety.node.http;
 
+import dev.surety.core.port.Clock;
 import dev.surety.core.schedule.ProviderStatus;
 import dev.surety.node.MetadataService;
 import dev.surety.node.RequestRouter;
@@ -21,6 +22,7 @@ import java.util.function.Supplier;
  */
 public record ApiBackend(
     String nodeId,
+    Clock clock,
     RequestRouter router,
     MetadataService metadata,
     StatusService status,

@@ -26,7 +26,7 @@ record ApiContext(
     this(
         backend,
         capacity,
-        new Authenticator(System::currentTimeMillis),
+        new Authenticator(() -> backend.clock().getTimeRange().latestMs()),
         new ResourceBudget(capacity.requestBytes()),
         new ResourceBudget(capacity.responseBytes()),
         new PageReader(backend.router()));

@@ -66,6 +66,10 @@ record ClusterJson(
     json.writeBooleanField("ready", status.getReachable() && status.getNotReadyReason().isEmpty());
     Json.writeText(json, "not_ready_reason", status.getNotReadyReason());
     Json.writeTime(json, "started_at", status.getStartedAtMs());
+    Json.writeNumber(json, "clock_offset_ms", status.getReachable(), status.getClockOffsetMs());
+    Json.writeNumber(
+        json, "clock_uncertainty_ms", status.getReachable(), status.getClockUncertaintyMs());
+    json.writeBooleanField("clock_outlier", status.getClockOutlier());
     json.writeNumberField("replica_count", replicas.size());
     json.writeNumberField(
         "leader_count", replicas.stream().filter(ReplicaStatus::getLeading).count());

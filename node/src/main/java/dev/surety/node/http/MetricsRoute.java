@@ -127,6 +127,14 @@ final class MetricsRoute {
             "surety.node.replica.rebuilds", this, self -> self.status.getRebuildCount())
         .description("Damaged replicas that this process discarded")
         .register(registry);
+    addGauge(
+        "node.clock.offset.seconds",
+        "How far this node's wall clock is ahead of the time that a majority confirms",
+        () -> status.getClockOffsetMs() / 1e3);
+    addGauge(
+        "node.clock.uncertainty.seconds",
+        "By how much the clocks disagree without a majority, which delays expiry and timers",
+        () -> status.getClockUncertaintyMs() / 1e3);
     addGauge("node.workers", "Workers connected to this node", () -> status.getWorkersCount());
     addGauge(
         "unavailable.partitions",

@@ -60,7 +60,7 @@ final class TokenRoutes {
         });
   }
 
-  private static TokenRecord.Builder parseToken(RequestFields fields) {
+  private TokenRecord.Builder parseToken(RequestFields fields) {
     String name = fields.getText("name");
     if (!NAME.matcher(name).matches() || name.equals(Principal.ROOT_NAME)) {
       throw Refusals.createUnexpected(
@@ -80,7 +80,7 @@ final class TokenRoutes {
       throw Refusals.createInvalid(
           "stream_prefix", "cannot limit the worker scope, because workers process every stream");
     }
-    long nowMs = System.currentTimeMillis();
+    long nowMs = api.backend().clock().getTimeRange().latestMs();
     TokenRecord.Builder token =
         TokenRecord.newBuilder()
             .setId(name)
@@ -109,7 +109,9 @@ final class TokenRoutes {
                   .setId(getName(exchange))
                   .setSecretSha256(Secrets.computeDigest(secret))
                   .setPreviousExpiresAtMs(
-                      graceSeconds == 0 ? 0 : System.currentTimeMillis() + 1000 * graceSeconds);
+                      graceSeconds == 0
+                          ? 0
+                          : api.backend().clock().getTimeRange().latestMs() + 1000 * graceSeconds);
           sendSecret(
               exchange,
               rotation.getId(),

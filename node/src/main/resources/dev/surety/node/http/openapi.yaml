@@ -284,6 +284,9 @@ components:
         replica_count: {type: integer}
         leader_count: {type: integer}
         stored_bytes: {type: integer}
+        clock_offset_ms: {type: [integer, "null"], description: How far its wall clock is ahead of the confirmed time.}
+        clock_uncertainty_ms: {type: [integer, "null"], description: By how much the clocks disagree without a majority.}
+        clock_outlier: {type: boolean, description: A majority contradicts its wall clock by over a second.}
         disk_free_bytes: {type: [integer, "null"]}
         disk_full: {type: boolean, description: The disk has too little space for appends}
         scrubbed_at: {$ref: "#/components/schemas/Time"}

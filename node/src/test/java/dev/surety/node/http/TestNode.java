@@ -10,6 +10,7 @@ import dev.surety.node.Node;
 import dev.surety.node.NodeCommand;
 import dev.surety.node.NodeContext;
 import dev.surety.node.RequestRouter;
+import dev.surety.node.SystemClock;
 import dev.surety.node.TestPorts;
 import dev.surety.node.auth.TokenFile;
 import dev.surety.protocol.DeliveredEvent;
@@ -173,6 +174,7 @@ final class TestNode implements AutoCloseable, WorkerLink {
         new ApiOptions("127.0.0.1", 0, TokenFile.open(tokenFile), tls, capacity),
         new ApiBackend(
             "node-1",
+            new SystemClock(),
             router,
             context.metadata(),
             context.status(),
