@@ -141,7 +141,9 @@ public final class Partition {
     machine.setFlushListener(log::sendChanges);
     // Brings the followers to the index at which this term's first changes start.
     log.sendChanges(FlushedChanges.newBuilder().setAppliedIndex(getAppliedIndex()).build());
-    var batcher = new CommandBatcher(log, ports.clock(), settings.memory().commands);
+    var batcher =
+        new CommandBatcher(
+            log, ports.clock(), settings.memory().commands, getState().getFeatureVersion());
     var context =
         new LeaderContext(index, term, getState(), batcher, new WakeQueue(), ports, settings);
     var started = new PartitionLeader(context, log, outbox);

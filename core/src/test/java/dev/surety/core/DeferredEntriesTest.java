@@ -32,7 +32,8 @@ class DeferredEntriesTest {
   @Test
   void installsChangesWithoutParsingTheirEntries() {
     FlushedChanges changes = appendAndFlush(0);
-    deferred.addEntry(1, ByteString.copyFromUtf8("not a CommandBatch"), 0);
+    // One append, whose body cannot be parsed.
+    deferred.addEntry(1, ByteString.fromHex("12031201ff"), 0);
     deliverEntries();
     assertThat(follower.getState().getAppliedIndex()).isZero();
 

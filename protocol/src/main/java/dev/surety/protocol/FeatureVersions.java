@@ -8,8 +8,23 @@ public final class FeatureVersions {
   /** Entries from before feature versions. They are still applied, but no longer proposed. */
   public static final int UNVERSIONED = 0;
 
+  /** The version of a cluster that has never raised it. */
+  public static final int INITIAL = 1;
+
   /** The newest version that this release can apply. */
-  public static final int LATEST = 1;
+  public static final int LATEST = Release.getFeatureVersion();
 
   private FeatureVersions() {}
+
+  /** Returns the version that the cluster has committed, by which leaders propose. */
+  public static int getCommitted(ClusterConfigurationOrBuilder configuration) {
+    return Math.max(INITIAL, configuration.getFeatureVersion());
+  }
+
+  /** Throws {@link NewerFeatureException} if {@code subject} has too new a {@code version}. */
+  public static void requireSupported(String subject, int version) {
+    if (version > LATEST) {
+      throw new NewerFeatureException(subject + " has feature version " + version);
+    }
+  }
 }

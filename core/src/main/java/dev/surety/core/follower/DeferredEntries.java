@@ -2,6 +2,7 @@ package dev.surety.core.follower;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.surety.core.state.EntryVersions;
 import dev.surety.core.state.StateMachine;
 import dev.surety.core.state.StateObserver;
 import dev.surety.protocol.CommandBatch;
@@ -50,7 +51,9 @@ public final class DeferredEntries {
     return entries.isEmpty() ? getAppliedIndex() : entries.getLast().index();
   }
 
+  /** Changes are installed only for entries that were added, so this check also covers them. */
   public void addEntry(long index, ByteString batch, long nowNs) {
+    EntryVersions.requireSupported(batch);
     entries.addLast(new Entry(index, batch, nowNs + timeoutNs));
     deferredBytes += batch.size() + ENTRY_OVERHEAD_BYTES;
     while (deferredBytes > machine.getMemory().scaleLimit(MAX_DEFERRED_BYTES)) {

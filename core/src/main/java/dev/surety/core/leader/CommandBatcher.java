@@ -6,7 +6,6 @@ import dev.surety.core.port.TimeRange;
 import dev.surety.core.state.CommandResult;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
-import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.ResourceBudget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -42,6 +41,7 @@ public final class CommandBatcher {
   private final ResourceBudget budget;
   private final Deque<Submission> queue = new ArrayDeque<>();
   private final Deque<List<Submission>> inFlight = new ArrayDeque<>();
+  private int featureVersion;
   private long queuedBytes;
   private long budgetedBytes;
   private double meanCommandCount;
@@ -50,8 +50,10 @@ public final class CommandBatcher {
 
   /**
    * @param budget counts the commands other than appends, which the node counts as requests
+   * @param featureVersion that of the partition at the start of the term
    */
-  public CommandBatcher(LeaderLog log, Clock clock, ResourceBudget budget) {
+  public CommandBatcher(LeaderLog log, Clock clock, ResourceBudget budget, int featureVersion) {
+    this.featureVersion = featureVersion;
     this.budget = budget;
     this.log = log;
     this.clock = clock;
@@ -100,8 +102,7 @@ public final class CommandBatcher {
       CommandBatch.Builder batch =
           CommandBatch.newBuilder()
               .setTimeMs(now.latestMs())
-              .setTimeUncertaintyMs(now.getUncertaintyMs())
-              .setFeatureVersion(FeatureVersions.LATEST);
+              .setTimeUncertaintyMs(now.getUncertaintyMs());
       List<Submission> submissions = new ArrayList<>();
       long batchBytes = 0;
       while (!queue.isEmpty()
@@ -110,13 +111,16 @@ public final class CommandBatcher {
         Submission submission = queue.removeFirst();
         submissions.add(submission);
         batch.addCommands(submission.command());
+        // The entry that raises the version is the first one of the new version.
+        featureVersion =
+            Math.max(featureVersion, submission.command().getConfigure().getFeatureVersion());
         batchBytes += submission.command().getSerializedSize();
       }
       queuedBytes -= batchBytes;
       expedited &= !queue.isEmpty();
       meanCommandCount += (submissions.size() - meanCommandCount) / 8;
       inFlight.addLast(submissions);
-      log.propose(batch.build(), submissions);
+      log.propose(batch.setFeatureVersion(featureVersion).build(), submissions);
     }
   }
 

@@ -97,6 +97,7 @@ final class ConfigurationApplier {
     }
     offered.getProvidersList().forEach(provider -> providers.put(provider.getName(), provider));
     return offered.toBuilder()
+        .setFeatureVersion(Math.max(old.getFeatureVersion(), offered.getFeatureVersion()))
         .clearProcessors()
         .addAllProcessors(processors.values())
         .clearProviders()

@@ -75,6 +75,11 @@ public final class PartitionState {
     return header.getConfiguration();
   }
 
+  /** Returns the newest version whose commands a leader may propose. */
+  public int getFeatureVersion() {
+    return FeatureVersions.getCommitted(getConfiguration());
+  }
+
   public @Nullable Backfill getBackfill() {
     return header.hasBackfill() ? header.getBackfill() : null;
   }

@@ -38,6 +38,7 @@ public final class StateMachine {
   public StateMachine(BaseStore store, long hashSeed, PartitionMemory memory) {
     this.memory = memory;
     state = new PartitionState(store, hashSeed, memory);
+    FeatureVersions.requireSupported("The stored state", state.getFeatureVersion());
     flushedIndex = state.getAppliedIndex();
   }
 
@@ -60,6 +61,7 @@ public final class StateMachine {
       throw new IllegalArgumentException(
           "index: expected more than " + state.getAppliedIndex() + ", actual " + index);
     }
+    EntryVersions.requireSupported(batch);
     state.setEntryFeatureVersion(batch.getFeatureVersion());
     var now = new TimeRange(batch.getTimeMs() - batch.getTimeUncertaintyMs(), batch.getTimeMs());
     List<CommandResult> results = new ArrayList<>(batch.getCommandsCount());
@@ -160,9 +162,7 @@ public final class StateMachine {
           case ADVANCE_BACKFILL ->
               ConfigurationApplier.applyBackfill(
                   state, command.getAdvanceBackfill(), observer, nowMs);
-          case COMMAND_NOT_SET ->
-              // Skipping it would make this replica diverge from the ones that know the command.
-              throw new IllegalStateException("The log has a command of a newer release");
+          case COMMAND_NOT_SET -> throw EntryVersions.createUnknownCommandError();
         };
     stream.finish();
     return result;

@@ -7,6 +7,7 @@ import dev.surety.core.port.Clock;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.FlushedChanges;
 import dev.surety.protocol.ResourceBudget;
 import java.util.ArrayList;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class CommandBatcherTest {
   private final StalledLog log = new StalledLog();
   private final CommandBatcher batcher =
-      new CommandBatcher(log, new FixedClock(0, 0), new ResourceBudget(1));
+      new CommandBatcher(log, new FixedClock(0, 0), new ResourceBudget(1), FeatureVersions.INITIAL);
 
   private record FixedClock(long getWallMs, long getMonotonicNs) implements Clock {}
 

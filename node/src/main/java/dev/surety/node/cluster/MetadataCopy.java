@@ -5,6 +5,8 @@ import dev.surety.node.FailureHandler;
 import dev.surety.node.storage.CorruptStateException;
 import dev.surety.node.storage.StorageFiles;
 import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.FeatureVersions;
+import dev.surety.protocol.NewerFeatureException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -55,6 +57,7 @@ final class MetadataCopy implements AutoCloseable {
     this.mayJoinRecovery = mayJoinRecovery;
     this.failures = failures;
     published = readFile(file);
+    requireSupported(published);
     newest = new AtomicReference<>(published);
   }
 
@@ -78,6 +81,12 @@ final class MetadataCopy implements AutoCloseable {
   CompletableFuture<Void> offerMetadata(ClusterMetadata metadata) {
     if (metadata.getVersion() <= published.getVersion()) {
       return CompletableFuture.completedFuture(null);
+    }
+    try {
+      requireSupported(metadata);
+    } catch (NewerFeatureException e) {
+      failures.failNode("Cannot adopt the cluster's metadata", e);
+      return CompletableFuture.failedFuture(e);
     }
     newest.accumulateAndGet(
         metadata, (one, other) -> one.getVersion() >= other.getVersion() ? one : other);
@@ -142,6 +151,11 @@ final class MetadataCopy implements AutoCloseable {
           "The cluster went through a %s without the data in %s, which now has another history; move it away and start with an empty directory"
               .formatted(missedForcedRecovery ? "forced recovery" : "restore", file.getParent()));
     }
+  }
+
+  private static void requireSupported(ClusterMetadata metadata) {
+    FeatureVersions.requireSupported(
+        "The cluster", metadata.getConfiguration().getFeatureVersion());
   }
 
   private static ClusterMetadata readFile(Path file) throws IOException {

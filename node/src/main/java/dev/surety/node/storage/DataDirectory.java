@@ -20,14 +20,19 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's data directory, locked, and checked for its format and its owner. */
 public final class DataDirectory implements AutoCloseable {
-  private static final String FORMAT_VERSION = "1";
+  private static final String FORMAT_VERSION = "2";
+
+  /** Version 2 only adds to version 1, so the migration changes nothing but the identity files. */
+  private static final List<String> READABLE_VERSIONS = List.of("1", FORMAT_VERSION);
+
   private static final String IDENTITY_FILE = "node.properties";
   private static final String IDENTITY_COPY_FILE = IDENTITY_FILE + ".copy";
   private static final String LOCK_FILE = "lock";
 
   /** Another release's identity file, which is never taken for a corrupt one. */
   private static final Pattern OTHER_FORMAT =
-      Pattern.compile("(?m)^format_version=(?!" + FORMAT_VERSION + "$)\\d+$");
+      Pattern.compile(
+          "(?m)^format_version=(?!(" + String.join("|", READABLE_VERSIONS) + ")$)\\d+$");
 
   /** What a new directory may have: a mount point's entry, and leftovers of a first start. */
   private static final Set<String> IGNORED_NAMES =
@@ -128,18 +133,26 @@ public final class DataDirectory implements AutoCloseable {
   private static void checkIdentity(Path root, String nodeId) throws IOException {
     Path file = root.resolve(IDENTITY_FILE);
     Path copy = root.resolve(IDENTITY_COPY_FILE);
-    String content = "format_version=" + FORMAT_VERSION + "\nnode_id=" + nodeId + "\n";
+    String content = formatIdentity(FORMAT_VERSION, nodeId);
+    boolean hasIntactCopy = false;
+    for (String version : READABLE_VERSIONS) {
+      hasIntactCopy |= hasContent(copy, formatIdentity(version, nodeId));
+    }
     if (Files.exists(file)
-        && (!hasContent(copy, content)
-            || OTHER_FORMAT.matcher(Files.readString(file, ISO_8859_1)).find())) {
+        && (!hasIntactCopy || OTHER_FORMAT.matcher(Files.readString(file, ISO_8859_1)).find())) {
       requireIdentity(root, file, nodeId);
     }
-    // Creates both files, or repairs a corrupt one now that the other has shown the owner.
+    // Creates or migrates both files, or repairs a corrupt one now that the other has shown the
+    // owner.
     for (Path path : List.of(file, copy)) {
       if (!hasContent(path, content)) {
         DurableFiles.writeFile(path, content.getBytes(ISO_8859_1));
       }
     }
+  }
+
+  private static String formatIdentity(String version, String nodeId) {
+    return "format_version=" + version + "\nnode_id=" + nodeId + "\n";
   }
 
   private static boolean hasContent(Path file, String content) throws IOException {
@@ -149,9 +162,9 @@ public final class DataDirectory implements AutoCloseable {
   private static void requireIdentity(Path root, Path file, String nodeId) throws IOException {
     var identity = new Properties();
     identity.load(new StringReader(Files.readString(file, ISO_8859_1)));
-    if (!FORMAT_VERSION.equals(identity.getProperty("format_version"))) {
+    if (!READABLE_VERSIONS.contains(identity.getProperty("format_version", ""))) {
       throw new IOException(
-          "%s has format_version %s, but this release reads only version %s"
+          "%s has format_version %s, but this release reads only versions up to %s"
               .formatted(file, identity.getProperty("format_version"), FORMAT_VERSION));
     }
     if (!nodeId.equals(identity.getProperty("node_id"))) {

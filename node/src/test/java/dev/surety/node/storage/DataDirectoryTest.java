@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest {
   @TempDir Path root;
@@ -31,20 +33,35 @@ class DataDirectoryTest {
 
   @Test
   void refusesAnUnknownFormat() throws IOException {
-    Files.writeString(root.resolve("node.properties"), "format_version=2\nnode_id=a\n");
+    Files.writeString(root.resolve("node.properties"), "format_version=3\nnode_id=a\n");
     assertThatThrownBy(() -> DataDirectory.open(root, "a"))
-        .hasMessageContaining("format_version 2");
+        .hasMessageContaining("format_version 3");
   }
 
   @Test
   void repairsEitherIdentityFileFromTheOther() throws IOException {
     DataDirectory.open(root, "a").close();
     for (String name : new String[] {"node.properties", "node.properties.copy"}) {
-      Files.writeString(root.resolve(name), "format_version=1\nnode_id=garbled");
+      Files.writeString(root.resolve(name), "format_version=2\nnode_id=garbled");
       assertThatThrownBy(() -> DataDirectory.open(root, "b")).hasMessageContaining("not to 'b'");
       DataDirectory.open(root, "a").close();
-      assertThat(root.resolve(name)).hasContent("format_version=1\nnode_id=a\n");
+      assertThat(root.resolve(name)).hasContent("format_version=2\nnode_id=a\n");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"format_version=1\nnode_id=a\n", "format_version=2\nnode_id=a\n", "garbled"})
+  void migratesVersionOneEvenAfterACrashOrDamage(String identity) throws IOException {
+    Path file = Files.writeString(root.resolve("node.properties"), identity);
+    Path copy =
+        Files.writeString(root.resolve("node.properties.copy"), "format_version=1\nnode_id=a\n");
+
+    assertThatThrownBy(() -> DataDirectory.open(root, "b")).isInstanceOf(IOException.class);
+    assertThat(file).hasContent(identity);
+    DataDirectory.open(root, "a").close();
+
+    assertThat(file).hasContent("format_version=2\nnode_id=a\n").hasSameTextualContentAs(copy);
   }
 
   @Test

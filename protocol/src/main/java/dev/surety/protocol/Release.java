@@ -1,0 +1,10 @@
+package dev.surety.protocol;
+
+/** Names the feature version of this release. docs/upgrades.md says when to raise it. */
+final class Release {
+  private Release() {}
+
+  static int getFeatureVersion() {
+    return 1;
+  }
+}
