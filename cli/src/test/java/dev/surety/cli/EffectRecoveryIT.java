@@ -2,6 +2,7 @@ package dev.surety.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
@@ -102,6 +103,13 @@ class EffectRecoveryIT {
     ManagedProcess sender = others.remove(senderIndex);
     Path evidenceFile = cluster.getDataDirectory(senderIndex).resolve("evidence");
     others.forEach(ManagedProcess::pause);
+    // A read fails once the sender has stepped down, so the reply cannot enter its log.
+    assertThatThrownBy(
+            () ->
+                cluster
+                    .getClient()
+                    .getJson(cluster.getNodeUrl(senderIndex), "/v1/streams/quorum/events", TIMEOUT))
+        .hasMessageContaining("503");
 
     status.complete(200);
     waitUntil(() -> Files.exists(evidenceFile));

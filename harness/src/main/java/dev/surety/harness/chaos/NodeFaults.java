@@ -67,6 +67,7 @@ final class NodeFaults implements FaultInjector {
           restartWhileOneIsDown(order, () -> killNodes(order.subList(0, 1), random), random);
       case PAUSE_NODE -> pauseNodes(order.subList(0, 1), random);
       case PAUSE_TWO_NODES -> pauseNodes(order.subList(0, 2), random);
+      case LEADER_CHURN -> churnLeaders(order, random);
       case PAUSE_ALL_NODES -> pauseNodes(order, random);
       case ISOLATE_NODE, ISOLATE_NODE_ONE_WAY, CUT_LINK, ISOLATE_ALL_NODES ->
           partitionNetwork(fault, order, random);
@@ -141,6 +142,16 @@ final class NodeFaults implements FaultInjector {
       sleepBetween(1_000, 3_000, random);
     } finally {
       downNode.start();
+    }
+  }
+
+  /** Each pause outlasts an election timeout, so no term lasts until an attempt has lapsed. */
+  private void churnLeaders(List<Integer> order, Random random) {
+    for (int count = 0; count < 4 * order.size(); count++) {
+      ManagedProcess node = getNode(order.get(count % order.size()));
+      node.pause();
+      sleepBetween(1_000, 2_000, random);
+      node.resume();
     }
   }
 

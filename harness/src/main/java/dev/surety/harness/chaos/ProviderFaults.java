@@ -49,6 +49,7 @@ final class ProviderFaults implements FaultInjector {
   private static Behavior applyFault(Behavior behavior, Fault fault, Outage outage) {
     return switch (fault) {
       case PROVIDER_OUTAGE -> behavior.withOutage(outage);
+      case PROVIDER_REFUSALS -> behavior.withOutage(Outage.STATUS_400);
       case PROVIDER_THROTTLING -> behavior.withRequestsPerSecond(behavior.requestsPerSecond() / 10);
       case AMBIGUOUS_CALLS -> behavior.withAmbiguity(0.3, Ending.AMBIGUOUS);
       case LATE_EFFECTS -> behavior.withAmbiguity(0.3, List.of(Ending.APPLIED_LATE));

@@ -32,7 +32,9 @@ public record Behavior(
     NONE,
     STATUS_503,
     CONNECTION_CLOSED,
-    NO_REPLY
+    NO_REPLY,
+    /** As after a rotation of the signing secret. */
+    STATUS_400
   }
 
   /** How an admitted call ends. */

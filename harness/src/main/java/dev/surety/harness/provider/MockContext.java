@@ -115,6 +115,7 @@ public final class MockContext {
       log(call, Result.UNAVAILABLE, effect);
       switch (current.outage()) {
         case STATUS_503 -> request.response().setStatusCode(503).end("outage");
+        case STATUS_400 -> request.response().setStatusCode(400).end("invalid signature");
         case CONNECTION_CLOSED -> request.connection().close();
         case NO_REPLY, NONE -> {}
       }
