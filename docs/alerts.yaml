@@ -48,6 +48,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is down or not ready."
+      - alert: SuretyDiskFull
+        expr: surety_node_disk_full == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} needs disk space. A second full disk stops appends."
+      - alert: SuretyDiskDamaged
+        expr: surety_node_damaged_replicas > 0 or increase(surety_node_replica_rebuilds_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found damaged data. Check its disk, and run: surety cluster status"
       - alert: SuretyBacklogSlow
         expr: |
           max by (provider) (min_over_time(surety_provider_open[10m]))

@@ -46,6 +46,9 @@ public final class Dispatcher {
   /** Records that one processor may read in one call, before other work gets a turn. */
   private static final int RECORD_BUDGET = 1024;
 
+  /** A delivery counts as one more record for each time it has this size. */
+  private static final int BYTES_PER_RECORD = 4 << 10;
+
   private static final long FIRST_BACKOFF_MS = 250;
   private static final long EMPTY_RESULT_BACKOFF_MS = 10;
 
@@ -295,7 +298,7 @@ public final class Dispatcher {
     slot.addDelivery(delivery);
     deliveries.put(
         delivery.getEpoch(), new PendingDelivery(host, slot, condition, delivery, range));
-    return range.endOffset() - cursor;
+    return delivery.getSerializedSize() / BYTES_PER_RECORD + range.endOffset() - cursor;
   }
 
   private void addHosts(String stream) {
@@ -310,7 +313,8 @@ public final class Dispatcher {
         if (!checkpoint.getFailure().getParked() || state.needsRebuild(checkpoint)) {
           unparkHost(host);
         }
-      } else if (queue.readyHosts.size() >= MAX_READY_COUNT) {
+      } else if (queue.readyHosts.size()
+          >= context.settings().memory().scaleLimit(MAX_READY_COUNT)) {
         scanner.requestEarlyPass();
       } else {
         host = new Host(id);

@@ -25,6 +25,12 @@ public final class DiskMonitor implements AutoCloseable {
 
   private static final int BLOCK_BYTES = 256 << 10;
 
+  /** A program that is filling the disk should fail first, or it would take the reserve too. */
+  private static final int SHORTAGE_CHECK_COUNT = 100;
+
+  /** A check that finds almost no space counts this many times. */
+  private static final int EXHAUSTION_WEIGHT = 20;
+
   private final Path reserveFile;
   private final FileStore fileSystem;
   private final DiskLimits limits;
@@ -33,6 +39,7 @@ public final class DiskMonitor implements AutoCloseable {
           Thread.ofPlatform().name("disk-monitor").daemon().factory());
   private volatile long freeBytes;
   private volatile boolean full;
+  private int shortageCount = SHORTAGE_CHECK_COUNT;
 
   /** Has made working space, if there is a reserve, when it returns. */
   public DiskMonitor(Path dataDirectory) throws IOException {
@@ -68,6 +75,13 @@ public final class DiskMonitor implements AutoCloseable {
       long reservedBytes = reserveFile.toFile().length();
       freeBytes = usableBytes;
       updateFullFlag(usableBytes + reservedBytes - limits.getReserveBytes());
+      if (usableBytes < limits.getWorkingBytes()) {
+        shortageCount += usableBytes < STEP_BYTES ? EXHAUSTION_WEIGHT : 1;
+        if (shortageCount < SHORTAGE_CHECK_COUNT) {
+          return;
+        }
+      }
+      shortageCount = 0;
       long targetBytes =
           Math.clamp(
               usableBytes + reservedBytes - limits.getWorkingBytes(), 0, limits.getReserveBytes());
