@@ -36,7 +36,7 @@ runs then; no turn passes while no code runs; a changed state version folds the 
   shortest TTLs in use. A leader delivers only to workers that declare what is registered, so a wrong decision gives no wrong type or state.
 - **Generations instead of a pass over all streams.** A partition numbers each change of a declaration, and each start and end of an absence
   of workers. A head stores the generation in which it was written. Nothing was appended since, so all later changes happened at its next
-  offset, and `HeadUpdater` applies them when the head is read. An event costs one more comparison and 2 bytes in the head. An unchanged
+  offset, and `HeadUpdater` applies them when the head is read. An event costs a few comparisons and map lookups more. An unchanged
   deploy costs two log commands for each partition, or none if the workers overlap, and reads no stream (`DeployTest`).
 - **Lag includes a pending rollback or rebuild**, since lag 0 had hidden the first fault.
 - **Old data.** The release stored a `LATEST` processor's first event, not its registration's offset, which lies somewhere after the last
@@ -54,6 +54,21 @@ The first 9,000 seeds had 6,288 rollbacks, 8,449 changes of the state version (b
 5565. Version 2's first worker connected while version 4's registration was in the leader's queue. Its commit followed that registration in
 the log, and passed over two events that version 4 declares. I had assumed that a commit in flight was harmless because its records precede
 the registration. A commit's condition now names the declaration's generation, with a direct test and a mutant.
+
+After that fix, seeds 0 to 11,999 had 8,246 rollbacks, 11,144 changes of the state version and no violation.
+
+The extra log command changed every seed's run, and seed 159 then reported dropped evidence. The check was wrong: its 120 s ran from the end
+of the faults, and it sampled a reply that arrived some 400 s into the run before its commit. Each proof now has its own 120 s.
+
+## The cost of an event
+
+Thread CPU time to append, deliver and commit one event in `PartitionFixture`, on 2,000 streams. Each figure is the median of one JVM's rounds
+of 100,000 events, run alternately on a shared machine. The ranges overlap and the noise hides anything under about 10%.
+
+| | Microseconds | Bytes allocated, last three runs |
+|---|---|---|
+| Before | 7.6, 8.2, 6.9, 8.5, 7.7, 8.0 | 8,150, 7,888, 7,955 |
+| After | 6.7, 8.9, 8.5, 8.0, 9.0, 9.6 | 8,072, 8,092, 8,220 |
 
 ## What remains
 

@@ -21,14 +21,15 @@ public @interface ProcessorSpec {
   StartPosition start();
 
   /**
-   * A higher version retries the processor's parked streams. It is required for any change of
-   * {@link #stateVersion} or {@link #eventTypes}.
+   * The highest version that has a worker gets the events, and retries the streams that another
+   * version parked. A new version is required for any change of {@link #stateVersion} or {@link
+   * #eventTypes}.
    */
   int version() default 1;
 
   /**
-   * A higher state version discards each stream's state and rebuilds it from history. The rebuild
-   * records no obligation, emits no event and changes no timer.
+   * A changed state version, higher or lower, discards each stream's state and rebuilds it from
+   * history. The rebuild records no obligation, emits no event and changes no timer.
    */
   int stateVersion() default 1;
 
