@@ -7,13 +7,9 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>surety-raft</artifactId>
-  <description>Replicated logs: JRaft behind one small interface, and the peer network.</description>
+  <description>Replicated logs: consensus, the write-ahead log, snapshots and the peer network.</description>
 
   <dependencies>
-    <dependency>
-      <groupId>com.alipay.sofa</groupId>
-      <artifactId>jraft-core</artifactId>
-    </dependency>
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>

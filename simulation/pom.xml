@@ -16,6 +16,10 @@
     </dependency>
     <dependency>
       <groupId>dev.surety</groupId>
+      <artifactId>surety-raft</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.surety</groupId>
       <artifactId>surety-worker</artifactId>
     </dependency>
     <dependency>

@@ -2,13 +2,11 @@
   <!-- One line for each event on standard error: time, level, logger, message and key="value" pairs. -->
   <appender name="text" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
-    <filter class="dev.surety.cli.RaftLogFilter"/>
     <encoder>
       <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSSXXX,UTC} %-5level %logger{0} %replace(%msg %kvp){'[\r\n]+',' '}%n%ex</pattern>
     </encoder>
   </appender>
   <logger name="dev.surety" level="${SURETY_LOG_LEVEL:-INFO}"/>
-  <logger name="com.alipay" level="${SURETY_RAFT_LOG_LEVEL:-ERROR}"/>
   <root level="WARN">
     <appender-ref ref="text"/>
   </root>

@@ -20,6 +20,14 @@ public interface PeerNetwork {
   void registerHandler(int serviceId, Handler handler);
 
   /**
+   * Like {@link #registerHandler}, for a service with small messages. This node's requests to it
+   * then share the heartbeats' connection, and never wait behind entries.
+   */
+  default void registerControlHandler(int serviceId, Handler handler) {
+    registerHandler(serviceId, handler);
+  }
+
+  /**
    * Sends a request, also to this node itself. The result fails at once if the peer is unreachable
    * or its send buffer is full, and after {@code timeout} if there is no reply.
    */

@@ -1,13 +1,9 @@
 package dev.surety.raft;
 
-import dev.surety.raft.jraft.JRaftThreads;
 import dev.surety.raft.net.PeerTransport;
 import dev.surety.raft.proto.DiskCondition;
-import dev.surety.raft.proto.ReplicaState;
-import dev.surety.raft.replica.DiskProofs;
 import dev.surety.raft.replica.LogCompactor;
 import dev.surety.raft.replica.Replica;
-import dev.surety.raft.replica.Replica.StartMode;
 import dev.surety.raft.replica.ReplicaContext;
 import dev.surety.raft.replica.ReplicaService;
 import dev.surety.raft.replica.ReplicaStorage;
@@ -41,7 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class RaftNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
   private static final Pattern GROUP_ID = Pattern.compile("[A-Za-z][A-Za-z0-9_-]{0,63}");
-  private static final long TICK_MILLIS = 100;
+
   private static final long COMPACTION_MILLIS = 1000;
   private static final long MARKER_RENEWAL_MILLIS = 10_000;
   private static final int MIN_SEGMENT_BYTES = 16 << 10;
@@ -57,10 +53,6 @@ public final class RaftNode implements AutoCloseable {
           TimeUnit.SECONDS,
           new SynchronousQueue<>(),
           Thread.ofPlatform().daemon().name("raft-blocking-", 1).factory());
-
-  static {
-    JRaftThreads.configureLibrary();
-  }
 
   private final Map<String, Replica> replicas = new ConcurrentHashMap<>();
   private volatile String clusterId = "";
@@ -79,7 +71,7 @@ public final class RaftNode implements AutoCloseable {
 
   private final ScheduledExecutorService timer =
       new ScheduledThreadPoolExecutor(
-          3,
+          2,
           Thread.ofPlatform().daemon().name("raft-timer-", 1).factory(),
           new ThreadPoolExecutor.DiscardPolicy());
 
@@ -111,9 +103,7 @@ public final class RaftNode implements AutoCloseable {
             () -> clusterId,
             () -> restores,
             transport,
-            timer,
             BLOCKING_EXECUTOR,
-            new Throttle(policy.installBytesPerSecond()),
             new Throttle(policy.installBytesPerSecond()));
     compactor =
         new LogCompactor(
@@ -127,14 +117,15 @@ public final class RaftNode implements AutoCloseable {
   public static RaftNode open(RaftNodeOptions options) throws IOException {
     var node = new RaftNode(options);
     try {
-      new ReplicaService(node.replicas, BLOCKING_EXECUTOR).registerHandlers(node.transport);
+      var sendThrottle = new Throttle(options.snapshots().installBytesPerSecond());
+      new ReplicaService(node.replicas, BLOCKING_EXECUTOR, sendThrottle)
+          .registerHandlers(node.transport);
       node.transport.start();
     } catch (IOException | RuntimeException e) {
       node.close();
       throw e;
     }
-    node.timer.scheduleWithFixedDelay(
-        node::runTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+
     node.timer.scheduleWithFixedDelay(
         node::compactLog, COMPACTION_MILLIS, COMPACTION_MILLIS, TimeUnit.MILLISECONDS);
     node.timer.scheduleWithFixedDelay(
@@ -172,10 +163,10 @@ public final class RaftNode implements AutoCloseable {
    * Returns whether the group's data is an undamaged copy, and has not passed the disk check since.
    */
   public boolean isUncheckedCopy(String groupId) {
-    ReplicaState state = store.getGroup(groupId).getState();
-    return state != null
-        && DiskProofs.decideCondition(state, store.getDamageId(), store.getIdentity().getMarker())
-            == DiskCondition.COPIED;
+    return store
+            .describeDisk()
+            .getCondition(store.getGroup(groupId).getState(), /* hasEntries= */ false)
+        == DiskCondition.COPIED;
   }
 
   public DiskIdentity getDiskIdentity() {
@@ -191,14 +182,10 @@ public final class RaftNode implements AutoCloseable {
    * returns if there is a snapshot. Different groups may be opened in parallel.
    *
    * @param groupId a letter followed by letters, digits, underscores and hyphens
-   * @param voterIds the group's voters as far as the caller knows. For a new group they are the
-   *     same on each voter, with the preferred leader first. Empty for a replica without data once
-   *     the voters have changed. Voters stored in the log take precedence, but a log that names
-   *     only this node is checked against the others listed here.
    */
-  public ReplicatedLog openLog(String groupId, List<String> voterIds, LogListener listener)
+  public ReplicatedLog openLog(String groupId, KnownVoters voters, LogListener listener)
       throws IOException {
-    return openReplica(groupId, voterIds, listener, StartMode.CHECKED);
+    return openReplica(groupId, voters, listener, StartMode.CHECKED);
   }
 
   /**
@@ -218,25 +205,21 @@ public final class RaftNode implements AutoCloseable {
         "Forcing a recovery of group {} from {}; acknowledged entries may be lost",
         groupId,
         survivorIds);
-    return openReplica(groupId, survivorIds, listener, StartMode.FORCED);
+    return openReplica(groupId, KnownVoters.of(survivorIds), listener, StartMode.FORCED);
   }
 
   ReplicatedLog openReplica(
-      String groupId, List<String> voterIds, LogListener listener, StartMode mode)
-      throws IOException {
+      String groupId, KnownVoters voters, LogListener listener, StartMode mode) throws IOException {
     claimGroup(groupId);
-    Replica replica = null;
     try {
-      replica = new Replica(context, openStorage(groupId), listener, () -> releaseGroup(groupId));
+      var replica =
+          new Replica(
+              context, openStorage(groupId), voters, mode, listener, () -> releaseGroup(groupId));
       replicas.put(groupId, replica);
-      replica.start(voterIds, mode);
+      replica.awaitPendingWork();
       return replica;
     } catch (IOException | RuntimeException e) {
-      if (replica == null) {
-        releaseGroup(groupId);
-      } else {
-        replica.close();
-      }
+      releaseGroup(groupId);
       throw e;
     } finally {
       storageLock.readLock().unlock();
@@ -324,10 +307,6 @@ public final class RaftNode implements AutoCloseable {
       releaseGroup(groupId);
       storageLock.readLock().unlock();
     };
-  }
-
-  private void runTick() {
-    replicas.values().forEach(replica -> replica.tryRun(replica::runTick));
   }
 
   private void renewMarker() {

@@ -1,5 +1,6 @@
 package dev.surety.raft;
 
+import dev.surety.raft.proto.LogPosition;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +39,13 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   void transferLeadership(String nodeId);
 
-  /** On the leader: catches new voters up, then commits {@code nodeIds} as the group's voters. */
-  CompletableFuture<Void> changeVoters(Set<String> nodeIds);
+  /**
+   * On the leader: catches new voters up, then commits {@code nodeIds} as the group's voters.
+   * Completes with a committed entry at which they are the voters.
+   */
+  CompletableFuture<LogPosition> changeVoters(Set<String> nodeIds);
 
+  /** Blocks until the listener gets no more calls, so the replica's thread must not call it. */
   @Override
   void close();
 }

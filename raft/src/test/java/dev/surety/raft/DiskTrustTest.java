@@ -7,7 +7,6 @@ import static dev.surety.raft.TestCluster.holdsWithin;
 import static dev.surety.raft.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.surety.raft.replica.Replica.StartMode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -10,7 +10,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.surety.raft.replica.Replica.StartMode;
 import dev.surety.raft.wal.GroupLog;
 import dev.surety.raft.wal.LogRecord;
 import dev.surety.raft.wal.LogStore;
@@ -195,7 +194,7 @@ class ForcedRecoveryTest extends ClusterTestBase {
       for (int i = 0; i < entryCount; i++) {
         long index = log.getLastIndex() + 1;
         ByteBuffer payload = UTF_8.encode(UNCOMMITTED_ENTRY);
-        log.appendEntries(
+        log.appendRecords(
             List.of(new LogRecord(LogRecord.Type.DATA, GROUP_ID, index, term, payload)));
       }
     }

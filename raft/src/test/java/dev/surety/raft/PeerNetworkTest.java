@@ -11,7 +11,6 @@ import dev.surety.raft.proto.HandshakeMessage;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -164,26 +163,6 @@ class PeerNetworkTest {
       assertThat(new String(socket.getInputStream().readAllBytes(), ISO_8859_1))
           .contains("unknown peer format version 99")
           .doesNotContain(SECRET);
-    }
-  }
-
-  @Test
-  void acceptsPeerWithoutFrameChecksums() throws Exception {
-    startTransport(createServerOptions());
-    try (var socket = new Socket(serverAddress.getAddress(), serverAddress.getPort())) {
-      var peer = new LegacyPeer(socket, "client", SECRET, /* isDialer= */ true);
-      assertThat(peer.sendFirstRequest(ECHO, new byte[] {7})).containsExactly(7);
-    }
-  }
-
-  @Test
-  void dialsPeerWithoutFrameChecksums() throws Exception {
-    try (var listener = new ServerSocket(serverAddress.getPort(), 0, serverAddress.getAddress())) {
-      startTransport(createClientOptions("client"));
-      try (Socket socket = listener.accept()) {
-        var peer = new LegacyPeer(socket, "server", SECRET, /* isDialer= */ false);
-        assertThat(peer.sendFirstRequest(ECHO, new byte[] {7})).containsExactly(7);
-      }
     }
   }
 

@@ -6,15 +6,9 @@ import static dev.surety.raft.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.alipay.sofa.jraft.FSMCaller;
-import com.alipay.sofa.jraft.core.NodeImpl;
-import dev.surety.raft.replica.Replica.StartMode;
 import dev.surety.raft.wal.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.reflect.Field;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -22,8 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicationTest extends ClusterTestBase {
 
@@ -121,7 +113,7 @@ class ReplicationTest extends ClusterTestBase {
         cluster.getListener(listFollowers(cluster.waitForLeader()).getFirst());
 
     synchronized (follower) {
-      // More than the limit of 16 MiB plus the 33 messages that can be in flight.
+      // More than the limit of 16 MiB plus the 4 MiB that can be in flight.
       for (int i = 0; i < 100; i++) {
         cluster.commitEntries(1, 270_000);
       }
@@ -232,9 +224,8 @@ class ReplicationTest extends ClusterTestBase {
     assertThat(cluster.getNode("d").getStoredGroupIds()).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void failedTransferEndsTheTerm(boolean isRoleRestoredLate) throws Exception {
+  @Test
+  void failedTransferEndsTheTerm() throws Exception {
     // Long enough that c still counts as current when the transfer starts.
     cluster.electionTimeout = Duration.ofSeconds(4);
     cluster.startNodes("a", "b", "c");
@@ -242,9 +233,7 @@ class ReplicationTest extends ClusterTestBase {
     cluster.moveLeadership("a");
     cluster.verifyReplicas("a", "b", "c");
     long term = cluster.getListener("a").leaderTerm;
-    if (isRoleRestoredLate) {
-      pauseAfterTransferTimeout(cluster.getJRaftNode("a"));
-    }
+
     cluster.getListener("c").log.close();
     cluster.getListener("a").log.transferLeadership("c");
     waitUntil("a's term ends", () -> cluster.getListener("a").leaderTerm != term);
@@ -262,32 +251,13 @@ class ReplicationTest extends ClusterTestBase {
     var listener = new RecordingListener();
     listener.loadError = new IOException("the state is unreadable");
     assertThatThrownBy(
-            () -> cluster.getNode("a").openLog(TestCluster.GROUP_ID, List.of("a"), listener))
+            () ->
+                cluster
+                    .getNode("a")
+                    .openLog(TestCluster.GROUP_ID, KnownVoters.of(List.of("a")), listener))
         .isSameAs(listener.loadError);
     cluster.openLog("a", List.of("a"), StartMode.CHECKED);
     cluster.verifyReplicas("a");
-  }
-
-  /**
-   * When a transfer times out, JRaft queues {@code onLeaderStart} and then restores its role. This
-   * pauses it between the two, so that the handler always runs while the role is not the leader's.
-   */
-  private static void pauseAfterTransferTimeout(NodeImpl node) throws Exception {
-    Field callerField = NodeImpl.class.getDeclaredField("fsmCaller");
-    callerField.setAccessible(true);
-    Object caller = callerField.get(node);
-    InvocationHandler handler =
-        (_, method, arguments) -> {
-          Object result = method.invoke(caller, arguments);
-          if (method.getName().equals("onLeaderStart")) {
-            Thread.sleep(300);
-          }
-          return result;
-        };
-    callerField.set(
-        node,
-        Proxy.newProxyInstance(
-            FSMCaller.class.getClassLoader(), new Class<?>[] {FSMCaller.class}, handler));
   }
 
   private static List<String> listFollowers(String leaderId) {
@@ -296,7 +266,7 @@ class ReplicationTest extends ClusterTestBase {
 
   private RecordingListener openSoleVoter(String groupId) throws IOException {
     var listener = new RecordingListener();
-    listener.log = cluster.getNode("a").openLog(groupId, List.of("a"), listener);
+    listener.log = cluster.getNode("a").openLog(groupId, KnownVoters.of(List.of("a")), listener);
     waitUntil(groupId + " has a leader", () -> listener.leaderTerm > 0);
     return listener;
   }

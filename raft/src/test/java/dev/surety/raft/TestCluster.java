@@ -3,17 +3,14 @@ package dev.surety.raft;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.surety.raft.jraft.JRaftNode;
-import dev.surety.raft.replica.HeldTokens;
 import dev.surety.raft.replica.Replica;
-import dev.surety.raft.replica.Replica.StartMode;
+import dev.surety.raft.replica.ReplicaProbes;
 import dev.surety.raft.snapshot.SnapshotStore;
 import dev.surety.raft.wal.DurableFiles;
 import dev.surety.raft.wal.Markers;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
-import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -40,7 +37,7 @@ final class TestCluster implements AutoCloseable {
   static final String GROUP_ID = "group";
   static final List<String> VOTER_IDS = List.of("a", "b", "c");
 
-  /** Longer than JRaft's randomized election timeout. */
+  /** More than twice the election timeout. */
   static final Duration ELECTION_WINDOW = Duration.ofMillis(2500);
 
   static final SnapshotPolicy SMALL_LOG =
@@ -136,7 +133,8 @@ final class TestCluster implements AutoCloseable {
 
   void openLog(String nodeId, List<String> voterIds, StartMode mode) throws IOException {
     var listener = new RecordingListener();
-    listener.log = nodes.get(nodeId).openReplica(GROUP_ID, voterIds, listener, mode);
+    listener.log =
+        nodes.get(nodeId).openReplica(GROUP_ID, KnownVoters.of(voterIds), listener, mode);
     listeners.put(nodeId, listener);
   }
 
@@ -213,7 +211,8 @@ final class TestCluster implements AutoCloseable {
         () ->
             listeners.values().stream()
                 .allMatch(
-                    listener -> HeldTokens.countTokens(listener.log) == listeners.size() - 1));
+                    listener ->
+                        ReplicaProbes.countHeldTokens(listener.log) == listeners.size() - 1));
   }
 
   String findLeaderId() {
@@ -270,27 +269,8 @@ final class TestCluster implements AutoCloseable {
     setElectionTimeout(electionTimeout);
   }
 
-  /** JRaft reads this option at each check. Its timers and heartbeats keep their intervals. */
   private void setElectionTimeout(Duration timeout) {
-    for (String nodeId : listeners.keySet()) {
-      JRaftNode node = getJRaftNode(nodeId);
-      node.getLock().lock();
-      try {
-        node.getOptions().setElectionTimeoutMs(Math.toIntExact(timeout.toMillis()));
-      } finally {
-        node.getLock().unlock();
-      }
-    }
-  }
-
-  JRaftNode getJRaftNode(String nodeId) {
-    try {
-      Field nodeField = Replica.class.getDeclaredField("node");
-      nodeField.setAccessible(true);
-      return (JRaftNode) nodeField.get(getListener(nodeId).log);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("cannot read Replica.node", e);
-    }
+    listeners.values().forEach(listener -> ReplicaProbes.setElectionTimeout(listener.log, timeout));
   }
 
   /** Commits new entries of at least {@code entryBytes}, and records them as acknowledged. */
@@ -328,11 +308,11 @@ final class TestCluster implements AutoCloseable {
    * that: a compaction that runs before the snapshot copies the entries into one new segment.
    */
   void commitUntilCompacted(int minEntryCount) {
-    List<JRaftNode> replicas = listeners.keySet().stream().map(this::getJRaftNode).toList();
+    List<Replica> replicas = listeners.values().stream().map(each -> (Replica) each.log).toList();
     long firstIndex =
         1
             + replicas.stream()
-                .mapToLong(node -> node.getLastLogPosition().getIndex())
+                .mapToLong(replica -> replica.callCore(core -> core.getLog().getLastIndex()).join())
                 .max()
                 .orElseThrow();
     for (int i = 1; i < minEntryCount; i++) {
@@ -344,12 +324,12 @@ final class TestCluster implements AutoCloseable {
           commitEntries(1, LARGE_ENTRY_BYTES);
           return holdsWithin(
               Duration.ofMillis(500),
-              () -> replicas.stream().allMatch(node -> hasReleasedEntry(node, firstIndex)));
+              () -> replicas.stream().allMatch(replica -> hasReleasedEntry(replica, firstIndex)));
         });
   }
 
-  private static boolean hasReleasedEntry(JRaftNode node, long index) {
-    return node.getLastLogPosition().getIndex() > index && node.getPositionAt(index).getTerm() == 0;
+  private static boolean hasReleasedEntry(Replica replica, long index) {
+    return replica.callCore(core -> core.getLog().getBaseIndex() >= index).join();
   }
 
   void discardAndReopen(String nodeId) throws IOException {
@@ -406,6 +386,8 @@ final class TestCluster implements AutoCloseable {
           .isEqualTo(acknowledged);
       assertThat(entries).isEqualTo(getListener(nodeIds[0]).getEntries());
       assertThat(getListener(nodeId).failure).isNull();
+      // A replica can deliver an entry that only the other two have synced.
+      ReplicaProbes.awaitWrites(getListener(nodeId).log);
       assertThat(getQuarantineReason(nodeId)).isEmpty();
     }
   }

@@ -2,17 +2,22 @@ package dev.surety.simulation;
 
 import dev.surety.protocol.Contract;
 import dev.surety.simulation.cluster.SimulatedCluster;
+import dev.surety.simulation.consensus.ConsensusSimulation;
 import dev.surety.simulation.explore.Explorer;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 
 /** Runs many seeds, or a deeper exploration than the tests do. Exits with 1 on a violation. */
 public final class SimulationMain {
   private static final String USAGE =
-      "Usage: bin/simulate seeds FIRST_SEED SEED_COUNT\n"
-          + "       bin/simulate explore ATTEMPT_COUNT MESSAGE_COUNT";
+      """
+      Usage: bin/simulate seeds FIRST_SEED SEED_COUNT
+             bin/simulate consensus FIRST_SEED SEED_COUNT
+             bin/simulate explore ATTEMPT_COUNT MESSAGE_COUNT""";
 
   private final Map<String, Long> totals = new ConcurrentSkipListMap<>();
   private final AtomicLong violationCount = new AtomicLong();
@@ -20,15 +25,21 @@ public final class SimulationMain {
   private SimulationMain() {}
 
   public static void main(String[] arguments) {
-    if (!String.join(" ", arguments).matches("(seeds|explore) [0-9]{1,9} [0-9]{1,9}")) {
+    if (!String.join(" ", arguments).matches("(seeds|consensus|explore) [0-9]{1,9} [0-9]{1,9}")) {
       System.err.println(USAGE);
       System.exit(2);
     }
     int first = Integer.parseInt(arguments[1]);
     int second = Integer.parseInt(arguments[2]);
     var run = new SimulationMain();
-    if (arguments[0].equals("seeds")) {
-      LongStream.range(first, (long) first + second).parallel().forEach(run::runSeed);
+    if (!arguments[0].equals("explore")) {
+      LongFunction<Map<String, Long>> simulation =
+          arguments[0].equals("seeds")
+              ? SimulationMain::simulateCluster
+              : ConsensusSimulation::runSeed;
+      LongStream.range(first, (long) first + second)
+          .parallel()
+          .forEach(seed -> run.runSeed(simulation, seed));
     } else {
       var bounds = new Explorer.Bounds(first, second);
       Explorer.listContracts().parallelStream().forEach(contract -> run.explore(contract, bounds));
@@ -37,12 +48,17 @@ public final class SimulationMain {
     System.exit(run.violationCount.get() == 0 ? 0 : 1);
   }
 
-  private void runSeed(long seed) {
+  private static Map<String, Long> simulateCluster(long seed) {
+    SimulatedCluster.Result result = SimulatedCluster.runSeed(seed);
+    Map<String, Long> counts = new HashMap<>(result.counts());
+    counts.put("steps", result.stepCount());
+    return counts;
+  }
+
+  private void runSeed(LongFunction<Map<String, Long>> simulation, long seed) {
     totals.merge("seeds", 1L, Long::sum);
     try {
-      SimulatedCluster.Result result = SimulatedCluster.runSeed(seed);
-      totals.merge("steps", result.stepCount(), Long::sum);
-      result.counts().forEach((name, count) -> totals.merge(name, count, Long::sum));
+      simulation.apply(seed).forEach((name, count) -> totals.merge(name, count, Long::sum));
     } catch (AssertionError e) {
       violationCount.incrementAndGet();
       System.out.println(String.valueOf(e.getMessage()).replaceAll("\\s+", " "));

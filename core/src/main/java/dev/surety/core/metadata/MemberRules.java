@@ -71,6 +71,7 @@ final class MemberRules {
     Placement.Builder placement = getPlacement(state, move.getGroup());
     if (placement.getMoveCount() == move.getMoveCount() && placement.getTargetIdsCount() > 0) {
       placement.clearReplicaIds().addAllReplicaIds(placement.getTargetIdsList()).clearTargetIds();
+      placement.setVotersTerm(move.getVotersTerm()).setVotersIndex(move.getVotersIndex());
     }
   }
 

@@ -137,6 +137,9 @@ public final class MetadataRules {
     ClusterConfiguration.Builder configuration = state.getConfigurationBuilder();
     configuration.setRecoveryCount(recoveryCount);
     configuration.getProvidersBuilderList().forEach(provider -> provider.setPaused(true));
+    // No disk may have the entries of the last moves.
+    state.getPartitionsBuilderList().forEach(each -> each.clearVotersTerm().clearVotersIndex());
+    state.getMetadataGroupBuilder().clearVotersTerm().clearVotersIndex();
   }
 
   /** A group without a surviving replica starts again, empty. */

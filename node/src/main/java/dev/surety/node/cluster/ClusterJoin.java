@@ -6,6 +6,7 @@ import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.CreateCluster;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.NodeStatus;
+import dev.surety.raft.KnownVoters;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -95,7 +96,7 @@ record ClusterJoin(
       command.addMembers(status.getMember());
     }
     if (voterIds.contains(options.getNodeId())) {
-      replicas.openReplica(Groups.METADATA, voterIds, /* forced= */ false);
+      replicas.openReplica(Groups.METADATA, KnownVoters.of(voterIds), /* forced= */ false);
     }
     if (metadata.getLeaderTerm() > 0) {
       int defaultCount =

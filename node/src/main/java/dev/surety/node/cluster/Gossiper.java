@@ -43,7 +43,7 @@ final class Gossiper {
     this.clock = clock;
     peerIds.addAll(options.peerAddresses().keySet());
     copy.addListener(this::updateAddresses);
-    network.registerHandler(PeerServices.EXCHANGE_GOSSIP, this::answerGossip);
+    network.registerControlHandler(PeerServices.EXCHANGE_GOSSIP, this::answerGossip);
   }
 
   /** Completes once every peer has replied or failed, and any newer metadata is adopted. */

@@ -13,6 +13,7 @@ import dev.surety.protocol.MetadataResponse;
 import dev.surety.protocol.ReplicaStatus;
 import dev.surety.raft.ReplicatedLog;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -187,13 +188,17 @@ final class MetadataReplica implements Replica {
     synchronized (this) {
       snapshot = MetadataResponse.newBuilder().setMetadata(state).build();
     }
-    try {
-      Files.createDirectories(directory);
-      StorageFiles.writeMessage(directory.resolve(SNAPSHOT_FILE), snapshot);
-      return CompletableFuture.completedFuture(deliveredIndex);
-    } catch (IOException e) {
-      return CompletableFuture.failedFuture(e);
-    }
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            Files.createDirectories(directory);
+            StorageFiles.writeMessage(directory.resolve(SNAPSHOT_FILE), snapshot);
+            return deliveredIndex;
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        Thread::startVirtualThread);
   }
 
   @Override

@@ -115,13 +115,14 @@ final class ReplicaMover {
         .allMatch(id -> placement.getReplicaIdsList().contains(id) || canVote(id, group))) {
       return IDLE;
     }
-    MetadataCommand finish =
-        MetadataCommand.newBuilder()
-            .setFinishMove(
-                FinishMove.newBuilder().setGroup(group).setMoveCount(placement.getMoveCount()))
-            .build();
+    FinishMove.Builder finish =
+        FinishMove.newBuilder().setGroup(group).setMoveCount(placement.getMoveCount());
     // The status may show voters that are not committed yet, which this call refuses or confirms.
-    return log.changeVoters(voterIds).thenCompose(_ -> metadata.submitCommand(finish));
+    return log.changeVoters(voterIds)
+        .thenApply(entry -> finish.setVotersTerm(entry.getTerm()).setVotersIndex(entry.getIndex()))
+        .thenCompose(
+            move ->
+                metadata.submitCommand(MetadataCommand.newBuilder().setFinishMove(move).build()));
   }
 
   /**

@@ -8,8 +8,10 @@ import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.Placement;
 import dev.surety.protocol.ReplicaStatus;
 import dev.surety.raft.CorruptLogException;
+import dev.surety.raft.KnownVoters;
 import dev.surety.raft.RaftNode;
 import dev.surety.raft.ReplicatedLog;
+import dev.surety.raft.consensus.LogPositions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -129,14 +131,15 @@ final class ReplicaSet implements AutoCloseable {
     for (int group : groups) {
       List<String> voterIds = Groups.getPlacement(metadata, group).getReplicaIdsList();
       if (voterIds.contains(nodeId)) {
-        openings.add(() -> openReplica(group, voterIds, /* forced= */ true));
+        openings.add(() -> openReplica(group, KnownVoters.of(voterIds), /* forced= */ true));
       }
     }
     runInParallel(openings);
   }
 
   /** Does nothing if the replica is open. A failure goes to the failure handler. */
-  void openReplica(int group, List<String> voterIds, boolean forced) {
+  void openReplica(int group, KnownVoters voters, boolean forced) {
+    List<String> voterIds = voters.nodeIds();
     if (entries.containsKey(group)) {
       return;
     }
@@ -151,7 +154,7 @@ final class ReplicaSet implements AutoCloseable {
       ReplicatedLog log =
           forced
               ? raft.openLogForced(entry.name, voterIds, entry.replica)
-              : raft.openLog(entry.name, voterIds, entry.replica);
+              : raft.openLog(entry.name, voters, entry.replica);
       entry.log = log;
       entry.replica.attachLog(log);
     } catch (IOException | RuntimeException e) {
@@ -178,8 +181,11 @@ final class ReplicaSet implements AutoCloseable {
         return;
       }
     }
-    openReplica(
-        group, stored || !moved ? placement.getReplicaIdsList() : List.of(), /* forced= */ false);
+    var voters =
+        new KnownVoters(
+            stored || !moved ? placement.getReplicaIdsList() : List.of(),
+            LogPositions.of(placement.getVotersTerm(), placement.getVotersIndex()));
+    openReplica(group, voters, /* forced= */ false);
   }
 
   /**

@@ -65,6 +65,10 @@ final class PartitionLoop implements PartitionThread {
     return context;
   }
 
+  EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
   /** Returns the total wall time of all bursts. Thread-safe. */
   long getBusyNs() {
     return busyNs.get();

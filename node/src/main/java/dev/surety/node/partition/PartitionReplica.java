@@ -15,6 +15,7 @@ import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.FlushedChanges;
 import dev.surety.protocol.ReplicaStatus;
 import dev.surety.raft.ReplicatedLog;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -23,7 +24,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 final class PartitionReplica implements ScrubbedReplica {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionReplica.class);
 
-  /** The log's thread blocks while this much waits to be applied. */
+  /** The log delivers nothing while this much waits to be applied. */
   private static final int MAX_QUEUED_BYTES = 4 << 20;
 
   private static final int ENTRY_OVERHEAD_BYTES = 512;
@@ -51,7 +51,7 @@ final class PartitionReplica implements ScrubbedReplica {
   private final Observer observer;
   private final PartitionMemory memory;
   private final int maxQueuedBytes;
-  private final Semaphore queuedBytes;
+
   private final AtomicLong commitCount = new AtomicLong();
   private final AtomicLong commitNs = new AtomicLong();
   private volatile @Nullable RocksStore store;
@@ -59,9 +59,10 @@ final class PartitionReplica implements ScrubbedReplica {
   private volatile long configurationVersion;
   private volatile long leadingTerm;
 
-  // These two belong to the partition's thread. A replica may be elected before it has its log.
+  // These belong to the partition's thread. A replica may be elected before it has its log.
   private @Nullable ReplicatedLog log;
   private long electedTerm;
+  private int queuedBytes;
 
   PartitionReplica(
       PartitionRuntime runtime,
@@ -77,7 +78,6 @@ final class PartitionReplica implements ScrubbedReplica {
     this.observer = observer;
     this.memory = memory;
     maxQueuedBytes = memory.scaleLimit(MAX_QUEUED_BYTES);
-    queuedBytes = new Semaphore(maxQueuedBytes);
   }
 
   @Override
@@ -163,6 +163,18 @@ final class PartitionReplica implements ScrubbedReplica {
   }
 
   @Override
+  public EventExecutor getThread() {
+    return runtime.getEventLoop();
+  }
+
+  @Override
+  public boolean canAcceptEntries() {
+    RocksStore current = store;
+    return queuedBytes < maxQueuedBytes
+        && (current == null || current.hasCapacity(memory.getBufferBytes()));
+  }
+
+  @Override
   public void onCommitted(long index, ByteBuffer data, @Nullable Object attachment) {
     if (index <= receivedIndex) {
       if (attachment != null) {
@@ -173,17 +185,13 @@ final class PartitionReplica implements ScrubbedReplica {
       }
       return;
     }
-    int size = Math.min(data.remaining() + ENTRY_OVERHEAD_BYTES, maxQueuedBytes);
+    int size = data.remaining() + ENTRY_OVERHEAD_BYTES;
     Proposal proposal = (Proposal) attachment;
 
-    RocksStore current = store;
-    if (current != null) {
-      current.awaitCapacity(memory.getBufferBytes());
-    }
-    queuedBytes.acquireUninterruptibly(size);
+    queuedBytes += size;
     runtime.postTask(
         partition -> {
-          queuedBytes.release(size);
+          queuedBytes -= size;
           if (!runtime.isAttached(this)) {
             return;
           }

@@ -13,6 +13,7 @@ import dev.surety.node.storage.CorruptStateException;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
+import io.netty.channel.EventLoop;
 import io.vertx.core.Context;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -54,6 +55,10 @@ final class PartitionRuntime {
   /** Thread-safe, and possibly stale. */
   boolean isLeading() {
     return leading;
+  }
+
+  EventLoop getEventLoop() {
+    return loop.getEventLoop();
   }
 
   long getBusyNs() {

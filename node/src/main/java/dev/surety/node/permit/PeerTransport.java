@@ -42,7 +42,7 @@ final class PeerTransport implements PermitTransport {
   }
 
   void serveRequests(BiFunction<String, PermitSyncRequest, PermitSyncReply> handler) {
-    network.registerHandler(
+    network.registerControlHandler(
         PeerServices.PERMITS,
         (senderId, bytes) ->
             CompletableFuture.supplyAsync(

@@ -160,7 +160,7 @@ public final class RocksStore implements BaseStore, AutoCloseable {
     }
   }
 
-  /** Never blocks. The thread that feeds the partition calls {@link #awaitCapacity} instead. */
+  /** Never blocks. Whoever feeds the partition checks {@link #hasCapacity} instead. */
   @Override
   public void write(ChangeSet changes) {
     long byteCount = changes.getByteCount();
@@ -169,18 +169,10 @@ public final class RocksStore implements BaseStore, AutoCloseable {
         .whenComplete((result, error) -> addQueuedWrites(-1, -byteCount));
   }
 
-  /**
-   * Blocks while too many change sets of {@code bufferBytes}, or their size, wait to be written.
-   */
-  public synchronized void awaitCapacity(long bufferBytes) {
-    try {
-      while (queuedWriteCount >= MAX_QUEUED_WRITE_COUNT
-          || queuedWriteBytes >= MAX_QUEUED_WRITE_COUNT * bufferBytes) {
-        wait();
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+  /** False while too many change sets of {@code bufferBytes}, or their size, wait to be written. */
+  public synchronized boolean hasCapacity(long bufferBytes) {
+    return queuedWriteCount < MAX_QUEUED_WRITE_COUNT
+        && queuedWriteBytes < MAX_QUEUED_WRITE_COUNT * bufferBytes;
   }
 
   /**
@@ -374,7 +366,6 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   private synchronized void addQueuedWrites(int count, long byteCount) {
     queuedWriteBytes += byteCount;
     queuedWriteCount += count;
-    notifyAll();
   }
 
   /** The tables with a lower-case tag are indexes that are scanned often. */

@@ -8,8 +8,6 @@ import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import io.netty.handler.codec.LengthFieldPrepender;
 import java.util.List;
 import java.util.zip.CRC32C;
 
@@ -27,15 +25,8 @@ final class FrameCodec {
 
   private FrameCodec() {}
 
-  /** Without {@code hasChecksums}, a frame is only the length and the payload, as in 0.1.0. */
-  static ChannelHandler[] createHandlers(boolean hasChecksums) {
-    if (hasChecksums) {
-      return new ChannelHandler[] {new Decoder(), new Encoder()};
-    }
-    return new ChannelHandler[] {
-      new LengthFieldBasedFrameDecoder(MAX_PAYLOAD_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
-      new LengthFieldPrepender(Integer.BYTES)
-    };
+  static ChannelHandler[] createHandlers() {
+    return new ChannelHandler[] {new Decoder(), new Encoder()};
   }
 
   /** Every written payload must come from here: it is framed in place, without a copy. */

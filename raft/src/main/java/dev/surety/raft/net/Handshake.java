@@ -26,10 +26,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Authenticates a new connection. Both sides send a greeting; the dialer then proves that it knows
  * the secret, and only then the acceptor does, so an unauthenticated dialer learns nothing. The
- * proofs cover both greetings, so a corrupted greeting cannot turn off the frames' checksums.
+ * proofs cover both greetings.
  */
 final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
   private static final int MAX_GREETING_BYTES = 1024;
   private static final int NONCE_BYTES = 32;
   private static final int TIMEOUT_SECONDS = 10;
@@ -38,13 +38,13 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
   private final List<String> secrets;
   private final @Nullable String dialedId;
   private final HandshakeMessage greeting;
-  private final CompletableFuture<String> peerId = new CompletableFuture<>();
+  private final CompletableFuture<Route> route = new CompletableFuture<>();
   private @Nullable HandshakeMessage peerGreeting;
 
-  /** {@code dialedId} is the node that this side dialed, or null on the accepting side. */
-  Handshake(String nodeId, List<String> secrets, @Nullable String dialedId) {
+  /** {@code dialed} is null on the accepting side. */
+  Handshake(String nodeId, List<String> secrets, @Nullable Route dialed) {
     this.secrets = secrets;
-    this.dialedId = dialedId;
+    dialedId = dialed == null ? null : dialed.peerId();
     byte[] nonce = new byte[NONCE_BYTES];
     RANDOM.nextBytes(nonce);
     greeting =
@@ -52,13 +52,13 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
             .setFormatVersion(FORMAT_VERSION)
             .setNodeId(nodeId)
             .setNonce(ByteString.copyFrom(nonce))
-            .setFrameChecksums(true)
+            .setIsControlLane(dialed != null && dialed.lane() == Lane.CONTROL)
             .build();
   }
 
-  /** Completes on the event loop with the authenticated id, before the next frame is read. */
-  CompletableFuture<String> getPeerId() {
-    return peerId;
+  /** Completes on the event loop with the authenticated peer, before the next frame is read. */
+  CompletableFuture<Route> getRoute() {
+    return route;
   }
 
   @Override
@@ -73,13 +73,13 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
                         context, new IOException("no handshake in " + TIMEOUT_SECONDS + " s")),
                 TIMEOUT_SECONDS,
                 TimeUnit.SECONDS);
-    peerId.whenComplete((_, _) -> timeout.cancel(false));
+    route.whenComplete((_, _) -> timeout.cancel(false));
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame)
       throws IOException, GeneralSecurityException {
-    if (peerId.isDone()) {
+    if (route.isDone()) {
       return;
     }
     HandshakeMessage message = HandshakeMessage.parseFrom(frame.nioBuffer());
@@ -129,8 +129,9 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     if (dialedId == null) {
       sendProof(context, peer);
     }
-    context.pipeline().remove(this).addLast(FrameCodec.createHandlers(peer.getFrameChecksums()));
-    peerId.complete(peer.getNodeId());
+    context.pipeline().remove(this).addLast(FrameCodec.createHandlers());
+    boolean isControlLane = greeting.getIsControlLane() || peer.getIsControlLane();
+    route.complete(new Route(peer.getNodeId(), isControlLane ? Lane.CONTROL : Lane.BULK));
     // Removed last, because it then passes its buffered input to the connection's handlers.
     context.pipeline().remove(MessageDecoder.class);
   }
@@ -156,7 +157,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void refuseConnection(ChannelHandlerContext context, String reason) {
-    peerId.completeExceptionally(new IOException(reason));
+    route.completeExceptionally(new IOException(reason));
     sendMessage(context, HandshakeMessage.newBuilder().setRefusal(reason).build())
         .addListener(ChannelFutureListener.CLOSE);
   }
@@ -169,12 +170,12 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    peerId.completeExceptionally(new IOException("the connection closed during the handshake"));
+    route.completeExceptionally(new IOException("the connection closed during the handshake"));
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    peerId.completeExceptionally(cause);
+    route.completeExceptionally(cause);
     context.close();
   }
 

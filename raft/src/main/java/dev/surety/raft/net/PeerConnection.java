@@ -10,26 +10,35 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * An authenticated connection, over which both sides send requests. A frame's payload is its kind
- * (a service id for a request), a request id and the body.
+ * (a service id for a request), a request id and the body. All messages without a reply that wait
+ * at the same time share one frame.
  */
 final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
   private static final byte REPLY = -1;
   private static final byte FAILURE = -2;
   private static final byte PING = -3;
+  private static final byte MESSAGES = -4;
+  private static final int MAX_MESSAGES_FRAME_BYTES = 256 << 10;
   private static final int HEADER_BYTES = Byte.BYTES + Long.BYTES;
   private static final long MAX_UNSENT_BYTES = 512L << 20;
   private static final long TICK_MILLIS = 100;
@@ -41,18 +50,22 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private record PendingRequest(CompletableFuture<byte[]> reply, long deadlineNanos) {}
 
   private final Channel channel;
+  private final Route route;
   private final String peerId;
   private final PeerTransport transport;
   private final Map<Long, PendingRequest> pendingRequests = new ConcurrentHashMap<>();
   private final AtomicLong lastRequestId = new AtomicLong();
+  private final Queue<OutboundMessage> outbox = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean isWriteScheduled = new AtomicBoolean();
   private final Future<?> ticker;
   private volatile long lastReadNanos = System.nanoTime();
   private volatile int ticksSinceWrite;
   private int ticksSinceRead;
 
-  PeerConnection(Channel channel, String peerId, PeerTransport transport) {
+  PeerConnection(Channel channel, Route route, PeerTransport transport) {
     this.channel = channel;
-    this.peerId = peerId;
+    this.route = route;
+    peerId = route.peerId();
     this.transport = transport;
     ticker =
         channel
@@ -80,21 +93,60 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     return reply;
   }
 
+  /** Drops {@code message} if the connection is closed or its send buffer is full. */
+  void sendMessage(OutboundMessage message) {
+    if (channel.isWritable()) {
+      outbox.add(message);
+      if (!isWriteScheduled.get() && isWriteScheduled.compareAndSet(false, true)) {
+        try {
+          channel.eventLoop().execute(this::writeMessages);
+        } catch (RejectedExecutionException e) {
+          outbox.clear(); // The transport is closed.
+        }
+      }
+    }
+  }
+
+  private void writeMessages() {
+    isWriteScheduled.set(false);
+    List<OutboundMessage> messages = new ArrayList<>();
+    while (!outbox.isEmpty()) {
+      int size = 0;
+      while (size < MAX_MESSAGES_FRAME_BYTES && !outbox.isEmpty()) {
+        messages.add(outbox.remove());
+        size += messages.getLast().getMaxSize();
+      }
+      ByteBuf payload = startFrame(MESSAGES, 0, size);
+      messages.forEach(message -> message.encodeTo(payload));
+      messages.clear();
+      channel.writeAndFlush(payload, channel.voidPromise());
+    }
+  }
+
   void close() {
     channel.close();
   }
 
   private void writeFrame(byte kind, long requestId, byte[] body) {
+    channel.writeAndFlush(
+        startFrame(kind, requestId, body.length).writeBytes(body), channel.voidPromise());
+  }
+
+  private ByteBuf startFrame(byte kind, long requestId, int bodySize) {
     ticksSinceWrite = 0;
-    ByteBuf payload = FrameCodec.allocatePayload(channel.alloc(), HEADER_BYTES + body.length);
-    payload.writeByte(kind).writeLong(requestId).writeBytes(body);
-    channel.writeAndFlush(payload, channel.voidPromise());
+    return FrameCodec.allocatePayload(channel.alloc(), HEADER_BYTES + bodySize)
+        .writeByte(kind)
+        .writeLong(requestId);
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf payload) {
     byte kind = payload.readByte();
     long requestId = payload.readLong();
+    if (kind == MESSAGES) {
+      transport.receiveMessages(peerId, payload);
+      return;
+    }
     byte[] body = ByteBufUtil.getBytes(payload);
     switch (kind) {
       case PING -> {}
@@ -165,7 +217,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     ticker.cancel(false);
-    transport.removeConnection(peerId, this);
+    transport.removeConnection(route, this);
     IOException error = createClosedError();
     pendingRequests.keySet().forEach(requestId -> failRequest(requestId, error));
   }

@@ -5,6 +5,7 @@ import dev.surety.raft.PeerTls;
 import dev.surety.raft.RaftNodeOptions;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -30,6 +31,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -37,15 +39,24 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
-/** The peer network on Netty: keeps a connection to every known node and routes requests. */
+/**
+ * The peer network on Netty: keeps each lane to every known node connected, and routes requests.
+ */
 public final class PeerTransport implements PeerNetwork, AutoCloseable {
-  /** Told on an I/O thread when a peer gains its first connection or loses its last. */
+  /** Told on an I/O thread when a peer becomes reachable, or its control lane closes. */
   public interface ConnectionListener {
     void onConnectionChange(String nodeId, boolean isConnected);
+  }
+
+  /** Reads one message of {@link #sendMessage} from {@code input}, on an I/O thread. */
+  public interface MessageReader {
+    void readMessage(String senderId, ByteBuf input);
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
@@ -55,11 +66,9 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
   private static final long REDIAL_MILLIS = 200;
   private static final int MAX_UNFLUSHED_FRAME_COUNT = 256;
   private static final Duration REACHABLE_DURATION = Duration.ofSeconds(1);
-  private static final WriteBufferWaterMark SEND_BUFFER =
-      new WriteBufferWaterMark(48 << 20, 64 << 20);
 
   /** Two nodes that dial at once have two connections; both send over the lower id's. */
-  private static final class Peer {
+  private static final class Link {
     final AtomicReference<@Nullable PeerConnection> preferred = new AtomicReference<>();
     final AtomicReference<@Nullable PeerConnection> secondary = new AtomicReference<>();
     final AtomicBoolean isDialing = new AtomicBoolean();
@@ -75,7 +84,9 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
   private final RaftNodeOptions options;
   private final Executor blockingExecutor;
   private final ConnectionListener connectionListener;
-  private final Map<String, Peer> peers = new ConcurrentHashMap<>();
+  private volatile MessageReader messageReader = (_, input) -> input.clear();
+  private final Map<Route, Link> links = new ConcurrentHashMap<>();
+  private final Set<Integer> controlServiceIds = ConcurrentHashMap.newKeySet();
   private final AtomicReferenceArray<Handler> handlers = new AtomicReferenceArray<>(SERVICE_COUNT);
   private final @Nullable SslContext serverTls;
   private final @Nullable SslContext clientTls;
@@ -129,6 +140,7 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
                           ? new EpollServerSocketChannel()
                           : new NioServerSocketChannel())
               .option(ChannelOption.SO_REUSEADDR, true)
+              .handler(new ConnectionLimiter(Integer.MAX_VALUE, options.limits().handshakeCount()))
               .childHandler(createInitializer(null))
               .bind(resolveAddress(address))
               .awaitUninterruptibly();
@@ -145,7 +157,7 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
     }
     options.peerAddresses().forEach(this::setAddress);
     eventLoops.scheduleWithFixedDelay(
-        () -> peers.forEach(this::dialPeer), REDIAL_MILLIS, REDIAL_MILLIS, TimeUnit.MILLISECONDS);
+        () -> links.forEach(this::dialPeer), REDIAL_MILLIS, REDIAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   private static InetSocketAddress resolveAddress(InetSocketAddress address) {
@@ -154,11 +166,11 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
         : address;
   }
 
-  private void dialPeer(String nodeId, Peer peer) {
-    InetSocketAddress address = peer.address;
+  private void dialPeer(Route route, Link link) {
+    InetSocketAddress address = link.address;
     if (address == null
-        || peer.getConnection() != null
-        || !peer.isDialing.compareAndSet(false, true)) {
+        || link.getConnection() != null
+        || !link.isDialing.compareAndSet(false, true)) {
       return;
     }
     blockingExecutor.execute(
@@ -169,28 +181,32 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
                   .channelFactory(
                       () -> Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel())
                   .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                  .handler(createInitializer(nodeId))
+                  .handler(createInitializer(route))
                   .connect(resolveAddress(address));
           connecting.addListener(
               result -> {
                 if (!result.isSuccess()) {
-                  reportFailure(nodeId, result.cause());
+                  reportFailure(route, result.cause());
                 }
               });
-          connecting.channel().closeFuture().addListener(_ -> peer.isDialing.set(false));
+          connecting.channel().closeFuture().addListener(_ -> link.isDialing.set(false));
         });
   }
 
-  private ChannelInitializer<Channel> createInitializer(@Nullable String dialedId) {
+  private ChannelInitializer<Channel> createInitializer(@Nullable Route dialed) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        channel.config().setWriteBufferWaterMark(SEND_BUFFER);
-        SslContext tls = dialedId == null ? serverTls : clientTls;
+        int sendBufferBytes = options.limits().sendBufferBytes();
+        channel
+            .config()
+            .setWriteBufferWaterMark(
+                new WriteBufferWaterMark(sendBufferBytes / 4 * 3, sendBufferBytes));
+        SslContext tls = dialed == null ? serverTls : clientTls;
         if (tls != null) {
           channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
-        var handshake = new Handshake(options.nodeId(), options.secrets().get(), dialedId);
+        var handshake = new Handshake(options.nodeId(), options.secrets().get(), dialed);
         channel
             .pipeline()
             .addLast(
@@ -198,13 +214,13 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
                 new Handshake.MessageDecoder(),
                 handshake);
         handshake
-            .getPeerId()
+            .getRoute()
             .whenComplete(
-                (peerId, error) -> {
+                (route, error) -> {
                   if (error == null) {
-                    addConnection(channel, peerId, dialedId != null);
+                    addConnection(channel, route, dialed != null);
                   } else {
-                    reportFailure(dialedId, error);
+                    reportFailure(dialed, error);
                   }
                 });
       }
@@ -212,40 +228,54 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
   }
 
   /** Logs a failure to connect, unless it repeats the previous one. */
-  private void reportFailure(@Nullable String dialedId, Throwable error) {
+  private void reportFailure(@Nullable Route dialed, Throwable error) {
     String reason = Objects.requireNonNullElse(error.getMessage(), error.toString());
-    Peer peer = dialedId == null ? null : peers.get(dialedId);
-    if (peer != null && !reason.equals(peer.lastDialError)) {
-      peer.lastDialError = reason;
-      LOG.warn("Cannot connect to {}: {}", dialedId, reason);
-    } else if (dialedId == null && !reason.equals(lastAcceptError)) {
+    Link link = dialed == null ? null : links.get(dialed);
+    if (dialed != null && link != null && !reason.equals(link.lastDialError)) {
+      link.lastDialError = reason;
+      // The other lane nearly always fails in the same way.
+      LOG.atLevel(dialed.lane() == Lane.CONTROL ? Level.WARN : Level.DEBUG)
+          .log("Cannot connect to {}: {}", dialed.peerId(), reason);
+    } else if (dialed == null && !reason.equals(lastAcceptError)) {
       lastAcceptError = reason;
       LOG.warn("Refused a peer connection: {}", reason);
     }
   }
 
-  private void addConnection(Channel channel, String peerId, boolean isDialer) {
-    var connection = new PeerConnection(channel, peerId, this);
+  private void addConnection(Channel channel, Route route, boolean isDialer) {
+    String peerId = route.peerId();
+    ConnectionLimiter.setPhase(channel, ConnectionLimiter.Phase.SESSION);
+    var connection = new PeerConnection(channel, route, this);
     channel.pipeline().addLast(connection);
-    Peer peer = peers.computeIfAbsent(peerId, _ -> new Peer());
+    Link link = links.computeIfAbsent(route, _ -> new Link());
     boolean isPreferred = isDialer == (options.nodeId().compareTo(peerId) < 0);
-    PeerConnection replaced = (isPreferred ? peer.preferred : peer.secondary).getAndSet(connection);
+    PeerConnection replaced = (isPreferred ? link.preferred : link.secondary).getAndSet(connection);
     if (replaced != null) {
       replaced.close();
     }
-    peer.lastDialError = null;
-    connectionListener.onConnectionChange(peerId, true);
+    link.lastDialError = null;
+    if (isReachable(peerId)) {
+      connectionListener.onConnectionChange(peerId, true);
+    }
   }
 
-  void removeConnection(String peerId, PeerConnection connection) {
-    Peer peer = peers.get(peerId);
-    if (peer == null) {
+  void removeConnection(Route route, PeerConnection connection) {
+    Link link = links.get(route);
+    if (link == null) {
       return;
     }
-    peer.preferred.compareAndSet(connection, null);
-    peer.secondary.compareAndSet(connection, null);
-    if (peer.getConnection() == null && !eventLoops.isShuttingDown()) {
-      connectionListener.onConnectionChange(peerId, false);
+    link.preferred.compareAndSet(connection, null);
+    link.secondary.compareAndSet(connection, null);
+    if (route.lane() == Lane.CONTROL
+        && link.getConnection() == null
+        && !eventLoops.isShuttingDown()) {
+      connectionListener.onConnectionChange(route.peerId(), false);
+    }
+  }
+
+  void receiveMessages(String senderId, ByteBuf input) {
+    while (input.isReadable()) {
+      messageReader.readMessage(senderId, input);
     }
   }
 
@@ -263,38 +293,65 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
 
   @Override
   public void setAddress(String nodeId, InetSocketAddress address) {
-    if (!nodeId.equals(options.nodeId())) {
-      Peer peer = peers.computeIfAbsent(nodeId, _ -> new Peer());
-      peer.address = address;
-      dialPeer(nodeId, peer);
+    if (nodeId.equals(options.nodeId())) {
+      return;
+    }
+    for (Lane lane : Lane.values()) {
+      var route = new Route(nodeId, lane);
+      Link link = links.computeIfAbsent(route, _ -> new Link());
+      link.address = address;
+      dialPeer(route, link);
     }
   }
 
   @Override
   public void removeAddress(String nodeId) {
-    Peer peer = peers.get(nodeId);
-    if (peer != null) {
-      peer.address = null;
-      for (PeerConnection connection :
-          new PeerConnection[] {peer.preferred.get(), peer.secondary.get()}) {
-        if (connection != null) {
-          connection.close();
-        }
+    for (Lane lane : Lane.values()) {
+      Link link = links.get(new Route(nodeId, lane));
+      if (link != null) {
+        link.address = null;
+        Stream.of(link.preferred.get(), link.secondary.get())
+            .filter(Objects::nonNull)
+            .forEach(PeerConnection::close);
       }
     }
   }
 
   @Override
   public void registerHandler(int serviceId, Handler handler) {
+    registerInternalHandler(requirePublicId(serviceId), Lane.BULK, handler);
+  }
+
+  @Override
+  public void registerControlHandler(int serviceId, Handler handler) {
+    registerInternalHandler(requirePublicId(serviceId), Lane.CONTROL, handler);
+  }
+
+  private static int requirePublicId(int serviceId) {
     if (serviceId < FIRST_PUBLIC_SERVICE_ID || serviceId >= SERVICE_COUNT) {
       throw new IllegalArgumentException("serviceId must be from 16 to 127, but is " + serviceId);
     }
-    registerInternalHandler(serviceId, handler);
+    return serviceId;
   }
 
-  /** Like {@link #registerHandler}, for the ids below 16. */
-  public void registerInternalHandler(int serviceId, Handler handler) {
+  /** Like {@link #registerHandler}, for the ids below 16. This node's requests use {@code lane}. */
+  public void registerInternalHandler(int serviceId, Lane lane, Handler handler) {
     handlers.set(serviceId, handler);
+    if (lane == Lane.CONTROL) {
+      controlServiceIds.add(serviceId);
+    }
+  }
+
+  public void setMessageReader(MessageReader reader) {
+    messageReader = reader;
+  }
+
+  /** Sends {@code message} to another node, or drops it. One thread's messages keep their order. */
+  public void sendMessage(String nodeId, Lane lane, OutboundMessage message) {
+    PeerConnection connection = findConnection(new Route(nodeId, lane));
+    if (connection != null) {
+      connection.sendMessage(message);
+    }
   }
 
   @Override
@@ -306,23 +363,29 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
           .copy()
           .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
     }
-    Peer peer = peers.get(nodeId);
-    PeerConnection connection = peer == null ? null : peer.getConnection();
+    var route = new Route(nodeId, controlServiceIds.contains(serviceId) ? Lane.CONTROL : Lane.BULK);
+    PeerConnection connection = findConnection(route);
     if (connection != null) {
       return connection.sendRequest(serviceId, request, timeout);
     }
-    String reason = peer == null ? "its address is unknown" : peer.lastDialError;
+    Link link = links.get(route);
+    String reason = link == null ? "its address is unknown" : link.lastDialError;
     return CompletableFuture.failedFuture(
         new IOException(nodeId + " is not connected" + (reason == null ? "" : ": " + reason)));
   }
 
   @Override
   public boolean isReachable(String nodeId) {
-    Peer peer = peers.get(nodeId);
-    PeerConnection connection = peer == null ? null : peer.getConnection();
+    PeerConnection connection = findConnection(new Route(nodeId, Lane.CONTROL));
     return connection != null
         ? connection.wasHeardWithin(REACHABLE_DURATION)
+            && findConnection(new Route(nodeId, Lane.BULK)) != null
         : nodeId.equals(options.nodeId());
+  }
+
+  private @Nullable PeerConnection findConnection(Route route) {
+    Link link = links.get(route);
+    return link == null ? null : link.getConnection();
   }
 
   @Override

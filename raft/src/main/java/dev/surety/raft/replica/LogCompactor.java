@@ -100,7 +100,7 @@ public final class LogCompactor {
     } else if (replica != null && replica.isRunning()) {
       replica.releaseEntries(coveredIndex);
     } else if (replica == null || replica.hasFailed()) {
-      log.truncatePrefix(coveredIndex + 1);
+      log.releaseEntries(coveredIndex);
     }
   }
 

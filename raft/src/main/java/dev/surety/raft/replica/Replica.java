@@ -1,370 +1,368 @@
 package dev.surety.raft.replica;
 
-import com.alipay.sofa.jraft.Status;
-import com.alipay.sofa.jraft.closure.ReadIndexClosure;
-import dev.surety.raft.CorruptLogException;
+import static dev.surety.raft.replica.ReplicaLoop.getNowNs;
+
+import dev.surety.raft.EntryListener;
+import dev.surety.raft.KnownVoters;
 import dev.surety.raft.LogListener;
 import dev.surety.raft.ReplicatedLog;
-import dev.surety.raft.jraft.FailureHandler;
-import dev.surety.raft.jraft.JRaftNode;
-import dev.surety.raft.jraft.JRaftOptions;
-import dev.surety.raft.jraft.JRaftTypes;
-import dev.surety.raft.jraft.SnapshotStorageAdapter;
-import dev.surety.raft.jraft.VoteStorageAdapter;
-import dev.surety.raft.proto.DiskCondition;
-import dev.surety.raft.proto.SnapshotRequest;
-import dev.surety.raft.snapshot.SnapshotDownload;
+import dev.surety.raft.StartMode;
+import dev.surety.raft.consensus.ConsensusPorts;
+import dev.surety.raft.consensus.Quorums;
+import dev.surety.raft.consensus.RaftCore;
+import dev.surety.raft.consensus.RaftMessage;
+import dev.surety.raft.consensus.Timeouts;
+import dev.surety.raft.proto.DiskReport;
+import dev.surety.raft.proto.DiskReportRequest;
+import dev.surety.raft.proto.LogPosition;
+import dev.surety.raft.proto.Voters;
+import dev.surety.raft.trust.DiskCheck;
+import dev.surety.raft.wal.DiskIdentity;
+import io.netty.util.concurrent.DefaultEventExecutor;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
-import java.time.Duration;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One replica: a JRaft node and the parts around it, from start to failure or close. */
-public final class Replica implements ReplicatedLog, FailureHandler {
-  /** How a replica comes to trust its disk. */
-  public enum StartMode {
-    CHECKED,
-    FORCED,
-    /** Loses acknowledged entries; exists so that tests can show that the check is needed. */
-    UNCHECKED
-  }
-
+/** Runs one replica's consensus core and disk check on a thread, a disk and a network. */
+public final class Replica implements ReplicatedLog {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
-  private static final int MAX_TRANSFER_LAG_ENTRY_COUNT = 256;
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration SNAPSHOT_CHUNK_TIMEOUT = Duration.ofSeconds(60);
+
+  /** The limit, in windows, of the entries that wait for the disk, and for the listener. */
+  private static final int BACKLOG_WINDOW_COUNT = 4;
 
   private final ReplicaContext context;
   private final ReplicaStorage storage;
+  private final String groupId;
+  private final LogListener listener;
   private final Runnable onClosed;
-  private final JRaftNode node;
-  private final ListenerAdapter listener;
-  private final DiskCheck diskCheck;
-  private final MessageGate gate;
-  private final EarlyElection election;
+
+  /** Starts only if the listener has no thread. */
+  private final EventExecutor ownThread;
+
+  private final ReplicaLoop loop;
+  private final BufferedLog writes;
+  private final SnapshotInstaller installer;
   private final SnapshotTaker snapshotTaker;
+  private final RaftCore core;
+  private final DiskCheck check;
+  private final int windowBytes;
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final AtomicBoolean isClosed = new AtomicBoolean();
-  private volatile boolean isStarted;
-  private volatile long abandonedTerm;
-  private long expiredTerm;
 
+  /** Completes once the replica has submitted its last write. */
+  private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+
+  private volatile @Nullable String leaderId;
+  private volatile Voters voters = Voters.getDefaultInstance();
+  private volatile @Nullable String quarantineReason;
+  private volatile Map<String, Long> unrecordedRestore = Map.of();
+
+  /** Loads the newest snapshot on the calling thread. */
   public Replica(
-      ReplicaContext context, ReplicaStorage storage, LogListener logListener, Runnable onClosed)
+      ReplicaContext context,
+      ReplicaStorage storage,
+      KnownVoters knownVoters,
+      StartMode mode,
+      LogListener listener,
+      Runnable onClosed)
       throws IOException {
     this.context = context;
     this.storage = storage;
     this.onClosed = onClosed;
-    node = new JRaftNode(storage.log().getGroupId(), context.getNodeId());
-    election = new EarlyElection(context, node);
-    listener = new ListenerAdapter(node, logListener, this, this::abandonTerm);
-    diskCheck = new DiskCheck(context, node, storage, this, () -> election.startRound(null));
-    gate = new MessageGate(context, node, diskCheck, storage.log(), listener::getDeliveredIndex);
-    snapshotTaker = new SnapshotTaker(context, node, storage, listener);
-  }
-
-  /** Loads the newest snapshot and starts the disk check. */
-  public void start(List<String> voterIds, StartMode mode) throws IOException {
-    var votes =
-        new VoteStorageAdapter(
+    groupId = storage.log().getGroupId();
+    this.listener = listener;
+    windowBytes =
+        Math.toIntExact(context.options().limits().groupBacklogBytes() / BACKLOG_WINDOW_COUNT);
+    ownThread = new DefaultEventExecutor(new DefaultThreadFactory("raft-" + groupId, true));
+    loop =
+        new ReplicaLoop(
+            Objects.requireNonNullElse(listener.getThread(), ownThread),
+            this::runPending,
+            this::failReplica);
+    writes = new BufferedLog(storage.log(), this::sendMessage, this::failReplica);
+    installer = new SnapshotInstaller(context, this, storage, listener);
+    snapshotTaker = new SnapshotTaker(context, this, storage, listener);
+    installer.loadNewest();
+    var random = new SplittableRandom(DiskIdentity.drawId());
+    core =
+        new RaftCore(
             context.getNodeId(),
-            storage.log(),
-            storage.readLastPosition().getTerm(),
-            diskCheck,
-            this);
-    // The log alone cannot show that there is no other voter, because it may be an old copy.
-    boolean isSoleVoter =
-        DiskVerdict.listMembers(storage.readVoters(voterIds)).equals(Set.of(context.getNodeId()))
-            && voterIds.stream().allMatch(context.getNodeId()::equals);
-    diskCheck.setExpectedVoters(voterIds);
-    if (mode == StartMode.FORCED) {
-      diskCheck.forceRecovery(votes.getTerm());
-    } else if (isSoleVoter && storage.getCondition() == DiskCondition.DAMAGED) {
-      throw new IOException(
-          "the data of group "
-              + node.getGroupId()
-              + " in "
-              + context.options().dataDirectory()
-              + " is damaged and has no other replica; restore it, or force a recovery");
-    } else if ((isSoleVoter && storage.getCondition() != DiskCondition.COPIED)
-        || mode == StartMode.UNCHECKED) {
-      diskCheck.skipCheck();
+            storage.recoverState(mode == StartMode.FORCED ? List.of() : knownVoters.nodeIds()),
+            new ConsensusPorts(this::sendMessage, writes, installer, new GuardedListener(), random),
+            Timeouts.of(context.options().electionTimeout()),
+            windowBytes);
+    var ports = new NodeDiskPorts(context, storage, writes, loop);
+    try {
+      check = new DiskCheck(core, ports, groupId, knownVoters, mode, getNowNs());
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
-    if (isSoleVoter) {
-      gate.markSoleVoter();
-    }
-    var options = new JRaftOptions(context.options().electionTimeout(), gate);
-    options.setFsm(listener);
-    options.setInitialConf(
-        JRaftTypes.toConfiguration(mode == StartMode.FORCED ? List.of() : voterIds));
-    options.setStorage(
-        storage.log(),
-        votes,
-        new SnapshotStorageAdapter(
-            storage.snapshots(),
-            context.getNodeId(),
-            this::createDownload,
-            context.blockingExecutor(),
-            this),
-        this);
-    boolean isInitialized = node.init(options);
-    synchronized (failure) {
-      Throwable cause = failure.get();
-      if (!isInitialized || cause != null) {
-        throw cause instanceof IOException e
-            ? e
-            : new IOException("cannot start group " + node.getGroupId() + ": " + cause, cause);
-      }
-      isStarted = true;
-    }
-    diskCheck.evaluateReports();
+    publishStatus();
   }
 
-  private SnapshotDownload createDownload(String senderId, long index) {
-    LOG.info("Copying snapshot {} of group {} from {}", index, node.getGroupId(), senderId);
-    return new SnapshotDownload(
-        storage.snapshots(),
-        SnapshotRequest.newBuilder().setGroupId(node.getGroupId()).setIndex(index).build(),
-        request ->
-            context
-                .network()
-                .sendRequest(
-                    senderId,
-                    ReplicaService.SNAPSHOT_CHUNK,
-                    request.toByteArray(),
-                    SNAPSHOT_CHUNK_TIMEOUT),
-        context.receiveThrottle());
+  /** Blocks until the earlier inputs have taken effect. The first call starts the timers. */
+  public void awaitPendingWork() {
+    callCore(_ -> runPending(getNowNs())).exceptionally(_ -> 0L).join();
   }
 
-  /** Returns whether the replica has started, and has neither failed nor been closed. */
+  private long runPending(long nowNs) {
+    long dueNs = Long.MAX_VALUE;
+    if (isRunning()) {
+      dueNs = check.runPending(nowNs);
+      publishStatus();
+      dueNs = Math.min(dueNs, core.runPending(nowNs));
+      snapshotTaker.takeSnapshotIfDue(core.getDeliveredIndex());
+    }
+    if (!hasFailed()) {
+      writes.submitWrites();
+    }
+    writes.trimCache(core.getDeliveredIndex(), windowBytes);
+    loop.setMayDeferTasks(!core.isWaitingForOwnWrite());
+    publishStatus();
+    return dueNs;
+  }
+
+  private void publishStatus() {
+    leaderId = isRunning() ? core.getLeaderId() : null;
+    voters = core.getVoters();
+    quarantineReason = check.getQuarantineReason();
+    unrecordedRestore = check.getUnrecordedRestore();
+  }
+
+  /** Thread-safe, because the log writer sends the messages that wait for it. */
+  private void sendMessage(String recipientId, RaftMessage message) {
+    if (!recipientId.equals(context.getNodeId())) {
+      var outbound = new GroupMessage(groupId, message);
+      context.network().sendMessage(recipientId, outbound.getLane(), outbound);
+    } else if (message instanceof RaftMessage.AppendAccepted) {
+      loop.executeDeferrable(() -> core.handleMessage(recipientId, message, getNowNs()));
+    } else {
+      receiveMessage(recipientId, message);
+    }
+  }
+
+  void receiveMessage(String senderId, RaftMessage message) {
+    submitInput(
+        _ -> {
+          if (!exceedsBacklog(message)) {
+            check.handleMessage(senderId, message, getNowNs());
+          }
+        });
+  }
+
+  /** Only committed entries count: the others may need {@code message} before they can commit. */
+  private boolean exceedsBacklog(RaftMessage message) {
+    return message instanceof RaftMessage.Append
+        && storage.log().sumBytes(core.getDeliveredIndex() + 1, core.getLog().getCommitIndex())
+            > (long) BACKLOG_WINDOW_COUNT * windowBytes;
+  }
+
+  CompletableFuture<DiskReport> answerReportRequest(String senderId, DiskReportRequest request) {
+    return startCall(report -> check.answerRequest(senderId, request, report::complete));
+  }
+
+  public void onConnectionChange(String nodeId, boolean isConnected) {
+    submitInput(
+        isConnected
+            ? _ -> check.handleConnect(nodeId)
+            : _ -> core.handleDisconnect(nodeId, getNowNs()));
+  }
+
+  /** Releases the delivered entries up to {@code index}, which the newest snapshot must cover. */
+  void releaseEntries(long index) {
+    submitInput(
+        _ -> {
+          core.releaseEntries(index);
+          storage.log().releaseEntries(Math.min(index, core.getLog().getBaseIndex()));
+        });
+  }
+
+  /** Runs {@code input} on the replica's thread, unless the replica has stopped. */
+  void submitInput(Consumer<RaftCore> input) {
+    loop.execute(
+        () -> {
+          if (isRunning()) {
+            input.accept(core);
+          }
+        });
+  }
+
+  /**
+   * Calls {@code function} on the replica's thread. The result fails if the replica has stopped.
+   */
+  public <T extends @Nullable Object> CompletableFuture<T> callCore(
+      Function<RaftCore, T> function) {
+    return startCall(result -> result.complete(function.apply(core)));
+  }
+
+  private <T extends @Nullable Object> CompletableFuture<T> startCall(
+      Consumer<CompletableFuture<T>> call) {
+    var result = new CompletableFuture<T>();
+    Runnable task =
+        () -> {
+          try {
+            if (isRunning()) {
+              call.accept(result);
+            }
+          } catch (RuntimeException e) {
+            failReplica(e);
+          }
+          failIfStopped(result);
+        };
+    loop.execute(task);
+    // The thread of a closed replica may run no further task.
+    failIfStopped(result);
+    return result.exceptionallyCompose(
+        cause ->
+            CompletableFuture.failedFuture(
+                new IOException("group " + groupId + ": " + cause.getMessage())));
+  }
+
+  private void failIfStopped(CompletableFuture<?> result) {
+    if (!isRunning()) {
+      result.completeExceptionally(new IOException("the replica has stopped"));
+    }
+  }
+
+  /** Returns whether the replica has neither failed nor been closed. */
   boolean isRunning() {
-    return isStarted && failure.get() == null && !isClosed.get();
+    return !hasFailed() && !isClosed.get();
   }
 
   boolean hasFailed() {
     return failure.get() != null;
   }
 
-  public Map<String, Long> getUnrecordedRestore() {
-    return diskCheck.getUnrecordedRestore();
-  }
-
-  MessageGate getGate() {
-    return gate;
-  }
-
-  DiskCheck getDiskCheck() {
-    return diskCheck;
-  }
-
   ReplicaStorage getStorage() {
     return storage;
   }
 
-  byte[] serveSnapshot(SnapshotRequest request) throws IOException {
-    try {
-      return storage.snapshots().serveRequest(request, context.sendThrottle());
-    } catch (CorruptLogException e) {
-      failReplica(e);
-      throw e;
-    }
+  /** Returns the disks of the restore that this replica waits for, by node id. */
+  public Map<String, Long> getUnrecordedRestore() {
+    return unrecordedRestore;
   }
 
-  /** Releases the entries up to {@code index}, which the newest snapshot must cover. */
-  void releaseEntries(long index) {
-    // A downloaded snapshot is the newest one before the listener has loaded it.
-    node.releaseEntries(Math.min(index, listener.getDeliveredIndex()), listener.getLoadedIndex());
-  }
-
-  /** Called by the node's timer several times a second. */
-  public void runTick() {
-    if (!isRunning()) {
-      return;
+  /** Stops the replica for good. Thread-safe. */
+  void failReplica(Throwable error) {
+    Throwable cause =
+        error instanceof UncheckedIOException e ? Objects.requireNonNull(e.getCause()) : error;
+    if (failure.compareAndSet(null, cause)) {
+      LOG.error("Group {} has stopped: {}", groupId, cause.toString());
+      // Separate tasks, so that an exception in one does not skip the others.
+      loop.execute(() -> core.close(getNowNs()));
+      loop.execute(
+          () -> {
+            if (!isClosed.get()) {
+              listener.onFailure(cause);
+            }
+          });
+      loop.execute(() -> stopped.complete(null));
     }
-    diskCheck.requestReports();
-    snapshotTaker.takeSnapshotIfDue();
-    // A leader that takes no proposals blocks its group, so a missed step-down is repeated.
-    long term = abandonedTerm;
-    if (node.isLeader(false) && node.peekTerm() == term) {
-      abandonTerm(term);
-    }
-    // JRaft's own timer notices a silent leader up to two timeouts later than this.
-    String leaderId = node.peekLeaderId();
-    if (leaderId != null && node.isLeaderExpired()) {
-      if (expiredTerm != node.peekTerm()) {
-        expiredTerm = node.peekTerm();
-        election.startRound(leaderId);
-      }
-    } else if (leaderId != null) {
-      expiredTerm = 0;
-    }
-  }
-
-  public void onConnectionChange(String nodeId, boolean isConnected) {
-    if (isRunning() && isConnected) {
-      diskCheck.onConnected(nodeId);
-    } else if (isRunning() && nodeId.equals(node.peekLeaderId())) {
-      election.startRound(nodeId);
-    }
-  }
-
-  /** Steps down if this replica still leads in {@code term}, and campaigns again. */
-  private void abandonTerm(long term) {
-    abandonedTerm = term;
-    context
-        .blockingExecutor()
-        .execute(
-            () -> {
-              // Under the lock: JRaft reports a timed-out transfer before it restores its role.
-              if (node.isLeader(true) && node.peekTerm() == term) {
-                // The higher term also makes the followers drop this leader, so the pre-vote can
-                // succeed.
-                node.stepDownTo(term + 1, "a proposal was refused or a transfer timed out");
-                election.startRound(null);
-              }
-            });
-  }
-
-  @Override
-  public void failReplica(Throwable cause) {
-    gate.closeGate();
-    listener.stopDelivery();
-    snapshotTaker.stopSnapshots();
-    synchronized (failure) {
-      if (!failure.compareAndSet(null, cause) || !isStarted || isClosed.get()) {
-        return;
-      }
-    }
-    LOG.error("Group {} has stopped: {}", node.getGroupId(), cause.toString());
-    context
-        .blockingExecutor()
-        .execute(
-            () -> {
-              node.shutdown();
-              listener.reportFailure(cause);
-            });
   }
 
   @Override
   public void propose(long term, byte[] data, Object attachment) {
-    Proposer proposer = listener.getProposer();
-    if (proposer != null && proposer.getTerm() == term) {
-      proposer.addProposal(data, attachment);
-    }
+    loop.executeDirectly(() -> core.propose(term, ByteBuffer.wrap(data), attachment, getNowNs()));
   }
 
   @Override
   public CompletableFuture<Void> awaitReadBarrier() {
-    var result = new CompletableFuture<Void>();
-    try {
-      // Without JRaft's timeout, whose timer thread wakes every millisecond.
-      node.readIndex(
-          null,
-          new ReadIndexClosure(-1) {
-            @Override
-            public void run(Status status, long index, byte[] requestContext) {
-              completeResult(result, status);
-            }
-          });
-    } catch (IllegalStateException e) {
-      result.completeExceptionally(e);
-    }
-    return result.orTimeout(READ_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-  }
-
-  private void completeResult(CompletableFuture<Void> result, Status status) {
-    if (status.isOk() && failure.get() == null) {
-      result.complete(null);
-    } else {
-      result.completeExceptionally(
-          new IOException(
-              "group "
-                  + node.getGroupId()
-                  + ": "
-                  + (status.isOk() ? failure.get() : status.getErrorMsg())));
-    }
+    return startCall(result -> core.startRead(result, getNowNs()));
   }
 
   @Override
   public @Nullable String getLeaderId() {
-    return node.peekLeaderId();
+    return leaderId;
   }
 
   @Override
   public Set<String> getVoterIds() {
-    return DiskVerdict.listMembers(node.peekVoters());
+    return Quorums.listMembers(voters);
   }
 
   @Override
   public @Nullable String getQuarantineReason() {
     Throwable cause = failure.get();
-    return cause != null
-        ? "the replica has stopped: " + cause.getMessage()
-        : diskCheck.getQuarantineReason();
+    return cause != null ? "the replica has stopped: " + cause.getMessage() : quarantineReason;
   }
 
   @Override
   public void transferLeadership(String nodeId) {
-    if (node.isLeader(false) && context.network().isReachable(nodeId)) {
-      context
-          .blockingExecutor()
-          .execute(
-              () -> {
-                // Proposals stop until the target has caught up, so a target that lags is not
-                // tried.
-                if (node.isFollowerCurrent(nodeId, MAX_TRANSFER_LAG_ENTRY_COUNT)) {
-                  node.transferLeadershipTo(JRaftTypes.toPeerId(nodeId));
-                }
-              });
+    if (context.network().isReachable(nodeId)) {
+      submitInput(_ -> core.transferLeadership(nodeId, getNowNs()));
     }
   }
 
   @Override
-  public CompletableFuture<Void> changeVoters(Set<String> nodeIds) {
-    var result = new CompletableFuture<Void>();
-    context
-        .blockingExecutor()
-        .execute(
-            () -> {
-              try {
-                node.changePeers(
-                    JRaftTypes.toConfiguration(nodeIds), status -> completeResult(result, status));
-              } catch (RuntimeException e) {
-                result.completeExceptionally(e);
-              }
-            });
-    return result;
+  public CompletableFuture<LogPosition> changeVoters(Set<String> nodeIds) {
+    if (nodeIds.isEmpty()) {
+      throw new IllegalArgumentException("nodeIds must not be empty");
+    }
+    List<String> sortedIds = nodeIds.stream().sorted().toList();
+    return startCall(result -> core.changeVoters(sortedIds, result, getNowNs()));
   }
 
-  /** Blocks until the listener's call in progress has returned; it gets none afterwards. */
   @Override
   public void close() {
     if (isClosed.getAndSet(true)) {
       return;
     }
     snapshotTaker.stopSnapshots();
-    diskCheck.stopCheck();
-    // A leader tells its most recent follower to take over while it shuts down.
-    node.shutdown();
-    try {
-      node.join();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-    gate.closeGate();
-    listener.stopDelivery();
+    loop.execute(
+        () -> {
+          if (!hasFailed()) {
+            core.close(getNowNs());
+            check.stopCheck(() -> stopped.complete(null));
+          }
+        });
+    stopped.join();
+    installer.awaitTermination();
     snapshotTaker.awaitTermination();
-    if (isStarted && !hasFailed()) {
-      diskCheck.leaveSeal();
-    }
+    storage.log().awaitWrites();
+    ownThread.shutdownGracefully(0, 0, TimeUnit.SECONDS);
     onClosed.run();
+  }
+
+  /** Holds entries back while the disk is far behind, which in turn stops the proposer. */
+  private final class GuardedListener implements EntryListener {
+    @Override
+    public boolean canAcceptEntries() {
+      return isRunning()
+          && writes.getCachedBytes() <= (long) BACKLOG_WINDOW_COUNT * windowBytes
+          && listener.canAcceptEntries();
+    }
+
+    @Override
+    public void onCommitted(long index, ByteBuffer data, @Nullable Object attachment) {
+      listener.onCommitted(index, data, attachment);
+    }
+
+    @Override
+    public void onLeaderStart(long term) {
+      LOG.info("Leading group {} in term {}", groupId, term);
+      listener.onLeaderStart(term);
+    }
+
+    @Override
+    public void onLeaderStop() {
+      LOG.info("No longer leading group {}: {}", groupId, core.getLastTermEnd());
+      listener.onLeaderStop();
+    }
   }
 }

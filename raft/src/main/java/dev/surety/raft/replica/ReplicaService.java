@@ -1,56 +1,72 @@
 package dev.surety.raft.replica;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Message;
+import dev.surety.raft.CorruptLogException;
+import dev.surety.raft.net.Lane;
 import dev.surety.raft.net.PeerTransport;
+import dev.surety.raft.proto.DiskReport;
 import dev.surety.raft.proto.DiskReportRequest;
 import dev.surety.raft.proto.SnapshotRequest;
+import dev.surety.raft.snapshot.Throttle;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/** Routes the requests of other nodes' replicas to this node's. */
+/** Routes the messages and requests of other nodes' replicas to this node's. */
 public final class ReplicaService {
-  static final int RAFT_MESSAGE = 1;
+
   static final int DISK_REPORT = 2;
   static final int SNAPSHOT_CHUNK = 3;
 
   private final Map<String, Replica> replicas;
   private final Executor blockingExecutor;
+  private final Throttle sendThrottle;
 
-  public ReplicaService(Map<String, Replica> replicas, Executor blockingExecutor) {
+  public ReplicaService(
+      Map<String, Replica> replicas, Executor blockingExecutor, Throttle sendThrottle) {
+    this.sendThrottle = sendThrottle;
     this.replicas = replicas;
     this.blockingExecutor = blockingExecutor;
   }
 
   public void registerHandlers(PeerTransport transport) {
+    transport.setMessageReader(this::readMessage);
+    transport.registerInternalHandler(DISK_REPORT, Lane.CONTROL, this::serveReport);
     transport.registerInternalHandler(
-        RAFT_MESSAGE,
-        (senderId, bytes) -> {
-          Message request = RaftMessages.decodeMessage(bytes);
-          return getReplica(RaftMessages.getGroupId(request))
-              .getGate()
-              .handleRequest(senderId, request);
-        });
-    transport.registerInternalHandler(
-        DISK_REPORT,
-        (senderId, bytes) -> {
-          try {
-            DiskReportRequest request = DiskReportRequest.parseFrom(bytes);
-            return getReplica(request.getGroupId()).getDiskCheck().answerRequest(senderId, request);
-          } catch (InvalidProtocolBufferException e) {
-            return CompletableFuture.failedFuture(e);
-          }
-        });
-    transport.registerInternalHandler(
-        SNAPSHOT_CHUNK,
-        (_, bytes) ->
-            callBlocking(
-                () -> {
-                  SnapshotRequest request = SnapshotRequest.parseFrom(bytes);
-                  return getReplica(request.getGroupId()).serveSnapshot(request);
-                }));
+        SNAPSHOT_CHUNK, Lane.BULK, (_, bytes) -> callBlocking(() -> serveSnapshot(bytes)));
+  }
+
+  private void readMessage(String senderId, ByteBuf input) {
+    GroupMessage received = GroupMessage.decodeFrom(input);
+    Replica replica = replicas.get(received.groupId());
+    if (replica != null) {
+      replica.receiveMessage(senderId, received.message());
+    }
+  }
+
+  private CompletableFuture<byte[]> serveReport(String senderId, byte[] bytes) {
+    try {
+      DiskReportRequest request = DiskReportRequest.parseFrom(bytes);
+      return getReplica(request.getGroupId())
+          .answerReportRequest(senderId, request)
+          .thenApply(DiskReport::toByteArray);
+    } catch (InvalidProtocolBufferException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private byte[] serveSnapshot(byte[] bytes) throws IOException {
+    SnapshotRequest request = SnapshotRequest.parseFrom(bytes);
+    Replica replica = getReplica(request.getGroupId());
+    try {
+      return replica.getStorage().snapshots().serveRequest(request, sendThrottle);
+    } catch (CorruptLogException e) {
+      replica.failReplica(e);
+      throw e;
+    }
   }
 
   private Replica getReplica(String groupId) {

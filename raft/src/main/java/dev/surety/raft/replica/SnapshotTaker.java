@@ -1,12 +1,18 @@
 package dev.surety.raft.replica;
 
+import dev.surety.raft.LogListener;
 import dev.surety.raft.SnapshotPolicy;
-import dev.surety.raft.jraft.JRaftNode;
-import dev.surety.raft.proto.LogPosition;
+import dev.surety.raft.consensus.LogPositions;
+import dev.surety.raft.consensus.RaftCore;
+import dev.surety.raft.consensus.RaftLog;
+import dev.surety.raft.proto.SnapshotManifest;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,9 +25,9 @@ final class SnapshotTaker {
   private static final Duration DEFERRAL_DELAY = Duration.ofSeconds(1);
 
   private final ReplicaContext context;
-  private final JRaftNode node;
+  private final Replica replica;
   private final ReplicaStorage storage;
-  private final ListenerAdapter listener;
+  private final LogListener listener;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private volatile CompletableFuture<Void> running = CompletableFuture.completedFuture(null);
   private volatile long dueBytes;
@@ -29,9 +35,9 @@ final class SnapshotTaker {
   private volatile long earliestNanos = System.nanoTime();
 
   SnapshotTaker(
-      ReplicaContext context, JRaftNode node, ReplicaStorage storage, ListenerAdapter listener) {
+      ReplicaContext context, Replica replica, ReplicaStorage storage, LogListener listener) {
     this.context = context;
-    this.node = node;
+    this.replica = replica;
     this.storage = storage;
     this.listener = listener;
     planSnapshot(
@@ -47,42 +53,59 @@ final class SnapshotTaker {
     dueNanos = System.nanoTime() + (long) (share * policy.maxAge().toNanos());
   }
 
-  synchronized void takeSnapshotIfDue() {
+  /** Called on the replica's thread. */
+  synchronized void takeSnapshotIfDue(long deliveredIndex) {
     long nowNanos = System.nanoTime();
     boolean isDue = storage.log().getAppendedBytes() >= dueBytes || nowNanos - dueNanos >= 0;
     if (isDue
         && running.isDone()
         && !closed.isDone()
         && nowNanos - earliestNanos >= 0
-        && listener.getDeliveredIndex() > storage.snapshots().getNewestPosition().getIndex()) {
+        && deliveredIndex > storage.snapshots().getNewestPosition().getIndex()) {
       running = CompletableFuture.runAsync(this::takeSnapshot, context.blockingExecutor());
     }
   }
 
   private void takeSnapshot() {
     try {
-      CompletableFuture<Long> snapshot = listener.startSnapshot(storage.snapshots().beginSave());
-      if (snapshot == null) {
-        return;
-      }
-      CompletableFuture.anyOf(snapshot, closed).join();
-      if (closed.isDone()) {
-        return;
-      }
-      long index = snapshot.join();
-      LogPosition position = node.getPositionAt(index);
-      // The term is 0 if a snapshot from the leader has replaced the log meanwhile.
-      if (position.getTerm() > 0 && index > storage.snapshots().getNewestPosition().getIndex()) {
-        storage.snapshots().finishSave(position, node.getVotersAt(index));
+      Path directory = storage.snapshots().beginSave();
+      CompletableFuture<@Nullable SnapshotManifest> saving =
+          replica
+              .callCore(core -> startSaving(core, directory))
+              .thenCompose(Function.identity())
+              .thenCompose(
+                  index -> replica.callCore(core -> describeSnapshot(core.getLog(), index)));
+      CompletableFuture.anyOf(saving, closed).join();
+      SnapshotManifest saved = closed.isDone() ? null : saving.join();
+      if (saved != null) {
+        long index = saved.getPosition().getIndex();
+        storage.snapshots().finishSave(saved.getPosition(), saved.getVoters());
         storage.snapshots().deleteUnusedSnapshots();
         planSnapshot(storage.log().getAppendedBytes() - storage.log().sumBytesAfter(index));
       } else {
         earliestNanos = System.nanoTime() + DEFERRAL_DELAY.toNanos();
       }
     } catch (IOException | RuntimeException e) {
-      LOG.warn("Cannot take a snapshot of group {}: {}", node.getGroupId(), e.toString());
+      LOG.warn("Cannot take a snapshot of group {}: {}", storage.log().getGroupId(), e.toString());
       earliestNanos = System.nanoTime() + RETRY_DELAY.toNanos();
     }
+  }
+
+  /** Saves nothing while the listener loads a snapshot from the leader. */
+  private CompletableFuture<Long> startSaving(RaftCore core, Path directory) {
+    return core.getDeliveredIndex() < core.getLog().getBaseIndex()
+        ? CompletableFuture.completedFuture(0L)
+        : listener.saveSnapshot(directory, core.getDeliveredIndex());
+  }
+
+  /** Returns null if the store has a snapshot that is at least as new. */
+  private @Nullable SnapshotManifest describeSnapshot(RaftLog log, long index) {
+    return index <= storage.snapshots().getNewestPosition().getIndex()
+        ? null
+        : SnapshotManifest.newBuilder()
+            .setPosition(LogPositions.of(log.getTerm(index), index))
+            .setVoters(log.getVotersAt(index))
+            .build();
   }
 
   /** Abandons a snapshot in progress. Does not block. */

@@ -2,6 +2,7 @@ package dev.surety.raft.wal;
 
 import dev.surety.raft.DiskOptions;
 import dev.surety.raft.proto.DiskMarker;
+import dev.surety.raft.trust.MarkerRules;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

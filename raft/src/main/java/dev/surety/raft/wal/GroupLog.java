@@ -3,40 +3,33 @@ package dev.surety.raft.wal;
 import dev.surety.raft.proto.ReplicaState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** One group's entries and state in the node's write-ahead log. Thread-safe. */
+/** One group's durable entries, and its state, in the node's write-ahead log. Thread-safe. */
 public final class GroupLog {
-  private static final int MAX_CACHED_ENTRY_COUNT = 64;
-  private static final int MAX_CACHED_BYTES = 512 << 10;
-
   private final String groupId;
   private final Supplier<WriteAheadLog> wal;
-
-  /** Held during a write; taken before {@code this}, which is never held during I/O. */
-  private final Object entryWriteLock = new Object();
-
-  private final Object stateWriteLock = new Object();
+  private final Supplier<LogWriter> writer;
   private final EntryIndex entries = new EntryIndex();
-
-  /** The newest entries, because JRaft reads an entry to learn its term on every append. */
-  private final ArrayDeque<LogRecord> cache = new ArrayDeque<>();
-
   private final NavigableSet<Long> votersIndexes = new TreeSet<>();
-  private int cachedBytes;
+  private final NavigableMap<Long, Long> termStarts = new TreeMap<>();
   private long firstIndexKept = 1;
   private long appendedBytes;
   private volatile @Nullable ReplicaState state;
 
-  GroupLog(String groupId, Supplier<WriteAheadLog> wal) {
+  GroupLog(String groupId, Supplier<WriteAheadLog> wal, Supplier<LogWriter> writer) {
+    this.writer = writer;
     this.groupId = groupId;
     this.wal = wal;
   }
@@ -50,17 +43,21 @@ public final class GroupLog {
     return state;
   }
 
+  /** Blocks until the new state is durable. */
   public void updateState(UnaryOperator<ReplicaState.Builder> update) throws IOException {
-    synchronized (stateWriteLock) {
-      ReplicaState oldState = state;
-      ReplicaState newState =
-          update.apply(oldState == null ? ReplicaState.newBuilder() : oldState.toBuilder()).build();
-      if (!Objects.equals(newState, oldState)) {
-        // Set first, so that a segment that starts during the write cannot repeat the old state.
-        state = newState;
-        wal.get().appendRecords(List.of(createStateRecord(newState)));
-      }
-    }
+    appendRecords(prepareState(update));
+  }
+
+  /**
+   * Changes the state in memory, so that a segment that starts during its write cannot repeat the
+   * old one. Returns what the group's one owner has to write.
+   */
+  public List<LogRecord> prepareState(UnaryOperator<ReplicaState.Builder> update) {
+    ReplicaState oldState = state;
+    ReplicaState newState =
+        update.apply(oldState == null ? ReplicaState.newBuilder() : oldState.toBuilder()).build();
+    state = newState;
+    return Objects.equals(newState, oldState) ? List.of() : List.of(createStateRecord(newState));
   }
 
   LogRecord createStateRecord(ReplicaState value) {
@@ -100,6 +97,11 @@ public final class GroupLog {
     return List.copyOf(votersIndexes.tailSet(getFirstIndex(), true));
   }
 
+  /** The term of an entry is the value of the nearest key at or below its index. */
+  public synchronized NavigableMap<Long, Long> getTermStarts() {
+    return new TreeMap<>(termStarts);
+  }
+
   /** Returns the entry, whose payload must not be modified, or null if the log has none there. */
   public @Nullable LogRecord readEntry(long index) throws IOException {
     long position;
@@ -108,71 +110,35 @@ public final class GroupLog {
       if (!entries.containsIndex(index)) {
         return null;
       }
-      if (!cache.isEmpty() && index >= cache.getFirst().index()) {
-        for (LogRecord record : cache.reversed()) {
-          if (record.index() == index) {
-            return record;
-          }
-        }
-      }
       position = entries.getPosition(index);
       size = entries.getSize(index);
     }
     return wal.get().readRecord(position, size);
   }
 
-  /** Makes consecutive entries durable. They replace any entries from their first index on. */
-  public void appendEntries(List<LogRecord> records) throws IOException {
-    synchronized (entryWriteLock) {
-      long position = wal.get().appendRecords(records);
-      synchronized (this) {
-        for (LogRecord record : records) {
-          applyRecord(record, position);
-          position += record.getEncodedSize();
-          addToCache(record);
-        }
-      }
-    }
+  /** Blocks until {@code records} are durable, all or none. */
+  public void appendRecords(List<LogRecord> records) throws IOException {
+    writer.get().runTask(() -> writer.get().writeRecords(this, records));
   }
 
-  private void addToCache(LogRecord record) {
-    cache.add(record);
-    cachedBytes += record.getEncodedSize();
-    while (cache.size() > 1
-        && (cache.size() > MAX_CACHED_ENTRY_COUNT || cachedBytes > MAX_CACHED_BYTES)) {
-      cachedBytes -= cache.remove().getEncodedSize();
-    }
+  /**
+   * Makes {@code records} durable, all or none, after all earlier ones. {@code onDone} then gets
+   * null or the failure, on the writer's thread, and must not block.
+   */
+  public void submitRecords(List<LogRecord> records, Consumer<@Nullable IOException> onDone) {
+    writer.get().submitWrite(new LogWriter.Write(this, records, onDone));
   }
 
-  /** Writes nothing: the entries that replace the removed ones make the removal durable. */
-  public void truncateSuffix(long lastIndexKept) {
-    synchronized (entryWriteLock) {
-      synchronized (this) {
-        entries.removeAfter(lastIndexKept);
-        forgetEntriesFrom(lastIndexKept + 1);
-      }
-    }
+  /** Blocks until every submitted write has succeeded or failed. */
+  public void awaitWrites() {
+    var done = new CompletableFuture<@Nullable IOException>();
+    submitRecords(List.of(), done::complete);
+    done.join();
   }
 
-  /** Releases the entries before {@code index}. They stay readable until their segment goes. */
-  public void truncatePrefix(long index) throws IOException {
-    synchronized (entryWriteLock) {
-      if (index > getLastIndex() + 1) {
-        resetLog(index);
-      }
-      synchronized (this) {
-        firstIndexKept = Math.max(firstIndexKept, index);
-      }
-    }
-  }
-
-  /** Removes all entries; the next one will have {@code nextIndex}. */
-  public void resetLog(long nextIndex) throws IOException {
-    synchronized (entryWriteLock) {
-      wal.get()
-          .appendRecords(List.of(LogRecord.createMarker(LogRecord.Type.RESET, groupId, nextIndex)));
-      clearEntries(nextIndex);
-    }
+  /** Releases the entries up to {@code index}. They stay readable until their segment goes. */
+  public synchronized void releaseEntries(long index) {
+    firstIndexKept = Math.max(firstIndexKept, Math.min(index, getLastIndex()) + 1);
   }
 
   /** Removes all entries and, atomically, replaces the state with {@code newState} or with none. */
@@ -182,11 +148,8 @@ public final class GroupLog {
     if (newState != null) {
       records.add(createStateRecord(newState));
     }
-    synchronized (entryWriteLock) {
-      state = newState;
-      wal.get().appendRecords(records);
-      clearEntries(1);
-    }
+    state = newState;
+    appendRecords(records);
   }
 
   /** Returns the last unreleased index in segment {@code sequence} or before, or 0 if none is. */
@@ -195,41 +158,55 @@ public final class GroupLog {
     return index >= getFirstIndex() ? index : 0;
   }
 
-  /** Waits for a write in progress, whose entries are in a segment before they are in the index. */
-  boolean isPinning(long sequence) {
-    synchronized (entryWriteLock) {
-      return findPinningIndex(sequence) > 0;
-    }
-  }
-
   /** Copies the unreleased entries to the newest segment, so that they pin no older one. */
   public void relocateEntries() throws IOException {
-    synchronized (entryWriteLock) {
-      long firstIndex = getFirstIndex();
-      List<LogRecord> records = new ArrayList<>();
-      records.add(LogRecord.createMarker(LogRecord.Type.RESET, groupId, firstIndex));
-      for (long index = firstIndex; index <= getLastIndex(); index++) {
-        records.add(Objects.requireNonNull(readEntry(index)));
-      }
-      long position = wal.get().appendRecords(records);
-      synchronized (this) {
-        long oldAppendedBytes = appendedBytes;
-        for (LogRecord record : records) {
-          applyRecord(record, position);
-          position += record.getEncodedSize();
-        }
-        appendedBytes = oldAppendedBytes;
-      }
+    writer
+        .get()
+        .runTask(
+            () -> {
+              long firstIndex = getFirstIndex();
+              List<LogRecord> records = new ArrayList<>();
+              records.add(LogRecord.createMarker(LogRecord.Type.RESET, groupId, firstIndex));
+              for (long index = firstIndex; index <= getLastIndex(); index++) {
+                records.add(Objects.requireNonNull(readEntry(index)));
+              }
+              long position = wal.get().appendRecords(records);
+              synchronized (this) {
+                long oldAppendedBytes = appendedBytes;
+                indexRecords(records, position);
+                appendedBytes = oldAppendedBytes;
+              }
+            });
+  }
+
+  /** Takes durable records that start at {@code position}, and returns the position after them. */
+  synchronized long indexRecords(List<LogRecord> records, long position) {
+    for (LogRecord record : records) {
+      applyEntryRecord(record, position);
+      position += record.getEncodedSize();
     }
+    return position;
   }
 
   /** Forgets the released entries of segment {@code sequence}, which is about to be deleted. */
   synchronized void forgetSegment(long sequence) {
     entries.removeBefore(entries.findLastIndex(sequence) + 1);
     votersIndexes.headSet(entries.getFirstIndex(), false).clear();
+    termStarts
+        .headMap(Objects.requireNonNullElse(termStarts.floorKey(entries.getFirstIndex()), 0L))
+        .clear();
   }
 
-  synchronized void applyRecord(LogRecord record, long position) throws IOException {
+  synchronized void recoverRecord(LogRecord record, long position) throws IOException {
+    applyEntryRecord(record, position);
+    if (record.type() == LogRecord.Type.STATE) {
+      state = ReplicaState.parseFrom(record.payload().duplicate());
+    } else if (record.type() == LogRecord.Type.DELETE) {
+      state = null;
+    }
+  }
+
+  private void applyEntryRecord(LogRecord record, long position) {
     switch (record.type()) {
       case DATA, VOTERS -> {
         if (record.index() != entries.getLastIndex() + 1) {
@@ -238,16 +215,15 @@ public final class GroupLog {
         }
         entries.putEntry(record.index(), position, record.getEncodedSize());
         appendedBytes += record.getEncodedSize();
+        if (termStarts.isEmpty() || termStarts.lastEntry().getValue() != record.term()) {
+          termStarts.put(record.index(), record.term());
+        }
         if (record.type() == LogRecord.Type.VOTERS) {
           votersIndexes.add(record.index());
         }
       }
-      case STATE -> state = ReplicaState.parseFrom(record.payload().duplicate());
-      case RESET -> clearEntries(record.index());
-      case DELETE -> {
-        clearEntries(1);
-        state = null;
-      }
+      case RESET, DELETE -> clearEntries(record.index());
+      case STATE -> {}
     }
   }
 
@@ -259,7 +235,6 @@ public final class GroupLog {
 
   private void forgetEntriesFrom(long index) {
     votersIndexes.tailSet(index, true).clear();
-    cache.clear();
-    cachedBytes = 0;
+    termStarts.tailMap(index).clear();
   }
 }

@@ -29,7 +29,7 @@ public record LogRecord(Type type, String groupId, long index, long term, ByteBu
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int FIXED_BODY_BYTES = 2 * Byte.BYTES + 2 * Long.BYTES;
 
-  static LogRecord createMarker(Type type, String groupId, long index) {
+  public static LogRecord createMarker(Type type, String groupId, long index) {
     return new LogRecord(type, groupId, index, 0, ByteBuffer.allocate(0));
   }
 

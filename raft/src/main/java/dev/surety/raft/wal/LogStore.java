@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.surety.raft.DiskOptions;
 import dev.surety.raft.proto.ReplicaState;
+import dev.surety.raft.trust.NodeDisk;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -28,6 +29,7 @@ public final class LogStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
   private static final String FORMAT_PREFIX = "format-";
   private static final String FORMAT_VERSION = "1";
+  private static final String NO_DAMAGE = "none";
   private static final String DAMAGE_ID_FILE = "damage-id";
 
   private final Path directory;
@@ -35,7 +37,8 @@ public final class LogStore implements AutoCloseable {
   private final Map<String, GroupLog> groups = new ConcurrentHashMap<>();
   private final DiskIdentity identity;
   private final WriteAheadLog wal;
-  private String damageId = "none";
+  private final LogWriter writer;
+  private String damageId = NO_DAMAGE;
 
   /** Opens {@code directory} without a witness. */
   public LogStore(Path directory, int segmentBytes) throws IOException {
@@ -58,6 +61,7 @@ public final class LogStore implements AutoCloseable {
               identity,
               new RecoveryVisitor(),
               this::listStateRecords);
+      writer = new LogWriter(wal);
     } catch (IOException | RuntimeException e) {
       lockFile.close();
       throw e;
@@ -94,7 +98,7 @@ public final class LogStore implements AutoCloseable {
   private final class RecoveryVisitor implements WalRecovery.Visitor {
     @Override
     public void visitRecord(LogRecord record, long position) throws IOException {
-      getGroup(record.groupId()).applyRecord(record, position);
+      getGroup(record.groupId()).recoverRecord(record, position);
     }
 
     @Override
@@ -151,22 +155,14 @@ public final class LogStore implements AutoCloseable {
         .collect(Collectors.toSet());
   }
 
-  /** Returns an id that changes whenever recovery finds damage, which may concern any group. */
-  public String getDamageId() {
-    return damageId;
-  }
-
-  public boolean hasEverBeenDamaged() {
-    return Files.exists(directory.resolve(DAMAGE_ID_FILE));
+  public NodeDisk describeDisk() {
+    return new NodeDisk(
+        identity.getMarker(), damageId, !damageId.equals(NO_DAMAGE), identity.hasWitness());
   }
 
   /** Returns the log of {@code groupId}, which is empty if nothing is stored. */
   public GroupLog getGroup(String groupId) {
-    return groups.computeIfAbsent(groupId, _ -> new GroupLog(groupId, this::getWal));
-  }
-
-  private WriteAheadLog getWal() {
-    return wal;
+    return groups.computeIfAbsent(groupId, _ -> new GroupLog(groupId, () -> wal, () -> writer));
   }
 
   public Collection<GroupLog> listGroups() {
@@ -185,7 +181,7 @@ public final class LogStore implements AutoCloseable {
   public boolean tryDeleteFirstSegment() throws IOException {
     long sequence = getFirstSequence();
     if (sequence == getLastSequence()
-        || groups.values().stream().anyMatch(group -> group.isPinning(sequence))) {
+        || groups.values().stream().anyMatch(group -> group.findPinningIndex(sequence) > 0)) {
       return false;
     }
     groups.values().forEach(group -> group.forgetSegment(sequence));
@@ -196,6 +192,7 @@ public final class LogStore implements AutoCloseable {
   @Override
   public void close() throws IOException {
     try (lockFile) {
+      writer.close();
       wal.close();
       identity.renewMarker();
     }

@@ -9,8 +9,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -22,31 +20,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * The segment files that all groups of a node append to. There is no writer thread: the first
- * caller in line writes the records of everyone behind it, with one write and one fdatasync.
- */
+/** The segment files that all groups of a node append to. Only the {@link LogWriter} writes. */
 final class WriteAheadLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WriteAheadLog.class);
   private static final int BUFFER_BYTES = 1 << 20;
-  private static final int MAX_BATCH_BYTES = 64 << 20;
-
-  private static final class Append {
-    final List<LogRecord> records;
-    final int size;
-
-    /** Completes when the append is done, or is first in line and has to write. */
-    final CompletableFuture<@Nullable Void> wakeUp = new CompletableFuture<>();
-
-    boolean isDone;
-    long position;
-    @Nullable IOException failure;
-
-    Append(List<LogRecord> records) {
-      this.records = records;
-      size = sumSizes(records);
-    }
-  }
 
   private final Path directory;
   private final int segmentBytes;
@@ -56,10 +33,9 @@ final class WriteAheadLog implements AutoCloseable {
   /** Not channels, because an interrupted reader would close a channel for everyone. */
   private final NavigableMap<Long, RandomAccessFile> readers = new ConcurrentSkipListMap<>();
 
-  private final ArrayDeque<Append> queue = new ArrayDeque<>();
   private volatile @Nullable IOException failure;
 
-  // Used only by the caller that is first in the queue.
+  // Used only by the writer.
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
   private CompletableFuture<Boolean> spare = CompletableFuture.completedFuture(false);
   private SegmentHeader header;
@@ -102,7 +78,7 @@ final class WriteAheadLog implements AutoCloseable {
     return position >>> Integer.SIZE;
   }
 
-  private static int sumSizes(List<LogRecord> records) {
+  static int sumSizes(List<LogRecord> records) {
     int size = 0;
     for (LogRecord record : records) {
       size = Math.addExact(size, record.getEncodedSize());
@@ -115,60 +91,11 @@ final class WriteAheadLog implements AutoCloseable {
    * failure every call fails, because the content of the file is unknown.
    */
   long appendRecords(List<LogRecord> records) throws IOException {
-    var append = new Append(records);
-    boolean isFirst;
-    synchronized (queue) {
-      isFirst = queue.isEmpty();
-      queue.add(append);
-    }
-    if (!isFirst) {
-      append.wakeUp.join();
-    }
-    if (!append.isDone) {
-      writeQueuedAppends();
-    }
-    if (append.failure != null) {
-      throw append.failure;
-    }
-    return append.position;
-  }
-
-  private void writeQueuedAppends() {
-    List<Append> appends = new ArrayList<>();
-    List<LogRecord> records = new ArrayList<>();
-    int size = 0;
-    synchronized (queue) {
-      for (Append append : queue) {
-        if (size > MAX_BATCH_BYTES) {
-          break;
-        }
-        appends.add(append);
-        records.addAll(append.records);
-        size += append.size;
-      }
-    }
-    long position = tryWriteBatch(records);
-    Append next;
-    synchronized (queue) {
-      appends.forEach(_ -> queue.remove());
-      next = queue.peek();
-    }
-    if (next != null) {
-      next.wakeUp.complete(null);
-    }
-    for (Append append : appends) {
-      append.position = position;
-      append.failure = position < 0 ? failure : null;
-      append.isDone = true;
-      append.wakeUp.complete(null);
-      position += position < 0 ? 0 : append.size;
-    }
-  }
-
-  /** Returns the position of the first record, or -1 with {@code failure} set. */
-  private long tryWriteBatch(List<LogRecord> records) {
     if (failure != null) {
-      return -1;
+      throw failure;
+    }
+    if (records.isEmpty()) {
+      return 0;
     }
     try {
       if (usedBytes >= segmentBytes || (!isPreallocated && spare.getNow(false))) {
@@ -184,7 +111,7 @@ final class WriteAheadLog implements AutoCloseable {
       return position;
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
       failure = new IOException("cannot write the log in " + directory + ": " + e, e);
-      return -1;
+      throw failure;
     }
   }
 

@@ -95,7 +95,7 @@ class FrameCodecTest {
   }
 
   private static EmbeddedChannel createChannel() {
-    return new EmbeddedChannel(FrameCodec.createHandlers(/* hasChecksums= */ true));
+    return new EmbeddedChannel(FrameCodec.createHandlers());
   }
 
   private static List<byte[]> encodeFrames(String... payloads) {

@@ -37,7 +37,7 @@ class LogStoreTest {
   private Map<Path, byte[]> writeLog(int entryCount) throws IOException {
     try (var store = new LogStore(directory, SEGMENT_BYTES)) {
       for (int index = 1; index <= entryCount; index++) {
-        store.getGroup("g").appendEntries(List.of(createEntry("g", index, 1)));
+        store.getGroup("g").appendRecords(List.of(createEntry("g", index, 1)));
       }
     }
     var files = new TreeMap<Path, byte[]>();
@@ -77,7 +77,7 @@ class LogStoreTest {
           assertPrefixIsCorrect(store.getGroup("g"));
           if (store.getGroup("g").getLastIndex() < 11) {
             damageCount++;
-            assertThat(store.hasEverBeenDamaged())
+            assertThat(store.describeDisk().hasEverBeenDamaged())
                 .as("offset %d of %s", offset, file.getKey())
                 .isTrue();
           }
@@ -90,8 +90,8 @@ class LogStoreTest {
   @Test
   void tornBatchIsDroppedWholeAndIsNotDamage() throws IOException {
     try (var store = new LogStore(directory, 1 << 20)) {
-      store.getGroup("g").appendEntries(List.of(createEntry("g", 1, 1)));
-      store.getGroup("g").appendEntries(List.of(createEntry("g", 2, 1), createEntry("g", 3, 1)));
+      store.getGroup("g").appendRecords(List.of(createEntry("g", 1, 1)));
+      store.getGroup("g").appendRecords(List.of(createEntry("g", 2, 1), createEntry("g", 3, 1)));
     }
     Path file =
         DurableFiles.listDirectory(directory.resolve("wal")).stream()
@@ -106,9 +106,9 @@ class LogStoreTest {
     Files.write(file, Arrays.copyOf(bytes, end - 3));
     for (long lastIndex = 1; lastIndex <= 2; lastIndex++) {
       try (var store = new LogStore(directory, 1 << 20)) {
-        assertThat(store.hasEverBeenDamaged()).isFalse();
+        assertThat(store.describeDisk().hasEverBeenDamaged()).isFalse();
         assertThat(store.getGroup("g").getLastIndex()).isEqualTo(lastIndex);
-        store.getGroup("g").appendEntries(List.of(createEntry("g", lastIndex + 1, 1)));
+        store.getGroup("g").appendRecords(List.of(createEntry("g", lastIndex + 1, 1)));
         assertPrefixIsCorrect(store.getGroup("g"));
       }
     }
@@ -131,15 +131,15 @@ class LogStoreTest {
     long lastIndex;
     String damageId;
     try (var store = new LogStore(directory, SEGMENT_BYTES)) {
-      assertThat(store.hasEverBeenDamaged()).isTrue();
-      damageId = store.getDamageId();
+      assertThat(store.describeDisk().hasEverBeenDamaged()).isTrue();
+      damageId = store.describeDisk().damageId();
       lastIndex = store.getGroup("g").getLastIndex() + 1;
-      store.getGroup("g").appendEntries(List.of(createEntry("g", lastIndex, 1)));
+      store.getGroup("g").appendRecords(List.of(createEntry("g", lastIndex, 1)));
     }
 
     try (var store = new LogStore(directory, SEGMENT_BYTES)) {
       assertThat(store.getGroup("g").getLastIndex()).isEqualTo(lastIndex);
-      assertThat(store.getDamageId()).isEqualTo(damageId);
+      assertThat(store.describeDisk().damageId()).isEqualTo(damageId);
     }
   }
 
@@ -147,7 +147,7 @@ class LogStoreTest {
   void missingSegmentIsDamage() throws IOException {
     Files.delete(List.copyOf(writeLog(40).keySet()).get(2));
     try (var store = new LogStore(directory, SEGMENT_BYTES)) {
-      assertThat(store.hasEverBeenDamaged()).isTrue();
+      assertThat(store.describeDisk().hasEverBeenDamaged()).isTrue();
       assertThat(store.getGroup("g").getLastIndex()).isLessThan(40);
       assertPrefixIsCorrect(store.getGroup("g"));
     }
@@ -163,7 +163,7 @@ class LogStoreTest {
     for (int restartCount = 0; restartCount < 20; restartCount++) {
       try (var store = new LogStore(directory, SEGMENT_BYTES)) {
         GroupLog log = store.getGroup("g");
-        assertThat(store.hasEverBeenDamaged()).isFalse();
+        assertThat(store.describeDisk().hasEverBeenDamaged()).isFalse();
         assertThat(log.getState() == null ? 1 : log.getState().getTerm()).isEqualTo(term);
         for (int step = 0; step < 30; step++) {
           for (LogRecord expected : model.values()) {
@@ -176,24 +176,26 @@ class LogStoreTest {
             case 0 -> {
               long newTerm = ++term;
               log.updateState(state -> state.setTerm(newTerm));
-              log.truncateSuffix(index - 1);
+
               model.tailMap(index, true).clear();
               nextIndex = index;
             }
             case 1 -> {
-              log.truncatePrefix(index);
+              log.releaseEntries(index - 1);
               model.headMap(index).clear();
             }
             case 2 -> log.relocateEntries();
             case 3 -> {
               nextIndex = index + random.nextInt(3);
-              log.resetLog(nextIndex);
+              log.appendRecords(
+                  List.of(
+                      LogRecord.createMarker(LogRecord.Type.RESET, log.getGroupId(), nextIndex)));
               model.clear();
             }
             default -> {}
           }
           model.put(nextIndex, createEntry("g", nextIndex, term));
-          log.appendEntries(List.of(model.get(nextIndex++)));
+          log.appendRecords(List.of(model.get(nextIndex++)));
           store.tryDeleteFirstSegment();
         }
         assertThat(store.getLastSequence() - store.getFirstSequence()).isLessThan(30);
@@ -213,7 +215,7 @@ class LogStoreTest {
                   writers.add(
                       () -> {
                         for (int index = 1; index <= 200; index++) {
-                          log.appendEntries(List.of(createEntry(log.getGroupId(), index, 1)));
+                          log.appendRecords(List.of(createEntry(log.getGroupId(), index, 1)));
                         }
                         assertPrefixIsCorrect(log);
                         return null;

@@ -7,13 +7,13 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 
 /** Virtual time, and the only source of randomness. */
-final class Timeline {
-  static final long NS_PER_MS = 1_000_000;
+public final class Timeline {
+  public static final long NS_PER_MS = 1_000_000;
   private static final long START_WALL_MS = 1_800_000_000_000L;
 
   private record Task(long timeNs, long sequence, Runnable action) {}
 
-  final SplittableRandom random;
+  public final SplittableRandom random;
 
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingLong(Task::timeNs).thenComparingLong(Task::sequence));
@@ -21,29 +21,29 @@ final class Timeline {
   private long stepCount;
   private long nextSequence;
 
-  Timeline(long seed) {
+  public Timeline(long seed) {
     random = new SplittableRandom(seed);
   }
 
-  long getNowNs() {
+  public long getNowNs() {
     return nowNs;
   }
 
   /** Returns the true wall time, which the providers have. */
-  long getWallMs() {
+  public long getWallMs() {
     return START_WALL_MS + nowNs / NS_PER_MS;
   }
 
-  long getStepCount() {
+  public long getStepCount() {
     return stepCount;
   }
 
-  void schedule(long delayNs, Runnable action) {
+  public void schedule(long delayNs, Runnable action) {
     tasks.add(new Task(nowNs + delayNs, nextSequence++, action));
   }
 
   /** Runs {@code action} at random intervals for as long as {@code condition} holds. */
-  void repeatWhile(BooleanSupplier condition, long maxIntervalMs, Runnable action) {
+  public void repeatWhile(BooleanSupplier condition, long maxIntervalMs, Runnable action) {
     schedule(
         drawNs(maxIntervalMs),
         () -> {
@@ -54,7 +54,7 @@ final class Timeline {
         });
   }
 
-  void runFor(long durationMs) {
+  public void runFor(long durationMs) {
     long endNs = nowNs + durationMs * NS_PER_MS;
     while (!tasks.isEmpty() && tasks.peek().timeNs() <= endNs) {
       Task task = tasks.remove();
@@ -66,20 +66,20 @@ final class Timeline {
   }
 
   /** Returns a uniform duration of up to {@code maxMs}. */
-  long drawNs(long maxMs) {
+  public long drawNs(long maxMs) {
     return 1 + random.nextLong(maxMs * NS_PER_MS);
   }
 
   /** Returns a message delay: usually about a millisecond, sometimes far more. */
-  long drawLatencyNs() {
+  public long drawLatencyNs() {
     return drawNs(drawChance(0.03) ? 150 : 2);
   }
 
-  boolean drawChance(double probability) {
+  public boolean drawChance(double probability) {
     return random.nextDouble() < probability;
   }
 
-  <T> T drawItem(List<T> items) {
+  public <T> T drawItem(List<T> items) {
     return items.get(random.nextInt(items.size()));
   }
 }

@@ -3,8 +3,10 @@ package dev.surety.simulation.mutant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.simulation.cluster.SimulatedCluster;
+import dev.surety.simulation.consensus.ConsensusSimulation;
 import dev.surety.simulation.explore.Explorer;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.junit.platform.engine.discovery.DiscoverySelectors;
@@ -27,12 +29,20 @@ public final class ViolationSearch {
   }
 
   public static boolean simulateSeeds(String violationPattern) {
+    return searchSeeds(SimulatedCluster::runSeed, violationPattern);
+  }
+
+  public static boolean simulateConsensus(String violationPattern) {
+    return searchSeeds(ConsensusSimulation::runSeed, violationPattern);
+  }
+
+  private static boolean searchSeeds(LongConsumer runSeed, String violationPattern) {
     Pattern expected = Pattern.compile(violationPattern);
     return LongStream.range(0, 5_000)
         .anyMatch(
             seed -> {
               try {
-                SimulatedCluster.runSeed(seed);
+                runSeed.accept(seed);
                 return false;
               } catch (AssertionError e) {
                 return expected.matcher(e.getMessage()).find();

@@ -1,0 +1,392 @@
+package dev.surety.raft.trust;
+
+import dev.surety.raft.KnownVoters;
+import dev.surety.raft.RestoreRecord;
+import dev.surety.raft.StartMode;
+import dev.surety.raft.consensus.LogPositions;
+import dev.surety.raft.consensus.Quorums;
+import dev.surety.raft.consensus.RaftCore;
+import dev.surety.raft.consensus.RaftMessage;
+import dev.surety.raft.consensus.VoteFloor;
+import dev.surety.raft.proto.DiskCondition;
+import dev.surety.raft.proto.DiskReport;
+import dev.surety.raft.proto.DiskReportRequest;
+import dev.surety.raft.proto.HeldToken;
+import dev.surety.raft.proto.LogPosition;
+import dev.surety.raft.proto.Voters;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a replica out of Raft after every start, until the other replicas have shown what it may
+ * have forgotten. The rules are in {@link DiskVerdict}. It runs on the thread of its core.
+ */
+public final class DiskCheck {
+  private static final long RETRY_NS = 100_000_000;
+  private static final long TOKEN_RETRY_NS = 2 * RETRY_NS;
+
+  private final RaftCore core;
+  private final DiskCheckPorts ports;
+  private final String groupId;
+  private final String nodeId;
+  private final TokenExchange tokens;
+  private final Set<String> contactIds = new TreeSet<>();
+
+  /** The voters according to the replica's owner; in a forced recovery, the survivors. */
+  private final List<String> expectedVoterIds;
+
+  /** By node id, the cluster of each report that was ignored because it is not of this one. */
+  private final Map<String, String> foreignClusterIds = new TreeMap<>();
+
+  private final LogPosition knownCommit;
+  private final long recoveryTerm;
+
+  /** The peers' answers to the requests of the current round. */
+  private Map<String, DiskReport> reports = new TreeMap<>();
+
+  /** The peers that reported in earlier rounds. */
+  private final Set<String> earlierReporterIds = new TreeSet<>();
+
+  private @Nullable DiskVerdict passedVerdict;
+  private @Nullable String quarantineReason = "checking the disk";
+  private Map<String, Long> unrecordedRestore = Map.of();
+  private long nextRequestNs = Long.MIN_VALUE;
+  private boolean isSoleVoter;
+  private boolean hasNewReports;
+  private boolean hasReachedFloor;
+  private boolean isStopped;
+
+  /** The passed verdict is stored, so the disk no longer counts as a copy or as lost. */
+  private boolean isTrusted;
+
+  /** Throws an {@link UncheckedIOException} if the group's only replica is damaged. */
+  public DiskCheck(
+      RaftCore core,
+      DiskCheckPorts ports,
+      String groupId,
+      KnownVoters knownVoters,
+      StartMode mode,
+      long nowNs) {
+    this.core = core;
+    this.ports = ports;
+    this.groupId = groupId;
+    nodeId = core.getNodeId();
+    expectedVoterIds = knownVoters.nodeIds();
+    knownCommit = knownVoters.committed();
+    contactIds.addAll(expectedVoterIds);
+    tokens = new TokenExchange(nodeId, ports);
+    recoveryTerm = mode == StartMode.FORCED ? core.joinForcedRecovery() : 0;
+    // The log alone cannot show that there is no other voter, because it may be an old copy.
+    isSoleVoter =
+        isOnlyVoterOf(core.getVoters())
+            && expectedVoterIds.stream().allMatch(nodeId::equals)
+            && !LogPositions.isOlder(core.getLog().getLastPosition(), knownCommit);
+    boolean hasNobodyToAsk = isSoleVoter && mode == StartMode.CHECKED;
+    if (hasNobodyToAsk && getCondition() == DiskCondition.DAMAGED) {
+      throw new UncheckedIOException(
+          new IOException(
+              "the data of group %s is damaged and has no other replica; restore it, or force a recovery"
+                  .formatted(groupId)));
+    }
+    if ((hasNobodyToAsk && getCondition() != DiskCondition.COPIED) || mode == StartMode.UNCHECKED) {
+      passCheck(DiskVerdict.UNCHECKED, nowNs);
+    }
+  }
+
+  /** Returns why the replica does not count as a full voter yet, or null. */
+  public @Nullable String getQuarantineReason() {
+    return quarantineReason;
+  }
+
+  /** Returns the disks of the restore that this replica waits for, by node id. */
+  public Map<String, Long> getUnrecordedRestore() {
+    return unrecordedRestore;
+  }
+
+  /** Passes {@code message} to the core if the check allows it. */
+  public void handleMessage(String senderId, RaftMessage message, long nowNs) {
+    if (passedVerdict == null) {
+      addContact(senderId);
+      return;
+    }
+    // Until a sole voter adds another, whoever else runs the group has another history.
+    if (isSoleVoter && !senderId.equals(nodeId)) {
+      isSoleVoter = isOnlyVoterOf(core.getVoters());
+      if (isSoleVoter && !(message.isResponse() && message.term() == core.getTerm())) {
+        return;
+      }
+    }
+    core.handleMessage(senderId, message, nowNs);
+  }
+
+  public void handleConnect(String peerId) {
+    tokens.forgetHolder(peerId);
+    nextRequestNs = Long.MIN_VALUE;
+  }
+
+  /** Answers once the sender's token, and everything that the report names, is durable. */
+  public void answerRequest(
+      String senderId, DiskReportRequest request, Consumer<DiskReport> onReport) {
+    HeldToken heldToken = tokens.storeToken(senderId, request);
+    DiskReport report = createReport().setHeldToken(heldToken).build();
+    ports.runAfterWrites(() -> onReport.accept(report));
+    if (passedVerdict == null) {
+      addContact(senderId);
+    } else {
+      tokens.distributeToken(core.getVoters());
+    }
+  }
+
+  /** Runs before {@link RaftCore#runPending}, and likewise returns the time of the next call. */
+  public long runPending(long nowNs) {
+    if (isStopped) {
+      return Long.MAX_VALUE;
+    }
+    boolean isDue = nowNs >= nextRequestNs;
+    if (isDue || hasNewReports) {
+      hasNewReports = false;
+      if (passedVerdict == null) {
+        evaluateReports(nowNs);
+      } else if (!isTrusted) {
+        storeVerdict(passedVerdict);
+      }
+    }
+    if (isDue) {
+      // Aligned with the heartbeats, so that it adds few wake-ups.
+      long intervalNs = passedVerdict == null ? RETRY_NS : TOKEN_RETRY_NS;
+      nextRequestNs = (Math.floorDiv(nowNs, intervalNs) + 1) * intervalNs;
+      if (passedVerdict == null) {
+        // Even a peer that has reported is asked again, since what blocks the check may change.
+        contactIds.forEach(this::requestReport);
+      } else if (!hasReachedFloor && core.getLeaderId() == null && recoveryTerm == 0) {
+        repeatCheck(passedVerdict);
+      } else {
+        tokens.distributeToken(core.getVoters());
+      }
+    }
+    if (passedVerdict != null && !hasReachedFloor) {
+      trackCatchUp(passedVerdict.logFloor());
+    }
+    return nextRequestNs;
+  }
+
+  /** Requires a closed core. Calls {@code onDone} once the replica has nothing left to write. */
+  public void stopCheck(Runnable onDone) {
+    isStopped = true;
+    ports.runAfterWrites(isTrusted ? () -> tokens.leaveSeal(core.getVoters(), onDone) : onDone);
+  }
+
+  private void addContact(String peerId) {
+    contactIds.add(peerId);
+    if (!reports.containsKey(peerId) && !foreignClusterIds.containsKey(peerId)) {
+      requestReport(peerId);
+    }
+  }
+
+  private void requestReport(String peerId) {
+    Map<String, DiskReport> round = reports;
+    tokens.requestReport(
+        peerId,
+        passedVerdict != null,
+        report -> {
+          String ownId = ports.getClusterId();
+          String otherId = report.getClusterId();
+          if (!ownId.isEmpty() && !otherId.isEmpty() && !ownId.equals(otherId)) {
+            foreignClusterIds.put(peerId, otherId);
+          } else {
+            foreignClusterIds.remove(peerId);
+            round.put(peerId, report);
+          }
+          hasNewReports = true;
+        });
+  }
+
+  /**
+   * A leader can count this replica's last acknowledgement after a follower has reported, and then
+   * lose the entry in a crash before it reports itself. So the reports count only if they were
+   * requested after each of the same peers had reported once.
+   */
+  private void evaluateReports(long nowNs) {
+    Map<String, DiskReport> allReports = listReports();
+    DiskVerdict verdict =
+        recoveryTerm == 0
+            ? decideOnRestart(allReports)
+            : DiskVerdict.decideOnForcedRecovery(expectedVoterIds, allReports);
+    RestoreRecord restores = ports.getRestores();
+    if (!groupId.equals(restores.recordingGroupId())) {
+      verdict = verdict.requireRecordedRestore(allReports);
+    }
+    unrecordedRestore =
+        verdict.isRecordedIn(restores.diskIds()) ? Map.of() : verdict.restoredDiskIds();
+    if (verdict.quarantineReason() != null) {
+      quarantineReason =
+          verdict.quarantineReason()
+              + foreignClusterIds.entrySet().stream()
+                  .map(entry -> "; " + entry.getKey() + " belongs to cluster " + entry.getValue())
+                  .collect(Collectors.joining());
+    } else if (earlierReporterIds.containsAll(reports.keySet())) {
+      passCheck(verdict, nowNs);
+      return;
+    } else {
+      startRound();
+    }
+    Quorums.listMembers(verdict.voters()).forEach(this::addContact);
+  }
+
+  /**
+   * The floor can be an uncommitted entry whose only copy was lost since. So a replica that cannot
+   * catch up repeats the check, as a restart would, and keeps the lower floor.
+   */
+  private void repeatCheck(DiskVerdict passed) {
+    DiskVerdict verdict = decideOnRestart(listReports());
+    contactIds.addAll(Quorums.listMembers(verdict.voters()));
+    contactIds.forEach(this::requestReport);
+    if (verdict.quarantineReason() != null) {
+      return;
+    }
+    if (earlierReporterIds.containsAll(reports.keySet())
+        && verdict.restoredDiskIds().isEmpty()
+        && LogPositions.isOlder(verdict.logFloor(), passed.logFloor())) {
+      core.replaceLogFloor(verdict.logFloor());
+      passedVerdict = verdict;
+    }
+    startRound();
+  }
+
+  private DiskVerdict decideOnRestart(Map<String, DiskReport> allReports) {
+    DiskVerdict verdict = DiskVerdict.decideOnRestart(nodeId, allReports);
+    // After a restore, no disk may have that entry.
+    if (verdict.quarantineReason() != null
+        || !verdict.restoredDiskIds().isEmpty()
+        || allReports.values().stream()
+            .anyMatch(each -> !LogPositions.isOlder(each.getLastLog(), knownCommit))) {
+      return verdict;
+    }
+    String reason =
+        "waiting for a replica that has the change of voters at entry " + knownCommit.getIndex();
+    return new DiskVerdict(
+        verdict.voters(),
+        reason,
+        verdict.termFloor(),
+        verdict.logFloor(),
+        verdict.isProved(),
+        Map.of());
+  }
+
+  private void startRound() {
+    earlierReporterIds.addAll(reports.keySet());
+    reports = new TreeMap<>();
+  }
+
+  /**
+   * A log that names only this replica may predate the other voters, so the owner's list counts.
+   */
+  private Map<String, DiskReport> listReports() {
+    Map<String, DiskReport> allReports = new TreeMap<>(reports);
+    allReports.put(nodeId, passedVerdict == null ? createOwnReport() : createReport().build());
+    Voters expectedVoters = Voters.newBuilder().addAllNodeIds(expectedVoterIds).build();
+    allReports.replaceAll(
+        (_, report) ->
+            isOnlyVoterOf(report.getVoters()) && !expectedVoterIds.isEmpty()
+                ? report.toBuilder().setVoters(expectedVoters).build()
+                : report);
+    return allReports;
+  }
+
+  private void passCheck(DiskVerdict verdict, long nowNs) {
+    LogPosition logFloor = verdict.logFloor();
+    var floor = new VoteFloor(verdict.termFloor(), logFloor);
+    core.checkFloor(floor);
+    // The survivors' first entry makes them the voters.
+    core.assumeVoters(
+        verdict.voters(),
+        recoveryTerm == 0 ? logFloor : LogPositions.of(verdict.termFloor() + 1, 0));
+    storeVerdict(verdict);
+    core.leaveQuarantine(floor, nowNs);
+    passedVerdict = verdict;
+    nextRequestNs = nowNs;
+    startRound();
+  }
+
+  /** Waits for the verdict's restore to be recorded, so that a crash cannot skip that restore. */
+  private void storeVerdict(DiskVerdict verdict) {
+    isTrusted = verdict.isRecordedIn(ports.getRestores().diskIds());
+    unrecordedRestore = isTrusted ? Map.of() : verdict.restoredDiskIds();
+    if (!isTrusted) {
+      return;
+    }
+    // Only a voter that is known to have lost data passes its floor on to others. Otherwise the
+    // loss of the one disk with an uncommitted entry could leave every voter waiting for that
+    // entry.
+    boolean passesFloor =
+        (getCondition() != DiskCondition.INTACT || recoveryTerm != 0)
+            && Quorums.listMembers(verdict.voters()).contains(nodeId);
+    NodeDisk disk = ports.getDisk();
+    ports.updateState(
+        state -> {
+          if (verdict.termFloor() > state.getTerm()) {
+            state.setTerm(verdict.termFloor()).clearVotedFor();
+          }
+          return DiskProofs.recordCheck(
+                  state, disk.marker(), tokens.getToken(), verdict.getTokenFloor())
+              .setCheckedDamageId(disk.damageId())
+              .setLogFloor(passesFloor ? verdict.logFloor() : state.getLogFloor());
+        });
+  }
+
+  private void trackCatchUp(LogPosition floor) {
+    LogPosition last = core.getLog().getLastPosition();
+    hasReachedFloor = !LogPositions.isOlder(last, floor);
+    quarantineReason =
+        "catching up from entry %d of term %d to entry %d of term %d"
+            .formatted(last.getIndex(), last.getTerm(), floor.getIndex(), floor.getTerm());
+    if (hasReachedFloor) {
+      ports.runAfterWrites(() -> quarantineReason = null);
+    }
+  }
+
+  private DiskReport.Builder createReport() {
+    RestoreRecord restores = ports.getRestores();
+    return DiskReport.newBuilder()
+        .setIsTrusted(isTrusted)
+        .setCondition(getCondition())
+        .setLastLog(core.getLog().getLastPosition())
+        .setTerm(core.getTerm())
+        .setVoters(core.getVoters())
+        .setLogFloor(tokens.getStateOrDefault().getLogFloor())
+        .setRecoveryTerm(recoveryTerm)
+        .setClusterId(ports.getClusterId())
+        .setDiskId(ports.getDisk().marker().getDiskId())
+        .addAllEarlierDiskIds(ports.listCheckedDiskIds())
+        .setRecoveryCount(restores.recoveryCount())
+        .putAllRestoredDiskIds(restores.diskIds());
+  }
+
+  private DiskReport createOwnReport() {
+    DiskReport.Builder report = createReport();
+    return report
+        .setClaimedToken(
+            DiskProofs.findClaimedToken(
+                tokens.getStateOrDefault(),
+                ports.getDisk().marker(),
+                report.getCondition(),
+                report.getLastLog()))
+        .build();
+  }
+
+  private DiskCondition getCondition() {
+    return ports.getDisk().getCondition(ports.getState(), core.getLog().getLastIndex() > 0);
+  }
+
+  private boolean isOnlyVoterOf(Voters voters) {
+    return Quorums.listMembers(voters).equals(Set.of(nodeId));
+  }
+}

@@ -1,0 +1,134 @@
+package dev.surety.raft.trust;
+
+import dev.surety.raft.consensus.LogPositions;
+import dev.surety.raft.consensus.Quorums;
+import dev.surety.raft.proto.DiskCondition;
+import dev.surety.raft.proto.DiskMarker;
+import dev.surety.raft.proto.DiskReport;
+import dev.surety.raft.proto.HeldToken;
+import dev.surety.raft.proto.LogPosition;
+import dev.surety.raft.proto.ReplicaState;
+import dev.surety.raft.proto.Voters;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a restarted replica proves to a majority that its disk is current, as pure functions.
+ *
+ * <p>Each run leaves a new token with the other voters before it votes or acknowledges. So a peer
+ * that still holds a disk's token shows that no later run has used another disk. That the disk has
+ * every write of the token's own run is shown in one of two ways:
+ *
+ * <ul>
+ *   <li>The witness has matched at every start since that run.
+ *   <li>The token is a seal, which is stored after the run's last vote and acknowledgement. Only
+ *       one peer holds it, so it can be used once.
+ * </ul>
+ *
+ * <p>A seal replaces the witnessed token. Otherwise two disks could each prove themselves, with
+ * different peers.
+ */
+public final class DiskProofs {
+  private static final int MAX_CHECKED_DISK_ID_COUNT = 16;
+
+  private DiskProofs() {}
+
+  public static DiskCondition decideCondition(
+      ReplicaState state, String damageId, DiskMarker marker) {
+    if (!state.getCheckedDamageId().equals(damageId)) {
+      return DiskCondition.DAMAGED;
+    }
+    return marker.getIsCopy() && !state.getCheckedDiskIdsList().contains(marker.getDiskId())
+        ? DiskCondition.COPIED
+        : DiskCondition.INTACT;
+  }
+
+  /** Returns the token that proves the disk current if the peers confirm it, or 0. */
+  static long findClaimedToken(
+      ReplicaState state, DiskMarker marker, DiskCondition condition, LogPosition lastLog) {
+    boolean isSealed = state.getTokenWitnessId() == 0;
+    boolean isComplete =
+        (isSealed || state.getTokenWitnessId() == marker.getWitnessId())
+            && condition != DiskCondition.DAMAGED
+            && LogPositions.ORDER.compare(lastLog, state.getTokenFloor()) >= 0;
+    return isComplete ? state.getToken() : 0;
+  }
+
+  /**
+   * Returns the token of a new run. Only a start on the same disk under the same witness gets the
+   * same, so a crash during the check does not use up the proof, and another disk cannot repeat it.
+   */
+  static long deriveNextToken(ReplicaState state, DiskMarker marker) {
+    return state.getToken() + marker.getWitnessId();
+  }
+
+  /** A disk that may be old may hold tokens that were replaced since, so it drops them. */
+  static ReplicaState.Builder recordStart(ReplicaState.Builder state, DiskMarker marker) {
+    return state.getTokenWitnessId() == marker.getWitnessId() ? state : state.clearHeldTokens();
+  }
+
+  static ReplicaState.Builder replaceHeldToken(
+      ReplicaState.Builder state, String nodeId, long token) {
+    long heldToken =
+        state.getHeldTokensOrDefault(nodeId, HeldToken.getDefaultInstance()).getToken();
+    return heldToken == token
+        ? state
+        : state.putHeldTokens(
+            nodeId, HeldToken.newBuilder().setToken(token).setReplacedToken(heldToken).build());
+  }
+
+  /** Records a passed check, after which the replica has to catch up to {@code logFloor}. */
+  static ReplicaState.Builder recordCheck(
+      ReplicaState.Builder state, DiskMarker marker, long token, LogPosition logFloor) {
+    List<Long> diskIds = List.copyOf(state.getCheckedDiskIdsList());
+    if (!diskIds.contains(marker.getDiskId())) {
+      int firstIndex = Math.max(0, diskIds.size() + 1 - MAX_CHECKED_DISK_ID_COUNT);
+      state
+          .clearCheckedDiskIds()
+          .addAllCheckedDiskIds(diskIds.subList(firstIndex, diskIds.size()))
+          .addCheckedDiskIds(marker.getDiskId());
+    }
+    return state.setToken(token).setTokenWitnessId(marker.getWitnessId()).setTokenFloor(logFloor);
+  }
+
+  /** Requires that a peer holds {@code seal}, and that the replica has stopped for good. */
+  static ReplicaState.Builder recordSeal(ReplicaState.Builder state, long seal) {
+    return state.setToken(seal).clearTokenWitnessId();
+  }
+
+  /**
+   * Returns the peer that gets a stopping replica's seal, or null. While every voter is reachable,
+   * a witness is the better proof, because any of them can confirm it.
+   */
+  static @Nullable String chooseSealHolder(
+      String nodeId, Voters voters, boolean hasWitness, Predicate<String> isReachable) {
+    Set<String> peerIds = Quorums.listMembers(voters);
+    if (!peerIds.remove(nodeId) || (hasWitness && peerIds.stream().allMatch(isReachable))) {
+      return null;
+    }
+    return peerIds.stream()
+        .filter(
+            id -> isReachable.test(id) && Quorums.hasQuorum(voters, Set.of(nodeId, id)::contains))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Only a peer that has passed its own check confirms, since its disk may be old as well. */
+  static boolean isProvedCurrent(String nodeId, Voters voters, Map<String, DiskReport> reports) {
+    long token = reports.getOrDefault(nodeId, DiskReport.getDefaultInstance()).getClaimedToken();
+    Set<String> confirmingIds = new HashSet<>(Set.of(nodeId));
+    reports.forEach(
+        (id, report) -> {
+          if (report.getIsTrusted() && report.getHeldToken().getReplacedToken() == token) {
+            confirmingIds.add(id);
+          }
+        });
+    return token != 0
+        && confirmingIds.size() > 1
+        && Quorums.hasQuorum(voters, confirmingIds::contains);
+  }
+}

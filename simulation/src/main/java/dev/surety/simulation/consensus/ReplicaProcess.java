@@ -1,0 +1,265 @@
+package dev.surety.simulation.consensus;
+
+import dev.surety.raft.KnownVoters;
+import dev.surety.raft.RestoreRecord;
+import dev.surety.raft.StartMode;
+import dev.surety.raft.consensus.ConsensusPorts;
+import dev.surety.raft.consensus.RaftCore;
+import dev.surety.raft.consensus.RaftMessage;
+import dev.surety.raft.proto.DiskReport;
+import dev.surety.raft.proto.DiskReportRequest;
+import dev.surety.raft.proto.ReplicaState;
+import dev.surety.raft.trust.DiskCheck;
+import dev.surety.raft.trust.DiskCheckPorts;
+import dev.surety.raft.trust.MarkerRules;
+import dev.surety.raft.trust.MarkerRules.WitnessReading;
+import dev.surety.raft.trust.NodeDisk;
+import dev.surety.simulation.cluster.Timeline;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a replica: the production consensus core and disk check, on simulated ports. */
+final class ReplicaProcess implements DiskCheckPorts {
+  private static final long REQUEST_TIMEOUT_NS = 2_000 * Timeline.NS_PER_MS;
+
+  final SimulatedGroup group;
+  final Machine machine;
+  final CheckedListener listener;
+  final SimulatedSnapshots snapshots;
+  private final Timeline timeline;
+  private final NodeDisk disk;
+  private final SimulatedStorage storage;
+  private final RaftCore core;
+  private final DiskCheck check;
+
+  /** Monotonic clocks have unrelated origins. */
+  private final long clockOffsetNs;
+
+  private long wakeNs = Long.MAX_VALUE;
+  private long resumeNs;
+  private boolean isStopping;
+
+  ReplicaProcess(SimulatedGroup group, Machine machine, KnownVoters voters) {
+    this.group = group;
+    this.machine = machine;
+    listener = new CheckedListener(group.checker);
+    timeline = group.timeline;
+    clockOffsetNs = timeline.drawNs(1_000_000);
+    disk = openDisk();
+    storage = new SimulatedStorage(this, machine);
+    snapshots = new SimulatedSnapshots(this, machine, listener);
+    if (machine.disk.snapshot != null) {
+      listener.loadSnapshot(machine.disk.snapshot.appliedIndex());
+    }
+    core =
+        new RaftCore(
+            machine.nodeId,
+            machine.disk.recoverState(voters.nodeIds()),
+            new ConsensusPorts(this::sendMessage, storage, snapshots, listener, timeline.random),
+            group.timeouts,
+            group.windowBytes);
+    check = new DiskCheck(core, this, "group", voters, StartMode.CHECKED, getNowNs());
+    schedule(0, () -> {});
+  }
+
+  private NodeDisk openDisk() {
+    LogDisk files = machine.disk;
+    files.marker =
+        MarkerRules.decideMarker(
+            files.marker, machine.hasCopiedFiles, machine.witness, files.logEnd, this::drawId);
+    machine.hasCopiedFiles = false;
+    // Each start begins a new segment.
+    files.logEnd++;
+    machine.witness =
+        group.hasWitnesses ? new WitnessReading(files.marker.getWitnessId(), files.logEnd) : null;
+    return new NodeDisk(
+        files.marker, "damage-" + files.damageCount, files.damageCount > 0, group.hasWitnesses);
+  }
+
+  RaftCore getCore() {
+    return core;
+  }
+
+  long getNowNs() {
+    return timeline.getNowNs() + clockOffsetNs;
+  }
+
+  @Nullable String getQuarantineReason() {
+    return isStopping ? "stopping" : check.getQuarantineReason();
+  }
+
+  /** Runs {@code task} as one step of this process, once it is not paused, unless it has ended. */
+  void schedule(long delayNs, Runnable task) {
+    timeline.schedule(delayNs, () -> runStep(task));
+  }
+
+  /** Like {@link #schedule}, for an input that a stopping replica no longer takes. */
+  void submitInput(Runnable input) {
+    runStep(
+        () -> {
+          if (!isStopping) {
+            input.run();
+          }
+        });
+  }
+
+  void pause(long durationNs) {
+    resumeNs = Math.max(resumeNs, timeline.getNowNs() + durationNs);
+  }
+
+  void stopCleanly() {
+    submitInput(
+        () -> {
+          isStopping = true;
+          core.close(getNowNs());
+          check.stopCheck(() -> group.killProcess(machine));
+        });
+  }
+
+  void handleConnectionChange(String peerId, boolean isConnected) {
+    submitInput(
+        isConnected
+            ? () -> check.handleConnect(peerId)
+            : () -> core.handleDisconnect(peerId, getNowNs()));
+  }
+
+  /** Gives up a random part of the entries that the newest snapshot covers. */
+  void compactLog() {
+    core.releaseEntries(machine.disk.getSnapshotIndex() - timeline.random.nextInt(4));
+    storage.releaseEntries(core.getLog().getBaseIndex());
+  }
+
+  void sendMessage(String recipientId, RaftMessage message) {
+    if (recipientId.equals(machine.nodeId)) {
+      timeline.schedule(0, () -> receiveMessage(recipientId, message));
+      return;
+    }
+    group.network.sendMessage(
+        machine.nodeId,
+        recipientId,
+        () -> group.ifRunning(recipientId, other -> other.receiveMessage(machine.nodeId, message)));
+  }
+
+  private void receiveMessage(String senderId, RaftMessage message) {
+    submitInput(() -> check.handleMessage(senderId, message, getNowNs()));
+  }
+
+  private void runStep(Runnable task) {
+    if (machine.process != this) {
+      return;
+    }
+    if (timeline.getNowNs() < resumeNs) {
+      schedule(resumeNs - timeline.getNowNs(), task);
+      return;
+    }
+    task.run();
+    group.checker.checkReplica(this);
+    if (!isStopping) {
+      // Sometimes the next input joins the same burst.
+      setTimer(timeline.drawChance(0.1) ? getNowNs() + timeline.drawNs(1) : runPending());
+    }
+  }
+
+  private long runPending() {
+    return Math.min(check.runPending(getNowNs()), core.runPending(getNowNs()));
+  }
+
+  private void setTimer(long dueNs) {
+    if (dueNs >= wakeNs) {
+      return;
+    }
+    wakeNs = dueNs;
+    timeline.schedule(
+        Math.max(0, dueNs - getNowNs()),
+        () -> {
+          if (wakeNs == dueNs) {
+            runStep(() -> wakeNs = Long.MAX_VALUE);
+          }
+        });
+  }
+
+  @Override
+  public NodeDisk getDisk() {
+    return disk;
+  }
+
+  @Override
+  public Set<Long> listCheckedDiskIds() {
+    ReplicaState state = getState();
+    return state == null ? Set.of() : Set.copyOf(state.getCheckedDiskIdsList());
+  }
+
+  @Override
+  public String getClusterId() {
+    return "cluster";
+  }
+
+  @Override
+  public RestoreRecord getRestores() {
+    return RestoreRecord.NONE;
+  }
+
+  @Override
+  public @Nullable ReplicaState getState() {
+    return storage.getState();
+  }
+
+  @Override
+  public void updateState(UnaryOperator<ReplicaState.Builder> update) {
+    storage.updateState(update);
+  }
+
+  @Override
+  public void runAfterWrites(Runnable task) {
+    storage.runAfterWrites(() -> schedule(0, task));
+  }
+
+  @Override
+  public boolean isReachable(String nodeId) {
+    return group.getMachine(nodeId).process != null && !group.network.isCut(nodeId, machine.nodeId);
+  }
+
+  @Override
+  public void requestReport(
+      String nodeId, DiskReportRequest.Builder request, Consumer<@Nullable DiskReport> onReport) {
+    var reply = new CompletableFuture<@Nullable DiskReport>();
+    reply.thenAccept(report -> schedule(0, () -> onReport.accept(report)));
+    ReplicaProcess peer = group.getMachine(nodeId).process;
+    timeline.schedule(peer == null ? 0 : REQUEST_TIMEOUT_NS, () -> reply.complete(null));
+    if (peer != null) {
+      group.network.sendInOrder(
+          machine.nodeId, nodeId, () -> peer.answerRequest(machine.nodeId, request.build(), reply));
+    }
+  }
+
+  private void answerRequest(
+      String senderId, DiskReportRequest request, CompletableFuture<@Nullable DiskReport> reply) {
+    Consumer<DiskReport> sendReply =
+        report -> group.network.sendMessage(machine.nodeId, senderId, () -> reply.complete(report));
+    submitInput(() -> check.answerRequest(senderId, request, sendReply));
+  }
+
+  @Override
+  public long drawId() {
+    return timeline.random.nextLong() | 1;
+  }
+
+  @Override
+  public String toString() {
+    return "%s(term %d, leader %s, entries %d to %d, committed %d, delivered %d, voters %s%s, %s)"
+        .formatted(
+            machine.nodeId,
+            core.getTerm(),
+            core.getLeaderId(),
+            core.getLog().getBaseIndex() + 1,
+            core.getLog().getLastIndex(),
+            core.getLog().getCommitIndex(),
+            core.getDeliveredIndex(),
+            core.getVoters().getNodeIdsList(),
+            core.getVoters().getOldNodeIdsList(),
+            getQuarantineReason());
+  }
+}
