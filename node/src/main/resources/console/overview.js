@@ -156,7 +156,9 @@ function describeClock(node) {
 function createNodePanel(cluster) {
   const rows = cluster.nodes.map((node) => [
     node.id,
-    node.ready ? createBadge('ready', 'good') : createElement('span', 'bad', node.not_ready_reason ?? 'unreachable'),
+    node.ready && node.sick_reason === null
+      ? createBadge('ready', 'good')
+      : createElement('span', 'bad', node.not_ready_reason ?? node.sick_reason ?? 'unreachable'),
     node.state,
     node.url,
     `${String(node.leader_count)} of ${String(node.replica_count)}`,

@@ -39,6 +39,7 @@ export interface Cluster {
     reachable: boolean;
     ready: boolean;
     not_ready_reason: string | null;
+    sick_reason: string | null;
     leader_count: number;
     replica_count: number;
     stored_bytes: number;

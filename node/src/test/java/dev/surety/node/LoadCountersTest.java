@@ -2,7 +2,7 @@ package dev.surety.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.surety.core.metadata.LeaderLoad;
+import dev.surety.core.control.LeaderLoad;
 import dev.surety.protocol.NodeStatus;
 import dev.surety.protocol.ReplicaStatus;
 import java.io.IOException;
@@ -22,9 +22,11 @@ class LoadCountersTest {
       cluster.checkEvents("a");
       NodeStatus after = cluster.getNode("a").status().getLocalStatus();
 
-      LeaderLoad load = LeaderLoad.measureInterval(before, after, System.nanoTime() - startNs);
+      LeaderLoad load =
+          LeaderLoad.measureInterval(before, after, System.nanoTime() - startNs, _ -> 1);
       assertThat(load.leaderCount()).isEqualTo(TestCluster.PARTITION_COUNT);
-      assertThat(after.hasLeaderPenalty()).isTrue();
+      assertThat(after.getReplicasList())
+          .allMatch(replica -> replica.getCommandCount() >= replica.getCommitCount());
       assertThat(load.busyShare()).isPositive();
       assertThat(load.commitNs()).isPositive();
       assertThat(countCommits(after) - countCommits(before)).isGreaterThanOrEqualTo(24);

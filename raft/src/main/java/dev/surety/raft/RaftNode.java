@@ -15,6 +15,7 @@ import dev.surety.raft.wal.LogStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -171,6 +172,11 @@ public final class RaftNode implements AutoCloseable {
 
   public DiskIdentity getDiskIdentity() {
     return store.getIdentity();
+  }
+
+  /** Returns the duration of the log's current or latest write, or 0 after a second without one. */
+  public Duration getSyncTime() {
+    return store.getSyncTime();
   }
 
   public PeerNetwork getNetwork() {

@@ -39,6 +39,9 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   void transferLeadership(String nodeId);
 
+  /** Campaigns without a pre-vote, to replace a leader that responds but cannot hand over. */
+  void takeLeadership();
+
   /**
    * On the leader: catches new voters up, then commits {@code nodeIds} as the group's voters.
    * Completes with a committed entry at which they are the voters.

@@ -42,7 +42,7 @@ public final class ClusterCommand {
               node ->
                   node.path("reachable").asBoolean()
                       ? node.path("not_ready_reason")
-                          .asText(node.path("disk_full").asBoolean() ? "its disk is full" : "ready")
+                          .asText(node.path("sick_reason").asText("ready"))
                       : "unreachable"));
 
   private static final List<Column<JsonNode>> PARTITION_COLUMNS =

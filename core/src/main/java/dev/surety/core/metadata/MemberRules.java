@@ -1,6 +1,7 @@
 package dev.surety.core.metadata;
 
 import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.FinishMove;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.MemberState;
@@ -17,11 +18,24 @@ final class MemberRules {
       throw MetadataRules.createConflict(
           "Node '" + member.getId() + "' was removed from the cluster; join under a new id");
     }
+    int featureVersion = state.getConfiguration().getFeatureVersion();
+    if (member.getFeatureVersion() < featureVersion) {
+      throw MetadataRules.createConflict(
+          "Node '%s' supports feature versions up to %d, but the cluster has %d"
+              .formatted(member.getId(), member.getFeatureVersion(), featureVersion));
+    }
     int index = MetadataRules.findIndex(state.getMembersList(), Member::getId, member.getId());
     if (index < 0) {
       state.addMembers(member.toBuilder().clearState());
     } else {
       state.setMembers(index, member.toBuilder().setState(state.getMembers(index).getState()));
+    }
+  }
+
+  static void raiseFeatureVersion(ClusterMetadata.Builder state, int version) {
+    if (version > FeatureVersions.getCommitted(state.getConfiguration())
+        && version <= MetadataRules.findCommonFeatureVersion(state)) {
+      state.getConfigurationBuilder().setFeatureVersion(version);
     }
   }
 

@@ -2,12 +2,15 @@ package dev.surety.core.metadata;
 
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.ClusterMetadataOrBuilder;
 import dev.surety.protocol.CreateCluster;
 import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.MetadataResponse;
+import dev.surety.protocol.NewerFeatureException;
 import dev.surety.protocol.Placement;
 import dev.surety.protocol.RecordRecovery;
 import dev.surety.protocol.RequestError;
@@ -21,13 +24,35 @@ public final class MetadataRules {
 
   private MetadataRules() {}
 
-  /** Returns the state after {@code command}, or why it is refused and changes nothing. */
+  /**
+   * Returns the state after {@code command}, or why it is refused and changes nothing.
+   *
+   * @throws NewerFeatureException if a newer release could compute another result
+   */
   public static MetadataResponse applyCommand(ClusterMetadata state, MetadataCommand command) {
+    FeatureVersions.requireSupported("A metadata command", command.getFeatureVersion());
+    if (command.getCommandCase() == MetadataCommand.CommandCase.COMMAND_NOT_SET
+        && !command.getUnknownFields().asMap().isEmpty()) {
+      throw new NewerFeatureException("A metadata command is of a newer release");
+    }
     try {
-      return MetadataResponse.newBuilder().setMetadata(changeState(state, command)).build();
+      ClusterMetadata next = changeState(state, command);
+      requireSupported(next);
+      return MetadataResponse.newBuilder().setMetadata(next).build();
     } catch (InvalidInputException refusal) {
       return createError(refusal.getCode(), String.valueOf(refusal.getMessage()));
     }
+  }
+
+  /** Throws {@link NewerFeatureException} if this release cannot take part in the cluster. */
+  public static void requireSupported(ClusterMetadata metadata) {
+    FeatureVersions.requireSupported(
+        "The cluster", metadata.getConfiguration().getFeatureVersion());
+  }
+
+  /** Returns the newest feature version that every member, reachable or not, has announced. */
+  public static int findCommonFeatureVersion(ClusterMetadataOrBuilder metadata) {
+    return metadata.getMembersList().stream().mapToInt(Member::getFeatureVersion).min().orElse(0);
   }
 
   public static MetadataResponse createError(ErrorCode code, String message) {
@@ -69,10 +94,11 @@ public final class MetadataRules {
       case ANNOUNCE_MEMBER -> MemberRules.announceMember(next, command.getAnnounceMember());
       case SET_MEMBER_STATE -> MemberRules.setState(next, command.getSetMemberState());
       case REMOVE_MEMBER_ID -> MemberRules.removeMember(next, command.getRemoveMemberId());
+      case RAISE_FEATURE_VERSION ->
+          MemberRules.raiseFeatureVersion(next, command.getRaiseFeatureVersion());
       case START_MOVE -> MemberRules.startMove(next, command.getStartMove());
       case FINISH_MOVE -> MemberRules.finishMove(next, command.getFinishMove());
-      case COMMAND_NOT_SET ->
-          throw new InvalidInputException("The metadata command is empty or of a newer release");
+      case COMMAND_NOT_SET -> throw new InvalidInputException("The metadata command is empty");
     }
     return next.build().equals(state) ? state : assignVersions(state, next);
   }
@@ -127,7 +153,10 @@ public final class MetadataRules {
     }
     for (String id : survivorIds) {
       if (findIndex(state.getMembersList(), Member::getId, id) < 0) {
-        state.addMembers(Member.newBuilder().setId(id));
+        state.addMembers(
+            Member.newBuilder()
+                .setId(id)
+                .setFeatureVersion(state.getConfiguration().getFeatureVersion()));
       }
     }
   }

@@ -12,11 +12,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Decides which nodes hold the replicas of each group, as pure functions. */
 public final class PlacementPolicy {
   public static final int REPLICA_COUNT = 3;
+
+  /** Concurrent moves to one node that restore a missing or dead replica. Other moves wait. */
+  private static final int MAX_INCOMING_REPAIR_COUNT = 4;
+
+  /** Bounds the time of one call of {@link #planMoves}. */
+  private static final int MAX_PLANNED_MOVE_COUNT = 8;
 
   /** Why a replica moves, most urgent first. */
   private enum Reason {
@@ -31,7 +40,12 @@ public final class PlacementPolicy {
    * @param loadGap how many more partitions the source holds than the destination
    */
   private record Candidate(
-      int group, List<String> targetIds, Reason reason, long zoneGain, int loadGap) {}
+      int group,
+      String destinationId,
+      List<String> targetIds,
+      Reason reason,
+      long zoneGain,
+      int loadGap) {}
 
   private final Map<String, Member> members = new HashMap<>();
   private final Map<String, Integer> partitionCounts = new HashMap<>();
@@ -63,49 +77,87 @@ public final class PlacementPolicy {
   }
 
   /**
-   * Returns the next move, if one is due. Only one is under way at a time.
+   * Returns the moves to start beside those under way, at most one for each group.
    *
-   * @param reachableIds the members that can receive a replica now
-   * @param ledGroups the groups that have a leader; no other can change its voters
+   * @param isReachable whether a member is running
+   * @param hasSpace whether a member can store another replica
+   * @param movableGroups the groups that can change their voters
    */
-  public static Optional<StartMove> planMove(
-      ClusterMetadata metadata, Set<String> reachableIds, Set<Integer> ledGroups) {
+  public static List<StartMove> planMoves(
+      ClusterMetadata metadata,
+      Predicate<String> isReachable,
+      Predicate<String> hasSpace,
+      Set<Integer> movableGroups) {
+    Set<String> reachableIds =
+        metadata.getMembersList().stream()
+            .map(Member::getId)
+            .filter(isReachable)
+            .collect(Collectors.toSet());
+    ClusterMetadata.Builder planned = metadata.toBuilder();
+    List<StartMove> moves = new ArrayList<>();
+    while (moves.size() < MAX_PLANNED_MOVE_COUNT) {
+      Candidate best =
+          findBestMove(planned.build(), reachableIds, hasSpace, movableGroups).orElse(null);
+      if (best == null) {
+        break;
+      }
+      moves.add(createMove(metadata, best.group(), best.targetIds()));
+      MemberRules.startMove(planned, moves.getLast());
+    }
+    return moves;
+  }
+
+  private static Optional<Candidate> findBestMove(
+      ClusterMetadata metadata,
+      Set<String> reachableIds,
+      Predicate<String> hasSpace,
+      Set<Integer> movableGroups) {
     var policy = new PlacementPolicy(metadata.getMembersList(), metadata.getPartitionsList());
     List<String> destinationIds =
         metadata.getMembersList().stream()
             .map(Member::getId)
-            .filter(id -> policy.isActive(id) && reachableIds.contains(id))
+            .filter(id -> policy.isActive(id) && reachableIds.contains(id) && hasSpace.test(id))
             .toList();
+    Map<String, Integer> incomingCounts = new HashMap<>();
     List<Candidate> candidates = new ArrayList<>();
     for (int group : Groups.listGroups(metadata)) {
       Placement placement = Groups.getPlacement(metadata, group);
       List<String> replicaIds = placement.getReplicaIdsList();
-      if (!ledGroups.contains(group)) {
-        continue;
-      }
-      if (Groups.isMoving(placement)) {
-        boolean destinationLost =
-            placement.getTargetIdsList().stream()
-                .anyMatch(id -> !replicaIds.contains(id) && !policy.isActive(id));
-        return destinationLost
-            ? Optional.of(createMove(metadata, group, replicaIds))
-            : Optional.empty();
-      }
       for (String destinationId : destinationIds) {
-        if (!replicaIds.contains(destinationId)) {
+        if (replicaIds.contains(destinationId)) {
+          continue;
+        }
+        if (placement.getTargetIdsList().contains(destinationId)) {
+          incomingCounts.merge(destinationId, 1, Integer::sum);
+        } else if (!Groups.isMoving(placement) && movableGroups.contains(group)) {
           policy.listCandidates(group, replicaIds, destinationId, reachableIds, candidates);
         }
       }
     }
+    Comparator<Candidate> byUrgency =
+        Comparator.comparing(Candidate::reason)
+            .thenComparingLong(candidate -> -candidate.zoneGain());
+    // A group waits for a busy destination instead of taking a worse one.
+    Map<Integer, Candidate> mostUrgent = new HashMap<>();
+    candidates.forEach(
+        candidate ->
+            mostUrgent.merge(candidate.group(), candidate, BinaryOperator.minBy(byUrgency)));
     return candidates.stream()
-        .min(
-            Comparator.comparing(Candidate::reason)
-                .thenComparingLong(candidate -> -candidate.zoneGain())
-                .thenComparingInt(candidate -> -candidate.loadGap()))
-        .map(best -> createMove(metadata, best.group(), best.targetIds()));
+        .filter(candidate -> byUrgency.compare(candidate, mostUrgent.get(candidate.group())) == 0)
+        .filter(
+            candidate ->
+                incomingCounts.getOrDefault(candidate.destinationId(), 0)
+                    < getIncomingLimit(candidate.reason()))
+        .min(byUrgency.thenComparingInt(candidate -> -candidate.loadGap()));
   }
 
-  private static StartMove createMove(ClusterMetadata metadata, int group, List<String> targetIds) {
+  private static int getIncomingLimit(Reason reason) {
+    return reason == Reason.MISSING_REPLICA || reason == Reason.DEAD_MEMBER
+        ? MAX_INCOMING_REPAIR_COUNT
+        : 1;
+  }
+
+  public static StartMove createMove(ClusterMetadata metadata, int group, List<String> targetIds) {
     return StartMove.newBuilder()
         .setGroup(group)
         .setExpectedMoveCount(Groups.getPlacement(metadata, group).getMoveCount())
@@ -124,10 +176,15 @@ public final class PlacementPolicy {
       long zoneGain = countZones(targetIds) - countZones(replicaIds);
       candidates.add(
           new Candidate(
-              group, targetIds, Reason.MISSING_REPLICA, zoneGain, -getLoad(destinationId)));
+              group,
+              destinationId,
+              targetIds,
+              Reason.MISSING_REPLICA,
+              zoneGain,
+              -getLoad(destinationId)));
       return;
     }
-    // A group that is short of a replica is not disturbed for the sake of balance.
+    // A group that is short of a replica gives up no working one.
     boolean healthy = reachableIds.containsAll(replicaIds);
     for (String sourceId : replicaIds) {
       List<String> targetIds =
@@ -136,7 +193,10 @@ public final class PlacementPolicy {
       int loadGap = getLoad(sourceId) - getLoad(destinationId);
       Reason reason;
       if (!isActive(sourceId)) {
-        reason = isDraining(sourceId) ? Reason.DRAINING_MEMBER : Reason.DEAD_MEMBER;
+        if (!healthy && reachableIds.contains(sourceId)) {
+          continue;
+        }
+        reason = reachableIds.contains(sourceId) ? Reason.DRAINING_MEMBER : Reason.DEAD_MEMBER;
       } else if (healthy && zoneGain > 0) {
         reason = Reason.ZONE_SPREAD;
       } else if (healthy && zoneGain == 0 && loadGap >= 2 && group != Groups.METADATA) {
@@ -144,7 +204,7 @@ public final class PlacementPolicy {
       } else {
         continue;
       }
-      candidates.add(new Candidate(group, targetIds, reason, zoneGain, loadGap));
+      candidates.add(new Candidate(group, destinationId, targetIds, reason, zoneGain, loadGap));
     }
   }
 
@@ -173,10 +233,6 @@ public final class PlacementPolicy {
 
   private boolean isActive(String id) {
     return getMember(id).getState() == MemberState.MEMBER_STATE_ACTIVE;
-  }
-
-  private boolean isDraining(String id) {
-    return getMember(id).getState() == MemberState.MEMBER_STATE_DRAINING;
   }
 
   private Member getMember(String id) {

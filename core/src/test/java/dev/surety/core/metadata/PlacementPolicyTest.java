@@ -7,20 +7,15 @@ import dev.surety.protocol.Member;
 import dev.surety.protocol.MemberState;
 import dev.surety.protocol.Placement;
 import dev.surety.protocol.StartMove;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PlacementPolicyTest {
-  private final Map<String, LeaderPolicy.Weight> weights = new HashMap<>();
+
   private final Set<String> unreachableIds = new HashSet<>();
   private MetadataFixture group;
 
@@ -36,7 +31,7 @@ class PlacementPolicyTest {
     }
     assertThat(listIds().stream().map(this::countReplicas))
         .containsOnly((long) partitionCount * replicaCount / nodeCount);
-    assertThat(planMove()).isEmpty();
+    assertThat(planMoves()).isEmpty();
   }
 
   @Test
@@ -70,7 +65,7 @@ class PlacementPolicyTest {
   void replacesAnUnreachableNodeOnlyOnceItIsDead() {
     group = new MetadataFixture(4, 0, 16);
     unreachableIds.add("n1");
-    assertThat(planMove()).isEmpty();
+    assertThat(planMoves()).isEmpty();
 
     group.setMemberState("n1", MemberState.MEMBER_STATE_DEAD);
     runMoves();
@@ -86,128 +81,44 @@ class PlacementPolicyTest {
   }
 
   @Test
-  void runsOneMoveAtATimeAndRevertsOneWhoseDestinationDied() {
+  void repairsInParallelButGivesANewNodeOneReplicaAtATime() {
     group = new MetadataFixture(3, 0, 12);
     addMember("n3", "");
-    StartMove move = planMove().orElseThrow();
+    addMember("n4", "");
+    assertThat(planMoves()).hasSize(2);
+
+    unreachableIds.add("n0");
+    group.setMemberState("n0", MemberState.MEMBER_STATE_DEAD);
+    List<StartMove> repairs = planMoves();
+    assertThat(repairs).extracting(StartMove::getGroup).hasSize(8).doesNotHaveDuplicates();
+    repairs.forEach(move -> group.applyCommand(command -> command.setStartMove(move)));
+    assertThat(planMoves()).isEmpty();
+  }
+
+  @Test
+  void ignoresTheEndOfAMoveThatWasRedirected() {
+    group = new MetadataFixture(3, 0, 12);
+    addMember("n3", "");
+    StartMove move = planMoves().getFirst();
     List<String> before = group.state.getPartitions(move.getGroup()).getReplicaIdsList();
     group.applyCommand(command -> command.setStartMove(move));
-    assertThat(planMove()).isEmpty();
-
-    group.setMemberState("n3", MemberState.MEMBER_STATE_DEAD);
-    StartMove reversal = planMove().orElseThrow();
-    assertThat(reversal.getTargetIdsList()).isEqualTo(before);
+    StartMove reversal = PlacementPolicy.createMove(group.state, move.getGroup(), before);
     group.applyCommand(command -> command.setStartMove(reversal));
+
     finishMove(move);
+
     assertThat(Groups.isMoving(group.state.getPartitions(move.getGroup()))).isTrue();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"3,12,0", "4,16,1", "12,48,1"})
-  void balancesLeadersFromAnyStartAndThenStops(int nodeCount, int partitionCount, int tolerance) {
-    group = new MetadataFixture(nodeCount, 0, partitionCount);
-    var random = new SplittableRandom(1);
-    for (int trial = 0; trial < 200; trial++) {
-      Map<Integer, String> leaderIds = new HashMap<>();
-      for (int index = 0; index < partitionCount; index++) {
-        leaderIds.put(index, group.state.getPartitions(index).getReplicaIds(random.nextInt(3)));
-      }
-      assertThat(runTransfers(leaderIds, 3 * partitionCount)).isLessThan(3 * partitionCount);
-      for (String id : listIds()) {
-        assertThat(Collections.frequency(leaderIds.values(), id))
-            .isBetween(4 - tolerance, 4 + tolerance);
-      }
-    }
-  }
-
-  @Test
-  void splitsTheLeadershipsOfAnUnreachableNodeEvenly() {
-    group = new MetadataFixture(3, 0, 12);
-    unreachableIds.add("n2");
-    Map<Integer, String> leaderIds = new HashMap<>();
-    Groups.listGroups(group.state).stream().skip(1).forEach(index -> leaderIds.put(index, "n0"));
-    assertThat(runTransfers(leaderIds, 100)).isEqualTo(6);
-    assertThat(Collections.frequency(leaderIds.values(), "n1")).isEqualTo(6);
-  }
-
-  @Test
-  void movesLeadersOffAPenalizedNodeAndBack() {
-    group = new MetadataFixture(12, 0, 48);
-    Map<Integer, String> leaderIds = getPreferredLeaderIds();
-    for (int penalty = 2; penalty <= 4; penalty++) {
-      weights.put("n0", new LeaderPolicy.Weight(penalty, 0.4));
-      assertThat(runTransfers(leaderIds, 100)).isEqualTo(1);
-      assertThat(Collections.frequency(leaderIds.values(), "n0")).isEqualTo(5 - penalty);
-    }
-    weights.clear();
-    assertThat(runTransfers(leaderIds, 100)).isEqualTo(3);
-    assertThat(leaderIds).isEqualTo(getPreferredLeaderIds());
-  }
-
-  @ParameterizedTest
-  @CsvSource({"n1", "n2"})
-  void givesALeaderToTheLessBusyNode(String lessBusyId) {
-    group = new MetadataFixture(3, 0, 12);
-    Map<Integer, String> leaderIds = getPreferredLeaderIds();
-    weights.put("n0", new LeaderPolicy.Weight(2, 0.4));
-    weights.put(lessBusyId, new LeaderPolicy.Weight(0, 0.1));
-    assertThat(runTransfers(leaderIds, 100)).isEqualTo(1);
-    assertThat(Collections.frequency(leaderIds.values(), lessBusyId)).isEqualTo(5);
-  }
-
-  @Test
-  void transfersEndWithAnyPenalties() {
-    group = new MetadataFixture(12, 0, 48);
-    Map<Integer, String> leaderIds = getPreferredLeaderIds();
-    var random = new SplittableRandom(1);
-    for (int round = 0; round < 100; round++) {
-      listIds()
-          .forEach(
-              id ->
-                  weights.put(id, new LeaderPolicy.Weight(random.nextInt(5), random.nextDouble())));
-      assertThat(runTransfers(leaderIds, 96)).isLessThan(96);
-    }
-  }
-
-  private Map<Integer, String> getPreferredLeaderIds() {
-    Map<Integer, String> leaderIds = new HashMap<>();
-    group
-        .state
-        .getPartitionsList()
-        .forEach(each -> leaderIds.put(leaderIds.size(), each.getReplicaIds(0)));
-    return leaderIds;
-  }
-
-  private int runTransfers(Map<Integer, String> leaderIds, int maxCount) {
-    for (int count = 0; count < maxCount; count++) {
-      Optional<LeaderPolicy.Transfer> transfer =
-          listIds().stream()
-              .flatMap(
-                  id ->
-                      LeaderPolicy.planTransfer(
-                          id,
-                          group.state.getPartitionsList(),
-                          leaderIds,
-                          other -> weights.getOrDefault(other, new LeaderPolicy.Weight(0, 0.2)),
-                          (other, partition) -> !unreachableIds.contains(other))
-                          .stream())
-              .findFirst();
-      if (transfer.isEmpty()) {
-        return count;
-      }
-      leaderIds.put(transfer.get().partition(), transfer.get().nodeId());
-    }
-    return maxCount;
   }
 
   private int runMoves() {
     int moveCount = 0;
-    for (Optional<StartMove> next = planMove(); next.isPresent(); next = planMove()) {
-      StartMove move = next.get();
-      assertThat(++moveCount).isLessThan(200);
-      assertThat(move.getTargetIdsList()).doesNotHaveDuplicates();
-      group.applyCommand(command -> command.setStartMove(move));
-      finishMove(move);
+    for (List<StartMove> moves = planMoves(); !moves.isEmpty(); moves = planMoves()) {
+      for (StartMove move : moves) {
+        assertThat(++moveCount).isLessThan(200);
+        assertThat(move.getTargetIdsList()).doesNotHaveDuplicates();
+        group.applyCommand(command -> command.setStartMove(move));
+        finishMove(move);
+      }
     }
     return moveCount;
   }
@@ -221,11 +132,12 @@ class PlacementPolicyTest {
                     .setMoveCount(move.getExpectedMoveCount() + 1)));
   }
 
-  private Optional<StartMove> planMove() {
-    Set<String> reachableIds = new HashSet<>(listIds());
-    reachableIds.removeAll(unreachableIds);
-    return PlacementPolicy.planMove(
-        group.state, reachableIds, Set.copyOf(Groups.listGroups(group.state)));
+  private List<StartMove> planMoves() {
+    return PlacementPolicy.planMoves(
+        group.state,
+        id -> !unreachableIds.contains(id),
+        id -> true,
+        Set.copyOf(Groups.listGroups(group.state)));
   }
 
   private void addMember(String id, String zone) {

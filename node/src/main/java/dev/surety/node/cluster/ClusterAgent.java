@@ -1,5 +1,6 @@
 package dev.surety.node.cluster;
 
+import dev.surety.core.control.ClusterController;
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.LocalProcess;
@@ -45,8 +46,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes this node a member of its cluster. The supervisor thread joins, then keeps the replicas and
- * leaders in line with the metadata, and may block on the disk. The gossip thread never blocks.
+ * Makes this node a member of its cluster. The supervisor thread joins, then keeps the replicas in
+ * line with the metadata, and may block on the disk. The gossip and controller threads never block.
  */
 public final class ClusterAgent implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterAgent.class);
@@ -67,6 +68,7 @@ public final class ClusterAgent implements AutoCloseable {
   private final EvidenceFile evidenceFile;
   private final ScheduledExecutorService supervisorThread = createThread("supervisor");
   private final ScheduledExecutorService gossipThread = createThread("gossip");
+  private final ScheduledExecutorService controllerThread = createThread("controller");
   private final AtomicBoolean gossipRequested = new AtomicBoolean();
   private final ClusterView view;
   private final MetadataCopy copy;
@@ -78,10 +80,10 @@ public final class ClusterAgent implements AutoCloseable {
   private final PermitService permits;
   private final LocalPartitions partitions;
   private final PartitionRouter router;
-  private final ClusterJoin join;
+  private final SoleReplicaCheck soleReplicas;
   private final RestoreRecorder restores;
-  private final LeaderBalancer balancer;
-  private final ReplicaMover mover;
+  private final HealthProbes probes;
+  private final ControllerRunner controller;
   private final RegistrationUpdater registrations;
 
   // These belong to the supervisor thread.
@@ -122,7 +124,9 @@ public final class ClusterAgent implements AutoCloseable {
     replicas = new ReplicaSet(nodeId, raft, this::createReplica, this::requestGossip, failures);
     metadata = new MetadataClient(raft.getNetwork(), view, copy, replicas);
     scrubber = new Scrubber(nodeId, raft.getNetwork(), replicas);
-    var loads = new LoadMonitor(nodeId, view);
+    var election = new MetadataElection(metadata, copy, replicas);
+    permits = new PermitService(nodeId, raft.getNetwork(), clock, election);
+    probes = new HealthProbes(view, raft, permits, loops);
     health =
         new NodeHealth(
             options,
@@ -132,12 +136,11 @@ public final class ClusterAgent implements AutoCloseable {
             replicas,
             disk,
             scrubber,
-            loads,
+            probes,
             this::countUnfinishedCalls,
             clock);
     gossiper = new Gossiper(options, raft.getNetwork(), view, copy, clock);
-    var election = new MetadataElection(metadata, copy, replicas);
-    permits = new PermitService(nodeId, raft.getNetwork(), clock, election);
+
     partitions =
         new LocalPartitions(
             new LocalPartitions.Dependencies(
@@ -151,15 +154,9 @@ public final class ClusterAgent implements AutoCloseable {
                 evidenceFile,
                 failures));
     router = new PartitionRouter(nodeId, partitions, view::getLeaderId, raft.getNetwork(), clock);
-    join =
-        new ClusterJoin(
-            options,
-            view,
-            metadata,
-            replicas,
-            new SoleReplicaCheck(options, process.bootId(), raft, view, metadata, replicas));
-    balancer = new LeaderBalancer(nodeId, view, replicas, loads);
-    mover = new ReplicaMover(options, view, metadata, replicas, balancer);
+    soleReplicas = new SoleReplicaCheck(options, process.bootId(), raft, view, metadata, replicas);
+    controller =
+        new ControllerRunner(options.createControllerOptions(), view, metadata, replicas, health);
     registrations = new RegistrationUpdater(nodeId, view, metadata);
     copy.addListener(next -> partitions.applyMetadata(next, router));
     restores = new RestoreRecorder(raft, metadata);
@@ -193,13 +190,17 @@ public final class ClusterAgent implements AutoCloseable {
     startNs = clock.getMonotonicNs();
     nextReadinessLogNs = startNs + SLOW_START_NS;
     copy.addListener(_ -> requestGossip());
-    repeatTask(gossipThread, GOSSIP_INTERVAL, this::sendGossip);
+    repeatTask(
+        gossipThread,
+        GOSSIP_INTERVAL,
+        () -> gossiper.sendStatus(health.getLocalStatus(), probes::takeSamples));
     repeatTask(
         gossipThread,
         SUPERVISE_INTERVAL,
         () -> router.setAppendRefusals(FullDiskPolicy.findAppendRefusals(copy.get(), view)));
     repeatTask(gossipThread, RETRY_INTERVAL, router::retryRequests);
     repeatTask(supervisorThread, SUPERVISE_INTERVAL, this::superviseNode);
+    repeatTask(controllerThread, ClusterController.INTERVAL, this::runController);
     scrubber.start();
   }
 
@@ -208,9 +209,12 @@ public final class ClusterAgent implements AutoCloseable {
     health.markStopping();
     supervisorThread.close();
     sendGossip();
+    if (!controllerThread.isShutdown()) {
+      runController();
+    }
     boolean handedOver =
-        balancer.handOverAll()
-            && waitUntil(() -> !balancer.handOverAll() && !balancer.isElectionPending())
+        controller.isHandOverPending()
+            && waitUntil(() -> !controller.isHandOverPending())
             && replicas.listStatuses().stream().noneMatch(ReplicaStatus::getLeading);
     partitions.stopStartingCalls();
     waitUntil(CALL_DRAIN_TIMEOUT, () -> partitions.getOpenCallCount() == 0);
@@ -224,6 +228,7 @@ public final class ClusterAgent implements AutoCloseable {
   public void close() {
     health.markStopping();
     supervisorThread.close();
+    controllerThread.close();
     scrubber.close();
     replicas.close();
     evidenceFile.close();
@@ -243,13 +248,10 @@ public final class ClusterAgent implements AutoCloseable {
     }
     if (joined) {
       ClusterMetadata current = copy.getAfterListeners();
-      join.checkMembership(current);
       replicas.reconcileReplicas(current, Groups.listGroups(current), view);
       health.markJoined();
       announceNode();
-      balancer.handOverImpairedGroups(clock.getMonotonicNs());
-      balancer.balanceLeaders(current, clock.getMonotonicNs());
-      mover.advanceMoves(current, clock.getMonotonicNs());
+
       registrations.updateRegistrations(current, clock.getMonotonicNs());
     }
     logReadiness();
@@ -263,9 +265,24 @@ public final class ClusterAgent implements AutoCloseable {
             ? new ForcedRecovery(
                     options, directory.getRecoveryFile(), view, copy, metadata, replicas)
                 .advanceRecovery()
-            : join.advanceJoin(Duration.ofNanos(clock.getMonotonicNs() - startNs));
+            : advanceJoin();
     joined = step == null;
     health.setStartupStep(joined ? "Committing this node's addresses and configuration" : step);
+  }
+
+  /** Returns what the node waits for, or null if it may open its replicas. */
+  private @Nullable String advanceJoin() throws IOException {
+    long nowNs = clock.getMonotonicNs();
+    String reason = controller.runController(nowNs);
+    return reason != null
+        ? reason
+        : soleReplicas.advanceCheck(copy.get(), Duration.ofNanos(nowNs - startNs));
+  }
+
+  private void runController() {
+    if (health.hasJoined()) {
+      controller.runController(clock.getMonotonicNs());
+    }
   }
 
   private void announceNode() {

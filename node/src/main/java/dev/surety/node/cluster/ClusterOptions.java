@@ -1,10 +1,15 @@
 package dev.surety.node.cluster;
 
+import dev.surety.core.control.ControllerOptions;
+import dev.surety.protocol.CreateCluster;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.ProviderDefinition;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +29,10 @@ public record ClusterOptions(
     @Nullable List<ProviderDefinition> providers,
     List<String> survivorIds,
     Duration replaceAfter) {
+  public ClusterOptions {
+    member = member.toBuilder().setFeatureVersion(FeatureVersions.LATEST).build();
+  }
+
   public String getNodeId() {
     return member.getId();
   }
@@ -31,6 +40,17 @@ public record ClusterOptions(
   /** Returns the ids of this node and its listed peers, in the same order on every node. */
   List<String> listInitialIds() {
     return peerAddresses.isEmpty() ? List.of(getNodeId()) : List.copyOf(peerAddresses.keySet());
+  }
+
+  ControllerOptions createControllerOptions() {
+    CreateCluster creation =
+        CreateCluster.newBuilder()
+            .setClusterId(UUID.randomUUID().toString())
+            .setPartitionCount(Objects.requireNonNullElse(partitionCount, 0))
+            .addAllProviders(Objects.requireNonNullElse(providers, List.of()))
+            .build();
+    return new ControllerOptions(
+        getNodeId(), List.copyOf(peerAddresses.keySet()), creation, replaceAfter);
   }
 
   boolean isForcedRecovery() {

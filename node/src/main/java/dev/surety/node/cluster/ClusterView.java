@@ -1,13 +1,14 @@
 package dev.surety.node.cluster;
 
-import dev.surety.core.metadata.Groups;
+import dev.surety.core.control.ObservedStatus;
 import dev.surety.core.metadata.MetadataRules;
 import dev.surety.protocol.NodeStatus;
 import dev.surety.protocol.ReplicaStatus;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,7 @@ final class ClusterView {
       if (!sharesHistory(node)) {
         continue;
       }
-      for (ReplicaStatus replica : listReplicas(node)) {
+      for (ReplicaStatus replica : ObservedStatus.listReplicas(node)) {
         configurationVersions.merge(
             replica.getPartition(), replica.getConfigurationVersion(), Math::max);
         if (replica.getLeading()) {
@@ -85,21 +86,15 @@ final class ClusterView {
   /** Returns the replica of {@code group} on a reachable node, or null. */
   @Nullable ReplicaStatus findReplica(String id, int group) {
     NodeStatus node = getStatus(id);
-    if (node == null || group == Groups.METADATA) {
-      return node != null && node.hasMetadataReplica() ? node.getMetadataReplica() : null;
-    }
-    return node.getReplicasList().stream()
-        .filter(replica -> replica.getPartition() == group)
-        .findAny()
-        .orElse(null);
+    return node == null ? null : ObservedStatus.findReplica(node, group);
   }
 
-  static List<ReplicaStatus> listReplicas(NodeStatus node) {
-    List<ReplicaStatus> replicas = new ArrayList<>(node.getReplicasList());
-    if (node.hasMetadataReplica()) {
-      replicas.add(node.getMetadataReplica());
-    }
-    return replicas;
+  synchronized ObservedStatus getObservedStatus() {
+    SortedMap<String, NodeStatus> nodes = new TreeMap<>();
+    listReachable().forEach(node -> nodes.put(node.getNodeId(), node));
+    Map<Integer, String> leaderIds = new TreeMap<>();
+    leaders.forEach((group, leader) -> leaderIds.put(group, leader.nodeId()));
+    return new ObservedStatus(nodes, leaderIds);
   }
 
   /** A node of another cluster, or with another history of this one, leads none of its groups. */

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /** Exchanges statuses and clock readings with every other node, and fetches newer metadata. */
 final class Gossiper {
@@ -48,20 +49,28 @@ final class Gossiper {
 
   /** Completes once every peer has replied or failed, and any newer metadata is adopted. */
   CompletableFuture<Void> sendStatus(NodeStatus status) {
+    return sendStatus(status, _ -> {});
+  }
+
+  /** Also passes each peer's future reply to {@code onSent}. */
+  CompletableFuture<Void> sendStatus(
+      NodeStatus status, Consumer<Map<String, CompletableFuture<byte[]>>> onSent) {
     view.recordStatus(status);
     clock.updateEstimate(isSoleVoter());
     byte[] request = Gossip.newBuilder().setStatus(status).build().toByteArray();
     List<CompletableFuture<Void>> exchanges = new ArrayList<>();
+    Map<String, CompletableFuture<byte[]>> replies = new HashMap<>();
     for (String peerId : peerIds) {
       if (!peerId.equals(options.getNodeId())) {
         long sentNs = clock.getMonotonicNs();
+        CompletableFuture<byte[]> reply =
+            network.sendRequest(peerId, PeerServices.EXCHANGE_GOSSIP, request, REPLY_TIMEOUT);
+        replies.put(peerId, reply);
         exchanges.add(
-            network
-                .sendRequest(peerId, PeerServices.EXCHANGE_GOSSIP, request, REPLY_TIMEOUT)
-                .thenCompose(reply -> readReply(peerId, sentNs, reply))
-                .exceptionally(_ -> null));
+            reply.thenCompose(bytes -> readReply(peerId, sentNs, bytes)).exceptionally(_ -> null));
       }
     }
+    onSent.accept(replies);
     return CompletableFuture.allOf(exchanges.toArray(CompletableFuture[]::new));
   }
 

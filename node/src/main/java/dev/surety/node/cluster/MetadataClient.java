@@ -51,13 +51,17 @@ final class MetadataClient implements MetadataService {
   @Override
   public CompletableFuture<MetadataResponse> submitCommand(MetadataCommand command) {
     return sendUntil(command.toByteArray(), System.nanoTime() + RETRY_TIMEOUT_NS)
-        .thenCompose(
-            response -> copy.offerMetadata(response.getMetadata()).handle((_, _) -> response));
+        .thenCompose(this::adoptResult);
+  }
+
+  /** Fails unless this node leads, so that the decision of a deposed leader has no effect. */
+  CompletableFuture<MetadataResponse> proposeLocally(MetadataCommand command) {
+    return proposeCommand(command.toByteArray()).thenCompose(this::adoptResult);
   }
 
   @Override
   public CompletableFuture<MetadataResponse> readCurrentMetadata() {
-    // No token has an empty id, so this command changes nothing in any release.
+    // No token has an empty id, so this command changes nothing .
     return submitCommand(MetadataCommand.newBuilder().setRevokeTokenId("").build());
   }
 
@@ -111,8 +115,16 @@ final class MetadataClient implements MetadataService {
   }
 
   private CompletableFuture<byte[]> serveCommand(String senderId, byte[] command) {
+    return proposeCommand(command).thenApply(MetadataResponse::toByteArray);
+  }
+
+  private CompletableFuture<MetadataResponse> proposeCommand(byte[] command) {
     return replicas.getReplica(Groups.METADATA) instanceof MetadataReplica replica
-        ? replica.proposeCommand(command).thenApply(MetadataResponse::toByteArray)
-        : CompletableFuture.completedFuture(MetadataReplica.NOT_LEADER.toByteArray());
+        ? replica.proposeCommand(command)
+        : CompletableFuture.completedFuture(MetadataReplica.NOT_LEADER);
+  }
+
+  private CompletableFuture<MetadataResponse> adoptResult(MetadataResponse response) {
+    return copy.offerMetadata(response.getMetadata()).handle((_, _) -> response);
   }
 }

@@ -1,11 +1,11 @@
 package dev.surety.node.cluster;
 
+import dev.surety.core.metadata.MetadataRules;
 import dev.surety.core.metadata.RestoreRules;
 import dev.surety.node.FailureHandler;
 import dev.surety.node.storage.CorruptStateException;
 import dev.surety.node.storage.StorageFiles;
 import dev.surety.protocol.ClusterMetadata;
-import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.NewerFeatureException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -57,7 +57,7 @@ final class MetadataCopy implements AutoCloseable {
     this.mayJoinRecovery = mayJoinRecovery;
     this.failures = failures;
     published = readFile(file);
-    requireSupported(published);
+    MetadataRules.requireSupported(published);
     newest = new AtomicReference<>(published);
   }
 
@@ -83,7 +83,7 @@ final class MetadataCopy implements AutoCloseable {
       return CompletableFuture.completedFuture(null);
     }
     try {
-      requireSupported(metadata);
+      MetadataRules.requireSupported(metadata);
     } catch (NewerFeatureException e) {
       failures.failNode("Cannot adopt the cluster's metadata", e);
       return CompletableFuture.failedFuture(e);
@@ -151,11 +151,6 @@ final class MetadataCopy implements AutoCloseable {
           "The cluster went through a %s without the data in %s, which now has another history; move it away and start with an empty directory"
               .formatted(missedForcedRecovery ? "forced recovery" : "restore", file.getParent()));
     }
-  }
-
-  private static void requireSupported(ClusterMetadata metadata) {
-    FeatureVersions.requireSupported(
-        "The cluster", metadata.getConfiguration().getFeatureVersion());
   }
 
   private static ClusterMetadata readFile(Path file) throws IOException {

@@ -7,9 +7,11 @@ import dev.surety.node.Replica;
 import dev.surety.node.storage.StorageFiles;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.MetadataResponse;
+import dev.surety.protocol.NewerFeatureException;
 import dev.surety.protocol.ReplicaStatus;
 import dev.surety.raft.ReplicatedLog;
 import java.io.IOException;
@@ -58,7 +60,7 @@ final class MetadataReplica implements Replica {
     Member member = command.getAnnounceMember();
     synchronized (proposalLock) {
       long term = getStatus().getTerm();
-      if (member.hasPermitLeaseMs()) {
+      if (command.hasAnnounceMember()) {
         // A stale or delayed announcement must not reduce the record.
         int leaseMs =
             Math.max(member.getPermitLeaseMs(), IssuerLease.getRecordedMs(getProposedMembers()));
@@ -69,23 +71,21 @@ final class MetadataReplica implements Replica {
   }
 
   /**
-   * Sets the lease record by announcing the members again, which release 0.1.0 can apply. Each
-   * member has a copy, so the record survives a member's removal or rollback.
+   * Sets the lease record by announcing the members again. Each member has a copy, so the record
+   * survives a member's removal.
    */
   CompletableFuture<Boolean> recordLease(long term, int leaseMs) {
     synchronized (proposalLock) {
       var committed = CompletableFuture.completedFuture(term == getStatus().getTerm());
       for (Member member : getProposedMembers()) {
-        if (member.hasPermitLeaseMs()) {
-          MetadataCommand command =
-              MetadataCommand.newBuilder()
-                  .setAnnounceMember(member.toBuilder().setPermitLeaseMs(leaseMs))
-                  .build();
-          committed =
-              committed.thenCombine(
-                  proposeInTerm(term, command),
-                  (earlierCommitted, response) -> earlierCommitted && response.hasMetadata());
-        }
+        MetadataCommand command =
+            MetadataCommand.newBuilder()
+                .setAnnounceMember(member.toBuilder().setPermitLeaseMs(leaseMs))
+                .build();
+        committed =
+            committed.thenCombine(
+                proposeInTerm(term, command),
+                (earlierCommitted, response) -> earlierCommitted && response.hasMetadata());
       }
       return committed;
     }
@@ -98,6 +98,7 @@ final class MetadataReplica implements Replica {
   private CompletableFuture<MetadataResponse> proposeInTerm(long term, MetadataCommand command) {
     var proposal = new Proposal(new CompletableFuture<>());
     ReplicatedLog current;
+    MetadataCommand stamped;
     synchronized (this) {
       current = log;
       if (current == null || term == 0 || term != leadingTerm) {
@@ -108,11 +109,22 @@ final class MetadataReplica implements Replica {
             MetadataRules.createError(
                 ErrorCode.ERROR_CODE_OVERLOADED, "Too many metadata commands are in flight"));
       }
-      MetadataResponse preview = MetadataRules.applyCommand(proposedState, command);
+      stamped =
+          command.toBuilder()
+              .setFeatureVersion(FeatureVersions.getCommitted(proposedState.getConfiguration()))
+              .build();
+      MetadataResponse preview;
+      try {
+        preview = MetadataRules.applyCommand(proposedState, stamped);
+      } catch (NewerFeatureException e) {
+        return CompletableFuture.completedFuture(
+            MetadataRules.createError(
+                ErrorCode.ERROR_CODE_CONFLICT, String.valueOf(e.getMessage())));
+      }
       proposedState = preview.hasMetadata() ? preview.getMetadata() : proposedState;
       proposals.add(proposal);
     }
-    current.propose(term, command.toByteArray(), proposal);
+    current.propose(term, stamped.toByteArray(), proposal);
     return proposal.result();
   }
 
@@ -218,6 +230,7 @@ final class MetadataReplica implements Replica {
   }
 
   private synchronized void setState(ClusterMetadata next, long index) {
+    MetadataRules.requireSupported(next);
     state = next;
     appliedIndex = index;
     copy.offerMetadata(next);

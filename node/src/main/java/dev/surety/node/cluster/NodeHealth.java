@@ -6,11 +6,13 @@ import dev.surety.core.time.ClusterClock;
 import dev.surety.node.StatusService;
 import dev.surety.node.storage.DiskMonitor;
 import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.ControlStatus;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.NodeStatus;
 import dev.surety.protocol.ReplicaStatus;
 import dev.surety.protocol.WorkerStatus;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -25,11 +27,13 @@ final class NodeHealth implements StatusService {
   private final ReplicaSet replicas;
   private final DiskMonitor disk;
   private final Scrubber scrubber;
-  private final LoadMonitor loads;
+  private final HealthProbes probes;
   private final LongSupplier countUnfinishedCalls;
   private final ClusterClock clock;
   private volatile Supplier<List<WorkerStatus>> workers = List::of;
   private volatile @Nullable String startupStep = "The node is starting";
+  private volatile ControlStatus control = ControlStatus.getDefaultInstance();
+  private volatile Map<String, String> sickReasons = Map.of();
   private volatile boolean joined;
   private volatile boolean stopping;
   private long sequenceNumber;
@@ -42,7 +46,7 @@ final class NodeHealth implements StatusService {
       ReplicaSet replicas,
       DiskMonitor disk,
       Scrubber scrubber,
-      LoadMonitor loads,
+      HealthProbes probes,
       LongSupplier countUnfinishedCalls,
       ClusterClock clock) {
     this.view = view;
@@ -50,7 +54,7 @@ final class NodeHealth implements StatusService {
     this.replicas = replicas;
     this.disk = disk;
     this.scrubber = scrubber;
-    this.loads = loads;
+    this.probes = probes;
     this.countUnfinishedCalls = countUnfinishedCalls;
     this.clock = clock;
     NodeStatus.Builder status =
@@ -75,8 +79,17 @@ final class NodeHealth implements StatusService {
     startupStep = step;
   }
 
+  void setConclusions(ControlStatus nextControl, Map<String, String> nextSickReasons) {
+    control = nextControl;
+    sickReasons = nextSickReasons;
+  }
+
   void markJoined() {
     joined = true;
+  }
+
+  boolean hasJoined() {
+    return joined;
   }
 
   void markStopping() {
@@ -105,7 +118,9 @@ final class NodeHealth implements StatusService {
             .setClockOffsetMs(clock.getLocalOffsetMs())
             .setClockOutlier(clock.isOutlier())
             .setClockUncertaintyMs(clock.getTimeRange().getUncertaintyMs())
-            .setLeaderPenalty(loads.getPenalty())
+            .setSignals(probes.getSignals())
+            .setControl(control)
+            .setSickReason(sickReasons.getOrDefault(constantFields.getNodeId(), ""))
             .setNotReadyReason(Objects.requireNonNullElse(findNotReadyReason(statuses), ""))
             .setClusterId(metadata.getConfiguration().getClusterId())
             .setMetadataVersion(metadata.getVersion())
@@ -130,7 +145,9 @@ final class NodeHealth implements StatusService {
 
   private NodeStatus getStatus(Member member) {
     NodeStatus status = view.getStatus(member.getId());
-    return status != null ? status : NodeStatus.newBuilder().setNodeId(member.getId()).build();
+    return status != null
+        ? status.toBuilder().setSickReason(sickReasons.getOrDefault(member.getId(), "")).build()
+        : NodeStatus.newBuilder().setNodeId(member.getId()).build();
   }
 
   /** A replica that may not vote counts, so that a rolling restart waits for it. */

@@ -1,5 +1,6 @@
 package dev.surety.node.cluster;
 
+import dev.surety.core.control.ControlAction;
 import dev.surety.core.metadata.Groups;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.MetadataCommand;
@@ -66,7 +67,7 @@ record SoleReplicaCheck(
     return view.listReachable().stream()
         .filter(node -> node.getClusterId().equals(current.getConfiguration().getClusterId()))
         .filter(node -> node.getMetadataVersion() > current.getVersion())
-        .map(node -> ClusterJoin.describeFetch(node.getNodeId()))
+        .map(node -> ControlAction.DelayJoin.forFetch(node.getNodeId()).reason())
         .findAny()
         .orElse(null);
   }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.surety.core.record.WireNames;
 import dev.surety.node.RequestRouter;
 import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.NodeStatus;
 import dev.surety.protocol.PartitionStatistics;
@@ -30,6 +31,8 @@ record ClusterJson(
   void writeCluster(JsonGenerator json) throws IOException {
     json.writeStringField("cluster_id", metadata.getConfiguration().getClusterId());
     json.writeNumberField("recovery_count", metadata.getConfiguration().getRecoveryCount());
+    json.writeNumberField(
+        "feature_version", FeatureVersions.getCommitted(metadata.getConfiguration()));
     Json.writeObjects(json, "nodes", metadata.getMembersList(), this::writeNode);
     Json.writeObjects(
         json,
@@ -65,6 +68,8 @@ record ClusterJson(
     json.writeBooleanField("reachable", status.getReachable());
     json.writeBooleanField("ready", status.getReachable() && status.getNotReadyReason().isEmpty());
     Json.writeText(json, "not_ready_reason", status.getNotReadyReason());
+    Json.writeText(json, "sick_reason", status.getSickReason());
+    json.writeNumberField("feature_version", member.getFeatureVersion());
     Json.writeTime(json, "started_at", status.getStartedAtMs());
     Json.writeNumber(json, "clock_offset_ms", status.getReachable(), status.getClockOffsetMs());
     Json.writeNumber(

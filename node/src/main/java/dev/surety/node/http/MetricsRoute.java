@@ -98,7 +98,11 @@ final class MetricsRoute {
     addGauge(
         "node.leader.penalty",
         "Above 0 while this node gets fewer leaders because it is slow",
-        () -> status.getLeaderPenalty());
+        () -> status.getControl().getLeaderPenalty());
+    addGauge(
+        "node.sick",
+        "1 while this node should lead nothing",
+        () -> status.getSickReason().isEmpty() ? 0 : 1);
     addGauge(
         "node.quarantined.replicas",
         "Replicas on this node that may not vote yet",

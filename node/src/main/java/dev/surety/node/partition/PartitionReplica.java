@@ -12,6 +12,7 @@ import dev.surety.node.storage.RocksStore;
 import dev.surety.node.storage.SnapshotFiles;
 import dev.surety.node.storage.StorageFiles;
 import dev.surety.protocol.CommandBatch;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.FlushedChanges;
 import dev.surety.protocol.ReplicaStatus;
 import dev.surety.raft.ReplicatedLog;
@@ -54,6 +55,7 @@ final class PartitionReplica implements ScrubbedReplica {
 
   private final AtomicLong commitCount = new AtomicLong();
   private final AtomicLong commitNs = new AtomicLong();
+  private final AtomicLong commandCount = new AtomicLong();
   private volatile @Nullable RocksStore store;
   private volatile long receivedIndex;
   private volatile long configurationVersion;
@@ -131,6 +133,7 @@ final class PartitionReplica implements ScrubbedReplica {
         .setBusyNs(runtime.getBusyNs())
         .setCommitCount(commitCount.get())
         .setCommitNs(commitNs.get())
+        .setCommandCount(commandCount.get())
         .setAppliedIndex(receivedIndex)
         .setConfigurationVersion(configurationVersion)
         .setStoredBytes(current == null ? 0 : current.getStoredBytes());
@@ -200,6 +203,7 @@ final class PartitionReplica implements ScrubbedReplica {
           } else {
             partition.applyBatch(index, proposal.batch(), proposal.attachment());
             commitCount.incrementAndGet();
+            commandCount.addAndGet(proposal.batch().getCommandsCount());
             commitNs.addAndGet(System.nanoTime() - proposal.proposedNs());
           }
         });
@@ -237,7 +241,8 @@ final class PartitionReplica implements ScrubbedReplica {
               long appliedIndex = partition.getAppliedIndex();
               boolean hasDeferredEntries = partition.getReceivedIndex() > appliedIndex;
               return attached
-                  .saveSnapshot(snapshotDirectory, appliedIndex)
+                  .saveSnapshot(
+                      snapshotDirectory, appliedIndex, partition.getState().getFeatureVersion())
                   .thenApply(_ -> hasDeferredEntries ? appliedIndex : deliveredIndex);
             })
         .thenCompose(Function.identity());
@@ -247,6 +252,8 @@ final class PartitionReplica implements ScrubbedReplica {
   public void loadSnapshot(Path snapshotDirectory, long index) throws IOException {
     try {
       awaitTask(partition -> {}); // Hands over the queued entries.
+      FeatureVersions.requireSupported(
+          "A snapshot", SnapshotFiles.readFeatureVersion(snapshotDirectory));
       if (SnapshotFiles.readAppliedIndex(snapshotDirectory) > receivedIndex) {
         closeState();
         SnapshotFiles.installSnapshot(snapshotDirectory, directory);

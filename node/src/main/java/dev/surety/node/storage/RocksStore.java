@@ -179,7 +179,8 @@ public final class RocksStore implements BaseStore, AutoCloseable {
    * Flushes all earlier writes, links the resulting files into {@code snapshotDirectory}, and
    * verifies them, so that the checksums of a snapshot never cover damage.
    */
-  public CompletableFuture<Void> saveSnapshot(Path snapshotDirectory, long appliedIndex) {
+  public CompletableFuture<Void> saveSnapshot(
+      Path snapshotDirectory, long appliedIndex, int featureVersion) {
     return enqueueTask(
             () -> {
               Path checkpointDirectory = StorageFiles.addSuffix(directory, ".checkpoint");
@@ -187,7 +188,8 @@ public final class RocksStore implements BaseStore, AutoCloseable {
               try (Checkpoint checkpoint = Checkpoint.create(database)) {
                 checkpoint.createCheckpoint(checkpointDirectory.toString());
               }
-              SnapshotFiles.publishCheckpoint(checkpointDirectory, snapshotDirectory, appliedIndex);
+              SnapshotFiles.publishCheckpoint(
+                  checkpointDirectory, snapshotDirectory, appliedIndex, featureVersion);
             })
         .thenRunAsync(() -> verifySnapshot(snapshotDirectory), resources.verificationThread);
   }

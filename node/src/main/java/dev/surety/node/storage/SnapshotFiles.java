@@ -2,26 +2,32 @@ package dev.surety.node.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.raft.wal.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 
-/** A partition's snapshot: a RocksDB checkpoint, and a file whose name has its applied index. */
+/** A partition's snapshot: a RocksDB checkpoint, and files that name its index and version. */
 public final class SnapshotFiles {
   private static final String APPLIED_INDEX_PREFIX = "APPLIED-";
+
+  private static final String FEATURE_VERSION_PREFIX = "FEATURE-VERSION-";
 
   private SnapshotFiles() {}
 
   /** Returns the index of the last command batch that the snapshot includes. */
   public static long readAppliedIndex(Path snapshotDirectory) throws IOException {
-    for (Path file : DurableFiles.listDirectory(snapshotDirectory)) {
-      String name = file.getFileName().toString();
-      if (name.startsWith(APPLIED_INDEX_PREFIX)) {
-        return Long.parseLong(name.substring(APPLIED_INDEX_PREFIX.length()));
-      }
-    }
-    throw new CorruptStateException(snapshotDirectory + " has no applied index", null);
+    return readNumber(snapshotDirectory, APPLIED_INDEX_PREFIX)
+        .orElseThrow(
+            () -> new CorruptStateException(snapshotDirectory + " has no applied index", null));
+  }
+
+  public static int readFeatureVersion(Path snapshotDirectory) throws IOException {
+    return readNumber(snapshotDirectory, FEATURE_VERSION_PREFIX)
+        .map(Math::toIntExact)
+        .orElse(FeatureVersions.UNVERSIONED);
   }
 
   /** Replaces the closed database in {@code storeDirectory}. A crash leaves the old one or none. */
@@ -47,7 +53,8 @@ public final class SnapshotFiles {
   }
 
   /** Moves a checkpoint's files, which RocksDB has synced, into {@code snapshotDirectory}. */
-  static void publishCheckpoint(Path checkpointDirectory, Path snapshotDirectory, long appliedIndex)
+  static void publishCheckpoint(
+      Path checkpointDirectory, Path snapshotDirectory, long appliedIndex, int featureVersion)
       throws IOException {
     Files.createDirectories(snapshotDirectory);
     for (Path file : DurableFiles.listDirectory(checkpointDirectory)) {
@@ -58,8 +65,19 @@ public final class SnapshotFiles {
       }
     }
     Files.delete(checkpointDirectory);
-    DurableFiles.writeFile(
-        snapshotDirectory.resolve(APPLIED_INDEX_PREFIX + appliedIndex),
-        (appliedIndex + "\n").getBytes(UTF_8));
+    writeNumber(snapshotDirectory, APPLIED_INDEX_PREFIX, appliedIndex);
+    writeNumber(snapshotDirectory, FEATURE_VERSION_PREFIX, featureVersion);
+  }
+
+  private static void writeNumber(Path directory, String prefix, long number) throws IOException {
+    DurableFiles.writeFile(directory.resolve(prefix + number), (number + "\n").getBytes(UTF_8));
+  }
+
+  private static Optional<Long> readNumber(Path directory, String prefix) throws IOException {
+    return DurableFiles.listDirectory(directory).stream()
+        .map(file -> file.getFileName().toString())
+        .filter(name -> name.startsWith(prefix))
+        .map(name -> Long.parseLong(name.substring(prefix.length())))
+        .findAny();
   }
 }

@@ -280,6 +280,8 @@ components:
         reachable: {type: boolean}
         ready: {type: boolean}
         not_ready_reason: {type: [string, "null"]}
+        sick_reason: {type: [string, "null"], description: Why the node should lead nothing}
+        feature_version: {type: integer, description: The newest version that the node can apply}
         started_at: {$ref: "#/components/schemas/Time"}
         replica_count: {type: integer}
         leader_count: {type: integer}
@@ -299,6 +301,7 @@ components:
         metadata_leader: {type: [string, "null"]}
         cluster_id: {type: string}
         recovery_count: {type: integer}
+        feature_version: {type: integer, description: The committed version}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         partitions:
           type: array

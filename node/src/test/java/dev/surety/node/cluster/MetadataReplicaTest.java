@@ -1,11 +1,17 @@
 package dev.surety.node.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.surety.node.Replica;
+import dev.surety.node.storage.StorageFiles;
+import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.CreateCluster;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.MetadataResponse;
+import dev.surety.protocol.NewerFeatureException;
 import dev.surety.raft.ReplicatedLog;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -90,15 +96,16 @@ class MetadataReplicaTest implements Replica.Observer {
   }
 
   @Test
-  void leaseWriteKeepsAnUncommittedAddressAndRollback() {
+  void leaseWriteKeepsAnUncommittedAddressAndVersion() {
     Member.Builder moved = createMember("a").setPeerAddress("moved:1");
-    Member.Builder rolledBack = createMember("b").clearPermitLeaseMs();
+    Member.Builder upgraded = createMember("b").setFeatureVersion(2);
     announceMember(moved);
-    announceMember(rolledBack);
+    announceMember(upgraded);
     replica.recordLease(1, 8000);
 
     assertThat(commitEntries())
-        .containsExactly(moved.setPermitLeaseMs(8000).build(), rolledBack.build());
+        .containsExactly(
+            moved.setPermitLeaseMs(8000).build(), upgraded.setPermitLeaseMs(8000).build());
   }
 
   @Test
@@ -110,6 +117,24 @@ class MetadataReplicaTest implements Replica.Observer {
     replica.recordLease(3, 8000);
 
     assertThat(commitEntries()).extracting(Member::getId).containsExactly("a", "b");
+  }
+
+  @Test
+  void adoptsNoNewerMetadataFromAPeerOrASnapshot(@TempDir Path snapshot) throws IOException {
+    ClusterMetadata before = copy.getNewest();
+    ClusterMetadata.Builder newer = before.toBuilder().setVersion(before.getVersion() + 1);
+    newer.getConfigurationBuilder().setFeatureVersion(FeatureVersions.LATEST + 1);
+    StorageFiles.writeMessage(
+        snapshot.resolve("metadata"), MetadataResponse.newBuilder().setMetadata(newer).build());
+
+    assertThat(copy.offerPeerMetadata(newer.build())).isCompletedExceptionally();
+    assertThatThrownBy(() -> replica.loadSnapshot(snapshot, 9))
+        .isInstanceOf(NewerFeatureException.class);
+
+    assertThat(copy.getNewest()).isEqualTo(before);
+    assertThat(replica.getStatus().getAppliedIndex()).isEqualTo(commitIndex);
+    assertThat(failures).hasSize(2).hasOnlyElementsOfType(NewerFeatureException.class);
+    failures.clear();
   }
 
   @Override

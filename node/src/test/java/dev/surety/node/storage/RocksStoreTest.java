@@ -69,7 +69,7 @@ class RocksStoreTest {
     Path snapshot = directory.resolve("snapshot");
     try (RocksStore store = openStore("live")) {
       writeKeys(store, "R1", "o1");
-      store.saveSnapshot(snapshot, 17);
+      store.saveSnapshot(snapshot, 17, 1);
       writeKeys(store, "R2", "o2");
     }
     assertThat(SnapshotFiles.readAppliedIndex(snapshot)).isEqualTo(17);
@@ -111,7 +111,7 @@ class RocksStoreTest {
     flipBitInTableFile();
 
     try (RocksStore store = openStore("live")) {
-      assertThatThrownBy(() -> store.saveSnapshot(directory.resolve("snapshot"), 1).join())
+      assertThatThrownBy(() -> store.saveSnapshot(directory.resolve("snapshot"), 1, 1).join())
           .hasCauseInstanceOf(CorruptStateException.class);
     }
     assertThat(failures).singleElement().isInstanceOf(CorruptStateException.class);
@@ -138,7 +138,7 @@ class RocksStoreTest {
   void writesNothingAfterAFailure() throws IOException {
     Path notADirectory = Files.createFile(directory.resolve("file"));
     try (RocksStore store = openStore("live")) {
-      assertThatThrownBy(() -> store.saveSnapshot(notADirectory, 1).join())
+      assertThatThrownBy(() -> store.saveSnapshot(notADirectory, 1, 1).join())
           .hasMessageContaining("failed");
       writeKeys(store, "R1");
     }

@@ -224,6 +224,13 @@ public final class RaftCore {
     }
   }
 
+  /** Campaigns as if the leader had named this replica as its successor. */
+  public void takeLeadership(long nowNs) {
+    if (election != null && leader == null) {
+      election.startVote(nowNs);
+    }
+  }
+
   /**
    * Completes {@code result} with a committed entry at which {@code nodeIds} are the only voters.
    */

@@ -310,6 +310,11 @@ public final class Replica implements ReplicatedLog {
   }
 
   @Override
+  public void takeLeadership() {
+    submitInput(_ -> core.takeLeadership(getNowNs()));
+  }
+
+  @Override
   public CompletableFuture<LogPosition> changeVoters(Set<String> nodeIds) {
     if (nodeIds.isEmpty()) {
       throw new IllegalArgumentException("nodeIds must not be empty");

@@ -12,6 +12,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -140,6 +141,10 @@ public final class LogStore implements AutoCloseable {
       }
     }
     return records;
+  }
+
+  public Duration getSyncTime() {
+    return writer.getSyncTime();
   }
 
   public DiskIdentity getIdentity() {

@@ -1,11 +1,13 @@
 package dev.surety.raft.wal;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogWriter implements AutoCloseable {
   private static final int MAX_BATCH_BYTES = 16 << 20;
+  private static final long SYNC_TIME_RETENTION_NS = TimeUnit.SECONDS.toNanos(1);
 
   /** Runs between two batches, so it sees every earlier write and no later one. */
   interface Task {
@@ -24,11 +27,15 @@ final class LogWriter implements AutoCloseable {
   /** {@code onDone} gets null or the failure, on the writer's thread. It must not block. */
   record Write(GroupLog log, List<LogRecord> records, Consumer<@Nullable IOException> onDone) {}
 
+  /** While a write runs, {@code durationNs} is that of the previous one. */
+  private record Sync(long startNs, long durationNs, boolean isRunning) {}
+
   private final WriteAheadLog wal;
 
   /** Has writes and runnables. Replicas bound their writes, and a task's caller waits for it. */
   private final BlockingQueue<Object> queue = new LinkedBlockingQueue<>();
 
+  private volatile Sync lastSync = new Sync(System.nanoTime(), 0, false);
   private boolean isClosed;
   private boolean isRunning = true;
 
@@ -41,6 +48,16 @@ final class LogWriter implements AutoCloseable {
     if (!offerItem(write)) {
       write.onDone().accept(createClosedError());
     }
+  }
+
+  Duration getSyncTime() {
+    Sync sync = lastSync;
+    long ageNs = System.nanoTime() - sync.startNs();
+    if (sync.isRunning()) {
+      return Duration.ofNanos(Math.max(ageNs, sync.durationNs()));
+    }
+    return Duration.ofNanos(
+        ageNs - sync.durationNs() < SYNC_TIME_RETENTION_NS ? sync.durationNs() : 0);
   }
 
   /** Blocks until {@code task} has run. */
@@ -87,6 +104,8 @@ final class LogWriter implements AutoCloseable {
       records.addAll(write.records());
       size += WriteAheadLog.sumSizes(write.records());
     }
+    long startNs = System.nanoTime();
+    lastSync = new Sync(startNs, lastSync.durationNs(), true);
     IOException failure =
         tryRun(
             () -> {
@@ -95,6 +114,7 @@ final class LogWriter implements AutoCloseable {
                 position = write.log().indexRecords(write.records(), position);
               }
             });
+    lastSync = new Sync(startNs, System.nanoTime() - startNs, false);
     writes.forEach(write -> write.onDone().accept(failure));
   }
 

@@ -1,31 +1,27 @@
-package dev.surety.core.metadata;
+package dev.surety.core.control;
 
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * How many leaders a node adds to its own count, so that {@link LeaderPolicy} gives it fewer. The
+ * How many leaders a node adds to its own count, so that {@link LeaderPlanner} gives it fewer. The
  * penalty rises while the node is both saturated and slower than the others. Saturation alone is
- * not enough, because a backlog also collects at one of several equal nodes. A node whose commits
- * have nearly stalled gives up all its leaders at once. See journal/leader-balance.md.
+ * not enough, because a backlog also collects at one of several equal nodes. See
+ * journal/leader-balance.md.
  */
-public final class LeaderPenalty {
+final class LeaderPenalty {
   /** The time between two calls of {@link #recordInterval}. */
-  public static final long INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
+  static final long INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
 
   private static final int SLOW_INTERVAL_COUNT = 2;
   private static final int MIN_SPARE_INTERVAL_COUNT = 12;
   private static final int BACKOFF_RESET_INTERVAL_COUNT = 720;
 
-  private static final long SATURATED_COMMIT_NS = TimeUnit.MILLISECONDS.toNanos(20);
-  private static final double SATURATED_COMMIT_RATIO = 2;
   private static final double SATURATED_BUSY_SHARE = 0.1;
   private static final double IDLE_BUSY_SHARE = 0.05;
   private static final double SLOW_BUSY_RATIO = 1.3;
   private static final double SPARE_BUSY_RATIO = 1.1;
-  private static final long STALLED_COMMIT_NS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final double STALLED_COMMIT_RATIO = 20;
 
   private int penalty;
   private int slowCount;
@@ -33,11 +29,11 @@ public final class LeaderPenalty {
   private int zeroPenaltyCount;
   private boolean lowered;
 
-  /** Doubles after each premature decrease: every transfer restarts the waits of open doubts. */
+  /** Doubles after each premature decrease, so that transfers become rare. */
   private int requiredSpareCount = MIN_SPARE_INTERVAL_COUNT;
 
   /** Returns the penalty after an interval with these loads of this node and the reachable ones. */
-  public int recordInterval(LeaderLoad own, Collection<LeaderLoad> others, int partitionCount) {
+  int recordInterval(LeaderLoad own, Collection<LeaderLoad> others, int partitionCount) {
     List<LeaderLoad> leading = others.stream().filter(load -> load.leaderCount() > 0).toList();
     LeaderLoad typical = leading.isEmpty() ? own : LeaderLoad.computeMedians(leading);
     // A node that reports no commits may be slower still.
@@ -52,7 +48,7 @@ public final class LeaderPenalty {
     int maxPenalty = Math.ceilDiv(partitionCount, Math.max(1, others.size()));
     if (slowCount == SLOW_INTERVAL_COUNT) {
       slowCount = 0;
-      penalty = isStalled(own, typical) ? maxPenalty : computeNextPenalty(own, typical);
+      penalty = computeNextPenalty(own, typical);
       requiredSpareCount *= lowered ? 2 : 1;
       lowered = false;
     } else if (penalty > 0 && spareCount == requiredSpareCount) {
@@ -69,22 +65,17 @@ public final class LeaderPenalty {
     return penalty;
   }
 
+  /** A leader moves once two counts differ by 2. */
   private int computeNextPenalty(LeaderLoad own, LeaderLoad typical) {
-    int effectivePenalty = typical.leaderCount() + LeaderPolicy.MIN_COUNT_GAP - own.leaderCount();
+    int effectivePenalty = typical.leaderCount() + 2 - own.leaderCount();
     int limit = Math.max(penalty, typical.leaderCount());
     return Math.min(Math.max(penalty + 1, effectivePenalty), limit);
   }
 
-  private static boolean isStalled(LeaderLoad own, LeaderLoad typical) {
-    return own.commitNs() >= STALLED_COMMIT_NS
-        && own.commitNs() >= STALLED_COMMIT_RATIO * typical.commitNs();
-  }
-
-  /** A single leader may have a hot partition, so it counts only on a node known to be slow. */
-  private boolean isSlow(LeaderLoad own, LeaderLoad typical) {
-    return (own.leaderCount() > 1 || (penalty > 0 && isStalled(own, typical)))
-        && own.commitNs() >= SATURATED_COMMIT_NS
-        && own.commitNs() >= SATURATED_COMMIT_RATIO * typical.commitNs()
+  /** A single leader may have a hot partition, which would be as busy on the next node. */
+  private static boolean isSlow(LeaderLoad own, LeaderLoad typical) {
+    return own.leaderCount() > 1
+        && LeaderLoad.isSaturated(own.commitNs(), typical.commitNs())
         && own.busyShare() >= SATURATED_BUSY_SHARE
         && own.busyShare() >= SLOW_BUSY_RATIO * typical.busyShare();
   }

@@ -1,4 +1,4 @@
-package dev.surety.core.metadata;
+package dev.surety.core.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,21 +28,6 @@ class LeaderPenaltyTest {
     assertThat(recordIntervals(createLoad(5, 0.32, 100), 2)).containsExactly(0, 1);
   }
 
-  @ParameterizedTest(name = "{0}")
-  @CsvSource({"stalled, 500, 4, 6", "only slow, 200, 4, 2", "the others are saturated, 500, 30, 2"})
-  void stalledNodeGivesUpAllLeadersAtOnce(
-      String name, int commitMs, int otherCommitMs, int expected) {
-    others = Collections.nCopies(2, createLoad(4, 0.2, otherCommitMs));
-    assertThat(recordIntervals(createLoad(4, 0.5, commitMs), 2)).containsExactly(0, expected);
-  }
-
-  @Test
-  void slowNodeGivesUpItsLastLeaderOnlyIfThatStalls() {
-    recordIntervals(SLOW, 6);
-    assertThat(recordIntervals(createLoad(1, 0.6, 100), 4)).containsOnly(4);
-    assertThat(recordIntervals(createLoad(1, 0.6, 1000), 2)).containsExactly(4, 6);
-  }
-
   @Test
   void fallsToTheMaximumWhenAnotherNodeReturns() {
     others = List.of(createLoad(9, 0.2, 4));
@@ -69,7 +54,9 @@ class LeaderPenaltyTest {
 
   @Test
   void doesNotFallWhileTheNodeIsSlow() {
-    assertThat(recordIntervals(createLoad(4, 0.5, 500), 2)).endsWith(6);
+    others = Collections.nCopies(2, createLoad(6, 0.2, 4));
+    assertThat(recordIntervals(createLoad(2, 0.5, 100), 2)).endsWith(6);
+    others = List.of(TYPICAL, TYPICAL);
     assertThat(recordIntervals(SLOW, 4)).containsOnly(6);
   }
 

@@ -1,0 +1,163 @@
+package dev.surety.core.control;
+
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.HealthSignals;
+import dev.surety.protocol.Member;
+import dev.surety.protocol.NodeStatus;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/**
+ * Judges each node by its response time: the round trip that most of its peers measure, plus the
+ * stall of its event loops and the sync of its log. A node is slow only in comparison with the
+ * others, so a slow network or a load that affects all of them makes none sick.
+ */
+final class HealthTracker {
+  private static final int MIN_SLOW_MS = 100;
+  private static final int SLOW_RATIO = 4;
+
+  /** The integral of a slow node's response time: 400 ms for 0.75 s, or 100 ms for 3 s. */
+  private static final double SICK_SCORE = 300;
+
+  /** A node without a symptom for this long is healthy. It gets leaders after as long again. */
+  private static final long RECOVERY_NS = TimeUnit.SECONDS.toNanos(5);
+
+  /** Bounds that second wait, which doubles if the node is slow again within this time. */
+  private static final long MAX_PROBATION_NS = TimeUnit.SECONDS.toNanos(80);
+
+  private static final class Health {
+    long bootId;
+    double score;
+    String slowness = "";
+    String sickReason = "";
+    long sickSinceNs;
+    long probationNs = RECOVERY_NS;
+    long relapseEndNs;
+    long probationEndNs = Long.MAX_VALUE;
+  }
+
+  private final Map<String, Health> nodes = new HashMap<>();
+
+  void judgeNodes(ClusterMetadata metadata, ObservedStatus observed, long stepNs, long nowNs) {
+    Map<String, Integer> responsesMs = new HashMap<>();
+    observed
+        .nodes()
+        .forEach(
+            (id, node) -> {
+              HealthSignals signals = node.getSignals();
+              responsesMs.put(
+                  id,
+                  computeRoundTripMs(id, observed) + signals.getStallMs() + signals.getSyncMs());
+            });
+    nodes.keySet().removeAll(metadata.getRemovedMemberIdsList());
+    for (Member member : metadata.getMembersList()) {
+      String id = member.getId();
+      NodeStatus node = observed.getNode(id);
+      Health health = getHealth(id);
+      boolean isContinuing =
+          observed.isRunning(id)
+              && health.bootId == node.getBootId()
+              && health.probationEndNs != Long.MAX_VALUE;
+      health.bootId = node.getBootId();
+      if (isContinuing) {
+        scoreResponse(health, node, responsesMs, stepNs, nowNs);
+      } else {
+        health.score = 0;
+        health.slowness = "";
+      }
+      if (health.sickReason.isEmpty()) {
+        health.sickSinceNs = nowNs;
+      }
+      health.sickReason = health.slowness.isEmpty() ? findReportedFault(node) : health.slowness;
+      if (!isContinuing || !health.sickReason.isEmpty()) {
+        health.probationEndNs =
+            nowNs + (nowNs < health.relapseEndNs ? health.probationNs : RECOVERY_NS);
+      }
+    }
+  }
+
+  boolean isSick(String nodeId) {
+    return !getHealth(nodeId).sickReason.isEmpty();
+  }
+
+  /** Returns zero for a node that is not sick. */
+  long getSickDurationNs(String nodeId, long nowNs) {
+    return isSick(nodeId) ? nowNs - getHealth(nodeId).sickSinceNs : 0;
+  }
+
+  /** Whether the node has been healthy for long enough to get more leaders. */
+  boolean isSteady(String nodeId, long nowNs) {
+    Health health = getHealth(nodeId);
+    return nowNs >= health.probationEndNs && health.score == 0;
+  }
+
+  Map<String, String> getSickReasons() {
+    return nodes.keySet().stream()
+        .filter(this::isSick)
+        .collect(Collectors.toUnmodifiableMap(id -> id, id -> getHealth(id).sickReason));
+  }
+
+  private Health getHealth(String nodeId) {
+    return nodes.computeIfAbsent(nodeId, unused -> new Health());
+  }
+
+  private static void scoreResponse(
+      Health health, NodeStatus node, Map<String, Integer> responsesMs, long stepNs, long nowNs) {
+    int responseMs = responsesMs.getOrDefault(node.getNodeId(), 0);
+    int[] othersMs =
+        responsesMs.entrySet().stream()
+            .filter(entry -> !entry.getKey().equals(node.getNodeId()))
+            .mapToInt(Map.Entry::getValue)
+            .sorted()
+            .toArray();
+    int typicalMs = othersMs.length == 0 ? responseMs : othersMs[othersMs.length / 2];
+    boolean isSlow = responseMs >= MIN_SLOW_MS && responseMs >= SLOW_RATIO * typicalMs;
+    double change = isSlow ? responseMs * (stepNs / 1e9) : -SICK_SCORE * stepNs / RECOVERY_NS;
+    health.score = Math.clamp(health.score + change, 0, SICK_SCORE);
+    if (health.score == 0) {
+      health.slowness = "";
+    } else if (health.score == SICK_SCORE && isSlow) {
+      if (health.slowness.isEmpty()) {
+        health.probationNs =
+            nowNs < health.relapseEndNs
+                ? Math.min(2 * health.probationNs, MAX_PROBATION_NS)
+                : RECOVERY_NS;
+      }
+      health.relapseEndNs = nowNs + health.probationNs + MAX_PROBATION_NS;
+      health.slowness = describeSlowness(node.getSignals(), responseMs, typicalMs);
+    }
+  }
+
+  /** Returns the lower median, so that one sick observer of two accuses nobody. */
+  private static int computeRoundTripMs(String nodeId, ObservedStatus observed) {
+    int[] roundTripsMs =
+        observed.nodes().values().stream()
+            .mapToInt(peer -> peer.getSignals().getRoundTripMsOrDefault(nodeId, -1))
+            .filter(roundTripMs -> roundTripMs >= 0)
+            .sorted()
+            .toArray();
+    return roundTripsMs.length == 0 ? 0 : roundTripsMs[(roundTripsMs.length - 1) / 2];
+  }
+
+  private static String describeSlowness(HealthSignals signals, int responseMs, int typicalMs) {
+    return "It responds in %d ms and the others in %d ms: round trip %d ms, event loop stall %d ms, log sync %d ms"
+        .formatted(
+            responseMs,
+            typicalMs,
+            responseMs - signals.getStallMs() - signals.getSyncMs(),
+            signals.getStallMs(),
+            signals.getSyncMs());
+  }
+
+  private static String findReportedFault(NodeStatus node) {
+    if (node.getDiskFull()) {
+      return "Its disk is nearly full";
+    }
+    if (node.getClockOutlier()) {
+      return "Its clock is off by " + node.getClockOffsetMs() + " ms";
+    }
+    return node.getControl().getProviderFault();
+  }
+}

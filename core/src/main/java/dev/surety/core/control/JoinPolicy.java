@@ -1,0 +1,103 @@
+package dev.surety.core.control;
+
+import dev.surety.core.control.ControlAction.DelayJoin;
+import dev.surety.core.control.ControlAction.StopNode;
+import dev.surety.core.metadata.Groups;
+import dev.surety.core.metadata.PlacementPolicy;
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.CreateCluster;
+import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.NodeStatus;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Decides whether a starting node creates a cluster, joins one, waits or stops. */
+record JoinPolicy(ControllerOptions options) {
+  private static final int MIN_DEFAULT_PARTITION_COUNT = 12;
+  private static final int DEFAULT_PARTITIONS_PER_NODE = 4;
+
+  /** Returns no action once the node may open its replicas. */
+  List<ControlAction> planJoin(ClusterMetadata metadata, ObservedStatus observed) {
+    if (metadata.getVersion() == 0) {
+      return planCreation(observed);
+    }
+    int partitionCount = options.creation().getPartitionCount();
+    if (partitionCount != 0 && partitionCount != metadata.getPartitionsCount()) {
+      return List.of(
+          new StopNode(
+              "--partitions is %d, but the cluster was created with %d and the count cannot change"
+                  .formatted(partitionCount, metadata.getPartitionsCount())));
+    }
+    if (options.peerIds().isEmpty() && metadata.getMembersCount() > 1) {
+      return List.of(
+          new StopNode(
+              "The data directory is of a cluster of %d nodes, so --peers is required"
+                  .formatted(metadata.getMembersCount())));
+    }
+    return checkMembership(metadata, observed);
+  }
+
+  List<ControlAction> checkMembership(ClusterMetadata metadata, ObservedStatus observed) {
+    if (metadata.getRemovedMemberIdsList().contains(options.nodeId())) {
+      return List.of(
+          new StopNode(
+              "Node '%s' was removed from the cluster; join with a new id and an empty data directory"
+                  .formatted(options.nodeId())));
+    }
+    String clusterId = metadata.getConfiguration().getClusterId();
+    List<NodeStatus> peers =
+        observed.listOtherNodes(options.nodeId()).stream()
+            .filter(
+                peer ->
+                    options.peerIds().contains(peer.getNodeId()) && !peer.getClusterId().isEmpty())
+            .toList();
+    List<NodeStatus> foreign =
+        peers.stream().filter(peer -> !peer.getClusterId().equals(clusterId)).toList();
+    if (foreign.size() <= peers.size() - foreign.size()) {
+      return List.of();
+    }
+    String conflict =
+        "The data directory belongs to cluster %s, but node '%s' belongs to cluster %s"
+            .formatted(
+                clusterId, foreign.getFirst().getNodeId(), foreign.getFirst().getClusterId());
+    return List.of(
+        foreign.size() * 2 > options.peerIds().size()
+            ? new StopNode(conflict)
+            : new DelayJoin(conflict));
+  }
+
+  /** A cluster is created only once every listed node has said that it knows of none. */
+  private List<ControlAction> planCreation(ObservedStatus observed) {
+    List<String> ids = options.peerIds().isEmpty() ? List.of(options.nodeId()) : options.peerIds();
+    List<String> voterIds = ids.subList(0, Math.min(ids.size(), PlacementPolicy.REPLICA_COUNT));
+    CreateCluster.Builder command = options.creation().toBuilder().addAllMetadataVoterIds(voterIds);
+    for (String id : ids) {
+      NodeStatus status = observed.nodes().get(id);
+      if (status == null) {
+        return List.of(
+            new DelayJoin(
+                "This node has no data, and waits to hear from node '%s' whether the cluster exists"
+                    .formatted(id)));
+      }
+      if (status.getMetadataVersion() > 0) {
+        return List.of(DelayJoin.forFetch(id));
+      }
+      command.addMembers(status.getMember());
+    }
+    if (command.getPartitionCount() == 0) {
+      command.setPartitionCount(
+          Math.max(MIN_DEFAULT_PARTITION_COUNT, DEFAULT_PARTITIONS_PER_NODE * ids.size()));
+    }
+    List<ControlAction> actions = new ArrayList<>();
+    if (voterIds.contains(options.nodeId())) {
+      actions.add(new ControlAction.OpenMetadataReplica(voterIds));
+    }
+    if (observed.isLeader(options.nodeId(), Groups.METADATA)) {
+      actions.add(
+          new ControlAction.ProposeCommand(
+              MetadataCommand.newBuilder().setCreateCluster(command).build()));
+    }
+    actions.add(new DelayJoin("Creating the cluster with the nodes " + ids));
+    return actions;
+  }
+}

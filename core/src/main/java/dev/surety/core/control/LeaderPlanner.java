@@ -1,0 +1,216 @@
+package dev.surety.core.control;
+
+import dev.surety.core.metadata.Groups;
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.Placement;
+import dev.surety.protocol.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * Plans the changes of leader for the whole cluster, and returns those that this node starts.
+ *
+ * <p>A node's load is its penalty plus the weights of the partitions that it leads. Each transfer
+ * for balance lowers the sum of the squared loads, or keeps it and reaches the placement's first
+ * node, so transfers end while weights and penalties are constant.
+ */
+final class LeaderPlanner {
+  /** A sick leader has this long to hand over. It is also the time between two attempts. */
+  private static final long HAND_OVER_NS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  /** The status of a follower is up to one gossip interval older than the leader's own. */
+  private static final long MAX_LAG_ENTRY_COUNT = 500;
+
+  private record Transfer(int partition, String sourceId, String targetId, int gain) {}
+
+  private final String nodeId;
+  private final HealthTracker health;
+  private final LoadTracker loads;
+  private final CommitWindows commits = new CommitWindows();
+  private final Map<Integer, Long> nextAttemptsNs = new HashMap<>();
+
+  private boolean isHandOverPending;
+
+  LeaderPlanner(String nodeId, HealthTracker health, LoadTracker loads) {
+    this.nodeId = nodeId;
+    this.health = health;
+    this.loads = loads;
+  }
+
+  List<ControlAction> planLeaders(ClusterMetadata metadata, ObservedStatus observed, long nowNs) {
+    commits.recordStatus(metadata, observed, nowNs);
+    var plan = new Plan(metadata, observed, nowNs);
+    Groups.listGroups(metadata).forEach(plan::replaceUnfitLeader);
+    plan.balanceLeaders();
+    isHandOverPending =
+        plan.hasSuccessor || Groups.listGroups(metadata).stream().anyMatch(plan::needsOwnVote);
+    return plan.actions;
+  }
+
+  boolean isHandOverPending() {
+    return isHandOverPending;
+  }
+
+  private final class Plan {
+    final List<ControlAction> actions = new ArrayList<>();
+    boolean hasSuccessor;
+
+    private final ClusterMetadata metadata;
+    private final ObservedStatus observed;
+    private final long nowNs;
+    private final Map<String, Integer> nodeLoads = new HashMap<>();
+
+    /** The nodes that give or get a leader in this plan. */
+    private final Set<String> involvedIds = new HashSet<>();
+
+    Plan(ClusterMetadata metadata, ObservedStatus observed, long nowNs) {
+      this.metadata = metadata;
+      this.observed = observed;
+      this.nowNs = nowNs;
+      observed
+          .nodes()
+          .forEach((id, node) -> nodeLoads.put(id, node.getControl().getLeaderPenalty()));
+      observed
+          .leaderIds()
+          .forEach((group, id) -> nodeLoads.merge(id, loads.getWeight(group), Integer::sum));
+    }
+
+    void replaceUnfitLeader(int group) {
+      String leaderId = observed.leaderIds().get(group);
+      List<String> finalIds = Groups.getFinalIds(Groups.getPlacement(metadata, group));
+      if (leaderId == null || (isFit(leaderId, group) && finalIds.contains(leaderId))) {
+        return;
+      }
+      // For a leader that is about to stop, any successor is better than an election.
+      boolean isStopping = observed.getNode(leaderId).getStopping();
+      String successorId =
+          finalIds.stream()
+              .filter(id -> canLead(id, group) && (isStopping || isFit(id, group)))
+              .min(
+                  Comparator.<String, Boolean>comparing(id -> !isFit(id, group))
+                      .thenComparing(id -> !acceptsLeader(id))
+                      .thenComparingInt(this::getLoad))
+              .orElse(null);
+      if (successorId == null) {
+        return;
+      }
+      nodeLoads.merge(successorId, loads.getWeight(group), Integer::sum);
+      involvedIds.addAll(List.of(leaderId, successorId));
+      if (leaderId.equals(nodeId)) {
+        hasSuccessor = true;
+        addAttempt(group, new ControlAction.TransferLeadership(group, successorId));
+      } else if (successorId.equals(nodeId)
+          && health.getSickDurationNs(leaderId, nowNs) >= HAND_OVER_NS
+          && Objects.requireNonNull(observed.findReplica(nodeId, group))
+              .getLeaderId()
+              .equals(leaderId)) {
+        addAttempt(group, new ControlAction.TakeLeadership(group));
+      }
+    }
+
+    boolean needsOwnVote(int group) {
+      return !observed.leaderIds().containsKey(group)
+          && observed.canVote(nodeId, group)
+          && Groups.getPlacement(metadata, group).getReplicaIdsList().stream()
+              .anyMatch(id -> observed.isRunning(id) && observed.canVote(id, group));
+    }
+
+    /** Takes the best transfers that share no node, so that no node gets two leaders at once. */
+    void balanceLeaders() {
+      List<Transfer> transfers = new ArrayList<>();
+      for (int partition = 0; partition < metadata.getPartitionsCount(); partition++) {
+        listTransfers(partition, transfers);
+      }
+      transfers.sort(Comparator.comparingInt(Transfer::gain).reversed());
+      for (Transfer transfer : transfers) {
+        List<String> ids = List.of(transfer.sourceId(), transfer.targetId());
+        if (Collections.disjoint(involvedIds, ids)) {
+          involvedIds.addAll(ids);
+          if (transfer.sourceId().equals(nodeId)) {
+            ids.forEach(commits::restartWindow);
+            actions.add(
+                new ControlAction.TransferLeadership(transfer.partition(), transfer.targetId()));
+          }
+        }
+      }
+    }
+
+    private void listTransfers(int partition, List<Transfer> transfers) {
+      Placement placement = metadata.getPartitions(partition);
+      String leaderId = observed.leaderIds().get(partition);
+      if (leaderId == null || Groups.isMoving(placement)) {
+        return;
+      }
+      int weight = loads.getWeight(partition);
+      for (String id : placement.getReplicaIdsList()) {
+        int gain =
+            2 * weight * (getLoad(leaderId) - getLoad(id) - weight)
+                + (id.equals(placement.getReplicaIds(0)) ? 1 : 0);
+        if (gain > 0
+            && commits.allowsTransfer(leaderId, id)
+            && acceptsLeader(id)
+            && canLead(id, partition)
+            && isFit(id, partition)
+            && !isCatchingUp(id, partition)) {
+          transfers.add(new Transfer(partition, leaderId, id, gain));
+        }
+      }
+    }
+
+    private void addAttempt(int group, ControlAction action) {
+      if (nowNs >= nextAttemptsNs.getOrDefault(group, nowNs)) {
+        nextAttemptsNs.put(group, nowNs + HAND_OVER_NS);
+        actions.add(action);
+      }
+    }
+
+    private int getLoad(String id) {
+      return nodeLoads.getOrDefault(id, 0);
+    }
+
+    /** Whether the node should keep the group if it leads it. */
+    private boolean isFit(String id, int group) {
+      ReplicaStatus replica = observed.findReplica(id, group);
+      return !health.isSick(id)
+          && !observed.getNode(id).getStopping()
+          && (replica == null || replica.getDamage().isEmpty());
+    }
+
+    private boolean acceptsLeader(String id) {
+      boolean awaitsCall =
+          observed.getNode(id).getControl().getProviderUnverified()
+              && observed.getNode(id).getReplicasList().stream()
+                  .anyMatch(ReplicaStatus::getLeading);
+      return health.isSteady(id, nowNs) && !awaitsCall;
+    }
+
+    private boolean canLead(String id, int group) {
+      ReplicaStatus leader = observed.findLeaderReplica(group);
+      ReplicaStatus follower = observed.findReplica(id, group);
+      return leader != null
+          && follower != null
+          && observed.isRunning(id)
+          && observed.canVote(id, group)
+          && leader.getVoterIdsList().contains(id)
+          && leader.getAppliedIndex() - follower.getAppliedIndex() <= MAX_LAG_ENTRY_COUNT;
+    }
+
+    /** A change of leader would cancel a download, or add to the work of a node that has one. */
+    private boolean isCatchingUp(String targetId, int partition) {
+      return Stream.concat(
+              observed.getNode(targetId).getReplicasList().stream(),
+              metadata.getPartitions(partition).getReplicaIdsList().stream()
+                  .map(id -> observed.findReplica(id, partition)))
+          .anyMatch(replica -> replica != null && !replica.getQuarantineReason().isEmpty());
+    }
+  }
+}

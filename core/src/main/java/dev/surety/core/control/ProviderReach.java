@@ -1,0 +1,97 @@
+package dev.surety.core.control;
+
+import dev.surety.protocol.AccountCalls;
+import dev.surety.protocol.AccountId;
+import dev.surety.protocol.FailingCalls;
+import dev.surety.protocol.NodeStatus;
+import dev.surety.protocol.SuccessfulCalls;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the provider accounts that this node cannot reach while another node can.
+ *
+ * <p>A node without leaders makes no calls, so it cannot see such a fault end. The fault therefore
+ * lapses after as long as it had lasted, and the node is unverified until a call succeeds.
+ */
+public final class ProviderReach {
+  /** Exceeds the age of a reachable node's status, and that of a reply from a fast provider. */
+  private static final long MIN_OVERDUE_MS = 1000;
+
+  private static final int OVERDUE_LATENCY_RATIO = 4;
+  private static final long MIN_FAULT_MS = 5_000;
+  private static final long MAX_FAULT_MS = 600_000;
+
+  /** {@code witnessId} reached the account. A call without a reply is overdue after this time. */
+  private record Finding(String witnessId, long overdueMs) {}
+
+  private Map<AccountId, Finding> findings = Map.of();
+  private String fault = "";
+
+  public void compareCalls(NodeStatus own, List<NodeStatus> others) {
+    Map<AccountId, Finding> nextFindings = new HashMap<>();
+    fault = "";
+    for (AccountCalls calls : own.getSignals().getAccountsList()) {
+      if (!calls.hasFailing()) {
+        continue;
+      }
+      Finding finding =
+          findings.containsKey(calls.getId())
+              ? findings.get(calls.getId())
+              : findWitness(calls, others);
+      if (finding != null) {
+        nextFindings.put(calls.getId(), finding);
+        if (!hasLapsed(calls.getFailing(), finding.overdueMs())) {
+          fault = describeFault(calls.getId(), finding);
+        }
+      }
+    }
+    findings = nextFindings;
+  }
+
+  /** Returns why this node should lead nothing, or an empty string. */
+  public String getFault() {
+    return fault;
+  }
+
+  public boolean isUnverified() {
+    return !findings.isEmpty();
+  }
+
+  /** The successes must overlap the failures, since an outage ends for one node after another. */
+  private static @Nullable Finding findWitness(AccountCalls own, List<NodeStatus> others) {
+    for (NodeStatus other : others) {
+      for (AccountCalls calls : other.getSignals().getAccountsList()) {
+        SuccessfulCalls successful = calls.getSuccessful();
+        long overdueMs =
+            Math.max(MIN_OVERDUE_MS, OVERDUE_LATENCY_RATIO * successful.getLatencyMs());
+        if (calls.hasSuccessful()
+            && calls.getId().equals(own.getId())
+            && successful.getRecentAgeMs() + overdueMs < own.getFailing().getFirstAgeMs()
+            && successful.getFirstAgeMs() > getLastFailureAgeMs(own.getFailing(), overdueMs)) {
+          return new Finding(other.getNodeId(), overdueMs);
+        }
+      }
+    }
+    return null;
+  }
+
+  private static boolean hasLapsed(FailingCalls calls, long overdueMs) {
+    long ageMs = getLastFailureAgeMs(calls, overdueMs);
+    return ageMs
+        >= overdueMs + Math.clamp(calls.getFirstAgeMs() - ageMs, MIN_FAULT_MS, MAX_FAULT_MS);
+  }
+
+  private static long getLastFailureAgeMs(FailingCalls calls, long overdueMs) {
+    return Math.min(
+        calls.hasLastFailedAgeMs() ? calls.getLastFailedAgeMs() : Long.MAX_VALUE,
+        calls.getUnansweredAgeMs() > overdueMs ? calls.getUnansweredAgeMs() : Long.MAX_VALUE);
+  }
+
+  private static String describeFault(AccountId id, Finding finding) {
+    return "Its calls to provider '%s' fail while those of node '%s' succeed"
+        .formatted(id.getProvider(), finding.witnessId());
+  }
+}

@@ -1,0 +1,130 @@
+package dev.surety.core.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.surety.core.control.ProviderReach;
+import dev.surety.core.schedule.SimulatedLanes.Reply;
+import dev.surety.protocol.AccountId;
+import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.HealthSignals;
+import dev.surety.protocol.NodeStatus;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The schedulers' records of their calls, as each node's controller compares them. */
+class ProviderReachTest extends SchedulingFixture {
+  private static final int NODE_COUNT = 3;
+  private static final Reply APPLIED = new Reply(EvidenceKind.EVIDENCE_KIND_APPLIED, 0.02);
+  private static final Reply TIMEOUT = new Reply(EvidenceKind.EVIDENCE_KIND_UNKNOWN, 2);
+  private static final List<AccountId> ACCOUNTS =
+      List.of(AccountId.newBuilder().setProvider("p").build());
+
+  private final List<ProviderReach> reaches =
+      Stream.generate(ProviderReach::new).limit(NODE_COUNT).toList();
+  private final Set<Integer> accusedIndexes = new HashSet<>();
+  private int streamCount;
+
+  @BeforeEach
+  void startCalls() {
+    startCluster(NODE_COUNT, createProvider(400));
+    runLoad(3, 120);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "EVIDENCE_KIND_NOT_SENT,0.001",
+    "EVIDENCE_KIND_UNKNOWN,2",
+    "EVIDENCE_KIND_UNKNOWN,30",
+    "EVIDENCE_KIND_MISCONFIGURED,0.02"
+  })
+  void findsTheOneNodeWhoseCallsFail(EvidenceKind kind, double latencySeconds) {
+    lanes.provider =
+        request -> request.stream().startsWith("1-") ? new Reply(kind, latencySeconds) : APPLIED;
+    runLoad(2.5, 120);
+
+    assertThat(accusedIndexes).containsExactly(1);
+  }
+
+  @Test
+  void successVerifiesTheNodeAgain() {
+    lanes.provider = request -> request.stream().startsWith("1-") ? TIMEOUT : APPLIED;
+    runLoad(3, 120);
+    assertThat(reaches.get(1).isUnverified()).isTrue();
+
+    lanes.provider = request -> APPLIED;
+    runLoad(6, 120);
+
+    assertThat(reaches.get(1).isUnverified()).isFalse();
+    assertThat(reaches.get(1).getFault()).isEmpty();
+  }
+
+  @Test
+  void outageOfTheProviderAccusesNoNode() {
+    List<Reply> failures =
+        List.of(
+            TIMEOUT,
+            new Reply(EvidenceKind.EVIDENCE_KIND_NOT_SENT, 0.001),
+            new Reply(EvidenceKind.EVIDENCE_KIND_MISCONFIGURED, 0.02));
+    for (int round = 0; round < 60; round++) {
+      Reply failure = failures.get(round % failures.size());
+      int eventsPerSecond = round % 2 == 0 ? 120 : 10;
+      lanes.provider = request -> failure;
+      runLoad(random.nextDouble(0.2, 10), eventsPerSecond);
+      lanes.provider = request -> APPLIED;
+      runLoad(10, eventsPerSecond);
+      assertThat(accusedIndexes).as("round %d", round).isEmpty();
+    }
+  }
+
+  @Test
+  void failingLanesOnAQuietNodeAccuseNoNode() {
+    lanes.provider =
+        request ->
+            request.target().startsWith("bad") || random.nextInt(100) == 0 ? TIMEOUT : APPLIED;
+    for (int index = 0; index < 5; index++) {
+      lanes.addLane(2, "bad-" + index).target = "bad-" + index;
+      runLoad(3, 30);
+    }
+    for (int step = 0; step < 600; step++) {
+      lanes.addLane(0, "busy-" + step);
+      runLoad(0.1, 0);
+    }
+
+    assertThat(accusedIndexes).isEmpty();
+  }
+
+  private void runLoad(double seconds, int eventsPerSecond) {
+    for (int step = 0; step < 10 * seconds; step++) {
+      for (int count = 0; count < eventsPerSecond / 10; count++) {
+        int nodeIndex = random.nextInt(NODE_COUNT);
+        lanes.addLane(nodeIndex, nodeIndex + "-" + streamCount++).target = "t" + random.nextInt(64);
+      }
+      time.runFor(0.1);
+      List<NodeStatus> statuses =
+          IntStream.range(0, NODE_COUNT).mapToObj(this::createStatus).toList();
+      for (int index = 0; index < NODE_COUNT; index++) {
+        List<NodeStatus> others = new ArrayList<>(statuses);
+        reaches.get(index).compareCalls(others.remove(index), others);
+        if (!reaches.get(index).getFault().isEmpty()) {
+          accusedIndexes.add(index);
+        }
+      }
+    }
+  }
+
+  private NodeStatus createStatus(int index) {
+    return NodeStatus.newBuilder()
+        .setSignals(
+            HealthSignals.newBuilder()
+                .addAllAccounts(cluster.getNode(index).permitNode.listAccountCalls(ACCOUNTS)))
+        .build();
+  }
+}

@@ -1,0 +1,100 @@
+package dev.surety.node.cluster;
+
+import dev.surety.node.partition.EventLoops;
+import dev.surety.node.permit.PermitService;
+import dev.surety.protocol.AccountCalls;
+import dev.surety.protocol.AccountId;
+import dev.surety.protocol.HealthSignals;
+import dev.surety.raft.RaftNode;
+import io.vertx.core.Context;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+
+/** Measures this node's {@link HealthSignals}. Thread-safe. */
+final class HealthProbes {
+  /** A loop that runs for more of the time than this is busy, which is no stall. */
+  private static final double MAX_STALLED_CPU_SHARE = 0.25;
+
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  private final ClusterView view;
+  private final RaftNode raft;
+  private final PermitService permits;
+  private final EventLoops loops;
+  private final Map<Context, Long> threadIds = new ConcurrentHashMap<>();
+  private final Map<String, DelayMeter> roundTrips = new ConcurrentHashMap<>();
+  private final DelayMeter stalls = new DelayMeter();
+  private final DelayMeter syncs = new DelayMeter();
+  private int loopIndex;
+
+  HealthProbes(ClusterView view, RaftNode raft, PermitService permits, EventLoops loops) {
+    this.view = view;
+    this.raft = raft;
+    this.permits = permits;
+    this.loops = loops;
+  }
+
+  /** Samples the log, one event loop, and {@code replies} to the requests that were just sent. */
+  synchronized void takeSamples(Map<String, CompletableFuture<byte[]>> replies) {
+    long startNs = System.nanoTime();
+    LongSupplier getElapsedNs = () -> System.nanoTime() - startNs;
+    replies.forEach(
+        (peerId, reply) ->
+            addSample(
+                roundTrips.computeIfAbsent(peerId, _ -> new DelayMeter()), reply, getElapsedNs));
+    // A node that returns is not slow for having been away.
+    roundTrips.keySet().removeIf(peerId -> view.getStatus(peerId) == null);
+    syncs.addSample(raft.getSyncTime()::toNanos);
+    loopIndex = (loopIndex + 1) % EventLoops.getThreadCount(loops.primary().size());
+    probeLoop(
+        (loopIndex % 2 == 0 ? loops.primary() : loops.standby()).get(loopIndex / 2).context(),
+        getElapsedNs);
+  }
+
+  HealthSignals getSignals() {
+    List<AccountId> failingIds =
+        view.listReachable().stream()
+            .flatMap(node -> node.getSignals().getAccountsList().stream())
+            .filter(AccountCalls::hasFailing)
+            .map(AccountCalls::getId)
+            .toList();
+    HealthSignals.Builder signals =
+        HealthSignals.newBuilder()
+            .setStallMs(stalls.getDelayMs())
+            .setSyncMs(syncs.getDelayMs())
+            .addAllAccounts(permits.listAccountCalls(failingIds));
+    roundTrips.forEach((peerId, meter) -> signals.putRoundTripMs(peerId, meter.getDelayMs()));
+    return signals.build();
+  }
+
+  private void probeLoop(Context loop, LongSupplier getElapsedNs) {
+    Long threadId = threadIds.get(loop);
+    if (threadId == null) {
+      loop.runOnContext(_ -> threadIds.put(loop, Thread.currentThread().threadId()));
+      return;
+    }
+    long startCpuNs = THREADS.getThreadCpuTime(threadId);
+    var answer = new CompletableFuture<Void>();
+    addSample(
+        stalls,
+        answer,
+        () -> {
+          long elapsedNs = getElapsedNs.getAsLong();
+          return THREADS.getThreadCpuTime(threadId) - startCpuNs > MAX_STALLED_CPU_SHARE * elapsedNs
+              ? 0
+              : elapsedNs;
+        });
+    loop.runOnContext(answer::complete);
+  }
+
+  private static void addSample(
+      DelayMeter meter, CompletableFuture<?> answer, LongSupplier getDelayNs) {
+    CompletableFuture<Long> finalNs = answer.handle((_, _) -> getDelayNs.getAsLong());
+    meter.addSample(() -> finalNs.isDone() ? finalNs.join() : getDelayNs.getAsLong());
+  }
+}
