@@ -64,3 +64,19 @@ The audit's recorder resolves one kind of doubt as an operator, and its report c
 | `UnpinnedLeaderTest` | New: the four tests that suspend the election timeout, with it running |
 
 All passed at the first attempt, without a change to the system.
+`surety demo --seconds=30` on 2 cores expired 18, 21, 25 and 43 of about 6,250 obligations, where the limit is 312. Under
+[stall.py](experiments/flaky-tests/stall.py) with a mean interval of 10 s it expired 159 and 205, so a slower machine can still fail it.
+
+In three runs of `node-kill` on 2 cores, the pause of a later transfer exceeded the failover's p99 each time: 1,081, 934 and 1,584 ms against 899, 910 and 941.
+
+## Oversubscribed cores
+
+[oversubscribed-chaos.sh](experiments/recovery-tuning/oversubscribed-chaos.sh) recreates the overload in which [seed 1 failed](recovery-tuning.md#recovery-on-oversubscribed-cores).
+Each row is one attempt on 4 cores with 4 busy loops, with JRaft.
+
+| Seeds at once | Longest recovery, s | Expired outside an outage | Result |
+|---|---|---|---|
+| 1, 2 | 50, 95 | 2.0%, 0.4% | Passed |
+| 1, 2, 3 | Over 120 in each | 8.5%, no such obligation, 8.9% | **`NO_RECOVERY` in all three, and `TOO_MANY_EXPIRED` in seeds 1 and 3** |
+
+Each failure ended with "reports a partition without a leader". The checker now ran on those histories, and found no other violation.
