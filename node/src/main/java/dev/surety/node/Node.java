@@ -58,7 +58,9 @@ public final class Node implements AutoCloseable {
     DiskMonitor disk = registerResource(new DiskMonitor(options.dataDirectory()));
     ProcessHistory history = ProcessHistory.recordStart(directory, bootId);
     RocksResources storage =
-        registerResource(new RocksResources(options.storageMemoryBytes(), disk.getLimits()));
+        registerResource(
+            new RocksResources(options.storageMemoryBytes(), disk.getLimits(), disk::isFull));
+    disk.setCompactionBytes(storage::getLargestStoreBytes);
     Vertx vertx = createVertx(EventLoops.getThreadCount(options.eventLoopCount()));
     resources.push(
         () -> {

@@ -4,6 +4,7 @@ import dev.surety.core.metadata.Groups;
 import dev.surety.node.FailureHandler;
 import dev.surety.node.Replica;
 import dev.surety.node.storage.CorruptStateException;
+import dev.surety.node.storage.StoreStoppedException;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.Placement;
 import dev.surety.protocol.ReplicaStatus;
@@ -111,6 +112,9 @@ final class ReplicaSet implements AutoCloseable {
         }
       } else if (entry.corruption != null) {
         discardReplica(entry, entry.corruption, placement);
+      } else if (entry.needsReopening) {
+        LOG.atWarn().addKeyValue("group", entry.name).log("Reopening a replica after a full disk");
+        entry.closeReplica();
       } else if (entry.damage != null && mayRebuild(group, placement, view)) {
         discardReplica(entry, entry.damage, placement);
       } else if (isOutdatedSoleVoter(entry, placement)) {
@@ -310,6 +314,7 @@ final class ReplicaSet implements AutoCloseable {
     private final String name;
     private final Replica replica;
     private volatile @Nullable ReplicatedLog log;
+    private volatile boolean needsReopening;
     private volatile @Nullable Throwable corruption;
 
     /** What the scrub found. Unlike {@code corruption}, it has not stopped the replica. */
@@ -332,8 +337,13 @@ final class ReplicaSet implements AutoCloseable {
       if (found != null) {
         corruption = found;
       }
-      // Later failures of a corrupt replica are its consequences.
-      if (corruption == null) {
+      for (Throwable each = cause; each != null; each = each.getCause()) {
+        if (each instanceof StoreStoppedException) {
+          needsReopening = true;
+        }
+      }
+      // Later failures of such a replica are consequences of the first.
+      if (corruption == null && !needsReopening) {
         failures.failNode("The replica of " + name + " cannot continue", cause);
       }
     }

@@ -18,9 +18,7 @@ public record DiskLimits(long totalBytes) {
     return getReserveBytes() / 8 * 3;
   }
 
-  /**
-   * RocksDB resumes after ENOSPC only once one memtable fits, so this is below the working space.
-   */
+  /** Returns the size of one memtable, whose flush fits in the working space. */
   long getMemtableBytes() {
     return getReserveBytes() / 4;
   }

@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +38,7 @@ public final class DiskMonitor implements AutoCloseable {
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("disk-monitor").daemon().factory());
+  private volatile LongSupplier compactionBytes = () -> 0;
   private volatile long freeBytes;
   private volatile boolean full;
   private int shortageCount = SHORTAGE_CHECK_COUNT;
@@ -49,6 +51,11 @@ public final class DiskMonitor implements AutoCloseable {
     checkDisk();
     thread.scheduleWithFixedDelay(
         this::checkDisk, CHECK_INTERVAL_MS, CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Sets the space that must stay free beyond the minimum, so that any compaction fits. */
+  public void setCompactionBytes(LongSupplier supplier) {
+    compactionBytes = supplier;
   }
 
   public DiskLimits getLimits() {
@@ -94,7 +101,7 @@ public final class DiskMonitor implements AutoCloseable {
   }
 
   private void updateFullFlag(long spareBytes) {
-    long minBytes = limits.getMinFreeBytes();
+    long minBytes = limits.getMinFreeBytes() + compactionBytes.getAsLong();
     boolean nowFull = spareBytes < (full ? minBytes + minBytes / 8 : minBytes);
     if (nowFull != full) {
       full = nowFull;

@@ -1,6 +1,5 @@
 package dev.surety.node.storage;
 
-import dev.surety.raft.wal.FullDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -26,13 +25,7 @@ final class RocksErrors {
         : new UncheckedIOException(message, new IOException(error));
   }
 
-  /** Whether the disk is full, or writes are stalled behind the flushes that wait for it. */
-  static boolean isTransient(Throwable error) {
-    return FullDisk.isCauseOf(error)
-        || (error instanceof RocksDBException rocks && hasCode(rocks, Status.Code.TryAgain));
-  }
-
-  private static boolean hasCode(RocksDBException error, Status.Code code) {
+  static boolean hasCode(RocksDBException error, Status.Code code) {
     return error.getStatus() != null && error.getStatus().getCode() == code;
   }
 }

@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -30,6 +32,8 @@ public final class RocksResources implements AutoCloseable {
     RocksDB.loadLibrary();
   }
 
+  final long memtableBytes;
+  final BooleanSupplier isDiskFull;
   final Cache cache;
   final DBOptions databaseOptions;
   final ColumnFamilyOptions recordOptions;
@@ -44,15 +48,16 @@ public final class RocksResources implements AutoCloseable {
 
   private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
   private final WriteBufferManager writeBuffers;
-  private final long memtableBytes;
+  private final AtomicLong largestStoreBytes = new AtomicLong();
 
   /** Write buffers take up to half of {@code memoryBytes}, and the block cache has the rest. */
   public RocksResources(long memoryBytes) {
-    this(memoryBytes, new DiskLimits(Long.MAX_VALUE));
+    this(memoryBytes, new DiskLimits(Long.MAX_VALUE), () -> false);
   }
 
   /** Also keeps the write buffers small enough for {@code disk}. */
-  public RocksResources(long memoryBytes, DiskLimits disk) {
+  public RocksResources(long memoryBytes, DiskLimits disk, BooleanSupplier isDiskFull) {
+    this.isDiskFull = isDiskFull;
     memtableBytes = disk.getMemtableBytes();
     cache = new LRUCache(memoryBytes, /* numShardBits= */ 4, false, /* highPriPoolRatio= */ 0.5);
     writeBuffers = new WriteBufferManager(disk.limitMemtables(memoryBytes / 2), cache);
@@ -91,6 +96,15 @@ public final class RocksResources implements AutoCloseable {
             .setMaxBytesForLevelBase(64L << 20);
   }
 
+  /** Returns the space that a compaction of the largest database would need. */
+  public long getLargestStoreBytes() {
+    return largestStoreBytes.get();
+  }
+
+  void recordStoreSize(long byteCount) {
+    largestStoreBytes.accumulateAndGet(byteCount, Math::max);
+  }
+
   /** Applies to each database that is opened later. */
   public void setMaxOpenFileCount(int fileCount) {
     databaseOptions.setMaxOpenFiles(Math.max(MIN_OPEN_FILE_COUNT, fileCount));
@@ -122,6 +136,7 @@ public final class RocksResources implements AutoCloseable {
     properties.setProperty("uncache_aggressiveness", "300");
     return ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)
         .setTableFormatConfig(table)
+        .setDisableAutoCompactions(true) // Until a store has seen that there is space.
         .setWriteBufferSize(memtableBytes)
         .setArenaBlockSize(512 << 10)
         .setMaxWriteBufferNumber(3)

@@ -30,11 +30,13 @@ import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 
 /**
@@ -51,6 +53,9 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   /** What is not flushed is replayed from the log after a crash, by a JVM that is still cold. */
   private static final long MAX_UNFLUSHED_SECONDS = 5;
 
+  /** A write that fails this often although there is space needs a reopened database. */
+  private static final int MAX_RETRY_COUNT_WITH_SPACE = 5;
+
   private final Path directory;
   private final RocksResources resources;
   private final Consumer<Throwable> onWriteFailure;
@@ -64,9 +69,10 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   private volatile @Nullable Throwable writeFailure;
   private volatile long storedBytes;
 
-  // These two belong to the writer thread.
+  // These belong to the writer thread.
   private @Nullable Future<?> flushTimer;
   private long writeBufferBytes;
+  private boolean compacting;
 
   /**
    * Opens the database in {@code directory}, or creates an empty one.
@@ -259,7 +265,7 @@ public final class RocksStore implements BaseStore, AutoCloseable {
       try {
         return RocksDB.open(resources.databaseOptions, directory.toString(), families, handles);
       } catch (RocksDBException e) {
-        if (!RocksErrors.isTransient(e)) {
+        if (!FullDisk.isCauseOf(e)) {
           throw translateException(e);
         }
         FullDisk.awaitRetry(e, isFirst);
@@ -293,15 +299,21 @@ public final class RocksStore implements BaseStore, AutoCloseable {
     }
   }
 
-  /** RocksDB resumes by itself once there is space. A store that closes does not wait for that. */
+  /** Waits for space, while reads continue. After a failed flush RocksDB repeats that error. */
   private void retryOnFullDisk(WriterTask task) throws RocksDBException, IOException {
+    int retryCountWithSpace = 0;
     for (boolean isFirst = true; ; isFirst = false) {
       try {
         task.run();
         return;
       } catch (RocksDBException | IOException e) {
-        if (!RocksErrors.isTransient(e) || writer.isShutdown()) {
+        if (!FullDisk.isCauseOf(e)) {
           throw e;
+        }
+        boolean hasSpace = directory.toFile().getUsableSpace() >= resources.memtableBytes;
+        retryCountWithSpace = hasSpace ? retryCountWithSpace + 1 : 0;
+        if (retryCountWithSpace > MAX_RETRY_COUNT_WITH_SPACE || writer.isShutdown()) {
+          throw new StoreStoppedException(e);
         }
         FullDisk.awaitRetry(e, isFirst);
       }
@@ -315,17 +327,29 @@ public final class RocksStore implements BaseStore, AutoCloseable {
       storedBytes =
           database.getAggregatedLongProperty("rocksdb.live-sst-files-size")
               + database.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables");
+      resources.recordStoreSize(storedBytes);
     } catch (RocksDBException | IOException | RuntimeException | Error e) {
       Throwable failure = e instanceof RocksDBException rocks ? translateException(rocks) : e;
       writeFailure = failure;
-      if (!RocksErrors.isTransient(e)) {
-        onWriteFailure.accept(failure);
-      }
+      onWriteFailure.accept(failure);
       throw new IllegalStateException("A write to " + directory + " failed", failure);
     }
   }
 
+  /** On a full disk a compaction would take the space that acknowledged work needs. */
+  private void updateCompactions() throws RocksDBException {
+    boolean full = resources.isDiskFull.getAsBoolean();
+    if (compacting == full) {
+      for (ColumnFamilyHandle family : List.of(records, indexes)) {
+        database.setOptions(
+            family, MutableColumnFamilyOptions.builder().setDisableAutoCompactions(full).build());
+      }
+      compacting = !full;
+    }
+  }
+
   private void writeChanges(ChangeSet changes) throws RocksDBException {
+    updateCompactions();
     try (var batch = new WriteBatch()) {
       changes.visitChanges(
           (key, value) -> {
@@ -362,6 +386,11 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   private void startFlush() throws RocksDBException {
     try (FlushOptions options = new FlushOptions().setWaitForFlush(false)) {
       database.flush(options, List.of(records, indexes));
+    } catch (RocksDBException e) {
+      // Writes are stalled behind earlier flushes, and the next write schedules another.
+      if (!RocksErrors.hasCode(e, Status.Code.TryAgain)) {
+        throw e;
+      }
     }
   }
 
