@@ -73,3 +73,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Nodes refuse more than one request a second.
+      - alert: SuretyClockWrong
+        expr: abs(surety_node_clock_offset_seconds) > 1 or surety_node_clock_uncertainty_seconds > 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The wall clock of {{ $labels.instance }} differs from another node's. Run: surety cluster status"

@@ -1,13 +1,19 @@
 package dev.surety.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.Event;
 import dev.surety.protocol.NodeStatus;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.ReadRequest;
+import io.vertx.core.json.JsonObject;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -57,6 +63,38 @@ class ClockSkewTest {
                     < TOLERANCE_MS);
       }
       assertEventDates(offsetMs);
+    }
+  }
+
+  @Test
+  void acceptsAnUnexpiredTokenOnAFastNodeAndShowsItsOffset() {
+    String request = "{\"name\":\"t\",\"scopes\":[\"read\"],\"ttl_seconds\":3600}";
+    String token =
+        new JsonObject(sendRequest("b", "test-token", "/v1/tokens", request).body())
+            .getString("token");
+    cluster.waitUntil(
+        "a accepts the token",
+        () -> sendRequest("a", token, "/v1/cluster", "").statusCode() == 200);
+
+    JsonObject node =
+        new JsonObject(sendRequest("a", token, "/v1/cluster", "").body())
+            .getJsonArray("nodes")
+            .getJsonObject(0);
+    assertThat(node.getBoolean("clock_outlier")).isTrue();
+    assertThat(node.getLong("clock_offset_ms")).isCloseTo(3 * DAY_MS, within(TOLERANCE_MS));
+    assertThat(sendRequest("a", token, "/metrics", "").body())
+        .containsPattern("\\nsurety_node_clock_offset_seconds 259[12]");
+  }
+
+  private HttpResponse<String> sendRequest(String nodeId, String token, String path, String body) {
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                URI.create("http://127.0.0.1:" + cluster.apiPorts.get(nodeId) + path))
+            .headers("Authorization", "Bearer " + token, "Content-Type", "application/json")
+            .method(body.isEmpty() ? "GET" : "POST", HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return client.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
     }
   }
 

@@ -44,7 +44,7 @@ final class CertificateAuthority {
   private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(3650);
 
   /** A certificate is valid from before its creation, for machines whose clock is behind. */
-  private static final Duration CLOCK_MARGIN = Duration.ofHours(1);
+  private static final Duration CLOCK_MARGIN = Duration.ofDays(365);
 
   private final CertificateFiles files;
   private final X509CertificateHolder certificate;

@@ -2,6 +2,7 @@ package dev.surety.cli.processors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -39,6 +40,7 @@ class SenderPauseIT {
         "16 | contract: {key_retention: 16s}"
       })
   void causesNoDuplicate(int keyRetentionSeconds, String settings) throws Exception {
+    assumeTrue(new ProcessBuilder("sh", "-c", "command -v gcc").start().waitFor() == 0, "No gcc");
     keyRetention = Duration.ofSeconds(keyRetentionSeconds);
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     HttpServer provider = HttpServer.create(address, 0, "/effects", this::answerRequest);
