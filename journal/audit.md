@@ -10,7 +10,7 @@ In all but run 12, a power loss really drops unsynced writes. The code was also 
 **On the final product code, `52c2ca0`, no event or effect was lost, duplicated or reordered** in [runs 17 to 19](#runs-17-to-19-on-one-machine): 748,163 events and
 1,887,125 obligations, under partitions, power loss, rolling upgrades, membership changes and clock skew. 14 obligations needed an operator.
 Runs 17 and 18 passed the checker. **Run 19, with clock skew, failed it with 46 `early_expiry` objections.** Each has [evidence](#the-objections-of-run-16) that the TTL had elapsed,
-or that a leader's clock had passed the deadline.
+or that a leader's clock had passed the deadline. That fault is fixed, and [run 20](#run-20-clock-skew-with-confirmed-time) passed.
 **These runs were on one machine, with one kernel. The final code has not been audited on separate machines.**
 
 The last code audited on separate machines is `b49eb52`, which lacks the leader penalty, shared delivery messages, the variable token lease,
@@ -208,6 +208,17 @@ Where a time is ambiguous, it takes the one that is worse for the product.
 
 As a control, the script got 6,484 obligations of the rehearsal that were fulfilled before their deadlines. It found no evidence for 6,428, so it would
 report about 99% of such obligations if they had expired instead. It has had no second reader.
+
+## Run 20, clock skew with confirmed time
+
+The objections above were a fault of the system, which now uses [the time that a majority confirms](confirmed-time.md). Run 20 repeats the schedule of
+runs 16 and 19 on `747e3af`, once, on 6 cores of a shared machine. The author of that change started and read it.
+
+**The checker reported no violation** in 101,872 events, 245,380 obligations, 21,398 expiries and 5,788 timers. Its checks of expiry and timers are unchanged.
+An operator had to resolve 3 obligations, which blocked 276 others until then.
+
+The driver's control changed. It required each skewed offset to appear in a `committed_at`, which was the fault itself. It now requires each node to report its
+offset within 100 ms, and 20 new events to be dated by the real time. Each of those was dated between its request and its response, at all five settings.
 
 ## Runs 17 to 19, on one machine
 
