@@ -79,3 +79,49 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The wall clock of {{ $labels.instance }} differs from another node's. Run: surety cluster status"
+      - alert: SuretyObligationOld
+        expr: max by (provider) (surety_provider_oldest_open_age_seconds) > 900
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "An obligation of {{ $labels.provider }} has been open for over 15 minutes. Run: surety obligations list"
+      - alert: SuretyEffectsSlow
+        expr: histogram_quantile(0.99, max by (provider, le) (rate(surety_provider_effect_latency_seconds_bucket[5m]))) > 60
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 1% of the effects of {{ $labels.provider }} take over a minute. Run: surety providers list"
+      - alert: SuretyObligationsExpiring
+        expr: max by (provider) (increase(surety_provider_missed_deadline_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Obligations of {{ $labels.provider }} have passed their TTL. Run: surety outcomes --reason deadline"
+      - alert: SuretyCleanupFailing
+        expr: max by (provider) (surety_provider_failing_cleanup) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Cleanup calls to {{ $labels.provider }} fail, so it retains objects. Check the permissions of its credentials."
+      - alert: SuretyProcessorLagging
+        expr: max by (processor) (surety_processor_lag_seconds) > 60
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.processor }} is over a minute behind. Run: surety cluster status"
+      - alert: SuretyProcessorWithoutWorker
+        expr: max by (processor) (surety_processor_workers) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "No worker runs {{ $labels.processor }}."
+      - alert: SuretyDiskFilling
+        expr: predict_linear(surety_node_disk_free_bytes[6h], 86400) < 0 or surety_node_disk_free_bytes < 5 * 2^30
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has under 5 GiB of disk space, or fills it within a day."
+      - alert: SuretyCertificateExpiring
+        expr: surety_node_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 30 days. Renew it and restart the node."

@@ -121,6 +121,20 @@ public final class AdminClient {
             .withBody("application/yaml", ClientJson.encodeUtf8("yaml", yaml)));
   }
 
+  /**
+   * Adds or replaces an account. {@code yaml} is the value of its entry in a configuration file.
+   */
+  public JsonNode setAccount(String provider, String account, String yaml) {
+    return transport.fetchJson(
+        Request.create("PUT", "providers", provider, "accounts", account)
+            .withBody("application/yaml", ClientJson.encodeUtf8("yaml", yaml)));
+  }
+
+  public JsonNode removeAccount(String provider, String account) {
+    return transport.fetchJson(
+        Request.create("DELETE", "providers", provider, "accounts", account));
+  }
+
   public JsonNode getCluster() {
     return transport.fetchJson(Request.create("GET", "cluster"));
   }

@@ -16,7 +16,7 @@ final class Pages<P> {
   private static final int FIRST_LISTING_PAGE_SIZE = 500;
 
   /** A larger page would delay the appends of its partition by more than about 20 ms. */
-  private static final int LISTING_PAGE_SIZE = 2000;
+  static final int LISTING_PAGE_SIZE = 2000;
 
   private final Function<P, @Nullable P> fetchNext;
   private @Nullable CompletableFuture<@Nullable P> prefetched;

@@ -125,6 +125,34 @@ public final class SuretyClient implements AutoCloseable {
     return Pages.streamItems(transport, request, "obligations").map(ObligationStatus::new);
   }
 
+  /** Lists the streams whose name starts with {@code prefix}, lazily and in no particular order. */
+  public Stream<JsonNode> listStreams(String prefix) {
+    return Pages.streamItems(
+        transport, Request.create("GET", "streams").withQuery("prefix", prefix), "streams");
+  }
+
+  /** Lists the settled obligations of all streams lazily, until the feed is caught up. */
+  public Stream<ObligationStatus> listOutcomes(OutcomeFilter filter) {
+    return Pages.streamPages(
+            readOutcomes(filter, null),
+            page -> page.caughtUp() ? null : readOutcomes(filter, page.cursor()))
+        .flatMap(page -> page.outcomes().stream());
+  }
+
+  /** Reads one page of the outcome feed. A null {@code cursor} is its start. */
+  public OutcomePage readOutcomes(OutcomeFilter filter, @Nullable String cursor) {
+    JsonNode page =
+        transport.fetchJson(
+            filter
+                .createRequest()
+                .withQuery("limit", Pages.LISTING_PAGE_SIZE)
+                .withQuery("cursor", cursor));
+    return new OutcomePage(
+        page.path("outcomes").valueStream().map(ObligationStatus::new).toList(),
+        page.path("cursor").asText(),
+        page.path("caught_up").asBoolean());
+  }
+
   /** Returns the operator's calls, most of which need the admin scope. */
   public AdminClient getAdmin() {
     return new AdminClient(transport);

@@ -6,6 +6,7 @@ import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.OverduePolicy;
 import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.ProviderDefinitionOrBuilder;
 import dev.surety.protocol.StalenessPolicy;
 import dev.surety.sdk.connector.Connector;
 import dev.surety.sdk.connector.Contract;
@@ -83,6 +84,28 @@ public final class ProviderConfiguration {
     return parseProviders(new StringReader(yaml), registry);
   }
 
+  /** Parses the value of one entry of {@code provider}'s accounts. */
+  public static AccountDefinition parseAccount(
+      ProviderDefinition provider, String yaml, ConnectorRegistry registry) {
+    return parseAccount(
+        provider,
+        YamlMapping.parseDocument(new StringReader(yaml)),
+        Endpoint.listSettings(registry.getConnector(provider.getConnector())));
+  }
+
+  private static AccountDefinition parseAccount(
+      ProviderDefinitionOrBuilder provider, YamlMapping account, List<Setting> settings) {
+    account.rejectUnknownKeys(joinKeys(LIMIT_KEYS, settings));
+    requireSettings(provider, account, settings);
+    var definition =
+        AccountDefinition.newBuilder().putAllSettings(parseSettings(account, settings));
+    // An account that sets only one of the two limits keeps the other from per_account.
+    parseLimit(
+        account,
+        limit -> definition.setLimit(provider.getAccountLimit().toBuilder().mergeFrom(limit)));
+    return definition.build();
+  }
+
   private static List<ProviderDefinition> parseProviders(
       Reader reader, ConnectorRegistry registry) {
     YamlMapping document = YamlMapping.parseDocument(reader);
@@ -125,22 +148,12 @@ public final class ProviderConfiguration {
     parseNestedLimit(provider.getMapping("per_target"), definition::setTargetLimit);
     YamlMapping accounts = provider.getMapping("accounts");
     if (accounts.getKeys().isEmpty()) {
-      requireSettings(provider, provider, settings);
+      requireSettings(definition, provider, settings);
     }
     for (String accountName : accounts.getKeys()) {
       validateName(accounts, accountName);
-      YamlMapping account = accounts.getMapping(accountName);
-      account.rejectUnknownKeys(joinKeys(LIMIT_KEYS, settings));
-      requireSettings(provider, account, settings);
-      var accountDefinition =
-          AccountDefinition.newBuilder().putAllSettings(parseSettings(account, settings));
-      // An account that sets only one of the two limits keeps the other from per_account.
-      parseLimit(
-          account,
-          limit ->
-              accountDefinition.setLimit(
-                  definition.getAccountLimit().toBuilder().mergeFrom(limit)));
-      definition.putAccounts(accountName, accountDefinition.build());
+      definition.putAccounts(
+          accountName, parseAccount(definition, accounts.getMapping(accountName), settings));
     }
     return definition
         .setContract(
@@ -161,11 +174,11 @@ public final class ProviderConfiguration {
   }
 
   private static void requireSettings(
-      YamlMapping provider, YamlMapping section, List<Setting> settings) {
+      ProviderDefinitionOrBuilder provider, YamlMapping section, List<Setting> settings) {
     for (Setting setting : settings) {
       String key = setting.name();
       if (setting.required()
-          && !provider.getKeys().contains(key)
+          && !provider.containsSettings(key)
           && !section.getKeys().contains(key)) {
         throw section.createError(key, "is required");
       }

@@ -1,5 +1,6 @@
 package dev.surety.connectors;
 
+import dev.surety.protocol.Limits;
 import java.io.Reader;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -25,7 +26,6 @@ import org.yaml.snakeyaml.nodes.Tag;
 
 /** A YAML mapping whose errors name the path and line. Scalars stay text until they are parsed. */
 final class YamlMapping {
-  private static final int MAX_DOCUMENT_LENGTH = 8 << 20;
 
   /** A typo such as "token:VALUE" makes a secret part of a key, or of the preceding value. */
   private static final Pattern JOINED_VALUE =
@@ -45,7 +45,7 @@ final class YamlMapping {
 
   static YamlMapping parseDocument(Reader reader) {
     var options = new LoaderOptions();
-    options.setCodePointLimit(MAX_DOCUMENT_LENGTH);
+    options.setCodePointLimit(Limits.MAX_CONFIGURATION_BYTES);
     Node root;
     try {
       root = new Yaml(options).compose(reader);

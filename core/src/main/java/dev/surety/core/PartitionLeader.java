@@ -34,9 +34,9 @@ final class PartitionLeader implements StateObserver {
     this.context = context;
     reconciler = new Reconciler(context, outbox);
     dispatcher = new Dispatcher(context, reconciler::startAttemptsWithCommit);
-    requests = new RequestHandler(context, log, dispatcher, reconciler);
-    timers = new TimerRunner(context);
     cleanups = new CleanupRunner(context);
+    requests = new RequestHandler(context, log, dispatcher, reconciler, cleanups);
+    timers = new TimerRunner(context);
     backfill = new BackfillRunner(context);
   }
 

@@ -108,6 +108,7 @@ public final class Node implements AutoCloseable {
             context.metadata(),
             context.status(),
             agent.getPermits()::getStatus,
+            options.connectors(),
             yaml ->
                 updater.replaceProviders(ProviderConfiguration.parse(yaml, options.connectors())),
             workers);

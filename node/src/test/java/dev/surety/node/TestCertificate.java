@@ -27,7 +27,8 @@ public final class TestCertificate {
     byte[] key = store.getKey("node", password).getEncoded();
     return new ApiOptions.Tls(
         writePem(directory.resolve("node.pem"), "CERTIFICATE", certificate),
-        writePem(directory.resolve("node-key.pem"), "PRIVATE KEY", key));
+        writePem(directory.resolve("node-key.pem"), "PRIVATE KEY", key),
+        directory.resolve("node.pem"));
   }
 
   private static Path writePem(Path file, String label, byte[] content) throws IOException {

@@ -35,5 +35,8 @@ public final class Limits {
   /** The prefix of the event types and sources that only the runtime may use. */
   public static final String RESERVED_PREFIX = "surety.";
 
+  /** The providers' YAML text, which fits about 120,000 accounts. */
+  public static final int MAX_CONFIGURATION_BYTES = 8 << 20;
+
   private Limits() {}
 }

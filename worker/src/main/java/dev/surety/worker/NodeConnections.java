@@ -72,6 +72,11 @@ final class NodeConnections {
     }
   }
 
+  /** Whether a connected node has accepted the worker, and the worker is not draining. */
+  synchronized boolean isReady() {
+    return !stopping && sessions.values().stream().anyMatch(NodeSession::isAccepted);
+  }
+
   private void addDialer(URI url, String nodeId) {
     if (!stopping && !dialers.containsKey(url)) {
       var dialer = new Dialer(url, nodeId);

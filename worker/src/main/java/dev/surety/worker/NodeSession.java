@@ -31,6 +31,7 @@ final class NodeSession implements ResultSink {
   private final AtomicInteger unansweredCount = new AtomicInteger();
 
   private volatile boolean open = true;
+  private volatile boolean accepted;
   private volatile boolean draining;
   private volatile boolean drained;
 
@@ -56,6 +57,9 @@ final class NodeSession implements ResultSink {
           unansweredCount.addAndGet(message.getDeliveriesCount());
           executor.submitDeliveries(message.getDeliveriesList(), this);
         }
+        if (message.getAccepted()) {
+          accepted = true;
+        }
         boolean refused = !message.getRefusal().isEmpty();
         if (refused
             || message.getAccepted()
@@ -80,6 +84,10 @@ final class NodeSession implements ResultSink {
   void startDraining() {
     draining = true;
     flushResults();
+  }
+
+  boolean isAccepted() {
+    return accepted;
   }
 
   void close() {

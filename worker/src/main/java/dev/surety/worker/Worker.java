@@ -70,6 +70,10 @@ public final class Worker implements AutoCloseable {
     return worker;
   }
 
+  boolean isReady() {
+    return connections.isReady();
+  }
+
   public String getId() {
     return id;
   }

@@ -36,6 +36,9 @@ public final class WorkerMain {
       Worker worker =
           startWorker(
               options, ProcessorFinder.findProcessors(options.processorPaths(), loader), warmUp);
+      if (options.healthAddress() != null) {
+        HealthServer.start(options.healthAddress(), worker);
+      }
       Runtime.getRuntime().addShutdownHook(new Thread(() -> drainOnSignal(worker), "surety-drain"));
     } catch (IllegalArgumentException | IOException e) {
       haltProcess(String.valueOf(e.getMessage()));

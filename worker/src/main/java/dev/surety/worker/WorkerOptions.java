@@ -1,5 +1,6 @@
 package dev.surety.worker;
 
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,7 +20,8 @@ public record WorkerOptions(
     List<Path> processorPaths,
     Duration eventTimeout,
     Duration idleTimeout,
-    long memoryBudgetBytes) {
+    long memoryBudgetBytes,
+    @Nullable InetSocketAddress healthAddress) {
   static final String USAGE =
       """
       Usage: surety worker --nodes URL,... --token-file FILE --processors JAR [OPTIONS]
@@ -33,6 +35,8 @@ public record WorkerOptions(
         --event-timeout TIME   Fails an event that takes longer. Default: 30s.
         --idle-timeout TIME    Evicts the cached state of an idle host. Default: 5m.
         --memory-budget SIZE   Bounds the cached state of all hosts. Default: 256MiB.
+        --health-listen HOST:PORT
+                               Serves /health/live and /health/ready. Default: no port.
         --prepare              Builds the start-up cache and exits, for use in an image build.
       """;
 
@@ -44,7 +48,8 @@ public record WorkerOptions(
           "--ca-file",
           "--event-timeout",
           "--idle-timeout",
-          "--memory-budget");
+          "--memory-budget",
+          "--health-listen");
   private static final Pattern QUANTITY = Pattern.compile("(\\d{1,9}) ?([A-Za-z]+)");
   private static final Map<String, Long> TIME_UNITS =
       Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
@@ -70,13 +75,28 @@ public record WorkerOptions(
         processorPaths,
         Duration.ofMillis(parseQuantity(values, "--event-timeout", "30s", TIME_UNITS)),
         Duration.ofMillis(parseQuantity(values, "--idle-timeout", "5m", TIME_UNITS)),
-        parseQuantity(values, "--memory-budget", "256MiB", SIZE_UNITS));
+        parseQuantity(values, "--memory-budget", "256MiB", SIZE_UNITS),
+        parseHealthAddress(values.get("--health-listen")));
   }
 
   /** Returns the value of --processors, or an empty list. */
   static List<Path> parseProcessorPaths(List<String> arguments) {
     String value = parseValues(arguments).get("--processors");
     return value == null ? List.of() : parsePaths(value);
+  }
+
+  private static @Nullable InetSocketAddress parseHealthAddress(@Nullable String text) {
+    if (text == null) {
+      return null;
+    }
+    int colonIndex = text.lastIndexOf(':');
+    try {
+      return new InetSocketAddress(
+          text.substring(0, colonIndex), Integer.parseInt(text.substring(colonIndex + 1)));
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      throw new IllegalArgumentException(
+          "--health-listen: expected HOST:PORT, actual \"" + text + '"', e);
+    }
   }
 
   private static List<Path> parsePaths(String value) {

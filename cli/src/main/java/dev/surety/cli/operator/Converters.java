@@ -3,6 +3,8 @@ package dev.surety.cli.operator;
 import dev.surety.connectors.ConfigurationException;
 import dev.surety.connectors.Units;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
@@ -17,6 +19,18 @@ final class Converters {
         return Duration.ofMillis(Units.parseDurationMs(text));
       } catch (ConfigurationException e) {
         throw new TypeConversionException(e.getMessage());
+      }
+    }
+  }
+
+  static final class TimeConverter implements ITypeConverter<Instant> {
+    @Override
+    public Instant convert(String text) {
+      try {
+        return Instant.parse(text.contains(":") ? text : text + "T00:00:00Z");
+      } catch (DateTimeParseException e) {
+        throw new TypeConversionException(
+            "expected a date or an RFC 3339 timestamp such as 2027-01-31T09:30:00Z");
       }
     }
   }

@@ -64,8 +64,7 @@ public final class ObligationsCommand {
     }
   }
 
-  private static final Column<JsonNode> STATE =
-      new Column<>("STATE", ObligationsCommand::formatState);
+  static final Column<JsonNode> STATE = new Column<>("STATE", ObligationsCommand::formatState);
 
   private static final List<Column<JsonNode>> LIST_COLUMNS =
       List.of(
@@ -217,6 +216,13 @@ public final class ObligationsCommand {
                   new Column<>("NOTE", STATE.formatCell()),
                   createColumn("TIME", "time"),
                   createColumn("OPERATOR", "operator")));
+          output.printSection(
+              obligation.path("decisions"),
+              List.of(
+                  createColumn("DECISION", "action"),
+                  createColumn("TIME", "time"),
+                  createColumn("OPERATOR", "operator"),
+                  createColumn("COMMENT", "comment")));
         });
   }
 

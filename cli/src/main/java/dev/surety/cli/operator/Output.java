@@ -113,33 +113,56 @@ final class Output {
     err.flush();
   }
 
-  /** With --json, prints each row's toString() on a line. */
-  <T> void printTable(Iterator<T> rows, List<Column<T>> columns, String emptyNotice) {
-    if (json) {
-      try {
-        while (rows.hasNext()) {
-          bufferLine(rows.next().toString());
+  /** A table whose rows arrive in parts. With --json, each row's toString() is a line. */
+  final class TablePrinter<T> {
+    private final List<Column<T>> columns;
+    private final int[] widths;
+    private boolean empty = true;
+
+    private TablePrinter(List<Column<T>> columns) {
+      this.columns = columns;
+      widths = new int[columns.size()];
+    }
+
+    void printRows(Iterator<T> rows) {
+      if (json) {
+        try {
+          rows.forEachRemaining(row -> bufferLine(row.toString()));
+        } finally {
+          flushLines();
         }
-      } finally {
-        flushLines();
+        return;
       }
-      return;
-    }
-    if (!rows.hasNext()) {
-      printNotice(emptyNotice);
-      return;
-    }
-    int[] widths = new int[columns.size()];
-    List<List<String>> block = new ArrayList<>();
-    block.add(columns.stream().map(Column::heading).toList());
-    while (rows.hasNext()) {
-      T row = rows.next();
-      block.add(columns.stream().map(c -> neutralizeText(c.formatCell().apply(row))).toList());
-      if (block.size() == BLOCK_ROW_COUNT || !rows.hasNext()) {
-        printBlock(block, widths);
-        block.clear();
+      List<List<String>> block = new ArrayList<>();
+      while (rows.hasNext()) {
+        if (empty) {
+          block.add(columns.stream().map(Column::heading).toList());
+          empty = false;
+        }
+        T row = rows.next();
+        block.add(columns.stream().map(c -> neutralizeText(c.formatCell().apply(row))).toList());
+        if (block.size() == BLOCK_ROW_COUNT || !rows.hasNext()) {
+          printBlock(block, widths);
+          block.clear();
+        }
       }
     }
+
+    void finishTable(String emptyNotice) {
+      if (empty && !json) {
+        printNotice(emptyNotice);
+      }
+    }
+  }
+
+  <T> TablePrinter<T> createTable(List<Column<T>> columns) {
+    return new TablePrinter<>(columns);
+  }
+
+  <T> void printTable(Iterator<T> rows, List<Column<T>> columns, String emptyNotice) {
+    TablePrinter<T> table = createTable(columns);
+    table.printRows(rows);
+    table.finishTable(emptyNotice);
   }
 
   /** Prints the values of {@code item} that are present, each after its heading. */

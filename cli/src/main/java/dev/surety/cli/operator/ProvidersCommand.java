@@ -157,6 +157,34 @@ public final class ProvidersCommand {
             printDefinitions(output, client.getAdmin().applyConfiguration(yaml).path("providers")));
   }
 
+  @Command(name = "set-account", description = "Add or replace one account of a provider.")
+  void setAccount(
+      @Mixin Connection connection,
+      @Parameters(paramLabel = "PROVIDER", converter = TextConverter.class) String provider,
+      @Parameters(paramLabel = "ACCOUNT", converter = TextConverter.class) String account,
+      @Parameters(
+              paramLabel = "YAML",
+              converter = TextConverter.class,
+              description = "Such as '{token: file:/run/secrets/acme}'.")
+          String yaml)
+      throws IOException {
+    connection.runCommand(
+        (client, output) ->
+            printDefinitions(
+                output, List.of(client.getAdmin().setAccount(provider, account, yaml))));
+  }
+
+  @Command(name = "remove-account", description = "Remove one account of a provider.")
+  void removeAccount(
+      @Mixin Connection connection,
+      @Parameters(paramLabel = "PROVIDER", converter = TextConverter.class) String provider,
+      @Parameters(paramLabel = "ACCOUNT", converter = TextConverter.class) String account)
+      throws IOException {
+    connection.runCommand(
+        (client, output) ->
+            printDefinitions(output, List.of(client.getAdmin().removeAccount(provider, account))));
+  }
+
   private static void setPaused(Connection connection, PauseScope scope, boolean paused)
       throws IOException {
     connection.runCommand(
@@ -195,11 +223,14 @@ public final class ProvidersCommand {
     if (provider.path("failing_target_count").asLong() > 0) {
       conditions.add("failing targets: " + provider.get("failing_target_count"));
     }
-    if (provider.path("refused_count").asLong() > 0) {
-      conditions.add("refused: " + provider.get("refused_count"));
+    for (String figure : List.of("refused", "outdated_settings", "unanswered", "failing_cleanup")) {
+      long count = provider.path(figure + "_count").asLong();
+      if (count > 0) {
+        conditions.add(figure.replace('_', ' ') + ": " + count);
+      }
     }
-    if (provider.path("outdated_settings_count").asLong() > 0) {
-      conditions.add("outdated settings: " + provider.get("outdated_settings_count"));
+    if (!provider.path("complete").asBoolean(true)) {
+      conditions.add("incomplete");
     }
     long retryAfterMs = provider.path("retry_after_ms").asLong();
     if (retryAfterMs > 0) {

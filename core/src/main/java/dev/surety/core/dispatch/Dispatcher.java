@@ -19,6 +19,7 @@ import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.OffsetValue;
+import dev.surety.protocol.PartitionStatistics;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProcessorFailure;
 import dev.surety.protocol.RecordFailure;
@@ -98,6 +99,13 @@ public final class Dispatcher {
 
   public int getParkedHostCount() {
     return queues.values().stream().mapToInt(queue -> queue.parkedHosts.size()).sum();
+  }
+
+  public void addStatistics(PartitionStatistics.Builder statistics) {
+    queues.forEach(
+        (id, queue) ->
+            statistics.putProcessors(
+                id, ProcessorLag.measureLag(context, queue, hosts.values(), deliveries.values())));
   }
 
   public void markStream(String stream) {

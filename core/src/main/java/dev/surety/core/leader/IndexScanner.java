@@ -23,6 +23,7 @@ public final class IndexScanner<T extends MessageLite> {
   private final Parser<T> parser;
   private final long initialIntervalMs;
   private final Consumer<BufferedStore.Entry<T>> visitor;
+  private Runnable passListener = () -> {};
   private @Nullable Key nextKey;
   private WakeQueue.@Nullable Wake nextPass;
   private boolean earlyPassRequested;
@@ -59,6 +60,11 @@ public final class IndexScanner<T extends MessageLite> {
     }
   }
 
+  /** Runs {@code listener} at the end of each pass. */
+  public void setPassListener(Runnable listener) {
+    passListener = listener;
+  }
+
   public boolean isFirstPassComplete() {
     return firstPassComplete;
   }
@@ -90,6 +96,7 @@ public final class IndexScanner<T extends MessageLite> {
       return;
     }
     firstPassComplete = true;
+    passListener.run();
     long intervalMs = context.settings().rescanInterval().toMillis();
     nextPass =
         context.scheduleAfter(

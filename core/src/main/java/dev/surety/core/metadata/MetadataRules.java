@@ -86,6 +86,7 @@ public final class MetadataRules {
           ProviderRules.applyFile(next, command.getApplyConfigurationFile());
       case SET_PROVIDER_PAUSED -> ProviderRules.setPaused(next, command.getSetProviderPaused());
       case SET_PROVIDER_LIMITS -> ProviderRules.setLimits(next, command.getSetProviderLimits());
+      case SET_PROVIDER_ACCOUNT -> ProviderRules.setAccount(next, command.getSetProviderAccount());
       case REGISTER_PROCESSORS ->
           ProcessorRules.registerProcessors(next, command.getRegisterProcessors());
       case CREATE_TOKEN -> TokenRules.createToken(next, command.getCreateToken());

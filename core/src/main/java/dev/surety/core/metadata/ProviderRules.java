@@ -1,17 +1,22 @@
 package dev.surety.core.metadata;
 
 import com.google.protobuf.ByteString;
+import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.ApplyConfigurationFile;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.InvalidInputException;
+import dev.surety.protocol.Limits;
 import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.SetProviderAccount;
 import dev.surety.protocol.SetProviderLimits;
 import dev.surety.protocol.SetProviderPaused;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -88,6 +93,21 @@ final class ProviderRules {
     }
   }
 
+  static void setAccount(ClusterMetadata.Builder state, SetProviderAccount command) {
+    InputValidator.validateName("account", command.getAccount());
+    ProviderDefinition.Builder provider = getProvider(state, command.getProvider());
+    if (!command.hasDefinition()) {
+      provider.removeAccounts(command.getAccount());
+      return;
+    }
+    provider.putAccounts(command.getAccount(), command.getDefinition());
+    if (state.getConfiguration().getSerializedSize() > Limits.MAX_CONFIGURATION_BYTES) {
+      throw new InvalidInputException(
+          ErrorCode.ERROR_CODE_TOO_LARGE,
+          "configuration: the limit is " + Limits.MAX_CONFIGURATION_BYTES + " bytes");
+    }
+  }
+
   /** Returns whether the file has changed. */
   private static boolean recordDigest(ClusterMetadata.Builder state, ApplyConfigurationFile file) {
     ByteString lastDigest = state.getConfigurationFileDigestsMap().get(file.getNodeId());
@@ -114,6 +134,8 @@ final class ProviderRules {
     if (current.getRemoved()) {
       return merged.build();
     }
+    mergeAccounts(
+        base.getAccountsMap(), declared.getAccountsMap(), current.getAccountsMap(), merged);
     if (current.hasLimit() && declared.getLimit().equals(base.getLimit())) {
       merged.setLimit(current.getLimit());
     }
@@ -124,6 +146,26 @@ final class ProviderRules {
       merged.setTargetLimit(current.getTargetLimit());
     }
     return merged.build();
+  }
+
+  /** Keeps each account that the file did not change as an operator set or removed it. */
+  private static void mergeAccounts(
+      Map<String, AccountDefinition> base,
+      Map<String, AccountDefinition> declared,
+      Map<String, AccountDefinition> current,
+      ProviderDefinition.Builder merged) {
+    declared.forEach(
+        (name, account) -> {
+          if (Objects.equals(account, base.get(name)) && !current.containsKey(name)) {
+            merged.removeAccounts(name);
+          }
+        });
+    current.forEach(
+        (name, account) -> {
+          if (Objects.equals(declared.get(name), base.get(name))) {
+            merged.putAccounts(name, account);
+          }
+        });
   }
 
   private static ProviderDefinition.Builder getProvider(

@@ -3,11 +3,13 @@ package dev.surety.core.query;
 import com.google.protobuf.ByteString;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.reconcile.Reconciler;
+import dev.surety.core.state.Findings;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
 import dev.surety.core.store.BufferedStore;
 import dev.surety.core.store.Key;
+import dev.surety.protocol.Cause;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.LaneEnds;
 import dev.surety.protocol.Limits;
@@ -161,10 +163,18 @@ final class ObligationQueries {
             .setOffset(offset)
             .setRecordedAtMs(record.getTimeMs())
             .setRecorded(recorded);
+    recorded
+        .getDecisionOffsetsList()
+        .forEach(decision -> view.addDecisions(state.getRecord(keys, decision)));
     if (recorded.hasSettledOffset()) {
       StreamRecord settled = state.getRecord(keys, recorded.getSettledOffset());
       recorded.getNoteOffsetsList().forEach(note -> view.addNotes(state.getRecord(keys, note)));
+      boolean isFinal =
+          view.getNotesCount() == 0
+              && settled.getObligationSettled().getOutcome().getCause()
+                  != Cause.CAUSE_OUTCOME_UNKNOWN;
       return view.setSettled(settled.getObligationSettled())
+          .setAcceptsFinding(!isFinal && Findings.acceptsFinding(state, keys, offset))
           .setSettledAtMs(settled.getTimeMs())
           .build();
     }

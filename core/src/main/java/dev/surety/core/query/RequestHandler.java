@@ -3,6 +3,7 @@ package dev.surety.core.query;
 import dev.surety.core.dispatch.Dispatcher;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.LeaderLog;
+import dev.surety.core.reconcile.CleanupRunner;
 import dev.surety.core.reconcile.Reconciler;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.HeadUpdater;
@@ -42,19 +43,27 @@ public final class RequestHandler {
   private final Reconciler reconciler;
   private final RecordReader records;
   private final ObligationQueries obligations;
+  private final OutcomeReader outcomes;
+  private final CleanupRunner cleanups;
   private final BulkAppendQueue bulkAppends;
   private boolean closed;
 
   public RequestHandler(
-      LeaderContext context, LeaderLog log, Dispatcher dispatcher, Reconciler reconciler) {
+      LeaderContext context,
+      LeaderLog log,
+      Dispatcher dispatcher,
+      Reconciler reconciler,
+      CleanupRunner cleanups) {
     this.context = context;
     this.state = context.state();
     this.log = log;
     this.dispatcher = dispatcher;
     this.reconciler = reconciler;
+    this.cleanups = cleanups;
     bulkAppends = new BulkAppendQueue(context.batcher());
     records = new RecordReader(context);
     obligations = new ObligationQueries(state, reconciler);
+    outcomes = new OutcomeReader(state.getOutcomeLog(), obligations);
   }
 
   public void handleRequest(PartitionRequest request, Consumer<PartitionResponse> onResponse) {
@@ -79,7 +88,14 @@ public final class RequestHandler {
               command.setRecordEvidence(request.getLateEvidence()),
               offsets -> PartitionResponse.getDefaultInstance(),
               onResponse);
-      case READ, LIST_OBLIGATIONS, GET_OBLIGATION, GET_STREAM, LIST_FAILURES, GET_STATISTICS ->
+      case READ,
+          LIST_OBLIGATIONS,
+          GET_OBLIGATION,
+          GET_STREAM,
+          LIST_FAILURES,
+          LIST_STREAMS,
+          READ_OUTCOMES,
+          GET_STATISTICS ->
           log.confirmLeadership(
               () -> answerRead(request, onResponse), () -> onResponse.accept(Responses.NOT_LEADER));
       case REQUEST_NOT_SET ->
@@ -142,6 +158,10 @@ public final class RequestHandler {
       onResponse.accept(obligations.getObligation(keys, request.getGetObligation().getOffset()));
     } else if (request.hasGetStream()) {
       onResponse.accept(getStream(keys, request.getGetStream().getStateProcessorId()));
+    } else if (request.hasListStreams()) {
+      onResponse.accept(StreamLister.listStreams(state, request.getListStreams()));
+    } else if (request.hasReadOutcomes()) {
+      onResponse.accept(outcomes.readOutcomes(request.getReadOutcomes()));
     } else if (request.hasListFailures()) {
       onResponse.accept(listFailures(keys, request.getListFailures()));
     } else {
@@ -206,12 +226,15 @@ public final class RequestHandler {
             .setRecovered(behindScanner.isFirstPassComplete() && openScanner.isFirstPassComplete())
             .setRecoveryReadCount(
                 behindScanner.getFirstPassReadCount() + openScanner.getFirstPassReadCount());
+    dispatcher.addStatistics(statistics);
     state
         .getProviderCounts()
         .forEach(
             (name, counts) -> {
               ProviderStatistics.Builder provider =
-                  ProviderStatistics.newBuilder().setCounts(counts);
+                  ProviderStatistics.newBuilder()
+                      .setCounts(counts)
+                      .setFailingCleanupCount(cleanups.countFailures(name));
               reconciler.addStatistics(name, provider);
               statistics.putProviders(name, provider.build());
             });

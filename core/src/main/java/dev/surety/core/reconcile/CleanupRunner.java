@@ -19,6 +19,8 @@ import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.PendingCleanup;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.ResourceBudget;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -42,6 +44,10 @@ public final class CleanupRunner {
   private final IndexScanner<PendingCleanup> scanner;
   private final Set<ObligationId> trackedIds = new HashSet<>();
   private final Map<ObligationId, PermitSource.Ticket> tickets = new LinkedHashMap<>();
+
+  /** The providers of the cleanups whose last call failed, for up to MAX_TRACKED_COUNT of them. */
+  private final Map<ObligationId, String> failures = new HashMap<>();
+
   private boolean closed;
 
   public CleanupRunner(LeaderContext context) {
@@ -64,6 +70,10 @@ public final class CleanupRunner {
     context.scheduleAfter(Math.max(0, dueAtMs - context.getWallMs()), () -> requestPermit(id, 0));
   }
 
+  public int countFailures(String provider) {
+    return Collections.frequency(failures.values(), provider);
+  }
+
   /** Starts no further call. The next leader repeats those in flight. */
   public void close() {
     closed = true;
@@ -81,6 +91,7 @@ public final class CleanupRunner {
     var keys = new StreamKeys(id.stream());
     PendingCleanup cleanup = context.state().findCleanup(keys, id.offset());
     if (cleanup == null) {
+      failures.remove(id);
       trackedIds.remove(id);
       return;
     }
@@ -158,6 +169,7 @@ public final class CleanupRunner {
                 // Only a result shows that the current settings reach the same account.
                 handleReply(
                     id,
+                    obligation.getProvider(),
                     failureCount,
                     reply.getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED
                         && !(needsResult && reply.getResultJson().isEmpty()));
@@ -181,8 +193,10 @@ public final class CleanupRunner {
         permit::tryStart);
   }
 
-  private void handleReply(ObligationId id, int failureCount, boolean acknowledged) {
+  private void handleReply(
+      ObligationId id, String provider, int failureCount, boolean acknowledged) {
     if (acknowledged) {
+      failures.remove(id);
       FinishCleanup.Builder finish = FinishCleanup.newBuilder().setOffset(id.offset());
       context
           .batcher()
@@ -190,6 +204,9 @@ public final class CleanupRunner {
               Command.newBuilder().setStream(id.stream()).setFinishCleanup(finish),
               result -> trackedIds.remove(id));
       return;
+    }
+    if (failures.size() < MAX_TRACKED_COUNT) {
+      failures.put(id, provider);
     }
     context.scheduleAfter(
         FIRST_RETRY_MS << (2 * failureCount),

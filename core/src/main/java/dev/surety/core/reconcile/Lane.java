@@ -41,6 +41,7 @@ final class Lane {
   private boolean inDoubt;
   private boolean refused;
   private boolean outdatedSettings;
+  private boolean unanswered;
 
   Lane(Id id, ProviderLanes group, OverflowQuota.@Nullable Owner overflowOwner) {
     this.id = id;
@@ -56,17 +57,20 @@ final class Lane {
   }
 
   /** Counts the conditions of the lane's head in its provider's statistics. */
-  void setConditions(boolean inDoubt, boolean refused, boolean outdatedSettings) {
+  void setConditions(
+      boolean inDoubt, boolean refused, boolean outdatedSettings, boolean unanswered) {
     group.inDoubtCount += Boolean.compare(inDoubt, this.inDoubt);
     group.refusedCount += Boolean.compare(refused, this.refused);
     group.outdatedSettingsCount += Boolean.compare(outdatedSettings, this.outdatedSettings);
+    group.unansweredCount += Boolean.compare(unanswered, this.unanswered);
+    this.unanswered = unanswered;
     this.inDoubt = inDoubt;
     this.refused = refused;
     this.outdatedSettings = outdatedSettings;
   }
 
   void clearConditions() {
-    setConditions(false, false, false);
+    setConditions(false, false, false, false);
   }
 
   void cancelPermitWait() {

@@ -106,6 +106,7 @@ final class LaneTable {
       statistics
           .setInDoubtCount(group.inDoubtCount)
           .setRefusedCount(group.refusedCount)
+          .setUnansweredCount(group.unansweredCount)
           .setOutdatedSettingsCount(group.outdatedSettingsCount)
           .setInFlightCount(group.inFlightCount)
           .setWaitingLaneCount(group.laneCount - group.inFlightCount);

@@ -12,6 +12,7 @@ final class ProviderLanes {
   int inDoubtCount;
   int refusedCount;
   int outdatedSettingsCount;
+  int unansweredCount;
   int inFlightCount;
 
   ProviderLanes(String provider, int overflowSlotCount) {

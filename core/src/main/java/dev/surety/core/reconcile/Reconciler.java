@@ -48,6 +48,7 @@ public final class Reconciler {
   private final ResolutionGate resolutions;
   private final StepPlanner planner;
   private final DeadlineQueue deadlines;
+  private final OldestObligations oldest = new OldestObligations();
   private final IndexScanner<OpenObligation> scanner;
 
   public Reconciler(LeaderContext context, EvidenceOutbox outbox) {
@@ -66,6 +67,7 @@ public final class Reconciler {
             OpenObligation.parser(),
             TAKEOVER_PAGE_INTERVAL_MS,
             this::rescanObligation);
+    scanner.setPassListener(oldest::finishPass);
   }
 
   public IndexScanner<?> getScanner() {
@@ -173,6 +175,8 @@ public final class Reconciler {
 
   public void addStatistics(String provider, ProviderStatistics.Builder statistics) {
     lanes.addStatistics(provider, statistics);
+    statistics.setOldestOpenAgeMs(
+        statistics.getCounts().getOpenCount() == 0 ? 0 : oldest.getAgeMs(provider));
   }
 
   /** A call counts until its evidence is committed, by this leader or a later one. */
@@ -191,6 +195,7 @@ public final class Reconciler {
     String stream = StreamKeys.parseStream(entry.key());
     long offset = StreamKeys.parseOffset(entry.key());
     OpenObligation obligation = entry.value();
+    oldest.addObligation(obligation, context.getWallMs());
     Lane lane =
         obligation.hasPreviousOffset()
             ? null

@@ -10,6 +10,7 @@ import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.TimeRange;
 import dev.surety.core.state.PartitionState;
 import dev.surety.protocol.Contract;
+import dev.surety.protocol.Evidence;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.ReviewObligation;
@@ -56,7 +57,11 @@ final class StepPlanner {
     long nowNs = context.getMonotonicNs();
     boolean outdated = isBlockedByOutdatedSettings(obligation, provider);
     boolean inDoubt = EffectRules.isInDoubt(obligation);
-    lane.setConditions(inDoubt && !obligation.getAccepted(), obligation.hasRefusal(), outdated);
+    lane.setConditions(
+        inDoubt && !obligation.getAccepted(),
+        obligation.hasRefusal(),
+        outdated,
+        isUnanswered(obligation));
 
     // A head that was never tried, which is nearly all of a backlog, needs no progress record.
     HeadProgress progress =
@@ -152,5 +157,15 @@ final class StepPlanner {
             ? obligation.getNotBeforeMs() - nowMs
             : FIRST_IDLE_DELAY_MS << Math.min(progress.idleReconcileCount++, 16);
     return Math.min(delayMs, MAX_IDLE_DELAY_MS);
+  }
+
+  /** Whether the obligation's last call failed to connect, timed out or got a server error. */
+  private static boolean isUnanswered(OpenObligation obligation) {
+    List<Evidence> evidence = obligation.getHistory().getEvidenceList();
+    return !evidence.isEmpty()
+        && switch (evidence.getLast().getKind()) {
+          case EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_NOT_SENT, EVIDENCE_KIND_NOT_APPLIED -> true;
+          default -> false;
+        };
   }
 }

@@ -1,7 +1,5 @@
 package dev.surety.core.state;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.surety.protocol.AdvanceBackfill;
 import dev.surety.protocol.Backfill;
 import dev.surety.protocol.ClusterConfiguration;
@@ -36,8 +34,7 @@ final class ConfigurationApplier {
       header.setRecoveredAtMs(nowMs);
     }
     for (ProviderDefinition provider : offered.getProvidersList()) {
-      byte[] name = provider.getName().getBytes(UTF_8);
-      state.store.put(Table.PROVIDER_VERSIONS.createKey(provider.getVersion(), name), provider);
+      ProviderVersions.storeVersion(state, provider, offered.getVersion());
     }
     state.setHeader(header.build());
     return CommandResult.APPLIED;

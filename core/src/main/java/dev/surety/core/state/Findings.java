@@ -23,8 +23,17 @@ import org.jspecify.annotations.Nullable;
  * What is known about a settled obligation: its outcome and its later notes. A provider's proof
  * overrides an operator's finding.
  */
-final class Findings {
+public final class Findings {
   private Findings() {}
+
+  /** Whether a settled obligation's outcome is disproved, or nothing is known about its effect. */
+  public static boolean acceptsFinding(PartitionState state, StreamKeys keys, long offset) {
+    var stream = new StreamWriter(state, keys.getStream(), StateObserver.NONE, 0);
+    return requiresManualResolution(stream, offset)
+        || (!state.isApplyingUnversionedEntry()
+            && listFindings(stream, state.getRecord(keys, offset).getObligationRecorded()).stream()
+                .allMatch(finding -> finding.getCause() == Cause.CAUSE_OUTCOME_UNKNOWN));
+  }
 
   /** Appends proof that the stream does not show yet as a note. */
   static CommandResult applyEvidenceAfterOutcome(

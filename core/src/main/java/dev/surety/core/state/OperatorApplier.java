@@ -71,7 +71,7 @@ final class OperatorApplier {
     Outcome outcome = finding.toBuilder().setOperator(request.getOperator()).build();
     OpenObligation obligation = stream.state.findOpenObligation(stream.keys, offset);
     if (obligation == null) {
-      if (!Findings.requiresManualResolution(stream, offset)) {
+      if (!isObligation(offset) || !Findings.acceptsFinding(stream.state, stream.keys, offset)) {
         return rejectUnlessObligation(offset, "The obligation has no doubt left to resolve");
       }
       if (!stream.state.isApplyingUnversionedEntry()
@@ -155,7 +155,8 @@ final class OperatorApplier {
     stream.replaceRecord(
         offset,
         record.toBuilder()
-            .setObligationRecorded(original.toBuilder().setResubmittedAsOffset(newOffset)));
+            .setObligationRecorded(
+                record.getObligationRecorded().toBuilder().setResubmittedAsOffset(newOffset)));
     Findings.finishManualResolution(stream, offset, original.getRequest().getProvider());
     return new CommandResult.Applied(List.of(newOffset));
   }
@@ -232,7 +233,14 @@ final class OperatorApplier {
   }
 
   private void appendAction(OperatorAction.Builder action) {
-    stream.appendRecord(stream.createRecord().setOperatorAction(action).build());
+    long actionOffset =
+        stream.appendRecord(stream.createRecord().setOperatorAction(action).build());
+    if (action.hasObligationOffset() && !stream.state.isApplyingUnversionedEntry()) {
+      StreamRecord.Builder record =
+          stream.state.getRecord(stream.keys, action.getObligationOffset()).toBuilder();
+      record.getObligationRecordedBuilder().addDecisionOffsets(actionOffset);
+      stream.replaceRecord(action.getObligationOffset(), record);
+    }
   }
 
   private CommandResult rejectUnlessObligation(long offset, String conflictMessage) {

@@ -1,7 +1,5 @@
 package dev.surety.core.state;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -48,6 +46,7 @@ public final class PartitionState {
   private final Map<String, Integer> processorIndexes = new HashMap<>();
   private final Map<String, ProviderCounts.Builder> counts = new HashMap<>();
   private final HeadCache heads;
+  private final OutcomeLog outcomes;
   private PartitionHeader header = PartitionHeader.getDefaultInstance();
   private Deployments deployments = Deployments.getDefaultInstance();
   private long appliedIndex;
@@ -56,6 +55,7 @@ public final class PartitionState {
   PartitionState(BaseStore base, long hashSeed, PartitionMemory memory) {
     store = new BufferedStore(base, hashSeed, memory);
     heads = new HeadCache(store, memory);
+    outcomes = new OutcomeLog(store);
     loadCachedValues();
   }
 
@@ -115,10 +115,10 @@ public final class PartitionState {
     if (version == current.getVersion() || !EffectRules.isPinned(obligation)) {
       return current;
     }
-    ProviderDefinition pinned = getProviderVersion(name, version);
+    ProviderDefinition pinned = getProviderVersion(obligation, version);
     return obligation.getSettingsVersion() > version
         ? ProviderSettings.replaceSettings(
-            pinned, getProviderVersion(name, obligation.getSettingsVersion()))
+            pinned, getProviderVersion(obligation, obligation.getSettingsVersion()))
         : pinned;
   }
 
@@ -126,13 +126,17 @@ public final class PartitionState {
     return requireStored(providers.get(name), "provider", name);
   }
 
-  private ProviderDefinition getProviderVersion(String name, long version) {
-    Key key = Table.PROVIDER_VERSIONS.createKey(version, name.getBytes(UTF_8));
-    return requireStored(store.get(key, ProviderDefinition.parser()), name + " version", version);
+  private ProviderDefinition getProviderVersion(OpenObligation obligation, long version) {
+    return ProviderVersions.loadVersion(
+        this, obligation.getProvider(), version, obligation.getAccount());
   }
 
   public @Nullable PendingCleanup findCleanup(StreamKeys keys, long offset) {
     return store.get(keys.createKey(Table.CLEANUPS, offset), PendingCleanup.parser());
+  }
+
+  public OutcomeLog getOutcomeLog() {
+    return outcomes;
   }
 
   public Map<String, ProviderCounts> getProviderCounts() {
@@ -303,6 +307,7 @@ public final class PartitionState {
 
   /** Must be called between log entries, so that the stored index matches the stored state. */
   void writeCachedValues() {
+    outcomes.writeLastChunk();
     heads.writeDirtyHeads();
     counts.forEach(
         (name, value) -> store.put(Table.PROVIDER_COUNTS.createKey(name), value.build()));
@@ -326,6 +331,7 @@ public final class PartitionState {
       header = stored;
     }
     heads.clear();
+    outcomes.loadLastChunk();
     counts.clear();
     indexConfiguration();
   }
@@ -347,7 +353,7 @@ public final class PartitionState {
     return stored == null ? ProviderCounts.newBuilder() : stored.toBuilder();
   }
 
-  private static <T> T requireStored(@Nullable T value, String kind, Object name) {
+  static <T> T requireStored(@Nullable T value, String kind, Object name) {
     if (value == null) {
       throw new IllegalStateException("Partition state: expected " + kind + " " + name);
     }

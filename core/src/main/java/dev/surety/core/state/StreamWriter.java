@@ -75,6 +75,11 @@ final class StreamWriter {
     getHead().setNextOffset(offset + 1);
     changed = true;
     store.insert(keys.createKey(Table.RECORDS, offset), record);
+    if (record.hasObligationSettled() && !state.isApplyingUnversionedEntry()) {
+      state
+          .getOutcomeLog()
+          .appendOutcome(keys.getStream(), record.getObligationSettled(), record.getTimeMs());
+    }
     for (ProcessorDefinition processor : state.getConfiguration().getProcessorsList()) {
       if (EventFilter.matches(processor, record)) {
         markPending(processor, offset);

@@ -15,6 +15,8 @@ public enum Table {
   PROVIDER_VERSIONS('P'),
   /** Provider name to ProviderCounts. */
   PROVIDER_COUNTS('N'),
+  /** Chunk number to a full OutcomeChunk. The key without a number has the last chunk. */
+  OUTCOMES('O'),
   /** Stream to StreamHead. */
   STREAMS('S'),
   /** Stream and offset to StreamRecord. */
@@ -27,6 +29,10 @@ public enum Table {
   SUPERSEDE_KEYS('K'),
   /** Stream, processor and name to PendingTimer. */
   TIMERS('T'),
+  /**
+   * Provider, account and configuration version to the account's definition before that version.
+   */
+  FORMER_ACCOUNTS('a'),
   /** The streams with a processor that is behind. */
   BEHIND_STREAMS('b'),
   /** Stream and offset to PendingCleanup. */

@@ -57,6 +57,8 @@ public final class TransportOptions {
 
   public ApiOptions.@Nullable Tls findApiTls(String nodeId) {
     PeerTls tls = findPeerTls(nodeId);
-    return tls == null ? null : new ApiOptions.Tls(tls.certificateFile(), tls.keyFile());
+    return tls == null
+        ? null
+        : new ApiOptions.Tls(tls.certificateFile(), tls.keyFile(), tls.authorityFile());
   }
 }

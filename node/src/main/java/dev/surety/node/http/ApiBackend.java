@@ -1,5 +1,6 @@
 package dev.surety.node.http;
 
+import dev.surety.connectors.ConnectorRegistry;
 import dev.surety.core.port.Clock;
 import dev.surety.core.schedule.ProviderStatus;
 import dev.surety.node.MetadataService;
@@ -27,5 +28,6 @@ public record ApiBackend(
     MetadataService metadata,
     StatusService status,
     Supplier<List<ProviderStatus>> providerStatuses,
+    ConnectorRegistry connectors,
     Function<String, CompletableFuture<MetadataResponse>> configurationApplier,
     Handler<HttpServerRequest> workerEndpoint) {}

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record ApiOptions(
     String host, int port, TokenFile tokenFile, @Nullable Tls tls, Capacity capacity) {
-  /** PEM files: a certificate chain and its unencrypted private key. */
-  public record Tls(Path certificateFile, Path keyFile) {}
+  /** PEM files: a certificate chain, its unencrypted private key, and its authority. */
+  public record Tls(Path certificateFile, Path keyFile, Path authorityFile) {}
 
   /**
    * What one node holds for its clients.

@@ -48,10 +48,10 @@ public final class ApiServer implements AutoCloseable {
   /** Null before the first connection: Vert.x exposes it only as the parent of a connection. */
   private volatile @Nullable Channel listeningChannel;
 
-  private ApiServer(Vertx vertx, ApiOptions options, ApiBackend backend) {
+  private ApiServer(
+      Vertx vertx, ApiOptions options, ApiBackend backend, PrometheusMeterRegistry registry) {
     this.vertx = vertx;
     var api = new ApiContext(backend, options.capacity());
-    var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     routes.addAll(new EventRoutes(api, registry).listRoutes());
     routes.addAll(new ObligationRoutes(api).listRoutes());
     routes.addAll(new StreamRoutes(api).listRoutes());
@@ -78,7 +78,11 @@ public final class ApiServer implements AutoCloseable {
   public static ApiServer start(
       Vertx vertx, List<Context> eventLoops, ApiOptions options, ApiBackend backend)
       throws IOException {
-    var server = new ApiServer(vertx, options, backend);
+    var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    if (options.tls() != null) {
+      CertificateMetrics.registerMeters(registry, options.tls());
+    }
+    var server = new ApiServer(vertx, options, backend, registry);
     try {
       for (Context eventLoop : eventLoops) {
         server.servers.add(awaitResult(server.listenOn(eventLoop, options)));

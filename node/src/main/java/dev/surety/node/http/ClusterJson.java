@@ -130,7 +130,7 @@ record ClusterJson(
         });
   }
 
-  private static void writeProcessor(
+  private void writeProcessor(
       JsonGenerator json, ProcessorDefinition processor, List<ConnectedWorker> workers)
       throws IOException {
     json.writeStringField("id", processor.getId());
@@ -138,6 +138,7 @@ record ClusterJson(
     json.writeNumberField("state_version", processor.getStateVersion());
     json.writeStringField("start_position", WireNames.getName(processor.getStartPosition()));
     Json.writeStrings(json, "event_types", processor.getEventTypesList());
+    json.writeNumberField("lag_ms", statistics.getLagMs(processor.getId()));
     json.writeNumberField(
         "worker_count",
         workers.stream()

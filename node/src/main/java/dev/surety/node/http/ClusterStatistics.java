@@ -4,6 +4,7 @@ import dev.surety.protocol.GetStatisticsRequest;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.PartitionStatistics;
+import dev.surety.protocol.ProcessorStatistics;
 import dev.surety.protocol.ProviderStatistics;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * The statistics of every partition's leader.
@@ -62,6 +64,31 @@ record ClusterStatistics(int partitionCount, Map<Integer, PartitionStatistics> p
 
   long sumPartitions(ToLongFunction<PartitionStatistics> figure) {
     return partitions.values().stream().mapToLong(figure).sum();
+  }
+
+  long getOldestOpenAgeMs(String provider) {
+    return partitions.values().stream()
+        .mapToLong(
+            partition ->
+                partition
+                    .getProvidersOrDefault(provider, ProviderStatistics.getDefaultInstance())
+                    .getOldestOpenAgeMs())
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns the figure of each partition. */
+  LongStream listProcessorFigures(String processorId, ToLongFunction<ProcessorStatistics> figure) {
+    return partitions.values().stream()
+        .map(
+            partition ->
+                partition.getProcessorsOrDefault(
+                    processorId, ProcessorStatistics.getDefaultInstance()))
+        .mapToLong(figure);
+  }
+
+  long getLagMs(String processorId) {
+    return listProcessorFigures(processorId, ProcessorStatistics::getLagMs).max().orElse(0);
   }
 
   long sumProvider(String provider, ToLongFunction<ProviderStatistics> figure) {

@@ -2,6 +2,7 @@ package dev.surety.node.http;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import dev.surety.node.http.event.Refusals;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.PartitionRequest;
@@ -26,11 +27,11 @@ final class Listing<T extends Message> {
     String getStream(T item);
   }
 
-  private static final int DEFAULT_PAGE_SIZE = 100;
-  private static final int MAX_PAGE_BYTES = 4 << 20;
+  static final int DEFAULT_PAGE_SIZE = 100;
+  static final int MAX_PAGE_BYTES = 4 << 20;
 
   /** Scans that did not reach the end of their partition. Bounds the work of a sparse filter. */
-  private static final int MAX_CONTINUATION_COUNT = 32;
+  static final int MAX_CONTINUATION_COUNT = 32;
 
   private final ApiContext api;
   private final Exchange exchange;
@@ -65,6 +66,22 @@ final class Listing<T extends Message> {
         token.isEmpty()
             ? new PageToken(firstPartition, ByteString.EMPTY)
             : PageToken.parseToken(listingKey, token);
+  }
+
+  /** Returns the longer of the request's {@code prefix} and its token's stream prefix. */
+  static String getStreamPrefix(Exchange exchange) {
+    String requested = exchange.getParameter("prefix");
+    String permitted = exchange.getPrincipal().streamPrefix();
+    if (permitted.startsWith(requested)) {
+      return permitted;
+    }
+    if (!requested.startsWith(permitted)) {
+      throw new ApiException(
+          403,
+          "prefix: the token is limited to streams with the prefix "
+              + Refusals.quoteValue(permitted));
+    }
+    return requested;
   }
 
   void fillPage() {

@@ -1,8 +1,11 @@
 package dev.surety.node.http;
 
 import dev.surety.core.schedule.ProviderStatus;
+import dev.surety.core.state.EffectLatency;
 import dev.surety.protocol.NodeStatus;
 import dev.surety.protocol.PartitionStatistics;
+import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.ProcessorStatistics;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.ReplicaStatus;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -14,7 +17,12 @@ import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.prometheus.metrics.model.registry.Collector;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
 import io.vertx.core.buffer.Buffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,13 +32,23 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** Serves Prometheus metrics. The only label that configuration adds is a provider's name. */
+/**
+ * Serves Prometheus metrics. Configuration adds only the names of providers and processors as
+ * labels.
+ */
 final class MetricsRoute {
   private static final String MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+  private static final double[] LATENCY_BOUNDS_SECONDS =
+      EffectLatency.BOUNDS_MS.stream()
+          .mapToDouble(
+              boundMs -> boundMs == Long.MAX_VALUE ? Double.POSITIVE_INFINITY : boundMs / 1e3)
+          .toArray();
 
   private final ApiContext api;
   private final PrometheusMeterRegistry registry;
   private final Set<String> registeredProviders = new HashSet<>();
+  private final Set<String> registeredProcessors = new HashSet<>();
 
   // What the gauges read during a scrape.
   private ClusterStatistics statistics = new ClusterStatistics(0, Map.of());
@@ -61,6 +79,7 @@ final class MetricsRoute {
     if (!registered) {
       registered = true;
       registerNodeMeters();
+      registry.getPrometheusRegistry().register((Collector) this::collectEffectLatency);
     }
     // A partition that did not answer keeps its last figures, so that no counter decreases.
     Map<Integer, PartitionStatistics> partitions = new HashMap<>(statistics.partitions());
@@ -75,6 +94,12 @@ final class MetricsRoute {
       if (statistics.listMissingPartitions().isEmpty()
           && registeredProviders.add(provider.getName())) {
         registerProviderMeters(provider.getName());
+      }
+    }
+    for (ProcessorDefinition processor :
+        api.backend().metadata().getMetadata().getConfiguration().getProcessorsList()) {
+      if (registeredProcessors.add(processor.getId())) {
+        registerProcessorMeters(processor.getId());
       }
     }
     return registry.scrape();
@@ -170,6 +195,11 @@ final class MetricsRoute {
         addGauge(meterName, figure.description, tags, () -> figure.sumFigure(statistics, name));
       }
     }
+    addGauge(
+        "provider.oldest.open.age.seconds",
+        "The age of the oldest open obligation that is due",
+        tags,
+        () -> statistics.getOldestOpenAgeMs(name) / 1e3);
     Supplier<ProviderStatus> scheduling = () -> ProviderJson.findStatus(name, providerStatuses);
     addGauge(
         "provider.paused",
@@ -201,6 +231,64 @@ final class MetricsRoute {
         "The rate limit in effect, or NaN if there is none",
         tags,
         () -> Objects.requireNonNullElse(scheduling.get().effectiveLimitPerSecond(), Double.NaN));
+  }
+
+  private void registerProcessorMeters(String id) {
+    Tags tags = Tags.of("processor", id);
+    addGauge(
+        "processor.lag.seconds",
+        "The age of an unprocessed event in the streams that have waited longest",
+        tags,
+        () -> statistics.getLagMs(id) / 1e3);
+    addGauge(
+        "processor.behind.streams",
+        "Streams with unprocessed events",
+        tags,
+        () -> statistics.listProcessorFigures(id, ProcessorStatistics::getBehindHostCount).sum());
+    addGauge(
+        "processor.parked.streams",
+        "Streams in which the processor is parked",
+        tags,
+        () -> statistics.listProcessorFigures(id, ProcessorStatistics::getParkedHostCount).sum());
+    addGauge(
+        "processor.workers",
+        "Workers with the processor that are connected to this node and not draining",
+        tags,
+        () ->
+            status.getWorkersList().stream()
+                .filter(worker -> !worker.getDraining())
+                .flatMap(worker -> worker.getProcessorsList().stream())
+                .filter(processor -> processor.getId().equals(id))
+                .count());
+  }
+
+  /** Micrometer has no histogram whose counts are kept elsewhere. */
+  private HistogramSnapshot collectEffectLatency() {
+    var histogram =
+        HistogramSnapshot.builder()
+            .name("surety_provider_effect_latency_seconds")
+            .help("Time from an event's commit to the fulfilled outcome of its obligation");
+    for (String name : registeredProviders) {
+      long[] counts = new long[EffectLatency.BOUNDS_MS.size()];
+      Arrays.setAll(
+          counts,
+          bucket ->
+              statistics.sumProvider(
+                  name,
+                  provider ->
+                      bucket < provider.getCounts().getLatencyBucketsCount()
+                          ? provider.getCounts().getLatencyBuckets(bucket)
+                          : 0));
+      histogram.dataPoint(
+          HistogramSnapshot.HistogramDataPointSnapshot.builder()
+              .labels(Labels.of("provider", name))
+              .classicHistogramBuckets(ClassicHistogramBuckets.of(LATENCY_BOUNDS_SECONDS, counts))
+              .sum(
+                  statistics.sumProvider(name, provider -> provider.getCounts().getLatencySumMs())
+                      / 1e3)
+              .build());
+    }
+    return histogram.build();
   }
 
   private long countReplicas(Predicate<ReplicaStatus> condition) {

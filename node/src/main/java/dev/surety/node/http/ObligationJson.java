@@ -14,6 +14,7 @@ import dev.surety.protocol.ObligationRequest;
 import dev.surety.protocol.ObligationView;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.RoundedTime;
+import dev.surety.protocol.StreamRecord;
 import java.io.IOException;
 
 /** Renders an obligation: its request, why it waits, its attempts and evidence, and its outcome. */
@@ -46,6 +47,8 @@ final class ObligationJson {
     } else {
       json.writeNullField("outcome");
     }
+    json.writeBooleanField("accepts_finding", view.getAcceptsFinding());
+    Json.writeObjects(json, "decisions", view.getDecisionsList(), ObligationJson::writeDecision);
     Json.writeObjects(
         json,
         "notes",
@@ -86,6 +89,13 @@ final class ObligationJson {
         view,
         recorded.hasResubmittedAsOffset(),
         recorded.getResubmittedAsOffset());
+  }
+
+  private static void writeDecision(JsonGenerator json, StreamRecord record) throws IOException {
+    Json.writeTime(json, "time", record.getTimeMs());
+    json.writeStringField("action", record.getOperatorAction().getAction());
+    json.writeStringField("operator", record.getOperatorAction().getOperator());
+    Json.writeText(json, "comment", record.getOperatorAction().getComment());
   }
 
   private static void writeAttempt(JsonGenerator json, Attempt attempt) throws IOException {

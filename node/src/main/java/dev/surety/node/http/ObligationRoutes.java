@@ -80,6 +80,7 @@ final class ObligationRoutes {
     return List.of(
         Route.get("/v1/streams/{stream}/obligations", Access.READ, this::listObligations, query),
         Route.get("/v1/obligations", Access.READ_FILTERED, this::listObligations, query),
+        OutcomeFeed.createRoute(api),
         Route.get(PATH, Access.READ, this::getObligation),
         Route.post(PATH + "/cancel", Access.ADMIN, this::cancelObligation),
         Route.post(PATH + "/resolve", Access.ADMIN, this::resolveDoubt),

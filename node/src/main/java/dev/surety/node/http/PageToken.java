@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Optional;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
@@ -36,15 +37,22 @@ record PageToken(int partition, ByteString key) {
   }
 
   static PageToken parseToken(String listingKey, String text) {
+    return decodeToken(listingKey, text)
+        .orElseThrow(
+            () ->
+                Refusals.createUnexpected("page_token", "a next_page_token of this listing", text));
+  }
+
+  static Optional<PageToken> decodeToken(String listingKey, String text) {
     try {
       byte[] token = Base64.getUrlDecoder().decode(text.getBytes(UTF_8));
       ByteBuffer content =
           ByteBuffer.wrap(
               createCipher(Cipher.DECRYPT_MODE, listingKey, Arrays.copyOf(token, NONCE_BYTES))
                   .doFinal(token, NONCE_BYTES, token.length - NONCE_BYTES));
-      return new PageToken(content.getInt(), ByteString.copyFrom(content));
+      return Optional.of(new PageToken(content.getInt(), ByteString.copyFrom(content)));
     } catch (GeneralSecurityException | IllegalArgumentException e) {
-      throw Refusals.createUnexpected("page_token", "a next_page_token of this listing", text);
+      return Optional.empty();
     }
   }
 

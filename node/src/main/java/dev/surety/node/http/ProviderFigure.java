@@ -13,6 +13,14 @@ enum ProviderFigure {
       false,
       "Obligations whose calls fail under outdated settings",
       ProviderStatistics::getOutdatedSettingsCount),
+  UNANSWERED(
+      false,
+      "Obligations whose last call got no answer or a server error",
+      ProviderStatistics::getUnansweredCount),
+  FAILING_CLEANUP(
+      false,
+      "Settled obligations whose last cleanup call failed",
+      ProviderStatistics::getFailingCleanupCount),
   IN_FLIGHT(false, "Calls in flight", ProviderStatistics::getInFlightCount),
   WAITING_LANE(false, "Lanes that wait for a permit", ProviderStatistics::getWaitingLaneCount),
   OUTCOME_UNKNOWN(
@@ -21,6 +29,8 @@ enum ProviderFigure {
       s -> s.getCounts().getOutcomeUnknownCount()),
   FULFILLED(true, "Fulfilled obligations", s -> s.getCounts().getFulfilledCount()),
   EXPIRED(true, "Expired obligations", s -> s.getCounts().getExpiredCount()),
+  MISSED_DEADLINE(
+      true, "Obligations that expired by their TTL", s -> s.getCounts().getMissedDeadlineCount()),
   FAILED(true, "Failed obligations", s -> s.getCounts().getFailedCount()),
   ATTEMPT(true, "Committed attempts", s -> s.getCounts().getAttemptCount());
 

@@ -39,6 +39,8 @@ final class ProviderJson {
     for (ProviderFigure figure : ProviderFigure.values()) {
       json.writeNumberField(figure.getName() + "_count", figure.sumFigure(statistics, name));
     }
+    json.writeBooleanField("complete", statistics.isComplete());
+    json.writeNumberField("oldest_open_age_ms", statistics.getOldestOpenAgeMs(name));
     ProviderStatus status = findStatus(name, statuses);
     json.writeNumberField("calls_per_second", status.grantedPerSecond());
     json.writeObjectField("effective_limit_per_second", status.effectiveLimitPerSecond());

@@ -2,23 +2,28 @@ package dev.surety.node.http;
 
 import com.google.protobuf.ByteString;
 import dev.surety.connectors.ConfigurationException;
+import dev.surety.connectors.ProviderConfiguration;
 import dev.surety.core.schedule.ProviderStatus;
 import dev.surety.node.http.Route.Access;
 import dev.surety.node.http.event.Refusals;
+import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.Limits;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.MetadataResponse;
 import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.SetProviderAccount;
 import dev.surety.protocol.SetProviderLimits;
 import dev.surety.protocol.SetProviderPaused;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Describes providers, pauses them and changes their limits. */
 final class ProviderRoutes {
   private static final String PATH = "/v1/providers/{provider}";
   private static final String ACCOUNT_PATH = PATH + "/accounts/{account}";
-  private static final int MAX_CONFIGURATION_BYTES = 3 << 20;
+  private static final int MAX_ACCOUNT_BYTES = 16 << 10;
   private static final List<String> LIMIT_FIELDS =
       List.of("limit", "account_limit", "target_limit");
 
@@ -36,6 +41,11 @@ final class ProviderRoutes {
         Route.post(PATH + "/resume", Access.ADMIN, exchange -> setPaused(exchange, false)),
         Route.post(ACCOUNT_PATH + "/pause", Access.ADMIN, exchange -> setPaused(exchange, true)),
         Route.post(ACCOUNT_PATH + "/resume", Access.ADMIN, exchange -> setPaused(exchange, false)),
+        Route.put(ACCOUNT_PATH, Access.ADMIN, this::setAccount),
+        Route.delete(
+            ACCOUNT_PATH,
+            Access.ADMIN,
+            exchange -> changeAccount(exchange, SetProviderAccount.newBuilder())),
         Route.post(PATH + "/limits", Access.ADMIN, this::setLimits));
   }
 
@@ -69,7 +79,7 @@ final class ProviderRoutes {
 
   private void applyConfiguration(Exchange exchange) {
     exchange.readBody(
-        MAX_CONFIGURATION_BYTES,
+        Limits.MAX_CONFIGURATION_BYTES,
         body -> {
           var change =
               CompletableFuture.supplyAsync(() -> submitConfiguration(body), Exchange.BACKGROUND)
@@ -86,12 +96,38 @@ final class ProviderRoutes {
   }
 
   private CompletableFuture<MetadataResponse> submitConfiguration(byte[] body) {
+    return parseYaml(body, api.backend().configurationApplier());
+  }
+
+  private void setAccount(Exchange exchange) {
+    ProviderDefinition provider = getProvider(exchange, api.getMetadata());
+    exchange.readBody(
+        MAX_ACCOUNT_BYTES,
+        body -> {
+          AccountDefinition account =
+              parseYaml(
+                  body,
+                  yaml ->
+                      ProviderConfiguration.parseAccount(
+                          provider, yaml, api.backend().connectors()));
+          changeAccount(exchange, SetProviderAccount.newBuilder().setDefinition(account));
+        });
+  }
+
+  private void changeAccount(Exchange exchange, SetProviderAccount.Builder command) {
+    command
+        .setProvider(exchange.getParameter("provider"))
+        .setAccount(exchange.getParameter("account"));
+    changeProvider(exchange, MetadataCommand.newBuilder().setSetProviderAccount(command));
+  }
+
+  private static <T> T parseYaml(byte[] body, Function<String, T> parser) {
     ByteString yaml = ByteString.copyFrom(body);
     if (!yaml.isValidUtf8()) {
       throw Refusals.createInvalid("body", "expected YAML in UTF-8");
     }
     try {
-      return api.backend().configurationApplier().apply(yaml.toStringUtf8());
+      return parser.apply(yaml.toStringUtf8());
     } catch (ConfigurationException e) {
       throw new ApiException(400, String.valueOf(e.getMessage()));
     }

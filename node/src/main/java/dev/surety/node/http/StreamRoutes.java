@@ -9,6 +9,7 @@ import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.FailureView;
 import dev.surety.protocol.GetStreamRequest;
 import dev.surety.protocol.ListFailuresRequest;
+import dev.surety.protocol.ListStreamsRequest;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.ParkedEvent;
 import dev.surety.protocol.PartitionRequest;
@@ -16,6 +17,7 @@ import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ProcessorFailure;
 import dev.surety.protocol.StateEntry;
 import dev.surety.protocol.StreamHead;
+import dev.surety.protocol.StreamSummary;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -60,6 +62,45 @@ final class StreamRoutes {
     }
   }
 
+  private record StreamSource(String prefix) implements Listing.Source<StreamSummary> {
+    @Override
+    public String getField() {
+      return "streams";
+    }
+
+    @Override
+    public PartitionRequest.Builder createRequest(ByteString pageToken, int limit) {
+      return PartitionRequest.newBuilder()
+          .setListStreams(
+              ListStreamsRequest.newBuilder()
+                  .setPrefix(prefix)
+                  .setPageToken(pageToken)
+                  .setLimit(limit));
+    }
+
+    @Override
+    public List<StreamSummary> getItems(PartitionResponse response) {
+      return response.getStreams().getStreamsList();
+    }
+
+    @Override
+    public ByteString getNextPageToken(PartitionResponse response) {
+      return response.getStreams().getNextPageToken();
+    }
+
+    @Override
+    public String getStream(StreamSummary item) {
+      return item.getStream();
+    }
+
+    @Override
+    public void writeFields(JsonGenerator json, StreamSummary item) throws IOException {
+      json.writeStringField("stream", item.getStream());
+      json.writeNumberField("next_offset", item.getNextOffset());
+      json.writeNumberField("open_obligation_count", item.getOpenObligationCount());
+    }
+  }
+
   private final ApiContext api;
 
   StreamRoutes(ApiContext api) {
@@ -68,6 +109,13 @@ final class StreamRoutes {
 
   List<Route> listRoutes() {
     return List.of(
+        Route.get(
+            "/v1/streams",
+            Access.READ_FILTERED,
+            this::listStreams,
+            "prefix",
+            "limit",
+            "page_token"),
         Route.get("/v1/streams/{stream}", Access.READ, this::getStream),
         Route.get(PROCESSOR_PATH + "/state", Access.READ, this::getState),
         Route.post(
@@ -84,6 +132,10 @@ final class StreamRoutes {
             exchange -> new Listing<>(api, exchange, new FailureSource()).fillPage(),
             "limit",
             "page_token"));
+  }
+
+  private void listStreams(Exchange exchange) {
+    new Listing<>(api, exchange, new StreamSource(Listing.getStreamPrefix(exchange))).fillPage();
   }
 
   private void getStream(Exchange exchange) {

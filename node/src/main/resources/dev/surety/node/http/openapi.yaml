@@ -58,6 +58,7 @@ components:
     name: {name: name, in: path, required: true, schema: {type: string}}
     state: {name: state, in: query, description: settled and all need a stream, schema: {enum: [open, in_doubt, outcome_unknown, settled, all], default: open}}
     provider_filter: {name: provider, in: query, schema: {type: string}}
+    prefix: {name: prefix, in: query, description: Only streams whose name starts with this text, schema: {type: string}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
     page_token: {name: page_token, in: query, description: The previous page's next_page_token, schema: {type: string}}
   requestBodies:
@@ -212,6 +213,16 @@ components:
         message: {type: string}
         operator: {type: string}
         notes: {type: array, items: {$ref: "#/components/schemas/Note"}}
+        accepts_finding: {type: boolean, description: It is settled and resolving it adds a note}
+        decisions:
+          type: array
+          items:
+            type: object
+            properties:
+              time: {$ref: "#/components/schemas/Time"}
+              action: {type: string}
+              operator: {type: string}
+              comment: {type: [string, "null"]}
     Limit:
       type: object
       properties:
@@ -253,12 +264,17 @@ components:
         in_doubt_count: {type: integer}
         refused_count: {type: integer}
         outdated_settings_count: {type: integer}
+        unanswered_count: {type: integer, description: Obligations whose last call got no answer or a server error}
+        failing_cleanup_count: {type: integer}
+        oldest_open_age_ms: {type: integer, description: As of the last pass over the open obligations}
+        complete: {type: boolean, description: The counts include every partition}
         retry_after_ms: {type: integer, description: What remains of the longest Retry-After of the provider or one of its accounts or targets}
         in_flight_count: {type: integer}
         waiting_lane_count: {type: integer}
         outcome_unknown_count: {type: integer, description: Neither resolved nor resubmitted}
         fulfilled_count: {type: integer}
         expired_count: {type: integer}
+        missed_deadline_count: {type: integer, description: Expired by their TTL}
         failed_count: {type: integer}
         attempt_count: {type: integer}
         calls_per_second: {type: number}
@@ -344,6 +360,7 @@ components:
               start_position: {enum: [earliest, latest]}
               event_types: {$ref: "#/components/schemas/Strings"}
               worker_count: {type: integer}
+              lag_ms: {type: integer, description: The age of an unprocessed event in the streams that have waited longest}
         behind_host_count: {type: integer}
         parked_host_count: {type: integer}
         complete: {type: boolean}
@@ -454,6 +471,52 @@ paths:
       responses: &pageResponses {"200": {$ref: "#/components/responses/ObligationPage"}, default: *problem}
   /v1/obligations:
     get: {operationId: listObligations, summary: The obligations of every stream that the token may read, x-scope: read, parameters: *listing, responses: *pageResponses}
+  /v1/streams:
+    get:
+      operationId: listStreams
+      summary: The streams that the token may read, in no particular order
+      x-scope: read
+      parameters: [&prefix {$ref: "#/components/parameters/prefix"}, *limit, *pageToken]
+      responses:
+        "200":
+          description: One page, which may be short or empty before the end
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [streams, next_page_token]
+                properties:
+                  streams: {type: array, items: {type: object, properties: {stream: {type: string}, next_offset: {type: integer}, open_obligation_count: {type: integer}}}}
+                  next_page_token: {type: [string, "null"]}
+        default: *problem
+  /v1/outcomes:
+    get:
+      operationId: readOutcomes
+      summary: The settled obligations of every stream that the token may read, as a resumable feed
+      x-scope: read
+      parameters:
+        - {$ref: "#/components/parameters/provider_filter"}
+        - {name: processor, in: query, schema: {type: string}}
+        - {name: outcome, in: query, schema: {enum: [fulfilled, expired, failed]}}
+        - {name: reason, in: query, description: A failure's reason or an expiry's cause, schema: {enum: [none, deadline, cancelled, superseded, declined, invalid, outcome_unknown]}}
+        - *prefix
+        - {name: since, in: query, description: The earliest settled_at. An RFC 3339 timestamp or a date in UTC, schema: {type: string}}
+        - {name: until, in: query, description: The exclusive upper bound of settled_at, schema: {type: string}}
+        - *limit
+        - {name: cursor, in: query, description: From a page with the same filters. 409 after a restore, schema: {type: string}}
+      responses:
+        "200":
+          description: One page, which may be short or empty before the end
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [outcomes, cursor, caught_up]
+                properties:
+                  outcomes: {type: array, items: {$ref: "#/components/schemas/Obligation"}}
+                  cursor: {type: string}
+                  caught_up: {type: boolean, description: No partition had a further outcome}
+        default: *problem
   /v1/obligations/{obligation}:
     parameters: &obligation [{$ref: "#/components/parameters/obligation"}]
     get:
@@ -519,6 +582,15 @@ paths:
   /v1/providers/{provider}/accounts/{account}/resume:
     parameters: *account
     post: {operationId: resumeAccount, summary: End an account's pause, x-scope: admin, responses: *providerResponses}
+  /v1/providers/{provider}/accounts/{account}:
+    parameters: *account
+    put:
+      operationId: setAccount
+      summary: Add or replace one account, given as its entry in a configuration file
+      x-scope: admin
+      requestBody: {required: true, content: {application/yaml: {schema: {type: string}}, application/json: {schema: {type: object}}}}
+      responses: *providerResponses
+    delete: {operationId: removeAccount, summary: Remove one account, x-scope: admin, responses: *providerResponses}
   /v1/providers/{provider}/limits:
     parameters: [*provider]
     post:

@@ -112,7 +112,9 @@ class AuthorizationTest extends NodeTestBase {
             "/openapi.json",
             "/v1/cluster/leaders",
             "/v1/obligations",
-            "/v1/failures");
+            "/v1/failures",
+            "/v1/outcomes",
+            "/v1/streams");
 
     api.post("/v1/providers/applied/pause", "").json();
     String own = node.recordObligation("acme/1", "applied");

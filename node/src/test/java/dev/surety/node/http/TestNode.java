@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpServer;
+import dev.surety.connectors.ConnectorRegistry;
 import dev.surety.core.port.WorkerLink;
 import dev.surety.node.Node;
 import dev.surety.node.NodeCommand;
@@ -179,6 +180,7 @@ final class TestNode implements AutoCloseable, WorkerLink {
             context.metadata(),
             context.status(),
             List::of,
+            ConnectorRegistry.load(List.of()),
             yaml -> CompletableFuture.failedFuture(new UnsupportedOperationException()),
             request -> request.toNetSocket()));
   }

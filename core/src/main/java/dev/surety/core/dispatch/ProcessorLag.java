@@ -1,0 +1,54 @@
+package dev.surety.core.dispatch;
+
+import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.state.StreamKeys;
+import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.ProcessorStatistics;
+import java.util.Collection;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Measures how far each processor is behind, when statistics are requested. */
+final class ProcessorLag {
+  /** Each sample costs the read of one record. */
+  private static final int SAMPLE_COUNT = 4;
+
+  private ProcessorLag() {}
+
+  /** Both {@code deliveries} and the queue start with the hosts that have waited longest. */
+  static ProcessorStatistics measureLag(
+      LeaderContext context,
+      ProcessorQueue queue,
+      Collection<Host> hosts,
+      Collection<PendingDelivery> deliveries) {
+    Predicate<Host> matches = host -> host.id.processorId().equals(queue.processorId);
+    long lagMs =
+        Stream.concat(
+                queue.readyHosts.stream().limit(SAMPLE_COUNT),
+                deliveries.stream()
+                    .map(delivery -> delivery.host)
+                    .filter(matches)
+                    .limit(SAMPLE_COUNT))
+            .mapToLong(host -> getLagMs(context, host.id))
+            .max()
+            .orElse(0);
+    return ProcessorStatistics.newBuilder()
+        .setBehindHostCount(hosts.stream().filter(matches).count())
+        .setParkedHostCount(queue.parkedHosts.size())
+        .setLagMs(lagMs)
+        .build();
+  }
+
+  private static long getLagMs(LeaderContext context, Host.Id host) {
+    var keys = new StreamKeys(host.stream());
+    Checkpoint checkpoint = context.state().findCheckpoint(keys, host.processorId());
+    if (checkpoint == null) {
+      return 0;
+    }
+    // The events that a rebuild replays were processed before.
+    long offset = Math.max(checkpoint.getCursor(), checkpoint.getRebuildUntilOffset());
+    return offset < checkpoint.getPendingEnd()
+        ? Math.max(0, context.getWallMs() - context.state().getRecord(keys, offset).getTimeMs())
+        : 0;
+  }
+}

@@ -1,0 +1,82 @@
+package dev.surety.core.query;
+
+import dev.surety.core.state.OutcomeLog;
+import dev.surety.core.state.StreamKeys;
+import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.ObligationView;
+import dev.surety.protocol.OutcomeChunkOrBuilder;
+import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.ReadOutcomesRequest;
+import dev.surety.protocol.ReadOutcomesResponse;
+
+/** Reads pages of the outcome log. Only an outcome that matches costs a read of its records. */
+final class OutcomeReader {
+  /** Chunks that one request reads, so that a sparse filter cannot stall the partition. */
+  private static final int MAX_CHUNK_COUNT = 64;
+
+  private static final int MAX_PAGE_SIZE = 500;
+
+  private final OutcomeLog log;
+  private final ObligationQueries obligations;
+
+  OutcomeReader(OutcomeLog log, ObligationQueries obligations) {
+    this.log = log;
+    this.obligations = obligations;
+  }
+
+  PartitionResponse readOutcomes(ReadOutcomesRequest request) {
+    long endPosition = log.getOutcomeCount();
+    long position =
+        request.getPosition() == 0
+            ? log.findStartPosition(request.getSinceMs())
+            : request.getPosition();
+    if (position > endPosition) {
+      return Responses.createError(
+          ErrorCode.ERROR_CODE_CONFLICT,
+          "cursor: it is past the end of the feed, as after a restore. Start again without it");
+    }
+    int limit = Math.clamp(request.getLimit(), 1, MAX_PAGE_SIZE);
+    long maxPosition = Math.min(endPosition, position + MAX_CHUNK_COUNT * OutcomeLog.CHUNK_SIZE);
+    ReadOutcomesResponse.Builder page = ReadOutcomesResponse.newBuilder();
+    OutcomeChunkOrBuilder chunk = log.getChunk(position / OutcomeLog.CHUNK_SIZE);
+    long byteCount = 0;
+    while (position < maxPosition
+        && page.getObligationsCount() < limit
+        && byteCount < Responses.MAX_PAGE_BYTES) {
+      int index = (int) (position % OutcomeLog.CHUNK_SIZE);
+      if (matchesFilter(request, chunk, index)) {
+        ObligationView view =
+            obligations
+                .getObligation(
+                    new StreamKeys(chunk.getStreams(index)), chunk.getObligationOffsets(index))
+                .getObligation();
+        page.addObligations(view);
+        byteCount += view.getSerializedSize();
+      }
+      if (++position % OutcomeLog.CHUNK_SIZE == 0) {
+        if (log.getMinTimeAfterMs(chunk) >= request.getUntilMs()) {
+          position = endPosition;
+        }
+        chunk = log.getChunk(position / OutcomeLog.CHUNK_SIZE);
+      }
+    }
+    return PartitionResponse.newBuilder()
+        .setOutcomes(page.setNextPosition(position).setCaughtUp(position == endPosition))
+        .build();
+  }
+
+  private static boolean matchesFilter(
+      ReadOutcomesRequest request, OutcomeChunkOrBuilder chunk, int index) {
+    long timeMs = chunk.getBaseTimeMs() + chunk.getTimeDeltasMs(index);
+    return timeMs >= request.getSinceMs()
+        && timeMs < request.getUntilMs()
+        && request.getCausesValueList().contains(chunk.getCausesValue(index))
+        && matchesName(request.getProvider(), chunk.getNames(chunk.getProviderIndexes(index)))
+        && matchesName(request.getProcessorId(), chunk.getNames(chunk.getProcessorIndexes(index)))
+        && chunk.getStreams(index).startsWith(request.getStreamPrefix());
+  }
+
+  private static boolean matchesName(String expected, String actual) {
+    return expected.isEmpty() || expected.equals(actual);
+  }
+}

@@ -1,0 +1,103 @@
+package dev.surety.core.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.surety.core.store.Key;
+import dev.surety.protocol.AccountDefinition;
+import dev.surety.protocol.ProviderDefinition;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * The stored versions of providers, to which obligations are pinned. A version omits its accounts,
+ * which can take megabytes. Instead, each change of an account stores its former definition.
+ */
+final class ProviderVersions {
+  private ProviderVersions() {}
+
+  /**
+   * Must be called while {@code state} has the configuration before {@code configurationVersion}.
+   */
+  static void storeVersion(
+      PartitionState state, ProviderDefinition provider, long configurationVersion) {
+    Key key = createVersionKey(provider.getName(), provider.getVersion());
+    if (state.isApplyingUnversionedEntry()) {
+      state.store.put(key, provider);
+      return;
+    }
+    // One account remains, because a provider without any accepts every account name.
+    String firstAccount =
+        provider.getAccountsMap().keySet().stream().min(String::compareTo).orElse("");
+    ProviderDefinition.Builder stored =
+        provider.toBuilder().clearAccounts().putAllAccounts(selectAccount(provider, firstAccount));
+    state.store.put(
+        key,
+        stored
+            .setAccountsVersion(provider.getAccountsCount() > 1 ? configurationVersion : 0)
+            .build());
+    ProviderDefinition old = state.findProvider(provider.getName());
+    if (old == null) {
+      return;
+    }
+    Stream.concat(
+            old.getAccountsMap().keySet().stream(), provider.getAccountsMap().keySet().stream())
+        .filter(
+            account ->
+                !Objects.equals(
+                    old.getAccountsMap().get(account), provider.getAccountsMap().get(account)))
+        .forEach(
+            account ->
+                state.store.put(
+                    createAccountKey(provider.getName(), account, configurationVersion),
+                    ProviderDefinition.newBuilder()
+                        .putAllAccounts(selectAccount(old, account))
+                        .build()));
+  }
+
+  /** Returns a version that may lack every account except {@code account}. */
+  static ProviderDefinition loadVersion(
+      PartitionState state, String name, long version, String account) {
+    ProviderDefinition stored =
+        PartitionState.requireStored(
+            state.store.get(createVersionKey(name, version), ProviderDefinition.parser()),
+            name + " version",
+            version);
+    if (stored.getAccountsVersion() == 0) {
+      return stored;
+    }
+    var laterChanges =
+        state
+            .store
+            .scan(
+                createAccountKey(name, account, stored.getAccountsVersion() + 1),
+                createAccountKey(name, account, Long.MAX_VALUE),
+                1,
+                ProviderDefinition.parser())
+            .entries();
+    ProviderDefinition source =
+        laterChanges.isEmpty() ? state.getCurrentProvider(name) : laterChanges.getFirst().value();
+    return stored.toBuilder()
+        .clearAccountsVersion()
+        .putAllAccounts(selectAccount(source, account))
+        .build();
+  }
+
+  private static Map<String, AccountDefinition> selectAccount(
+      ProviderDefinition provider, String account) {
+    return provider.containsAccounts(account)
+        ? Map.of(account, provider.getAccountsOrThrow(account))
+        : Map.of();
+  }
+
+  private static Key createVersionKey(String name, long version) {
+    return Table.PROVIDER_VERSIONS.createKey(version, name.getBytes(UTF_8));
+  }
+
+  private static Key createAccountKey(String provider, String account, long configurationVersion) {
+    return new StreamKeys(provider)
+        .createKey(
+            Table.FORMER_ACCOUNTS, account, HexFormat.of().toHexDigits(configurationVersion));
+  }
+}

@@ -1,0 +1,64 @@
+package dev.surety.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.surety.protocol.Cause;
+import dev.surety.protocol.Contract;
+import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.ObligationView;
+import dev.surety.protocol.OperatorRequest;
+import dev.surety.protocol.Outcome;
+import dev.surety.protocol.OutcomeKind;
+import dev.surety.protocol.ResolveDoubt;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An unknown outcome accepts findings until one says what happened. */
+class LaterFindingTest extends EffectTestBase {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void recordsAFindingAfterAnUnknownOneOrAResubmission(boolean resubmits) {
+    startPartition(
+        Contract.getDefaultInstance(),
+        EvidenceKind.EVIDENCE_KIND_UNKNOWN,
+        EvidenceKind.EVIDENCE_KIND_UNKNOWN);
+    recordObligation("s");
+    advanceSeconds(300);
+    assertThat(getState("s")).isEqualTo(UNKNOWN);
+    fixture.operate(
+        "s",
+        resubmits
+            ? OperatorRequest.newBuilder().setResubmitOffset(1)
+            : createFinding(OutcomeKind.OUTCOME_KIND_FAILED, Cause.CAUSE_OUTCOME_UNKNOWN));
+
+    ObligationView view =
+        fixture
+            .operate(
+                "s",
+                createFinding(OutcomeKind.OUTCOME_KIND_FULFILLED, Cause.CAUSE_NONE)
+                    .setComment("in the ledger"))
+            .getObligation();
+
+    assertThat(view.getNotesList().getLast().getObligationNote().getFinding().getKind())
+        .isEqualTo(OutcomeKind.OUTCOME_KIND_FULFILLED);
+    assertThat(view.getDecisionsList())
+        .extracting(record -> record.getOperatorAction().getComment())
+        .containsExactly("", "in the ledger");
+    assertThat(view.getAcceptsFinding()).isFalse();
+    assertThat(
+            fixture
+                .operate("s", createFinding(OutcomeKind.OUTCOME_KIND_FAILED, Cause.CAUSE_DECLINED))
+                .getError()
+                .getCode())
+        .isEqualTo(ErrorCode.ERROR_CODE_CONFLICT);
+  }
+
+  private static OperatorRequest.Builder createFinding(OutcomeKind kind, Cause cause) {
+    return OperatorRequest.newBuilder()
+        .setResolve(
+            ResolveDoubt.newBuilder()
+                .setOffset(1)
+                .setOutcome(Outcome.newBuilder().setKind(kind).setCause(cause)));
+  }
+}

@@ -1,0 +1,194 @@
+package dev.surety.node.http;
+
+import dev.surety.node.Messages;
+import dev.surety.node.http.event.Refusals;
+import dev.surety.protocol.Cause;
+import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.Limits;
+import dev.surety.protocol.ObligationView;
+import dev.surety.protocol.OutcomeCursor;
+import dev.surety.protocol.OutcomeKind;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.ReadOutcomesRequest;
+import dev.surety.protocol.ReadOutcomesResponse;
+import java.time.DateTimeException;
+import java.time.OffsetDateTime;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Fills one page of the outcome feed. Partitions take turns, so that a busy one hides no other. */
+final class OutcomeFeed {
+  private static final Map<OutcomeKind, List<Cause>> CAUSES_BY_KIND =
+      new EnumMap<>(
+          Map.of(
+              OutcomeKind.OUTCOME_KIND_FULFILLED, List.of(Cause.CAUSE_NONE),
+              OutcomeKind.OUTCOME_KIND_EXPIRED,
+                  List.of(Cause.CAUSE_DEADLINE, Cause.CAUSE_CANCELLED, Cause.CAUSE_SUPERSEDED),
+              OutcomeKind.OUTCOME_KIND_FAILED,
+                  List.of(Cause.CAUSE_DECLINED, Cause.CAUSE_INVALID, Cause.CAUSE_OUTCOME_UNKNOWN)));
+
+  private final ApiContext api;
+  private final Exchange exchange;
+  private final ReadOutcomesRequest filter;
+  private final String listingKey;
+  private final int limit;
+  private final OutcomeCursor.Builder cursor;
+  private final List<ObligationView> items = new ArrayList<>();
+  private int partition;
+  private long byteCount;
+  private int continuationCount;
+
+  private OutcomeFeed(ApiContext api, Exchange exchange) {
+    this.api = api;
+    this.exchange = exchange;
+    filter = parseFilter();
+    limit = (int) exchange.getLong("limit", Listing.DEFAULT_PAGE_SIZE, 1, Limits.MAX_PAGE_SIZE);
+    ClusterMetadata metadata = api.getMetadata();
+    listingKey =
+        metadata.getConfiguration().getClusterId() + HexFormat.of().formatHex(filter.toByteArray());
+    int recoveryCount = metadata.getConfiguration().getRecoveryCount();
+    String text = exchange.getParameter("cursor");
+    if (text.isEmpty()) {
+      cursor =
+          OutcomeCursor.newBuilder()
+              .setRecoveryCount(recoveryCount)
+              .addAllPositions(Collections.nCopies(metadata.getPartitionsCount(), 0L));
+      return;
+    }
+    PageToken token =
+        PageToken.decodeToken(listingKey, text)
+            .orElseThrow(
+                () ->
+                    Refusals.createUnexpected(
+                        "cursor", "the cursor of a page with the same filters", text));
+    partition = token.partition();
+    cursor = Messages.parseMessage(OutcomeCursor.parser(), token.key().toByteArray()).toBuilder();
+    if (cursor.getRecoveryCount() != recoveryCount) {
+      throw new ApiException(
+          409,
+          "cursor: the cluster was restored or recovered since it was issued. Start again without it");
+    }
+  }
+
+  static Route createRoute(ApiContext api) {
+    return Route.get(
+        "/v1/outcomes",
+        Route.Access.READ_FILTERED,
+        exchange -> new OutcomeFeed(api, exchange).fillPage(),
+        "provider",
+        "processor",
+        "outcome",
+        "reason",
+        "prefix",
+        "since",
+        "until",
+        "limit",
+        "cursor");
+  }
+
+  private void fillPage() {
+    boolean caughtUp = cursor.getCaughtUpCount() == cursor.getPositionsCount();
+    if (caughtUp
+        || items.size() >= limit
+        || byteCount >= Listing.MAX_PAGE_BYTES
+        || continuationCount >= Listing.MAX_CONTINUATION_COUNT) {
+      if (caughtUp) {
+        cursor.clearCaughtUpCount();
+      }
+      var token = new PageToken(partition, cursor.build().toByteString());
+      exchange.sendPage(
+          byteCount + 1024L * items.size(),
+          json -> {
+            Json.writeObjects(json, "outcomes", items, ObligationJson::writeObligation);
+            json.writeStringField("cursor", token.encodeToken(listingKey));
+            json.writeBooleanField("caught_up", caughtUp);
+          });
+      return;
+    }
+    PartitionRequest request =
+        PartitionRequest.newBuilder()
+            .setReadOutcomes(
+                filter.toBuilder()
+                    .setPosition(cursor.getPositions(partition))
+                    .setLimit(limit - items.size()))
+            .build();
+    exchange.whenComplete(
+        api.pages().readPage(partition, request), response -> addItems(response.getOutcomes()));
+  }
+
+  private void addItems(ReadOutcomesResponse page) {
+    items.addAll(page.getObligationsList());
+    byteCount += page.getSerializedSize();
+    continuationCount += page.getCaughtUp() ? 0 : 1;
+    cursor
+        .setPositions(partition, page.getNextPosition())
+        .setCaughtUpCount(page.getCaughtUp() ? cursor.getCaughtUpCount() + 1 : 0);
+    partition = (partition + 1) % cursor.getPositionsCount();
+    fillPage();
+  }
+
+  private ReadOutcomesRequest parseFilter() {
+    ClusterConfiguration configuration = api.getMetadata().getConfiguration();
+    return ReadOutcomesRequest.newBuilder()
+        .setStreamPrefix(Listing.getStreamPrefix(exchange))
+        .setProvider(
+            parseName(
+                "provider",
+                configuration.getProvidersList().stream()
+                    .map(ProviderDefinition::getName)
+                    .toList()))
+        .setProcessorId(
+            parseName(
+                "processor",
+                configuration.getProcessorsList().stream()
+                    .map(ProcessorDefinition::getId)
+                    .toList()))
+        .addAllCauses(
+            parseCauses(exchange.getParameter("outcome"), exchange.getParameter("reason")))
+        .setSinceMs(parseTimeMs("since", 0))
+        .setUntilMs(parseTimeMs("until", Long.MAX_VALUE))
+        .build();
+  }
+
+  /** Refuses an unknown name, which would look like a provider or processor without failures. */
+  private String parseName(String parameter, List<String> names) {
+    String name = exchange.getParameter(parameter);
+    if (!name.isEmpty() && !names.contains(name)) {
+      throw Refusals.createUnexpected(parameter, "the name of a " + parameter, name);
+    }
+    return name;
+  }
+
+  private static List<Cause> parseCauses(String outcome, String reason) {
+    List<Cause> causes =
+        outcome.isEmpty()
+            ? CAUSES_BY_KIND.values().stream().flatMap(List::stream).toList()
+            : Objects.requireNonNull(
+                CAUSES_BY_KIND.get(
+                    EnumNames.parseName("outcome", outcome, List.copyOf(CAUSES_BY_KIND.keySet()))));
+    return reason.isEmpty() ? causes : List.of(EnumNames.parseName("reason", reason, causes));
+  }
+
+  /** Rounds up, because outcomes are dated in whole milliseconds. */
+  private long parseTimeMs(String parameter, long defaultMs) {
+    String text = exchange.getParameter(parameter);
+    if (text.isEmpty()) {
+      return defaultMs;
+    }
+    try {
+      String timestamp = text.contains(":") ? text : text + "T00:00:00Z";
+      return OffsetDateTime.parse(timestamp).toInstant().plusNanos(999_999).toEpochMilli();
+    } catch (DateTimeException | ArithmeticException e) {
+      throw Refusals.createUnexpected(
+          parameter, "a date or an RFC 3339 timestamp such as 2027-01-31T09:30:00Z", text);
+    }
+  }
+}
