@@ -1,5 +1,7 @@
 # The consensus library
 
+JRaft served the first release. [A core of our own](consensus-core.md) has replaced it.
+
 ## The problem
 Every partition needs a replicated log that acknowledges after a quorum's `fsync`, with a dozen groups a node, changes of voters and
 snapshots of tens of GB. A spike compared Apache Ratis 3.3.1 and SOFAJRaft 1.4.1 (code: `experiments/raft-spike/`). MicroRaft was ruled

@@ -103,6 +103,11 @@ public final class Partition {
     deferred.addChanges(changes);
   }
 
+  /** Lets an elected replica catch up between its heartbeats. Returns whether it has. */
+  public boolean applyDeferredStep() {
+    return deferred.applyStep();
+  }
+
   public void applyDeferredBatches() {
     deferred.applyEntries();
   }

@@ -123,6 +123,20 @@ class DeferredEntriesTest {
   }
 
   @Test
+  void appliesABacklogInBoundedSteps() {
+    for (int index = 0; index < 4; index++) {
+      appendAndFlush(100_000);
+    }
+    deliverEntries();
+    int stepCount = 1;
+    while (!deferred.applyStep()) {
+      stepCount++;
+    }
+    assertThat(stepCount).isGreaterThanOrEqualTo(4);
+    assertStateOfAllEntries();
+  }
+
+  @Test
   void boundsTheBytesOfDeferredEntries() {
     for (int index = 0; index < 13; index++) {
       appendAndFlush(1 << 20);

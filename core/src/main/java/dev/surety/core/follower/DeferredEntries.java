@@ -69,6 +69,15 @@ public final class DeferredEntries {
     }
   }
 
+  /** Applies a bounded part of the entries. Returns whether none is left. */
+  public boolean applyStep() {
+    long stopBytes = deferredBytes - STEP_BYTES;
+    while (!entries.isEmpty() && deferredBytes > stopBytes) {
+      applyFirstEntry();
+    }
+    return entries.isEmpty();
+  }
+
   public void applyEntries() {
     while (!entries.isEmpty()) {
       applyFirstEntry();

@@ -305,7 +305,15 @@ final class PartitionReplica implements ScrubbedReplica {
   }
 
   private void startLeadingIfElected(Partition partition) {
-    if (log != null && electedTerm > 0 && runtime.isAttached(this)) {
+    if (log == null
+        || electedTerm == 0
+        || electedTerm == leadingTerm
+        || !runtime.isAttached(this)) {
+      return;
+    }
+    if (!partition.applyDeferredStep()) {
+      runtime.postTask(this::startLeadingIfElected);
+    } else {
       partition.startLeading(electedTerm, new TermLog(log, electedTerm));
       leadingTerm = electedTerm;
       observer.onStatusChange();
