@@ -48,6 +48,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is down or not ready."
+      - alert: SuretyNodeSick
+        expr: surety_node_sick == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is sick and leads nothing. For the reason, run: surety cluster status"
       - alert: SuretyDiskFull
         expr: surety_node_disk_full == 1
         labels: {severity: page}
