@@ -39,6 +39,20 @@ That time was wrong for timers. A timer that fired again got the current time, s
 timer inherited the doubt for ever. A fired timer now carries the earliest time at which it can have fired before. Each step of a chain adds the *previous*
 step's delay, since "next midnight" can have been a minute away the first time.
 
+## What the simulation found
+Two seeds in fifteen cut every log at a random index, wait for up to 1.5 retentions, and run a second period of faults against providers that prune.
+
+| Finding | Fix |
+|---|---|
+| Duplicates in 18 of 1,067 restores, mostly where the restore forgot a prepared handle and a lookup without it answered `absent` | Such an answer does not count |
+| Lanes that never settled: ignoring `absent` also dropped its effect on an accepted obligation | Only the attempts are kept as they were |
+| A lane of doubts without evidence was watched for up to 10 minutes *each* | The next head continues the watch |
+| 5 wrong results in 4,000 restores, all in scenarios with clock errors of up to 45 s and a `doubt_timeout` of 60 s | Half of it is now a margin, as for keys. No clock survives a restore, so a larger error remains an assumption, and those scenarios' providers prune only after 180 s |
+
+A unit test then hung: the leader still took the ignored `absent` for progress, and repeated the lookup without backoff. It now applies the same rule as the state machine.
+A mutant hung too, on a real fault: for a timer due soon after the restore, the assumed attempt could lapse while its key window was open. The leader then proposed
+a send that the state machine refused, without end. The attempt now starts no earlier than its window.
+
 ## A node that was alone
 Its disk cannot know whether the cluster grew. The witness can, and so can an operator; without either it waits, unless it has no peer port. An image can still
 run alone undetected, so each start of a sole voter commits a random id. Two histories in which neither has the other's last id never replace each other.

@@ -5,14 +5,19 @@ import static dev.surety.core.PartitionFixture.createEvent;
 import static dev.surety.core.PartitionFixture.createObligation;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Contract;
+import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.RecordEvidence;
 import dev.surety.protocol.TimerChange;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,7 +27,7 @@ class ForgottenAttemptTest {
       Contract.newBuilder().setLookupLagMs(0).setRequestLifetimeMs(1_000).build();
 
   @ParameterizedTest
-  @CsvSource({"true, 10, 1", "true, 61, 0", "false, 61, 1", "false, 121, 0"})
+  @CsvSource({"true, 10, 1", "true, 40, 0", "false, 40, 1", "false, 61, 0"})
   void absentAllowsAResendOnlyWithinTheRetention(
       boolean hasKeys, int copyAgeSeconds, int expectedSendCount) {
     PartitionFixture fixture =
@@ -46,6 +51,17 @@ class ForgottenAttemptTest {
     restoreAfter(fixture, Duration.ofSeconds(copyAgeSeconds));
 
     assertThat(getCause(fixture)).isEqualTo(expected);
+    Evidence.Builder repeat =
+        Evidence.newBuilder()
+            .setCallKind(CallKind.CALL_KIND_ABORT)
+            .setKind(EvidenceKind.EVIDENCE_KIND_ABORTED);
+    fixture.send(
+        PartitionRequest.newBuilder()
+            .setStream("s")
+            .setLateEvidence(RecordEvidence.newBuilder().setOffset(1).setEvidence(repeat)));
+    assertThat(fixture.partition.getState().findRecord(new StreamKeys("s"), 3))
+        .as("a note")
+        .isNull();
   }
 
   @Test
@@ -82,6 +98,49 @@ class ForgottenAttemptTest {
 
     restoreAfter(fixture, Duration.ofMinutes(5));
     fixture.advanceTime(Duration.ofHours(1));
+
+    assertThat(countSends(fixture)).isOne();
+  }
+
+  @Test
+  void laneWithoutEvidenceWaitsForOneDoubtTimeoutInTotal() {
+    PartitionFixture fixture = createFixture(KEYS_ONLY);
+    for (int index = 0; index < 5; index++) {
+      fixture.append("s", createEvent("e" + index, "t"));
+    }
+
+    restoreAfter(fixture, Duration.ofSeconds(61));
+    fixture.advanceTime(Duration.ofMinutes(5));
+
+    assertThat(fixture.getObligation("s", 9).getSettled().getOutcome().getCause())
+        .isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void absentProvesNothingWithoutAForgottenHandle() {
+    PartitionFixture fixture = createFixture(LOOKUP_ONLY.toBuilder().setPrepare(true).build());
+    fixture.append("s", createEvent("a", "t"));
+
+    restoreAfter(fixture, Duration.ofSeconds(1));
+
+    assertThat(fixture.calls)
+        .isNotEmpty()
+        .allMatch(call -> call.kind() == CallKind.CALL_KIND_LOOKUP);
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void timerThatIsDueSoonAfterTheRestoreIsSentUnderItsKey() {
+    PartitionFixture fixture = createFixture(KEYS_ONLY);
+    var timer = TimerChange.newBuilder().setName("once").setDueAtMs(fixture.getWallMs() + 300_000);
+    fixture.timerChanges = event -> List.of(timer.build());
+    fixture.processor = event -> List.of();
+    fixture.append("s", createEvent("a", "t"));
+    fixture.timerChanges = event -> List.of();
+    fixture.processor = event -> List.of(createObligation("t").build());
+
+    restoreAfter(fixture, Duration.ofSeconds(1));
+    fixture.advanceTime(Duration.ofMinutes(6));
 
     assertThat(countSends(fixture)).isOne();
   }

@@ -23,6 +23,7 @@ class SimulationTest {
             "failed/declined",
             "failed/invalid",
             "failed/outcome_unknown",
+            "restore/timer_in_doubt",
             "deploy/rollback",
             "deploy/rebuild",
             "deploy/inherited_event",

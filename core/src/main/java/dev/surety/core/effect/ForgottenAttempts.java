@@ -1,6 +1,7 @@
 package dev.surety.core.effect;
 
 import dev.surety.core.effect.EvidenceRules.Transition;
+import dev.surety.core.port.TimeRange;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.Evidence;
@@ -56,8 +57,10 @@ public final class ForgottenAttempts {
         predatesRecovery
             ? Math.clamp(obligation.getNotBeforeMs(), recordedAtMs, recoveredAtMs)
             : obligation.getSourceTimeMs();
+    // The attempt must not lapse while its key window is still open.
+    long startedAtMs = Math.max(recoveredAtMs, earliestMs);
     OpenObligation.Builder result =
-        Attempts.assumeForgottenAttempt(obligation, provider, recoveredAtMs).toBuilder();
+        Attempts.assumeForgottenAttempt(obligation, provider, startedAtMs).toBuilder();
     if (!obligation.hasKeyWindowOpenedAtMs()) {
       result.setKeyWindowOpenedAtMs(earliestMs);
     }
@@ -69,37 +72,76 @@ public final class ForgottenAttempts {
   }
 
   /**
-   * Corrects the {@code transition} that {@code evidence} causes. A provider that may have
-   * forgotten the effect also answers absent or aborted, and no later answer can prove more.
+   * Corrects the {@code transition} that {@code evidence} causes. A provider also answers absent or
+   * aborted if it has pruned the effect, or if the lookup lacks a handle that was forgotten.
    */
   public static Transition limitToRetention(
-      OpenObligation obligation, Evidence evidence, Transition transition, long nowMs) {
-    boolean isAborted = evidence.getKind() == EvidenceKind.EVIDENCE_KIND_ABORTED;
-    if ((!isAborted && evidence.getKind() != EvidenceKind.EVIDENCE_KIND_ABSENT)
-        || !isPastRetention(obligation, nowMs)) {
+      OpenObligation obligation,
+      Contract contract,
+      Evidence evidence,
+      Transition transition,
+      TimeRange now) {
+    EvidenceKind kind = evidence.getKind();
+    if (kind != EvidenceKind.EVIDENCE_KIND_ABORTED && kind != EvidenceKind.EVIDENCE_KIND_ABSENT) {
       return transition;
     }
-    if (transition.outcome() == null && EffectRules.mayHaveEffect(transition.obligation())) {
-      return new Transition(obligation, null);
+    long endMs = getRetentionEndMs(obligation);
+    boolean lacksHandle = contract.getPrepare() && obligation.getHandle().isEmpty();
+    if (endMs == Long.MAX_VALUE || (now.latestMs() < endMs && !lacksHandle)) {
+      return transition;
     }
-    String message =
-        "A restore may have forgotten a request that is older than the provider's retention";
+    boolean endsDoubt =
+        transition.outcome() != null || !EffectRules.mayHaveEffect(transition.obligation());
+    if (endsDoubt && now.earliestMs() >= endMs) {
+      String message =
+          "A restore may have forgotten a request that is older than the provider's retention";
+      return new Transition(
+          obligation, EffectRules.createFailure(Cause.CAUSE_OUTCOME_UNKNOWN, message));
+    }
     return new Transition(
-        obligation, EffectRules.createFailure(Cause.CAUSE_OUTCOME_UNKNOWN, message));
+        transition.obligation().toBuilder().setHistory(obligation.getHistory()).build(), null);
   }
 
-  private static boolean isPastRetention(OpenObligation obligation, long nowMs) {
+  /**
+   * The doubts of a restore start together, so a lane's next head continues the watch of the last.
+   * A head that can still ask the provider gets a watch of its own.
+   */
+  public static void continueDoubtWatch(
+      OpenObligation settled,
+      OpenObligation.Builder next,
+      ProviderDefinition provider,
+      TimeRange now) {
+    OpenObligation head = EffectRules.advanceTime(next.build(), provider.getContract(), now, false);
+    if (head.getDoubtStartedAtMs() == settled.getDoubtStartedAtMs()
+        && hasOpenAttempt(head)
+        && EffectRules.decideStepWithoutGivingUp(head, provider, now, /* lookedUp= */ true)
+            == Step.WAIT) {
+      next.setDoubtWatchedMs(settled.getDoubtWatchedMs());
+    }
+  }
+
+  /** Whether an open attempt stands for forgotten ones. */
+  public static boolean hasOpenAttempt(OpenObligation obligation) {
+    return getRetentionEndMs(obligation) != Long.MAX_VALUE;
+  }
+
+  /** Returns Long.MAX_VALUE if no open attempt stands for forgotten ones. */
+  private static long getRetentionEndMs(OpenObligation obligation) {
     return obligation.getHistory().getAttemptsList().stream()
         .filter(attempt -> attempt.getOpen() && attempt.hasRetentionEndMs())
-        .anyMatch(
-            attempt -> obligation.getKeyWindowClosed() || nowMs >= attempt.getRetentionEndMs());
+        .mapToLong(
+            attempt ->
+                obligation.getKeyWindowClosed() ? Long.MIN_VALUE : attempt.getRetentionEndMs())
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
-  /** A lookup has to report an effect for doubt_timeout, unless its key is pruned earlier. */
+  /** A lookup reports an effect for doubt_timeout. Half of that is the margin for clock error. */
   private static long getRetentionMs(ProviderDefinition provider) {
     Contract contract = provider.getContract();
+    long retentionMs = provider.getDoubtTimeoutMs() / 2;
     return contract.hasKeyRetentionMs()
-        ? Math.min(Contracts.getKeyWindowMs(contract), provider.getDoubtTimeoutMs())
-        : provider.getDoubtTimeoutMs();
+        ? Math.min(Contracts.getKeyWindowMs(contract), retentionMs)
+        : retentionMs;
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.EvidenceRules;
+import dev.surety.core.effect.ForgottenAttempts;
 import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.Permit;
@@ -250,6 +251,9 @@ final class CallRunner {
       Contract contract = call.provider().getContract();
       EvidenceRules.Transition transition =
           EvidenceRules.applyEvidence(obligation, contract, evidence);
+      transition =
+          ForgottenAttempts.limitToRetention(
+              obligation, contract, evidence, transition, context.getTimeRange());
       if (transition.outcome() != null) {
         submitEvidence(lane, command, idempotencyKey);
         startNextAttempt(lane, call.keys(), obligation);

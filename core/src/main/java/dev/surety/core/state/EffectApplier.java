@@ -63,7 +63,8 @@ final class EffectApplier {
         stream.state.isApplyingUnversionedEntry()
             ? EvidenceRules.applyProof(obligation, contract, evidence)
             : EvidenceRules.applyEvidence(obligation, contract, evidence);
-    transition = ForgottenAttempts.limitToRetention(obligation, evidence, transition, stream.nowMs);
+    transition =
+        ForgottenAttempts.limitToRetention(obligation, contract, evidence, transition, stream.now);
     OpenObligation result = transition.obligation();
     if (result.getAcceptanceInDoubt() && !obligation.getAcceptanceInDoubt()) {
       result = Attempts.startDoubt(result.toBuilder(), stream.nowMs).build();

@@ -1,6 +1,7 @@
 package dev.surety.core.state;
 
 import dev.surety.core.effect.EvidenceRules;
+import dev.surety.core.effect.ForgottenAttempts;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Contract;
@@ -117,6 +118,10 @@ public final class Findings {
     }
     OpenObligation last =
         OpenObligation.newBuilder().setHistory(getSettled(stream, recorded).getHistory()).build();
+    if (evidence.getKind() == EvidenceKind.EVIDENCE_KIND_ABORTED
+        && ForgottenAttempts.hasOpenAttempt(last)) {
+      return null; // The provider may have pruned the effect.
+    }
     Outcome outcome =
         EvidenceRules.applyProof(last, Contract.getDefaultInstance(), evidence).outcome();
     return outcome != null && deniesEffect(outcome) ? outcome : null;

@@ -224,6 +224,10 @@ final class ObligationWriter {
       } else {
         next.clearPreviousOffset();
         ends.setHeadOffset(removed.getNextOffset());
+        if (removed.getDoubtWatchedMs() > 0) {
+          ForgottenAttempts.continueDoubtWatch(
+              removed, next, stream.state.getProvider(next.build()), stream.now);
+        }
       }
       storeObligation(stream, removed.getNextOffset(), next.build());
     }

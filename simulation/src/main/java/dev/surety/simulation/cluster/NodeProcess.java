@@ -43,6 +43,7 @@ final class NodeProcess implements Clock {
   private final List<Partition> partitions = new ArrayList<>();
   private final Deque<Runnable> deferredTasks = new ArrayDeque<>();
   private final long monotonicOriginNs;
+  private final int recoveryCount;
   private boolean alive = true;
   private boolean paused;
   private long nextRunNs = Long.MAX_VALUE;
@@ -51,6 +52,7 @@ final class NodeProcess implements Clock {
     this.cluster = cluster;
     this.node = node;
     timeline = cluster.timeline;
+    recoveryCount = cluster.getConfiguration().getRecoveryCount();
     monotonicOriginNs = timeline.random.nextLong(-(1L << 50), 1L << 50);
     bootId = timeline.random.nextLong();
     clock = new ClusterClock(this);
@@ -73,6 +75,10 @@ final class NodeProcess implements Clock {
               this::startCall,
               new Peers(index));
       partitions.add(new Partition(index, node.disks.get(index), ports, settings));
+    }
+    if (recoveryCount > 0) {
+      // The disk check lets no replica vote before its node knows of the restore.
+      offerConfiguration(cluster.getConfiguration());
     }
     post(timeline.drawLatencyNs(), () -> offerConfiguration(cluster.getConfiguration()));
   }
@@ -130,7 +136,10 @@ final class NodeProcess implements Clock {
 
   /** Like {@link #post}, for a message from another node, which the network can lose. */
   void receiveFrom(NodeProcess sender, Runnable task) {
-    if (!sender.isIsolated() && !isIsolated() && !cluster.drawFault(0.05)) {
+    if (sender.recoveryCount == recoveryCount
+        && !sender.isIsolated()
+        && !isIsolated()
+        && !cluster.drawFault(0.05)) {
       post(timeline.drawLatencyNs(), task);
     }
   }

@@ -70,8 +70,15 @@ final class PromiseChecker {
   private final Map<ObligationId, Tracked> obligations = new HashMap<>();
   private final Map<String, Deque<Long>> recentCalls = new HashMap<>();
   private final Set<String> idempotencyKeys = new HashSet<>();
+
+  /** Also has the obligations that a restore has forgotten. */
+  private final Map<String, Tracked> obligationsByKey = new HashMap<>();
+
   private final Map<List<String>, Long> lastEffectOffsets = new HashMap<>();
   private final Map<String, Long> acknowledgedEndOffsets = new HashMap<>();
+
+  private boolean isRestored;
+  private boolean isRestoredLate;
 
   PromiseChecker(Scenario scenario, TimeChecker time) {
     this.time = time;
@@ -133,6 +140,57 @@ final class PromiseChecker {
     }
   }
 
+  /**
+   * Continues from a prefix of each partition's log. Only the providers' effects are remembered.
+   *
+   * @param isLate key windows may have ended meanwhile
+   */
+  void restoreLogs(List<List<CommandBatch>> logs, boolean isLate) {
+    isRestored = true;
+    isRestoredLate = isLate;
+    for (int partition = 0; partition < logs.size(); partition++) {
+      stores.set(partition, new MemoryStore());
+      var machine = new StateMachine(stores.get(partition), /* hashSeed= */ 0);
+      for (CommandBatch batch : logs.get(partition)) {
+        machine.applyBatch(machine.getState().getAppliedIndex() + 1, batch, StateObserver.NONE);
+      }
+      machines.set(partition, machine);
+    }
+    obligations.clear();
+    idempotencyKeys.clear();
+    lastEffectOffsets.clear();
+    acknowledgedEndOffsets.clear();
+    streams.forEach(this::restoreStream);
+  }
+
+  private void restoreStream(String stream, List<StreamRecord> records) {
+    long endOffset = getState(stream).getHead(new StreamKeys(stream)).getNextOffset();
+    records.subList((int) endOffset, records.size()).clear();
+    for (int offset = 0; offset < endOffset; offset++) {
+      StreamRecord record = records.get(offset);
+      if (record.hasObligationRecorded()) {
+        checkRecord(new ObligationId(stream, offset), record);
+      } else if (record.hasObligationSettled()) {
+        ObligationSettled settled = record.getObligationSettled();
+        getTracked(new ObligationId(stream, settled.getObligationOffset())).settled = settled;
+      }
+    }
+  }
+
+  private void trackObligation(ObligationId id, ObligationRecorded recorded) {
+    var tracked = new Tracked(recorded);
+    obligations.put(id, tracked);
+    Tracked beforeRestore = obligationsByKey.put(recorded.getIdempotencyKey(), tracked);
+    if (beforeRestore != null) {
+      tracked.effectCount = beforeRestore.effectCount;
+      tracked.rejected = beforeRestore.rejected;
+    }
+  }
+
+  private Tracked getTrackedByKey(ProviderCall call) {
+    return Objects.requireNonNull(obligationsByKey.get(call.obligation().getIdempotencyKey()));
+  }
+
   /** Each send needs an attempt of its own that is already committed. */
   void checkRequest(ProviderCall call) {
     Tracked tracked = getTracked(call.id());
@@ -169,7 +227,7 @@ final class PromiseChecker {
   }
 
   void recordLongPending(ProviderCall call) {
-    getTracked(call.id()).pendingForLong = true;
+    getTrackedByKey(call).pendingForLong = true;
   }
 
   void recordWitness(ProviderCall call, NodeProcess process) {
@@ -190,16 +248,19 @@ final class PromiseChecker {
   }
 
   void recordRejection(ProviderCall call) {
-    getTracked(call.id()).rejected = true;
+    getTrackedByKey(call).rejected = true;
   }
 
   void checkEffect(ProviderCall call) {
     ObligationId id = call.id();
-    Tracked tracked = getTracked(id);
+    Tracked tracked = getTrackedByKey(call);
     require(++tracked.effectCount == 1, "duplicate effect", id);
     if (tracked.settled != null) {
       Outcome outcome = tracked.settled.getOutcome();
       require(Promises.isTrueOutcome(outcome, 1), "effect after " + outcome.getCause(), id);
+    }
+    if (tracked.sendCount == 0 || !tracked.equals(obligations.get(id))) {
+      return; // The effect of a request from before the restore.
     }
     var request = tracked.recorded.getRequest();
     Long previousOffset =
@@ -237,7 +298,7 @@ final class PromiseChecker {
     if (record.hasObligationRecorded()) {
       ObligationRecorded recorded = record.getObligationRecorded();
       require(idempotencyKeys.add(recorded.getIdempotencyKey()), "idempotency key is reused", id);
-      obligations.put(id, new Tracked(recorded));
+      trackObligation(id, recorded);
     } else if (record.hasObligationNote()) {
       var note = record.getObligationNote();
       Tracked tracked = getTracked(new ObligationId(id.stream(), note.getObligationOffset()));
@@ -268,7 +329,9 @@ final class PromiseChecker {
           case CAUSE_INVALID, CAUSE_DECLINED -> tracked.rejected;
           case CAUSE_OUTCOME_UNKNOWN ->
               !tracked.pendingForLong
-                  && (!scenario.resolvable() || !canResolveDoubt(settled.getProvider()));
+                  && (!scenario.resolvable()
+                      || isRestoredLate
+                      || !canResolveDoubt(settled.getProvider()));
           case UNRECOGNIZED -> false;
         };
     require(justified, "unjustified outcome", settled);
@@ -284,7 +347,9 @@ final class PromiseChecker {
             .findFirst()
             .orElseThrow()
             .getContract();
-    return contract.hasKeyRetentionMs() || Contracts.canProveAbsenceByLookup(contract);
+    boolean mayLackHandle = isRestored && contract.getPrepare();
+    return contract.hasKeyRetentionMs()
+        || (Contracts.canProveAbsenceByLookup(contract) && !mayLackHandle);
   }
 
   private Tracked getTracked(ObligationId id) {

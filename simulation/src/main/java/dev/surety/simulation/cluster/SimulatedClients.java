@@ -28,10 +28,19 @@ final class SimulatedClients {
   SimulatedClients(SimulatedCluster cluster) {
     this.cluster = cluster;
     timeline = cluster.timeline;
+    startRequests();
+  }
+
+  /** They continue until the faults end. */
+  void startRequests() {
     long intervalMs = cluster.scenario.faultDurationMs() / 20;
     timeline.repeatWhile(cluster::hasFaults, intervalMs, this::appendEvents);
     timeline.repeatWhile(cluster::hasFaults, intervalMs, this::readStream);
     timeline.repeatWhile(cluster::hasFaults, intervalMs * 2, this::cancelObligation);
+  }
+
+  void abandonAppends() {
+    unacknowledged.clear();
   }
 
   boolean hasUnacknowledgedAppend() {

@@ -46,6 +46,8 @@ public final class SimulatedCluster {
   final List<SimulatedNode> nodes = new ArrayList<>();
   final SimulatedEndpoints endpoints = new SimulatedEndpoints(this);
   final List<SimulatedLog> logs = new ArrayList<>();
+  final SimulatedRestore restore = new SimulatedRestore(this);
+  final boolean restoresCopies;
   int permitLeaseMs = IssuerLease.MIN_DURATION_MS;
 
   private final List<SimulatedWorker> workers = new ArrayList<>();
@@ -67,6 +69,7 @@ public final class SimulatedCluster {
     // Not drawn, so that the other seeds, which include the regression seeds, keep their runs.
     replacesMachines = seed % 4 == 1;
     changesDeclarations = seed % 3 == 0;
+    restoresCopies = seed % 5 == 2 && !changesDeclarations;
     configuration =
         ClusterConfiguration.newBuilder()
             .setClusterId("cluster-" + seed)
@@ -142,16 +145,19 @@ public final class SimulatedCluster {
     clockFaults.stepClocks();
     var clients = new SimulatedClients(this);
     deploys = changesDeclarations ? new SimulatedDeploys(this, clients) : null;
-    timeline.repeatWhile(
-        this::hasFaults, timeline.drawItem(List.of(300L, 1_000L, 3_000L)), this::injectFault);
-    timeline.runFor(scenario.faultDurationMs());
-
-    faults = false;
-    clockFaults.correctClocks();
-    for (SimulatedNode node : nodes) {
-      node.isolated = false;
-      node.restartIfDead();
+    runWithFaults();
+    if (restoresCopies) {
+      // A client that repeated a forgotten event would request its effects again.
+      clients.abandonAppends();
+      restore.restoreCopies();
+      publishConfiguration(configuration.toBuilder().setRecoveryCount(1));
+      reconnectNodes();
+      faults = true;
+      clients.startRequests();
+      runWithFaults();
     }
+    clockFaults.correctClocks();
+    reconnectNodes();
     deployRelease(SimulatedProcessors.LAST_RELEASE);
     timeline.repeatWhile(() -> true, 10_000, clients::repinObligations);
     if (timeline.drawChance(0.2)) {
@@ -175,6 +181,20 @@ public final class SimulatedCluster {
     }
     SimulatedClients.STREAMS.forEach(stream -> finalChecker.checkStream(stream, rebuilds));
     return new Result(timeline.getStepCount(), finalChecker.checkReplicas(), countRecords());
+  }
+
+  private void runWithFaults() {
+    timeline.repeatWhile(
+        this::hasFaults, timeline.drawItem(List.of(300L, 1_000L, 3_000L)), this::injectFault);
+    timeline.runFor(scenario.faultDurationMs());
+    faults = false;
+  }
+
+  private void reconnectNodes() {
+    for (SimulatedNode node : nodes) {
+      node.isolated = false;
+      node.restartIfDead();
+    }
   }
 
   private boolean hasSettled(SimulatedClients clients, FinalChecker finalChecker) {
@@ -234,6 +254,9 @@ public final class SimulatedCluster {
   }
 
   private void changeProviderSettings() {
+    if (restoresCopies) {
+      return; // A copy cannot know the endpoint of an attempt that it has forgotten.
+    }
     ClusterConfiguration.Builder changed = configuration.toBuilder();
     ProviderDefinition.Builder provider =
         changed.getProvidersBuilder(timeline.random.nextInt(changed.getProvidersCount()));
@@ -269,6 +292,9 @@ public final class SimulatedCluster {
     for (String stream : SimulatedClients.STREAMS) {
       for (var record : checker.getRecords(stream)) {
         counts.merge(RecordEvents.getType(record), 1L, Long::sum);
+        if (record.hasForgottenTime()) {
+          counts.merge("restore/timer_in_doubt", 1L, Long::sum);
+        }
         if (record.hasObligationSettled()) {
           Outcome outcome = record.getObligationSettled().getOutcome();
           String name =

@@ -72,6 +72,13 @@ final class SimulatedLog {
     scheduleReplication();
   }
 
+  /** Keeps a random prefix of the committed entries, and returns it. No node may be running. */
+  List<CommandBatch> truncateRandomly() {
+    uncommitted.clear();
+    committed.subList(timeline.random.nextInt(committed.size() + 1), committed.size()).clear();
+    return committed.stream().map(Entry::batch).toList();
+  }
+
   private void checkLeader() {
     if (leader == null || !leader.isResponsive()) {
       electLeader();

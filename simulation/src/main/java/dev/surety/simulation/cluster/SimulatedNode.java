@@ -33,7 +33,7 @@ final class SimulatedNode {
   }
 
   void restartIfDead() {
-    if (!process.isAlive()) {
+    if (!process.isAlive() && !cluster.restore.isInProgress()) {
       exitedBootIds.add(process.bootId);
       startProcess();
     }
@@ -44,6 +44,11 @@ final class SimulatedNode {
     process.kill();
     exitedBootIds.clear();
     startProcess();
+  }
+
+  /** The next process rebuilds its state from the log, as it does on a copy. */
+  void clearDisks() {
+    disks.replaceAll(disk -> new SimulatedDisk(cluster.timeline, new MemoryStore()));
   }
 
   boolean hasExited(Sender sender) {

@@ -18,6 +18,7 @@ final class SimulatedProvider {
   /** What became of a key, or with a prepare contract of one prepared object. */
   private static final class Operation {
     EvidenceKind state = EvidenceKind.EVIDENCE_KIND_ABSENT;
+    long receivedAtMs;
     long visibleAtMs;
     long prunedAtMs;
     boolean errorCached;
@@ -85,12 +86,25 @@ final class SimulatedProvider {
       return EvidenceKind.EVIDENCE_KIND_REFUSED;
     }
     if (call.kind() == CallKind.CALL_KIND_PREPARE) {
-      reply.setHandle("object-" + timeline.getStepCount());
+      // A restore can forget a handle, and then relies on the key to find the same object.
+      reply.setHandle(
+          "object-"
+              + (cluster.restoresCopies
+                  ? call.obligation().getIdempotencyKey()
+                  : timeline.getStepCount()));
       handles.add(reply.getHandle());
       return EvidenceKind.EVIDENCE_KIND_PREPARED;
     }
     String name = call.obligation().getIdempotencyKey() + call.handle();
     Operation operation = operations.computeIfAbsent(name, ignored -> new Operation());
+    if (operation.state == EvidenceKind.EVIDENCE_KIND_APPLIED
+        && cluster.restore.isForgotten(call.provider(), operation.receivedAtMs)) {
+      operation.state = EvidenceKind.EVIDENCE_KIND_ABSENT;
+    }
+    if (operation.state == EvidenceKind.EVIDENCE_KIND_ABORTED
+        && cluster.getConfiguration().getRecoveryCount() > 0) {
+      cluster.checker.recordRejection(call); // The restore may have forgotten who barred the key.
+    }
     return switch (call.kind()) {
       case CALL_KIND_SEND -> handleSend(call, operation);
       case CALL_KIND_LOOKUP -> handleLookup(call, operation, reply);
@@ -118,6 +132,7 @@ final class SimulatedProvider {
       cluster.checker.recordRejection(call);
       return EvidenceKind.EVIDENCE_KIND_DECLINED_PENDING_ABORT;
     }
+    operation.receivedAtMs = nowMs;
     operation.prunedAtMs = nowMs + contract.getKeyRetentionMs();
     operation.visibleAtMs = nowMs + contract.getLookupLagMs();
     operation.errorCached = contract.getCachesErrors() && cluster.drawFault(0.1);

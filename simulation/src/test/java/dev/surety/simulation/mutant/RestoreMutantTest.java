@@ -1,0 +1,40 @@
+package dev.surety.simulation.mutant;
+
+import java.util.List;
+
+class RestoreMutantTest extends MutantTest {
+  private static final String RULES = "core.effect.ForgottenAttempts";
+
+  @Override
+  List<Mutant> listMutants() {
+    return List.of(
+        new Mutant(
+            "ABSENT_COUNTS_AFTER_THE_RETENTION",
+            RULES,
+            "now.latestMs() < endMs",
+            "true",
+            Detector.runTest(
+                "core.ForgottenAttemptTest#absentAllowsAResendOnlyWithinTheRetention")),
+        new Mutant(
+            "ABSENT_COUNTS_WITHOUT_THE_HANDLE",
+            RULES,
+            "&& !lacksHandle",
+            "",
+            Detector.runTest(
+                "core.ForgottenAttemptTest#absentProvesNothingWithoutAForgottenHandle")),
+        new Mutant(
+            "TIMER_GETS_A_NEW_KEY_WINDOW",
+            RULES,
+            "source.hasForgottenTime()",
+            "false",
+            Detector.runTest(
+                "core.ForgottenAttemptTest#recurringTimerRepeatsNoForgottenTickAndThenLosesItsDoubt")),
+        new Mutant(
+            "EACH_RESTORED_DOUBT_IS_WATCHED_IN_TURN",
+            RULES,
+            "settled.getDoubtWatchedMs()",
+            "0",
+            Detector.runTest(
+                "core.ForgottenAttemptTest#laneWithoutEvidenceWaitsForOneDoubtTimeoutInTotal")));
+  }
+}
