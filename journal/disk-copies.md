@@ -49,6 +49,8 @@ Two seeds in fifteen cut every log at a random index, wait for up to 1.5 retenti
 | A lane of doubts without evidence was watched for up to 10 minutes *each* | The next head continues the watch |
 | 5 wrong results in 4,000 restores, all in scenarios with clock errors of up to 45 s and a `doubt_timeout` of 60 s | Half of it is now a margin, as for keys. No clock survives a restore, so a larger error remains an assumption, and those scenarios' providers prune only after 180 s |
 
+Seed 29947 was the checker's mistake: it forbade `outcome_unknown` for pending work even if that was aborted after the retention.
+
 A unit test then hung: the leader still took the ignored `absent` for progress, and repeated the lookup without backoff. It now applies the same rule as the state machine.
 A mutant hung too, on a real fault: for a timer due soon after the restore, the assumed attempt could lapse while its key window was open. The leader then proposed
 a send that the state machine refused, without end. The attempt now starts no earlier than its window.

@@ -328,7 +328,7 @@ final class PromiseChecker {
               tracked.recorded.hasExpiresAtMs() && timeMs >= tracked.recorded.getExpiresAtMs();
           case CAUSE_INVALID, CAUSE_DECLINED -> tracked.rejected;
           case CAUSE_OUTCOME_UNKNOWN ->
-              !tracked.pendingForLong
+              (!tracked.pendingForLong || isAbortedAfterRestore(settled))
                   && (!scenario.resolvable()
                       || isRestoredLate
                       || !canResolveDoubt(settled.getProvider()));
@@ -338,6 +338,13 @@ final class PromiseChecker {
     if (outcome.getCause() == Cause.CAUSE_DEADLINE) {
       time.checkExpiry(tracked.recorded);
     }
+  }
+
+  /** Such an abort ends the pending work, but may come too late to disprove a forgotten effect. */
+  private boolean isAbortedAfterRestore(ObligationSettled settled) {
+    return isRestored
+        && settled.getHistory().getEvidenceList().stream()
+            .anyMatch(evidence -> evidence.getKind() == EvidenceKind.EVIDENCE_KIND_ABORTED);
   }
 
   private boolean canResolveDoubt(String providerName) {
