@@ -12,6 +12,7 @@ import dev.surety.protocol.ObligationSettled;
 import dev.surety.protocol.OffsetValue;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.Outcome;
+import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.ProviderCounts;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.StreamRecord;
@@ -130,6 +131,10 @@ final class ObligationWriter {
             .setObligationRecorded(recorded.toBuilder().setSettledOffset(settledOffset)));
     releaseSupersedeKey(stream, offset, recorded);
     countOutcome(stream, offset, obligation.getProvider(), outcome);
+    if (outcome.getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED
+        && !stream.state.isApplyingUnversionedEntry()) {
+      EffectLatency.recordLatency(stream, obligation);
+    }
     stream.observer.onObligationSettled(stream.keys.getStream(), offset, obligation);
   }
 
@@ -249,6 +254,9 @@ final class ObligationWriter {
       case OUTCOME_KIND_FAILED -> counts.setFailedCount(counts.getFailedCount() + 1);
       case OUTCOME_KIND_UNSPECIFIED, UNRECOGNIZED ->
           throw new IllegalArgumentException("outcome: unexpected kind " + outcome.getKind());
+    }
+    if (outcome.getCause() == Cause.CAUSE_DEADLINE && !stream.state.isApplyingUnversionedEntry()) {
+      counts.setMissedDeadlineCount(counts.getMissedDeadlineCount() + 1);
     }
     if (outcome.getCause() == Cause.CAUSE_OUTCOME_UNKNOWN) {
       Findings.requireManualResolution(stream, offset, provider);
