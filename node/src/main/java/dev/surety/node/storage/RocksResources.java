@@ -6,6 +6,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import org.rocksdb.AbstractEventListener;
+import org.rocksdb.AbstractImmutableNativeReference;
+import org.rocksdb.BackgroundErrorReason;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -17,7 +20,7 @@ import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.RocksDB;
-import org.rocksdb.RocksObject;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
 
@@ -46,6 +49,19 @@ public final class RocksResources implements AutoCloseable {
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("snapshot-verifier").daemon().factory());
 
+  /**
+   * RocksDB's own recovery from ENOSPC waits for a flush that it keeps rescheduling, and then
+   * blocks the close too. See journal/full-disks.md.
+   */
+  private final AbstractEventListener recoveryVeto =
+      new AbstractEventListener(
+          AbstractEventListener.EnabledEventCallback.ON_ERROR_RECOVERY_BEGIN) {
+        @Override
+        public boolean onErrorRecoveryBegin(BackgroundErrorReason reason, Status error) {
+          return false;
+        }
+      };
+
   private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
   private final WriteBufferManager writeBuffers;
   private final AtomicLong largestStoreBytes = new AtomicLong();
@@ -67,6 +83,7 @@ public final class RocksResources implements AutoCloseable {
             .setCreateMissingColumnFamilies(true)
             // Without a write-ahead log, only this keeps the column families at one applied index.
             .setAtomicFlush(true)
+            .setListeners(List.of(recoveryVeto))
             .setWriteBufferManager(writeBuffers)
             .setAllowConcurrentMemtableWrite(false)
             .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 8))
@@ -113,8 +130,16 @@ public final class RocksResources implements AutoCloseable {
   @Override
   public void close() {
     verificationThread.close();
-    List.of(writeOptions, indexOptions, recordOptions, databaseOptions, writeBuffers, filter, cache)
-        .forEach(RocksObject::close);
+    List.of(
+            writeOptions,
+            indexOptions,
+            recordOptions,
+            databaseOptions,
+            recoveryVeto,
+            writeBuffers,
+            filter,
+            cache)
+        .forEach(AbstractImmutableNativeReference::close);
   }
 
   private ColumnFamilyOptions createFamilyOptions() {
