@@ -43,6 +43,23 @@ function appendEvent(stream: string, type: string, dataJson: string): Promise<st
   );
 }
 
+function appendRecords(stream: string, firstId: number, count: number, data = ''): Promise<string> {
+  const events = listIntegers(count).map((index) => ({ id: `n${firstId + index}`, type: 'noted', data }));
+  return fixture.post(`/v1/streams/${stream}/events`, JSON.stringify(events));
+}
+
+function listIntegers(count: number): number[] {
+  return [...Array(count).keys()];
+}
+
+function getPanel(page: Page, name: string) {
+  return page.locator('section', { has: page.getByRole('heading', { name, exact: true }) });
+}
+
+async function readOffsets(page: Page): Promise<number[]> {
+  return (await getPanel(page, 'Timeline').locator('td:first-child').allTextContents()).map(Number);
+}
+
 async function createToken(name: string, scopes: string[], streamPrefix: string): Promise<string> {
   const response = await fixture.post('/v1/tokens', JSON.stringify({ name, scopes, stream_prefix: streamPrefix }));
   return (JSON.parse(response) as { token: string }).token;
@@ -72,7 +89,7 @@ test('a paused provider is diagnosed from the overview, and resumed', async () =
   await fixture.post('/v1/providers/chat/pause', '');
   await appendEvent('paused', 'message.requested', '{"target":"general","text":"hello"}');
   await usePage(async (page) => {
-    const panel = page.locator('section', { has: page.getByRole('heading', { name: 'chat' }) });
+    const panel = getPanel(page, 'chat');
     await panel.getByText('paused', { exact: true }).waitFor();
     await panel.locator('figure', { hasText: 'Backlog' }).getByRole('link', { name: '1' }).click();
     await page.getByRole('link', { name: /\.1$/ }).click();
@@ -99,10 +116,17 @@ test("users' text stays text, and numbers keep their digits", async () => {
       .click();
     await page.getByText('Evidence from attempt 1: applied').waitFor();
     assert.equal(await page.locator('main img, main b').count(), 0);
-    await assert.rejects(page.evaluate('document.body.innerHTML = "<b></b>"'), /TrustedHTML/);
+
     await openStream(page, '.');
     await page.getByRole('alert').getByText('Use the CLI').waitFor();
   });
+});
+
+test('the security policy refuses to parse a string as HTML', async () => {
+  const page = await browser.newPage();
+  await page.goto(`${fixture.url}/console`);
+  await assert.rejects(page.evaluate('document.body.innerHTML = "<b></b>"'), /TrustedHTML|Sink type mismatch/);
+  await page.close();
 });
 
 test('a doubt is released as unknown, listed for attention, and resolved', async () => {
@@ -120,7 +144,7 @@ test('a doubt is released as unknown, listed for attention, and resolved', async
   });
 });
 
-test('resubmitting warns of a duplicate after a finding that settled nothing', async () => {
+test('resubmitting warns of a duplicate after a finding that settled nothing, and a later finding is recorded', async () => {
   await appendEvent('undecided', 'charge.requested', '{"target":"other","amount_cents":100,"currency":"usd"}');
   await usePage(async (page) => {
     await openStream(page, 'undecided');
@@ -131,6 +155,15 @@ test('resubmitting warns of a duplicate after a finding that settled nothing', a
     await confirmAction(page, 'Resolve', 4);
     await page.getByText('Later finding, decided by root').waitFor();
     assert.match((await page.getByRole('button', { name: 'Resubmit' }).getAttribute('title')) ?? '', /can duplicate/);
+    await page.getByRole('button', { name: 'Resolve' }).click();
+    await page.getByLabel('Finding').selectOption({ index: 1 });
+    await page.getByLabel('Comment').fill('found in the ledger');
+    await page.getByRole('button', { name: 'Confirm' }).dblclick();
+    await page
+      .getByRole('listitem')
+      .filter({ hasText: /Decision by root: resolve.*found in the ledger/ })
+      .waitFor();
+    await page.getByText('Later finding, decided by root fulfilled').waitFor();
   });
 });
 
@@ -177,3 +210,136 @@ test('a token without the read scope is told which scope it lacks', async () => 
   const token = await createToken('acme-writer', ['append'], 'acme/');
   await usePage((page) => page.getByRole('alert').getByText('lacks the scope "read"').waitFor(), token);
 });
+
+test('a refresh keeps the selection, the focus and a click in progress', () =>
+  usePage(async (page) => {
+    await appendRecords('refresh', 0, 1);
+    await openStream(page, 'refresh');
+    await page.getByText('noted').selectText();
+    await appendRecords('refresh', 1, 1);
+    await page.getByText('of 2 records').waitFor();
+    assert.equal(await page.evaluate('getSelection().toString().trim()'), 'noted');
+    await page.getByLabel('offset').fill('1');
+    await appendRecords('refresh', 2, 1);
+    await page.getByText('of 3 records').waitFor();
+    await page.keyboard.press('Enter');
+    await page.getByText('Offsets 1 to 2').waitFor();
+    await page.getByRole('link', { name: 'Start' }).hover();
+    await page.mouse.down();
+    await appendRecords('refresh', 3, 1);
+    await page.getByText('of 4 records').waitFor();
+    await page.mouse.up();
+    await page.getByText('Offsets 0 to 3').waitFor();
+  }));
+
+test("a stopped node's data is shown with its age", () =>
+  usePage(async (page) => {
+    await page.getByText('Nodes ready').dblclick();
+    fixture.signalNode('SIGSTOP');
+    await page
+      .getByText(/This data is \d+ s old/)
+      .waitFor()
+      .finally(() => fixture.signalNode('SIGCONT'));
+    await page.locator('main:not(.stale)').waitFor();
+  }));
+
+test('following a busy stream shows each record once', () =>
+  usePage(async (page) => {
+    await appendRecords('busy', 0, 40);
+    await openStream(page, 'busy');
+    await page.getByText('of 40 records').waitFor();
+    for (const firstId of [40, 220]) {
+      await appendRecords('busy', firstId, 180);
+      await page.getByText(`of ${firstId + 180} records`).waitFor();
+    }
+    assert.deepEqual(await readOffsets(page), listIntegers(400));
+  }));
+
+test('paging back through large events shows each record once', () =>
+  usePage(async (page) => {
+    await appendRecords('large', 0, 70, 'large '.repeat(25_000));
+    await openStream(page, 'large');
+    await page.getByText('Offsets 20 to 69').waitFor();
+    const lastPage = await readOffsets(page);
+    await page.getByRole('link', { name: 'Earlier' }).click();
+    await page.getByText('Offsets 0 to').waitFor();
+    assert.deepEqual([...(await readOffsets(page)), ...lastPage], listIntegers(70));
+  }));
+
+test('a dialog names its obligation, and closes when the page changes', async () => {
+  await appendEvent('dialog', 'charge.requested', '{"target":"dialog","amount_cents":100,"currency":"usd"}');
+  await usePage(async (page) => {
+    await openStream(page, 'dialog');
+    await page.getByRole('link', { name: 'payments → dialog' }).click();
+    await page.getByRole('button', { name: 'Cancel obligation' }).click();
+    await page.getByRole('dialog').getByText('Obligation ZGlhbG9n.1: payments → dialog, in stream dialog').waitFor();
+    await page.evaluate('history.back()');
+    await page.getByRole('dialog').waitFor({ state: 'detached' });
+  });
+});
+
+test("a busy stream's open obligation and parked event are one click away, and a mistyped name says so", async () => {
+  await appendEvent('buried', 'charge.requested', '{"target":"buried","amount_cents":100,"currency":"usd"}');
+  await fixture.post('/v1/streams/buried/events', '{"id":"unparsable","type":"charge.requested","data":{}}');
+  await usePage(async (page) => {
+    await openStream(page, 'buried');
+    await page.getByRole('button', { name: 'Skip' }).waitFor();
+    await openStream(page, 'buri');
+    await page.getByText('No stream is named "buri"').waitFor();
+    await appendRecords('buried', 0, 500);
+    await page.getByRole('link', { name: 'List the streams' }).click();
+    await page.getByRole('link', { name: 'buried' }).click();
+    await page.getByRole('link', { name: 'Event at offset' }).click();
+    await page.getByText('unparsable').waitFor();
+    await getPanel(page, 'Open obligations').getByRole('link', { name: 'YnVyaWVk.' }).click();
+    await page.getByText('Recorded by charge').waitFor();
+  });
+});
+
+test('outcomes are listed across streams, by a filter', async () => {
+  await appendEvent('feed/1', 'message.requested', '{"target":"feed","text":"hello"}');
+  await usePage(async (page) => {
+    await page.getByRole('link', { name: 'Outcomes' }).click();
+    await page.getByRole('row', { name: /feed\/1.*fulfilled/ }).waitFor();
+    await page.getByLabel('outcome').fill('expired');
+    await page.getByRole('button', { name: 'Show' }).click();
+    await page.getByText('None.').waitFor();
+  });
+});
+
+test('a provider that is throttled, misconfigured or unanswered is not ok', async () => {
+  await fixture.mocks.setBehavior('slack', { requests_per_second: 0.001 });
+  await fixture.mocks.setBehavior('github');
+  const effects = [
+    ...['C0001', 'C0002', 'C0003'].map((target) => ({ provider: 'slack', target, payload: { text: 'hello' } })),
+    { provider: 'github', target: 'balsa/app', payload: { title: 'Update', branch: 'update' } },
+    { provider: 'payments', target: 'unanswered', payload: {} },
+  ];
+  await appendEvent('vendors', 'effect.requested', JSON.stringify({ effects }));
+  await usePage(async (page) => {
+    for (const [name, state] of Object.entries({
+      slack: /Retry-After|throttled/,
+      github: /misconfigured/,
+      payments: /unanswered/,
+    })) {
+      await getPanel(page, name).getByText(state).first().waitFor();
+      assert.equal(await getPanel(page, name).getByText('ok', { exact: true }).count(), 0);
+    }
+  });
+});
+
+test('counts that lack a partition, and a full disk, are not shown as zero or ok', () =>
+  usePage(async (page) => {
+    for (const path of ['/v1/providers', '/v1/cluster']) {
+      const response = await fetch(fixture.url + path, { headers: { authorization: `Bearer ${TOKEN}` } });
+      const body = (await response.text())
+        .replaceAll('"complete":true', '"complete":false')
+        .replace('"disk_full":false', '"disk_full":true')
+        .replace(/_count":\d+/g, '_count":0');
+      await page.route(`**${path}?*`, (route) => route.fulfill({ body }));
+    }
+    await page.getByText('disk full').waitFor();
+    await getPanel(page, 'chat').getByText('counts incomplete').waitFor();
+    assert.match(await page.locator('.tiles').innerText(), /Needs attention\s+unknown/);
+    assert.equal(await page.getByText('ok', { exact: true }).count(), 0);
+  }));

@@ -1,4 +1,4 @@
-// A real node and worker from the distribution, with a scripted provider.
+// A real node and worker from the distribution, with a scripted provider and the vendor mocks.
 
 import { type ChildProcess, spawn } from 'node:child_process';
 import { once } from 'node:events';
@@ -8,7 +8,12 @@ import type { AddressInfo } from 'node:net';
 import { tmpdir } from 'node:os';
 import { delimiter, join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
-import { type Browser, chromium } from 'playwright-core';
+import { type Browser, chromium, firefox } from 'playwright-core';
+import {
+  startVendorMocks,
+  TOKEN as VENDOR_TOKEN,
+  type VendorMocks,
+} from '../../../../harness/src/test/typescript/vendor-mocks.ts';
 
 export const TOKEN = 'console-test-token';
 export const TIMEOUT_MS = 90_000;
@@ -17,6 +22,8 @@ const SURETY_HOME = join(import.meta.dirname, '../../../target/surety');
 
 export interface Fixture {
   url: string;
+  mocks: VendorMocks;
+  signalNode(signal: NodeJS.Signals): void;
   post(path: string, body: string): Promise<string>;
   stop(): Promise<void>;
 }
@@ -28,9 +35,8 @@ export async function startFixture(): Promise<Fixture> {
     request.resume().on('end', () => response.writeHead(request.url === '/chat' ? 200 : 500).end('{}'));
   });
   const providerPort = await listenOnFreePort(provider);
-  const probe = createServer();
-  const address = `127.0.0.1:${await listenOnFreePort(probe)}`;
-  await once(probe.close(), 'close');
+  const address = await findFreeAddress();
+  const mocks = await startVendorMocks();
   const definitions = ['chat', 'payments'].map((name) => [
     name,
     {
@@ -40,8 +46,22 @@ export async function startFixture(): Promise<Fixture> {
       contract: { request_lifetime: '1h' },
     },
   ]);
+  const vendorTokens = { slack: VENDOR_TOKEN, github: 'revoked-token' };
+  for (const [name, token] of Object.entries(vendorTokens)) {
+    writeFileSync(join(directory, name), token);
+  }
+  const vendors = Object.keys(vendorTokens).map((name) => [
+    name,
+    {
+      connector: name,
+      url: `${mocks.url.origin}/${name}`,
+      token: `file:${join(directory, name)}`,
+      payload_pointer: '/payload',
+      contract: { request_lifetime: '5s', lookup_lag: '1s' },
+    },
+  ]);
   const [configFile, tokenFile] = [join(directory, 'providers.yaml'), join(directory, 'token')];
-  writeFileSync(configFile, JSON.stringify({ providers: Object.fromEntries(definitions) }));
+  writeFileSync(configFile, JSON.stringify({ providers: Object.fromEntries([...definitions, ...vendors]) }));
   writeFileSync(tokenFile, TOKEN);
   const url = `http://${address}`;
   const processes = [
@@ -59,6 +79,7 @@ export async function startFixture(): Promise<Fixture> {
   );
   const stop = async () => {
     await Promise.all(processes.map(killProcess));
+    await mocks.stop();
     provider.close();
     rmSync(directory, { recursive: true });
   };
@@ -74,19 +95,38 @@ export async function startFixture(): Promise<Fixture> {
     }
     return response.text();
   };
-  return { url, post, stop };
+  return { url, mocks, signalNode: (signal) => processes[0]?.kill(signal), post, stop };
 }
 
-/** Starts SURETY_BROWSER, or else Chromium or Chrome from PATH. */
+/** Starts Firefox if SURETY_BROWSER_ENGINE says so, and otherwise Chromium. */
 export function launchBrowser(): Promise<Browser> {
+  return process.env.SURETY_BROWSER_ENGINE === 'firefox'
+    ? firefox.launch({
+        channel: 'moz-firefox',
+        executablePath: findExecutable('SURETY_FIREFOX', ['firefox-esr', 'firefox']),
+      })
+    : chromium.launch({
+        executablePath: findExecutable('SURETY_BROWSER', ['chromium', 'chromium-browser', 'google-chrome']),
+        args: ['--disable-gpu', '--disable-quic'],
+      });
+}
+
+function findExecutable(variable: string, names: string[]): string {
   const candidates = (process.env.PATH ?? '')
     .split(delimiter)
-    .flatMap((directory) => ['chromium', 'chromium-browser', 'google-chrome'].map((name) => join(directory, name)));
-  const executablePath = process.env.SURETY_BROWSER ?? candidates.find((path) => existsSync(path));
-  if (executablePath === undefined) {
-    throw new Error('The console test needs Chromium: install it, or set SURETY_BROWSER to its executable');
+    .flatMap((directory) => names.map((name) => join(directory, name)));
+  const path = process.env[variable] ?? candidates.find((candidate) => existsSync(candidate));
+  if (path === undefined) {
+    throw new Error(`The console test needs ${names[0]}: install it, or set ${variable} to its executable`);
   }
-  return chromium.launch({ executablePath, args: ['--disable-gpu', '--disable-quic'] });
+  return path;
+}
+
+async function findFreeAddress(): Promise<string> {
+  const probe = createServer();
+  const port = await listenOnFreePort(probe);
+  await once(probe.close(), 'close');
+  return `127.0.0.1:${port}`;
 }
 
 async function listenOnFreePort(server: Server): Promise<number> {

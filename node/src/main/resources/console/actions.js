@@ -1,7 +1,7 @@
 // An operator's actions. Each is confirmed in a dialog that says what it does.
 
 import { createPath, postJson } from './api.js';
-import { createButton, createElement, formatError } from './dom.js';
+import { createButton, createElement, formatError, setKey } from './dom.js';
 
 /** @import { Obligation, Provider } from "./types.js" */
 
@@ -18,26 +18,39 @@ const FINDINGS = {
 
 /** @param {Obligation} obligation */
 export function createObligationActions(obligation) {
-  /** @param {string} action */
-  const toPath = (action) => ['obligations', obligation.obligation_id, action];
+  const { obligation_id, stream, provider, target } = obligation;
+  const subject = `Obligation ${obligation_id}: ${provider} → ${target}, in stream ${stream}.`;
+  /**
+   * @param {string} label
+   * @param {string} action
+   * @param {string} detail
+   * @param {ActionOptions} [options]
+   */
+  const createDecision = (label, action, detail, options) =>
+    createAction(label, `${subject} ${detail}`, ['obligations', obligation_id, action], options);
   const open = obligation.outcome === null;
-  const unresolved = obligation.reason === 'outcome_unknown' && obligation.notes.length === 0;
   const findings = [obligation, ...obligation.notes];
   const unknown = findings.every((item) => item.reason === 'outcome_unknown');
-  const tookEffect = findings.some((item) => item.outcome === 'fulfilled');
+  // The provider's proof overrides an operator's finding.
+  const proof = findings.findLast((item) => item.operator === undefined && item.reason !== 'outcome_unknown');
+  const tookEffect = (proof ? [proof] : findings).some((item) => item.outcome === 'fulfilled');
   const buttons = [];
-  if (obligation.in_doubt || obligation.accepted || (unresolved && !obligation.resubmitted_as)) {
+  if (obligation.in_doubt || obligation.accepted || obligation.accepts_finding) {
     const detail = `Look up the key ${obligation.idempotency_key} at the provider, and record what you found.`;
-    buttons.push(createAction('Resolve', detail, toPath('resolve'), { findings: FINDINGS }));
+    buttons.push(createDecision('Resolve', 'resolve', detail, { findings: FINDINGS }));
   }
   if (open && obligation.withdrawn === null) {
-    buttons.push(createAction('Cancel obligation', 'It expires unless it has already taken effect.', toPath('cancel')));
+    buttons.push(createDecision('Cancel obligation', 'cancel', 'It expires unless it has already taken effect.'));
   }
   if (!open && !tookEffect && !obligation.resubmitted_as) {
     const risk = unknown ? ' The first request may have taken effect, so this can duplicate it.' : '';
-    buttons.push(createAction('Resubmit', `It is recorded again under a new key.${risk}`, toPath('resubmit')));
+    buttons.push(createDecision('Resubmit', 'resubmit', `It is recorded again under a new key.${risk}`));
   }
   return buttons;
+}
+
+export function closeDialog() {
+  document.querySelector('dialog')?.close();
 }
 
 /**
@@ -88,7 +101,7 @@ function createAction(label, detail, segments, options = {}) {
     openDialog(label, detail, segments, options);
   });
   button.title = detail;
-  return button;
+  return setKey(button, detail);
 }
 
 /**

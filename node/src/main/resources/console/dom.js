@@ -32,7 +32,41 @@ export function createHash(view, parameters = {}) {
  * @param {Record<string, string>} parameters
  */
 export function createLink(content, view, parameters = {}) {
-  return Object.assign(createElement('a', '', content), { href: createHash(view, parameters) });
+  const href = createHash(view, parameters);
+  return setKey(Object.assign(createElement('a', '', content), { href }), href);
+}
+
+/**
+ * Identifies `element` across refreshes. It keeps its first event handlers, so `key` must determine what they do.
+ * @template {HTMLElement} T
+ * @param {T} element
+ * @param {string} key
+ */
+export function setKey(element, key) {
+  element.dataset.key = key;
+  return element;
+}
+
+/**
+ * Returns a form that opens `view` with the entered parameters.
+ * @param {string} view
+ * @param {Record<string, string>} fixedParameters
+ * @param {Record<string, string>} fields the initial value of each parameter that has an input
+ */
+export function createFilterForm(view, fixedParameters, fields) {
+  const inputs = Object.entries(fields).map(([name, defaultValue]) =>
+    Object.assign(createElement('input'), { name, defaultValue, size: 14 }),
+  );
+  const labels = inputs.map((input) => createElement('label', 'muted', input.name, input));
+  const form = createElement('form', 'row filter', ...labels, createElement('button', '', 'Show'));
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    location.hash = createHash(view, {
+      ...fixedParameters,
+      ...Object.fromEntries(inputs.map(({ name, value }) => [name, value])),
+    });
+  };
+  return form;
 }
 
 /**
@@ -56,7 +90,7 @@ export function createBadge(text, severity) {
  * @param {Child[]} children
  */
 export function createPanel(title, ...children) {
-  return createElement('section', 'panel', createElement('h2', '', title), ...children);
+  return setKey(createElement('section', 'panel', createElement('h2', '', title), ...children), title);
 }
 
 /**
@@ -70,6 +104,9 @@ export function createTable(headings, rows, emptyText) {
   }
   const head = createElement('tr', '', ...headings.map((text) => createElement('th', '', text)));
   const body = rows.map((cells) => createElement('tr', '', ...cells.map((cell) => createElement('td', '', cell))));
+  for (const row of body) {
+    setKey(row, row.firstChild?.textContent ?? '');
+  }
   return createElement('table', '', createElement('thead', '', head), createElement('tbody', '', ...body));
 }
 

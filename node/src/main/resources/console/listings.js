@@ -1,32 +1,97 @@
-// Lists of obligations, and of what needs a person.
+// Lists of streams, obligations and outcomes, and of what needs an operator.
 
 import { createParkedActions } from './actions.js';
 import { createPath, getExactJson } from './api.js';
-import { createBadge, createElement, createLink, createPanel, createTable, createTime, formatName } from './dom.js';
+import {
+  createBadge,
+  createElement,
+  createFilterForm,
+  createLink,
+  createPanel,
+  createTable,
+  createTime,
+  formatCount,
+  formatName,
+} from './dom.js';
 import { createStateBadge } from './obligation.js';
 
-/** @import { FailurePage, ObligationPage } from "./types.js" */
+/** @import { FailurePage, Obligation, ObligationPage, OutcomePage, StreamPage } from "./types.js" */
 
 const PAGE_SIZE = '50';
+const OBLIGATION_HEADINGS = ['Obligation', 'Stream', 'Provider', 'Target', 'State'];
 const STATES = ['open', 'in_doubt', 'outcome_unknown'];
 
 /** @param {URLSearchParams} parameters */
 export async function renderObligations(parameters) {
   const state = parameters.get('state') ?? 'open';
-  const provider = parameters.get('provider') ?? '';
+  const filter = selectParameters(parameters, ['provider', 'stream']);
   const tabs = STATES.map((name) =>
     name === state
       ? createElement('strong', '', formatName(name))
-      : createLink(formatName(name), 'obligations', { state: name, provider }),
+      : createLink(formatName(name), 'obligations', { ...filter, state: name }),
   );
   return [
-    createElement('h1', '', provider === '' ? 'Obligations' : `Obligations of ${provider}`),
+    createElement('h1', '', 'Obligations'),
     createElement(
       'section',
       'panel',
-      createElement('div', 'row', ...tabs),
-      ...(await renderObligationPage(state, provider, parameters.get('page') ?? '')),
+      createElement(
+        'div',
+        'row',
+        ...tabs,
+        createElement('div', 'end', createFilterForm('obligations', { state }, filter)),
+      ),
+      ...(await renderObligationPage({ ...filter, state }, parameters.get('page') ?? '')),
     ),
+  ];
+}
+
+/** @param {URLSearchParams} parameters */
+export async function renderStreams(parameters) {
+  const filter = selectParameters(parameters, ['prefix']);
+  const path = createPath(['streams'], { ...filter, limit: PAGE_SIZE, page_token: parameters.get('page') ?? '' });
+  const page = /** @type {StreamPage} */ (await getExactJson(path));
+  const rows = page.streams.map(({ stream, next_offset, open_obligation_count }) => [
+    createLink(stream, 'stream', { name: stream }),
+    formatCount(next_offset),
+    formatCount(open_obligation_count),
+  ]);
+  const table = createPagedTable(
+    ['Stream', 'Records', 'Open obligations'],
+    rows,
+    'streams',
+    filter,
+    page.next_page_token,
+  );
+  return [
+    createElement('h1', '', 'Streams'),
+    createElement('section', 'panel', createFilterForm('streams', {}, filter), ...table),
+  ];
+}
+
+/** @param {URLSearchParams} parameters */
+export async function renderOutcomes(parameters) {
+  const filter = {
+    ...selectParameters(parameters, ['outcome', 'reason', 'provider', 'processor', 'prefix']),
+    since: parameters.get('since') ?? new Date().toISOString().slice(0, 10),
+  };
+  const path = createPath(['outcomes'], { ...filter, limit: PAGE_SIZE, cursor: parameters.get('page') ?? '' });
+  const page = /** @type {OutcomePage} */ (await getExactJson(path));
+  const rows = page.outcomes.map((obligation) => [
+    ...createObligationCells(obligation),
+    obligation.settled_at && createTime(obligation.settled_at),
+    obligation.message ?? null,
+  ]);
+  const table = createPagedTable(
+    [...OBLIGATION_HEADINGS, 'Settled', 'Message'],
+    rows,
+    'outcomes',
+    filter,
+    page.caught_up ? null : page.cursor,
+  );
+  return [
+    createElement('h1', '', 'Outcomes'),
+    createElement('section', 'panel', createFilterForm('outcomes', {}, filter), ...table),
   ];
 }
 
@@ -37,10 +102,10 @@ export async function renderAttention(parameters) {
 
 /** The overview for a token with a stream prefix. The node filters these listings by that prefix. */
 export async function renderPrefixOverview() {
-  const [open, attention] = await Promise.all([renderObligationPage('open', '', ''), renderAttentionPanels('')]);
+  const [open, attention] = await Promise.all([renderObligationPage({ state: 'open' }), renderAttentionPanels('')]);
   return [
     createElement('h1', '', 'Your streams'),
-    createElement('p', 'muted', 'This token is limited to a stream prefix. Open a stream by its full name above.'),
+    createElement('p', 'muted', 'This token is limited to a stream prefix.'),
     ...attention,
     createPanel('Open obligations', ...open),
   ];
@@ -49,7 +114,7 @@ export async function renderPrefixOverview() {
 /** @param {string} failurePageToken */
 async function renderAttentionPanels(failurePageToken) {
   const [unknown, failures] = await Promise.all([
-    renderObligationPage('outcome_unknown', '', ''),
+    renderObligationPage({ state: 'outcome_unknown' }),
     renderFailurePage(failurePageToken),
   ]);
   return [
@@ -67,27 +132,39 @@ async function renderAttentionPanels(failurePageToken) {
 }
 
 /**
- * @param {string} state
- * @param {string} provider
+ * @param {Record<string, string>} filter a state, and optionally a provider and a stream
  * @param {string} pageToken
  */
-async function renderObligationPage(state, provider, pageToken) {
-  const query = { state, provider, limit: PAGE_SIZE, page_token: pageToken };
-  const page = /** @type {ObligationPage} */ (await getExactJson(createPath(['obligations'], query)));
+export async function renderObligationPage(filter, pageToken = '', limit = PAGE_SIZE) {
+  const { stream, ...query } = filter;
+  const path = createPath(stream ? ['streams', stream, 'obligations'] : ['obligations'], {
+    ...query,
+    limit,
+    page_token: pageToken,
+  });
+  const page = /** @type {ObligationPage} */ (await getExactJson(path));
   const rows = page.obligations.map((obligation) => [
+    ...createObligationCells(obligation),
+    createTime(obligation.recorded_at),
+    formatName(obligation.waiting_reason ?? ''),
+  ]);
+  return createPagedTable(
+    [...OBLIGATION_HEADINGS, 'Recorded', 'Waiting'],
+    rows,
+    'obligations',
+    filter,
+    page.next_page_token,
+  );
+}
+
+/** @param {Obligation} obligation */
+function createObligationCells(obligation) {
+  return [
     createLink(obligation.obligation_id, 'obligation', { id: obligation.obligation_id }),
     createLink(obligation.stream, 'stream', { name: obligation.stream }),
     obligation.provider,
     obligation.target,
-    createTime(obligation.recorded_at),
     createStateBadge(obligation),
-    formatName(obligation.waiting_reason ?? ''),
-  ]);
-  const next = page.next_page_token;
-  const headings = ['Obligation', 'Stream', 'Provider', 'Target', 'Recorded', 'State', 'Waiting'];
-  return [
-    createTable(headings, rows, next === null ? 'None.' : 'None so far.'),
-    next === null ? null : createLink('Next page', 'obligations', { state, provider, page: next }),
   ];
 }
 
@@ -96,20 +173,40 @@ async function renderFailurePage(pageToken) {
   const path = createPath(['failures'], { limit: PAGE_SIZE, page_token: pageToken });
   const page = /** @type {FailurePage} */ (await getExactJson(path));
   const rows = page.failures.map(({ stream, processor, event_offset, parked, error }) => [
-    createLink(stream, 'stream', { name: stream, from: String(event_offset) }),
+    createLink(stream, 'stream', { name: stream, offset: String(event_offset) }),
     processor,
     String(event_offset),
     parked ? createBadge('parked', 'bad') : createBadge('retrying', 'warning'),
     createElement('pre', '', error),
     parked ? createParkedActions(stream, processor, event_offset) : null,
   ]);
-  const next = page.next_page_token;
+  return createPagedTable(
+    ['Stream', 'Processor', 'Offset', 'State', 'Error', ''],
+    rows,
+    'attention',
+    {},
+    page.next_page_token,
+  );
+}
+
+/**
+ * @param {string[]} headings
+ * @param {import("./dom.js").Child[][]} rows
+ * @param {string} view
+ * @param {Record<string, string>} filter
+ * @param {string | null} nextToken
+ */
+function createPagedTable(headings, rows, view, filter, nextToken) {
   return [
-    createTable(
-      ['Stream', 'Processor', 'Offset', 'State', 'Error', ''],
-      rows,
-      next === null ? 'None.' : 'None so far.',
-    ),
-    next === null ? null : createLink('Next page', 'attention', { page: next }),
+    createTable(headings, rows, nextToken === null ? 'None.' : 'None so far.'),
+    nextToken === null ? null : createLink('Next page', view, { ...filter, page: nextToken }),
   ];
+}
+
+/**
+ * @param {URLSearchParams} parameters
+ * @param {string[]} names
+ */
+function selectParameters(parameters, names) {
+  return Object.fromEntries(names.map((name) => [name, parameters.get(name) ?? '']));
 }

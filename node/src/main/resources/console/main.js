@@ -1,16 +1,19 @@
 // Signs in, selects the view by the URL's fragment, and refreshes it.
 
-import { CHANGE_EVENT } from './actions.js';
+import { CHANGE_EVENT, closeDialog } from './actions.js';
 import { ApiError, hasToken, setToken } from './api.js';
+import { formatDuration } from './chart.js';
 import { createElement, createHash, formatError } from './dom.js';
-import { renderAttention, renderObligations, renderPrefixOverview } from './listings.js';
+import { renderAttention, renderObligations, renderOutcomes, renderPrefixOverview, renderStreams } from './listings.js';
 import { renderObligation } from './obligation.js';
 import { renderOverview } from './overview.js';
+import { patchChildren } from './patch.js';
 import { renderStream } from './stream.js';
 
 /** @import { Child } from "./dom.js" */
 
 const REFRESH_INTERVAL_MS = 2000;
+const MAX_FRESH_AGE_MS = 6000;
 
 /** @type {Map<string, (parameters: URLSearchParams) => Promise<Child[]>>} */
 const VIEWS = new Map([
@@ -18,6 +21,8 @@ const VIEWS = new Map([
   ['#/attention', renderAttention],
   ['#/obligation', renderObligation],
   ['#/stream', renderStream],
+  ['#/streams', renderStreams],
+  ['#/outcomes', renderOutcomes],
 ]);
 
 const view = getElement('view');
@@ -26,6 +31,9 @@ const errorBanner = getElement('error');
 /** Counts refreshes, so that a slow one cannot replace a later one. */
 let refreshCount = 0;
 let timerId = 0;
+
+/** The wall time, which also advances while the computer sleeps, of the data on the page. */
+let updatedAtMs = 0;
 
 /** The node refused this token the cluster's status. A token's permissions never change. */
 let clusterForbidden = false;
@@ -39,7 +47,15 @@ function getElement(id) {
 function showError(message) {
   errorBanner.textContent = message;
   errorBanner.hidden = message === '';
-  view.classList.toggle('stale', message !== '');
+  showDataAge();
+}
+
+function showDataAge() {
+  const ageMs = Date.now() - updatedAtMs;
+  const stale = view.hasChildNodes() && (!errorBanner.hidden || ageMs > MAX_FRESH_AGE_MS);
+  view.classList.toggle('stale', stale);
+  getElement('age').hidden = !stale;
+  getElement('age').textContent = stale ? `This data is ${formatDuration(ageMs / 1000)} old.` : '';
 }
 
 async function renderDefaultView() {
@@ -63,6 +79,7 @@ async function refreshView() {
   getElement('sign-in').hidden = hasToken();
   getElement('navigation').hidden = !hasToken();
   if (!hasToken()) {
+    closeDialog();
     view.replaceChildren();
     return;
   }
@@ -77,8 +94,9 @@ async function refreshView() {
   }
   let delayMs = REFRESH_INTERVAL_MS;
   if (result.status === 'fulfilled') {
-    showError('');
+    updatedAtMs = Date.now();
     showContent(createElement('div', '', ...result.value));
+    showError('');
   } else {
     showError(formatError(result.reason));
     if (result.reason instanceof ApiError && result.reason.status === 401) {
@@ -87,18 +105,6 @@ async function refreshView() {
     }
   }
   timerId = window.setTimeout(() => void refreshView(), delayMs);
-}
-
-/**
- * Keeps the page as it is if nothing changed, or while text in it is selected.
- * @param {HTMLElement} content
- */
-function showContent(content) {
-  const selection = getSelection();
-  const selecting = selection?.isCollapsed === false && view.contains(selection.anchorNode);
-  if (!selecting && !content.isEqualNode(view.firstChild)) {
-    view.replaceChildren(content);
-  }
 }
 
 /**
@@ -114,7 +120,21 @@ function handleSubmit(id, onValue) {
   };
 }
 
+/**
+ * A page that is scrolled to its end stays there as it grows.
+ * @param {HTMLElement} content
+ */
+function showContent(content) {
+  const page = document.documentElement;
+  const atEnd = scrollY > 0 && scrollY + innerHeight >= page.scrollHeight - 1;
+  patchChildren(view, content);
+  if (atEnd) {
+    scrollTo(scrollX, page.scrollHeight);
+  }
+}
+
 function reloadView() {
+  closeDialog();
   view.replaceChildren();
   void refreshView();
 }
@@ -136,5 +156,6 @@ getElement('sign-out').onclick = () => {
   location.reload();
 };
 addEventListener('hashchange', reloadView);
-addEventListener(CHANGE_EVENT, reloadView);
+addEventListener(CHANGE_EVENT, () => void refreshView());
+setInterval(showDataAge, 1000);
 reloadView();

@@ -63,7 +63,7 @@ function createSummary(obligation) {
   return createFields({
     Stream: createLink(obligation.stream, 'stream', {
       name: obligation.stream,
-      from: String(obligation.source_offset),
+      offset: String(obligation.source_offset),
     }),
     Provider: obligation.provider,
     Account: obligation.account,
@@ -84,7 +84,7 @@ function createSummary(obligation) {
  * @returns {Step[]}
  */
 function listSteps(obligation, sourceRecords) {
-  const calls = [
+  const laterSteps = [
     ...obligation.attempts.map((attempt) => ({
       time: attempt.started_at,
       title: `Attempt ${String(attempt.number)} from ${attempt.node}`,
@@ -95,6 +95,13 @@ function listSteps(obligation, sourceRecords) {
       title: `Evidence from ${evidence.attempt === null ? evidence.call : `attempt ${String(evidence.attempt)}`}: ${formatName(evidence.kind)}`,
       detail: evidence.message,
     })),
+    ...obligation.decisions.map(({ time, action, operator, comment }) => ({
+      time,
+      title: `Decision by ${operator}: ${action}`,
+      detail: comment,
+    })),
+    ...(obligation.settled_at === null ? [] : [createOutcomeStep('Outcome', obligation.settled_at, obligation)]),
+    ...obligation.notes.map((note) => createOutcomeStep('Later finding', note.time, note)),
   ].sort((first, second) => Date.parse(first.time) - Date.parse(second.time));
   return [
     ...sourceRecords.map(({ committed_at, offset, event }) => ({
@@ -107,9 +114,7 @@ function listSteps(obligation, sourceRecords) {
       title: `Recorded by ${obligation.processor}`,
       detail: createJson(obligation.payload, 2),
     },
-    ...calls,
-    ...(obligation.settled_at === null ? [] : [createOutcomeStep('Outcome', obligation.settled_at, obligation)]),
-    ...obligation.notes.map((note) => createOutcomeStep('Later finding', note.time, note)),
+    ...laterSteps,
   ];
 }
 

@@ -18,7 +18,7 @@ export async function renderOverview() {
   samples = [...samples.filter((sample) => timeMs - sample.timeMs < HISTORY_MS), { ...latest, timeMs }];
   const incomplete = 'The counts are incomplete: a partition is unavailable, or is still reading its indexes.';
   return [
-    createTiles(cluster, latest.providers),
+    createTiles(cluster, latest),
     latest.complete ? null : createElement('p', 'panel warning', incomplete),
     createElement('div', 'providers', ...latest.providers.map(createProviderPanel)),
     createElement('div', 'providers', createNodePanel(cluster), createProcessorPanel(cluster)),
@@ -27,19 +27,23 @@ export async function renderOverview() {
 
 /**
  * @param {Cluster} cluster
- * @param {Provider[]} providers
+ * @param {Providers} latest
  */
-function createTiles(cluster, providers) {
+function createTiles(cluster, { providers, complete }) {
+  const exact = complete && cluster.complete;
+  /** @param {number} count */
+  const formatTotal = (count) =>
+    exact ? formatCount(count) : count > 0 ? `at least ${formatCount(count)}` : 'unknown';
   /** @param {"open_count" | "outcome_unknown_count"} field */
   const sumField = (field) => providers.reduce((sum, provider) => sum + provider[field], 0);
   const attentionCount = sumField('outcome_unknown_count') + cluster.parked_host_count;
-  const attention = createElement('span', attentionCount > 0 ? 'bad' : 'good', formatCount(attentionCount));
+  const attention = createElement('span', attentionCount > 0 || !exact ? 'bad' : 'good', formatTotal(attentionCount));
   const tiles = {
     'Nodes ready': createFraction(cluster.nodes.map((node) => node.ready)),
     'Partitions available': createFraction(cluster.partitions.map((partition) => partition.available)),
     Workers: createElement('span', cluster.workers.length > 0 ? '' : 'bad', formatCount(cluster.workers.length)),
-    'Hosts behind': formatCount(cluster.behind_host_count),
-    'Open obligations': createLink(formatCount(sumField('open_count')), 'obligations'),
+    'Hosts behind': formatTotal(cluster.behind_host_count),
+    'Open obligations': createLink(formatTotal(sumField('open_count')), 'obligations'),
     'Needs attention': createLink(attention, 'attention'),
   };
   return createElement(
@@ -64,6 +68,9 @@ function createProviderPanel(provider) {
     `${formatCount(provider.expired_count)} expired`,
     `${formatCount(provider.failed_count)} failed`,
     `${formatCount(provider.outcome_unknown_count)} unknown`,
+    ...(provider.oldest_open_age_ms < 1000
+      ? []
+      : [`oldest open: ${formatDuration(provider.oldest_open_age_ms / 1000)}`]),
     `charts: last ${formatDuration(((samples.at(-1)?.timeMs ?? 0) - (samples[0]?.timeMs ?? 0)) / 1000)}`,
   ];
   return createElement(
@@ -130,11 +137,15 @@ function createConditions(provider) {
     provider.removed && createBadge('removed', 'muted'),
     provider.paused && createBadge('paused', 'warning'),
     provider.breaker_state === 'open' && createBadge('circuit open', 'bad'),
-    provider.failing_target_count > 0 &&
-      createBadge(`failing targets: ${formatCount(provider.failing_target_count)}`, 'bad'),
-    provider.refused_count > 0 && createBadge(`refused: ${formatCount(provider.refused_count)}`, 'bad'),
-    provider.outdated_settings_count > 0 &&
-      createBadge(`outdated settings: ${formatCount(provider.outdated_settings_count)}`, 'bad'),
+    !provider.complete && createBadge('counts incomplete', 'warning'),
+    ...Object.entries({
+      'failing targets': provider.failing_target_count,
+      refused: provider.refused_count,
+      'outdated settings': provider.outdated_settings_count,
+      unanswered: provider.unanswered_count,
+      'failing cleanups': provider.failing_cleanup_count,
+    }).map(([label, count]) => count > 0 && createBadge(`${label}: ${formatCount(count)}`, 'bad')),
+    provider.in_doubt_count > 0 && createBadge(`in doubt: ${formatCount(provider.in_doubt_count)}`, 'warning'),
     provider.retry_after_ms > 0 &&
       createBadge(`Retry-After: ${formatCount(Math.ceil(provider.retry_after_ms / 1000))} s`, 'warning'),
     limit < 0.99 * (provider.limit.per_second ?? Infinity) &&
@@ -143,6 +154,23 @@ function createConditions(provider) {
     ...provider.misconfigured_accounts.map((account) => createBadge(`${account} misconfigured`, 'bad')),
   ].filter((badge) => badge !== false);
   return badges.length > 0 ? badges : [createBadge('ok', 'good')];
+}
+
+/**
+ * @param {Cluster} cluster
+ * @param {Cluster['nodes'][number]} node
+ */
+function describeHealth(cluster, node) {
+  const damaged = cluster.partitions.some(({ replicas }) =>
+    replicas.some((replica) => replica.node === node.id && replica.damage !== null),
+  );
+  const problems = [
+    !node.ready && (node.not_ready_reason ?? 'unreachable'),
+    node.sick_reason,
+    node.disk_full && 'disk full',
+    damaged && 'damaged replica',
+  ].filter(Boolean);
+  return problems.length === 0 ? createBadge('ready', 'good') : createElement('span', 'bad', problems.join(', '));
 }
 
 /** @param {Cluster['nodes'][number]} node */
@@ -156,9 +184,7 @@ function describeClock(node) {
 function createNodePanel(cluster) {
   const rows = cluster.nodes.map((node) => [
     node.id,
-    node.ready && node.sick_reason === null
-      ? createBadge('ready', 'good')
-      : createElement('span', 'bad', node.not_ready_reason ?? node.sick_reason ?? 'unreachable'),
+    describeHealth(cluster, node),
     node.state,
     node.url,
     `${String(node.leader_count)} of ${String(node.replica_count)}`,
@@ -174,9 +200,10 @@ function createProcessorPanel(cluster) {
     processor.id,
     String(processor.version),
     processor.worker_count > 0 ? String(processor.worker_count) : createBadge('no worker', 'bad'),
+    cluster.complete ? formatDuration(processor.lag_ms / 1000) : 'unknown',
   ]);
   return createPanel(
     'Processors',
-    createTable(['Processor', 'Version', 'Workers'], rows, 'No worker has registered a processor.'),
+    createTable(['Processor', 'Version', 'Workers', 'Lag'], rows, 'No worker has registered a processor.'),
   );
 }

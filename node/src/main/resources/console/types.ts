@@ -14,6 +14,10 @@ export interface Provider {
   refused_count: number;
   outdated_settings_count: number;
   retry_after_ms: number;
+  unanswered_count: number;
+  failing_cleanup_count: number;
+  oldest_open_age_ms: number;
+  complete: boolean;
   calls_per_second: number;
   drain_seconds: number | null;
   open_count: number;
@@ -40,6 +44,7 @@ export interface Cluster {
     ready: boolean;
     not_ready_reason: string | null;
     sick_reason: string | null;
+    disk_full: boolean;
     leader_count: number;
     replica_count: number;
     stored_bytes: number;
@@ -47,11 +52,12 @@ export interface Cluster {
     clock_uncertainty_ms: number | null;
     clock_outlier: boolean;
   }[];
-  partitions: { available: boolean }[];
+  partitions: { available: boolean; replicas: { node: string; damage: string | null }[] }[];
   workers: { id: string }[];
-  processors: { id: string; version: number; worker_count: number }[];
+  processors: { id: string; version: number; worker_count: number; lag_ms: number }[];
   behind_host_count: number;
   parked_host_count: number;
+  complete: boolean;
 }
 
 export interface Outcome {
@@ -90,6 +96,19 @@ export interface Obligation extends Outcome {
   attempts: { number: number; node: string; started_at: string; open: boolean }[];
   evidence: { time: string; call: string; kind: string; attempt: number | null; message: string | null }[];
   notes: (Outcome & { time: string })[];
+  decisions: { time: string; action: string; operator: string; comment: string | null }[];
+  accepts_finding: boolean;
+}
+
+export interface OutcomePage {
+  outcomes: Obligation[];
+  cursor: string;
+  caught_up: boolean;
+}
+
+export interface StreamPage {
+  streams: { stream: string; next_offset: number; open_obligation_count: number }[];
+  next_page_token: string | null;
 }
 
 export interface ObligationPage {

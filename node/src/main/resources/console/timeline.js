@@ -1,0 +1,133 @@
+// A stream's records: one page of them, or its end as it grows.
+
+import { createPath, getExactJson } from './api.js';
+import {
+  createElement,
+  createFilterForm,
+  createJson,
+  createLink,
+  createPanel,
+  createTable,
+  createTime,
+  formatCount,
+} from './dom.js';
+import { createStateBadge } from './obligation.js';
+
+/** @import { Obligation, RecordPage, StreamRecord } from "./types.js" */
+/** @typedef {{startOffset: number, rows: (string | HTMLElement)[][]}} Range consecutive records */
+
+const PAGE_SIZE = 50;
+const MAX_FOLLOWED_COUNT = 1000;
+
+/**
+ * What the open page has read of the stream's end. A navigation replaces the object, which discards reads in flight.
+ * @type {{range?: Range}}
+ */
+let followed = {};
+addEventListener('hashchange', () => {
+  followed = {};
+});
+
+/**
+ * @param {string} name
+ * @param {number} length the stream's next offset
+ * @param {URLSearchParams} parameters a page's `offset` and optionally its `end`, or neither to follow the stream
+ */
+export async function renderTimeline(name, length, parameters) {
+  const { startOffset, rows } = await (parameters.get('offset')
+    ? readPage(name, length, parameters)
+    : readEnd(name, length));
+  const endOffset = startOffset + rows.length;
+  const earlier = { name, offset: String(Math.max(0, startOffset - PAGE_SIZE)), end: String(startOffset) };
+  return createPanel(
+    'Timeline',
+    createElement(
+      'div',
+      'row',
+      createElement(
+        'span',
+        'muted',
+        `Offsets ${String(startOffset)} to ${String(endOffset - 1)} of ${formatCount(length)} records`,
+      ),
+      createLink('Start', 'stream', { name, offset: '0' }),
+      startOffset > 0 ? createLink('Earlier', 'stream', earlier) : null,
+      endOffset < length ? createLink('Later', 'stream', { name, offset: String(endOffset) }) : null,
+      createLink('Follow the end', 'stream', { name }),
+      createElement('div', 'end', createFilterForm('stream', { name }, { offset: '' })),
+    ),
+    createTable(
+      ['Offset', 'Committed', 'Type', 'Content'],
+      rows.map((cells) => cells.map((cell) => (typeof cell === 'string' ? cell : cell.cloneNode(true)))),
+      'No records.',
+    ),
+  );
+}
+
+/**
+ * @param {string} name
+ * @param {number} length
+ * @param {URLSearchParams} parameters
+ */
+function readPage(name, length, parameters) {
+  const offset = Number(parameters.get('offset'));
+  if (!Number.isInteger(offset) || offset < 0 || offset >= length) {
+    throw new Error(`offset: expected 0 to ${String(length - 1)}, actual "${parameters.get('offset') ?? ''}"`);
+  }
+  return readRange(name, offset, Math.min(length, offset + PAGE_SIZE, Number(parameters.get('end') ?? length)));
+}
+
+/**
+ * Reads only the records that the page does not have yet.
+ * @param {string} name
+ * @param {number} length
+ */
+async function readEnd(name, length) {
+  const state = followed;
+  const known =
+    state.range && state.range.startOffset + state.range.rows.length <= length
+      ? state.range
+      : { startOffset: Math.max(0, length - PAGE_SIZE), rows: [] };
+  const startOffset = Math.max(known.startOffset, length - MAX_FOLLOWED_COUNT);
+  const keptRows = known.rows.slice(startOffset - known.startOffset);
+  const added = await readRange(name, startOffset + keptRows.length, length);
+  state.range = { startOffset, rows: [...keptRows, ...added.rows] };
+  return state.range;
+}
+
+/**
+ * Takes several requests if the records are large, because a node also limits a page in bytes.
+ * @param {string} name
+ * @param {number} startOffset
+ * @param {number} endOffset
+ * @returns {Promise<Range>}
+ */
+async function readRange(name, startOffset, endOffset) {
+  const rows = [];
+  for (let offset = startOffset; offset < endOffset;) {
+    const path = createPath(['streams', name, 'events'], { from: String(offset), limit: String(endOffset - offset) });
+    const page = /** @type {RecordPage} */ (await getExactJson(path));
+    rows.push(...page.records.map(createRecordRow));
+    offset = page.next_offset < page.end_offset ? page.next_offset : endOffset;
+  }
+  return { startOffset, rows };
+}
+
+/** @param {StreamRecord} record */
+function createRecordRow({ offset, committed_at, event }) {
+  return [String(offset), createTime(committed_at), event.type, createContent(event)];
+}
+
+/** @param {StreamRecord["event"]} event */
+function createContent(event) {
+  // Only the runtime can append this prefix, so only its records become links.
+  if (!event.type.startsWith('surety.obligation.')) {
+    const data = event.data_base64 === undefined ? createJson(event.data) : 'Binary data';
+    return createElement('div', '', createElement('div', 'muted small', event.id), data);
+  }
+  const data = /** @type {Obligation} */ (event.data);
+  const label = event.type === 'surety.obligation.note' ? data.obligation_id : `${data.provider} → ${data.target}`;
+  const link = createLink(label, 'obligation', { id: data.obligation_id });
+  return event.type === 'surety.obligation.recorded'
+    ? createElement('div', '', link, createJson(data.payload))
+    : createElement('div', 'row', link, createStateBadge(data));
+}
