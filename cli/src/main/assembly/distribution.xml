@@ -11,6 +11,10 @@
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>
     </fileSet>
+    <fileSet>
+      <directory>src/main/distribution/deploy</directory>
+      <outputDirectory>deploy</outputDirectory>
+    </fileSet>
   </fileSets>
   <dependencySets>
     <dependencySet>
