@@ -20,7 +20,7 @@ without a token took those that the log needed.
 
 ## Runs
 
-Three nodes, two workers and a provider on four cores of a busy machine, so the times mean nothing. All of these ran on JRaft.
+Three nodes, two workers and a provider on four cores of a busy machine, so the times mean nothing. All but the last ran on JRaft.
 
 | Heap | Load | Result |
 |---|---|---|
@@ -29,6 +29,7 @@ Three nodes, two workers and a provider on four cores of a busy machine, so the 
 | 256 MiB, backlog of 2 MiB | Those batches, then 400 large reads from 100 clients | A node ran out of heap during the reads |
 | The same, without JRaft's buffer pool | The same | No exit; 368 reads answered and 32 refused |
 | 2 GiB, without that pool | 1,200 obligations of 1 MB answered in 5 s, 1,200 replies of 4 MB, batches of 15 MB, 400 reads | No exit, all fulfilled. The 1,200 replies took 1,917 calls; leaders changed meanwhile, but the cause was not established |
+| 256 MiB | 100 obligations of 1 MB, 100 replies of 4 MB, the batches and the reads | No exit, all fulfilled with 200 calls; 348 reads answered and 52 refused |
 
 The guess for the failure during reads was that the read shares were too large. The heap dump showed over 100 MB in JRaft's pool of
 `ByteBufferCollector`s instead, so the shares stayed.
