@@ -7,12 +7,17 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpServer;
 import dev.surety.harness.cluster.PortRange;
 import dev.surety.harness.cluster.ProcessSpec;
+import dev.surety.harness.cluster.Waits;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -50,10 +55,21 @@ class OperatorCommandsIT {
           exchange.sendResponseHeaders(500, -1);
           exchange.close();
         });
+    provider.createContext(
+        "/chat",
+        exchange -> {
+          boolean declined =
+              new String(exchange.getRequestBody().readAllBytes(), UTF_8).contains("archived");
+          exchange.sendResponseHeaders(declined ? 422 : 200, 0);
+          exchange
+              .getResponseBody()
+              .write((declined ? "{\"state\":\"declined\"}" : "{}").getBytes(UTF_8));
+          exchange.close();
+        });
     provider.start();
     writeFile(
         "providers.yaml",
-        "providers: {payments: {connector: http, url: 'http://127.0.0.1:%d/', contract: {request_lifetime: 1h}}}"
+        "providers: {payments: {connector: http, url: 'http://127.0.0.1:%d/', contract: {request_lifetime: 1h}}, chat: {connector: http, url: 'http://127.0.0.1:%<d/chat', contract: {key_retention: 1h}}}"
             .formatted(provider.getAddress().getPort()));
     writeFile("token", runCommand("tokens generate"));
     runCommand("certificates --output tls node-0=127.0.0.1 node-1=127.0.0.1,localhost");
@@ -77,7 +93,9 @@ class OperatorCommandsIT {
         directory.resolve("examples.jar"));
     startProcess(
         "worker --token-file worker-token --ca-file tls/ca.pem --processors examples.jar --nodes "
-            + String.join(",", urls));
+            + String.join(",", urls)
+            + " --health-listen 127.0.0.1:"
+            + ports.getSparePort(2));
   }
 
   @AfterAll
@@ -147,6 +165,48 @@ class OperatorCommandsIT {
   }
 
   @Test
+  void listsStreamsAndTodaysFailuresAndResumesTheFeed() throws Exception {
+    String today = Instant.now().toString().substring(0, 10);
+    String message =
+        "{\"id\":\"%s\",\"type\":\"message.requested\",\"data\":{\"target\":\"%<s\",\"text\":\"Hi\"}}\n";
+    writeFile("messages.jsonl", message.formatted("general") + message.formatted("archived"));
+    for (String stream : List.of("team-1", "team-2")) {
+      runCommand("append " + stream + " messages.jsonl");
+      waitForOutput("outcomes --outcome fulfilled --prefix " + stream, "general");
+      assertThat(
+              waitForOutput("outcomes --provider chat --outcome failed --since " + today, stream))
+          .contains("failed (declined)")
+          .doesNotContain("general");
+      assertThat(runCommand("outcomes --provider chat --json --cursor-file cursor").lines())
+          .hasSize(2)
+          .allMatch(line -> line.contains(stream));
+    }
+
+    assertThat(runCommand("streams list --prefix team-"))
+        .hasLineCount(3)
+        .containsPattern("team-2 +6 +0");
+    assertThat(runCommand("outcomes --until " + today)).isEmpty();
+    assertFailure("outcomes --provider caht", "expected the name of a provider");
+  }
+
+  @Test
+  void workerIsReadyOnlyWhileANodeHasAcceptedIt() throws Exception {
+    startProcess(
+        "worker --token-file worker-token --processors examples.jar --nodes http://127.0.0.1:%d --health-listen 127.0.0.1:%d"
+            .formatted(ports.getSparePort(4), ports.getSparePort(3)));
+    Process unconnected = processes.getLast();
+
+    assertThat(
+            Waits.waitUntil(
+                Duration.ofMinutes(2),
+                () -> getHealthStatus(2, "ready") == 200 && getHealthStatus(3, "live") == 200))
+        .isTrue();
+    assertThat(getHealthStatus(3, "ready")).isEqualTo(503);
+    assertThat(getHealthStatus(3, "other")).isEqualTo(404);
+    unconnected.destroyForcibly().waitFor();
+  }
+
+  @Test
   void skipsAParkedEvent() throws Exception {
     writeFile("broken.json", "{\"id\":\"1\",\"type\":\"charge.requested\",\"data\":{}}");
     runCommand("append parked broken.json");
@@ -202,6 +262,17 @@ class OperatorCommandsIT {
     return IntStream.range(0, eventCount)
         .mapToObj(index -> "{\"id\":\"" + index + "\",\"type\":\"t\"}\n")
         .collect(Collectors.joining());
+  }
+
+  /** Returns 0 if the port does not answer. */
+  private int getHealthStatus(int sparePortIndex, String check) {
+    URI url =
+        URI.create("http://127.0.0.1:" + ports.getSparePort(sparePortIndex) + "/health/" + check);
+    try {
+      return ((HttpURLConnection) url.toURL().openConnection()).getResponseCode();
+    } catch (IOException e) {
+      return 0;
+    }
   }
 
   private void writeFile(String name, String content) throws IOException {
