@@ -1,5 +1,7 @@
 # Fewer leaders for a slow node
 
+The penalty is now part of [the cluster controller](cluster-control.md), whose health signal replaced the rule for stalled commits.
+
 ## Problem
 With equal leader counts, every node gets the same load, and [the slowest machine sets the rate](scale.md#the-slowest-machine). A [prototype](experiments/scale/leaders-by-load.patch)
 moved leaders by the CPU time of the event loops. It had no tests, several nodes chose the same successor, and it replaced the balancing by count while it ran.

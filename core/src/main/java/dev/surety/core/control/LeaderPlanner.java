@@ -24,8 +24,10 @@ import java.util.stream.Stream;
  * node, so transfers end while weights and penalties are constant.
  */
 final class LeaderPlanner {
-  /** A sick leader has this long to hand over. It is also the time between two attempts. */
-  private static final long HAND_OVER_NS = TimeUnit.MILLISECONDS.toNanos(300);
+  /** A sick leader has one run of its controller to hand over, which loses no proposal. */
+  private static final long HAND_OVER_NS = ClusterController.INTERVAL.toNanos();
+
+  private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
   /** The status of a follower is up to one gossip interval older than the leader's own. */
   private static final long MAX_LAG_ENTRY_COUNT = 500;
@@ -168,7 +170,7 @@ final class LeaderPlanner {
 
     private void addAttempt(int group, ControlAction action) {
       if (nowNs >= nextAttemptsNs.getOrDefault(group, nowNs)) {
-        nextAttemptsNs.put(group, nowNs + HAND_OVER_NS);
+        nextAttemptsNs.put(group, nowNs + RETRY_NS);
         actions.add(action);
       }
     }

@@ -92,7 +92,7 @@ public final class GrayFaults implements AutoCloseable {
     }
   }
 
-  private static void pauseIntermittently(ManagedProcess node, Duration duration) {
+  static void pauseIntermittently(ManagedProcess node, Duration duration) {
     long startMicros = WallClock.getEpochMicros();
     long endMicros = startMicros + 1000 * duration.toMillis();
     for (long micros = startMicros; micros < endMicros; micros += PAUSE_PERIOD_MICROS) {

@@ -34,6 +34,7 @@ final class NodeFaults implements FaultInjector {
   private final @Nullable DiskShim diskShim;
   private final Timeline timeline;
   private final Findings findings;
+  private final ReplacementFault replacements;
   private boolean recovered;
 
   NodeFaults(
@@ -47,6 +48,7 @@ final class NodeFaults implements FaultInjector {
     this.diskShim = diskShim;
     this.timeline = timeline;
     this.findings = findings;
+    replacements = new ReplacementFault(cluster, timeline);
   }
 
   @Override
@@ -67,6 +69,14 @@ final class NodeFaults implements FaultInjector {
           restartWhileOneIsDown(order, () -> killNodes(order.subList(0, 1), random), random);
       case PAUSE_NODE -> pauseNodes(order.subList(0, 1), random);
       case PAUSE_TWO_NODES -> pauseNodes(order.subList(0, 2), random);
+      case STUTTER_NODE ->
+          GrayFaults.pauseIntermittently(
+              getNode(victim), Duration.ofSeconds(random.nextInt(4, 13)));
+      case REPLACEMENT_DIES -> {
+        waitForRecovery();
+        replacements.replaceTwice(getNode(victim));
+        waitForRecovery();
+      }
       case LEADER_CHURN -> churnLeaders(order, random);
       case PAUSE_ALL_NODES -> pauseNodes(order, random);
       case ISOLATE_NODE, ISOLATE_NODE_ONE_WAY, CUT_LINK, ISOLATE_ALL_NODES ->

@@ -198,6 +198,20 @@ public final class LocalCluster implements AutoCloseable {
     nodes.get(nodeIndex).start();
   }
 
+  /** Adds a node without TLS that joins when it is started, on the ports of {@code portIndex}. */
+  public ManagedProcess addSpareNode(String nodeId, int portIndex) {
+    String ownPeer = nodeId + "=" + formatAddress(options.ports().getPeerPort(portIndex));
+    ProcessSpec spec =
+        createNode(portIndex)
+            .getSpec()
+            .setOption("--id", nodeId)
+            .setOption("--data", directory.getDataDirectory(nodeId))
+            .setOption("--peers", formatPeers(options.ports()::getPeerPort) + "," + ownPeer);
+    ManagedProcess node = createProcess(nodeId, spec);
+    auxiliaries.add(node);
+    return node;
+  }
+
   /** Adds a worker with default options, without starting it. */
   public synchronized ManagedProcess addWorker() {
     Path jar = options.processorsJar();

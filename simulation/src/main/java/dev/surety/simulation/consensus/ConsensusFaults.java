@@ -38,6 +38,7 @@ final class ConsensusFaults {
             _ -> cutRandomLinks(),
             this::damageDisk,
             this::transferLeadership,
+            this::takeLeadership,
             _ -> owner.startRandomMove());
     allKinds.stream().filter(_ -> timeline.drawChance(0.55)).forEach(kinds::add);
     kinds.add(_ -> group.network.restoreLinks());
@@ -92,6 +93,12 @@ final class ConsensusFaults {
     for (int count = timeline.random.nextInt(1, 8); count > 0; count--) {
       group.network.cutLink(drawVictim().nodeId, drawVictim().nodeId);
     }
+  }
+
+  private void takeLeadership(Machine machine) {
+    group.ifRunning(
+        machine.nodeId,
+        process -> process.submitInput(() -> process.getCore().takeLeadership(process.getNowNs())));
   }
 
   private void transferLeadership(Machine machine) {
