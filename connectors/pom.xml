@@ -32,6 +32,12 @@
       <version>2.7</version>
     </dependency>
     <dependency>
+      <!-- BoringSSL, which Netty prefers to the JDK's TLS. -->
+      <groupId>io.netty</groupId>
+      <artifactId>netty-tcnative-boringssl-static</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>

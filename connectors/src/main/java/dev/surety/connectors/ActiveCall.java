@@ -7,20 +7,17 @@ import dev.surety.core.port.Clock;
 import dev.surety.core.port.ProviderCall;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
-import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ResourceBudget;
 import dev.surety.sdk.connector.Exchange;
-import dev.surety.sdk.connector.ProviderRequest;
 import dev.surety.sdk.connector.ProviderResponse;
-import io.vertx.core.Future;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpClientRequest;
-import io.vertx.core.http.HttpClientResponse;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpMethod;
-import io.vertx.core.http.HttpVersion;
-import io.vertx.core.http.RequestOptions;
-import io.vertx.core.internal.ContextInternal;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpVersion;
+import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
@@ -32,18 +29,14 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One exchange, from the wait for a connection to its evidence. Confined to one event loop. */
-final class ActiveCall implements ConnectionPool.Waiter {
+final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.ResponseListener {
   static final int MAX_RESPONSE_BYTES = 8 << 20;
 
-  private static final Pattern TRACEPARENT =
-      Pattern.compile("[0-9a-f]{2}-[0-9a-f]{32}-[0-9a-f]{16}-[0-9a-f]{2}");
-  private static final Pattern TRACESTATE = Pattern.compile("[!-~][ -~]{0,511}");
   private static final Pattern KEEP_ALIVE_TIMEOUT = Pattern.compile("(?i)\\btimeout=(\\d{1,9})");
   private static final Set<EvidenceKind> NEGATIVE_KINDS =
       Set.of(EvidenceKind.EVIDENCE_KIND_ABSENT, EvidenceKind.EVIDENCE_KIND_MORE_PAGES);
-  private static final RequestOptions NO_REDIRECTS = new RequestOptions().setFollowRedirects(false);
 
-  private final ContextInternal context;
+  private final EventLoop eventLoop;
   private final Clock clock;
   private final ConnectionPool pool;
   private final ProviderCall call;
@@ -54,17 +47,19 @@ final class ActiveCall implements ConnectionPool.Waiter {
   private final SendLease lease;
   private final ReplyReservation reservation;
   private @Nullable ScheduledFuture<?> timeout;
+
+  /** Null until the write starts. */
   private @Nullable PooledConnection connection;
-  private @Nullable Future<Void> requestWritten;
-  private @Nullable Buffer responseBody;
+
+  private @Nullable ChannelFuture requestWritten;
+  private @Nullable ByteBuf responseBody;
   private @Nullable JsonAbridger abridger;
   private boolean readingPaused;
-  private boolean writeStarted;
   private boolean responseStarted;
   private boolean finished;
 
   ActiveCall(
-      ContextInternal context,
+      EventLoop eventLoop,
       Clock clock,
       ConnectionPool pool,
       KillDeadlines killDeadlines,
@@ -72,7 +67,7 @@ final class ActiveCall implements ConnectionPool.Waiter {
       Endpoint endpoint,
       Exchange exchange,
       Consumer<Evidence> onEvidence) {
-    this.context = context;
+    this.eventLoop = eventLoop;
     this.clock = clock;
     this.pool = pool;
     this.call = call;
@@ -92,47 +87,20 @@ final class ActiveCall implements ConnectionPool.Waiter {
   private void startTimeout() {
     long timeoutMs = call.provider().getCallTimeoutMs();
     timeout =
-        context
-            .nettyEventLoop()
-            .schedule(
-                () -> failCall("call_timeout of " + timeoutMs + "ms elapsed"),
-                timeoutMs,
-                TimeUnit.MILLISECONDS);
+        eventLoop.schedule(
+            () -> failCall("call_timeout of " + timeoutMs + "ms elapsed"),
+            timeoutMs,
+            TimeUnit.MILLISECONDS);
   }
 
   @Override
-  public void onConnection(PooledConnection acquired) {
-    connection = acquired;
-    acquired
-        .createRequest(context, NO_REDIRECTS)
-        .onComplete(request -> writeRequest(acquired, request), this::onError);
-  }
-
-  @Override
-  public void onConnectionFailure(String message) {
-    failCall(message);
-  }
-
-  private void writeRequest(PooledConnection acquired, HttpClientRequest request) {
-    request.exceptionHandler(this::onError);
-    if (finished) {
-      return;
-    }
+  public boolean tryUseConnection(PooledConnection acquired) {
+    ByteBuf request = null;
     try {
-      ProviderRequest source = exchange.request();
-      request.setMethod(HttpMethod.valueOf(source.getMethod()));
-      request.setURI(endpoint.resolvePath(source.getPath()));
-      request.putHeader(HttpHeaders.USER_AGENT, "surety");
-      source.getHeaders().forEach(request::putHeader);
-      addTraceContext(request, call.obligation());
-      request.response().onComplete(this::readResponse, this::onError);
-      boolean bodyless = source.getBody().isEmpty() && source.getMethod().equals("GET");
-      Buffer body = bodyless ? null : Buffer.buffer(source.getBody());
-
+      request =
+          RequestEncoder.encodeRequest(acquired, endpoint, exchange.request(), call.obligation());
       long waitedMs = (clock.getMonotonicNs() - startNs) / 1_000_000;
-      if (!acquired.isOpen()) {
-        failCall("the connection closed");
-      } else if (waitedMs > call.provider().getCallTimeoutMs() / 2) {
+      if (waitedMs > call.provider().getCallTimeoutMs() / 2) {
         // A request without time for its response would only create a doubt.
         failCall("no connection was available within half of call_timeout");
       } else if (!call.tryStartPermit().getAsBoolean()) {
@@ -140,89 +108,103 @@ final class ActiveCall implements ConnectionPool.Waiter {
       } else if (!lease.tryStartWrite()) {
         failCall("the send lease ended");
       } else {
-        writeStarted = true;
-        requestWritten = body == null ? request.end() : request.end(body);
+        connection = acquired;
+        requestWritten = acquired.writeRequest(exchange.request().getMethod(), request, this);
         watchWrite(requestWritten);
       }
     } catch (RuntimeException e) {
       onError(e);
     }
+    if (connection == null && request != null) {
+      request.release();
+    }
+    return connection != null;
   }
 
-  private void watchWrite(Future<Void> written) {
-    long callTimeoutNs = TimeUnit.MILLISECONDS.toNanos(call.provider().getCallTimeoutMs());
-    written.onComplete(
-        ignored -> {
-          if (responseStarted) {
-            lease.release();
-          } else {
-            lease.finishWrite(startNs + callTimeoutNs);
-          }
-        });
-    if (!written.isComplete() && lease.getWriteTimeoutNs() < callTimeoutNs) {
+  @Override
+  public void onConnectionFailure(String message) {
+    failCall(message);
+  }
+
+  private void watchWrite(ChannelFuture written) {
+    if (written.isDone()) {
+      finishWrite(written);
+      return;
+    }
+    written.addListener(ignored -> finishWrite(written));
+    if (lease.getWriteTimeoutNs() < getCallTimeoutNs()) {
       ScheduledFuture<?> writeTimeout =
-          context
-              .nettyEventLoop()
-              .schedule(
-                  () -> failCall("the request was not written before its deadline"),
-                  lease.getWriteTimeoutNs(),
-                  TimeUnit.NANOSECONDS);
-      written.onComplete(ignored -> writeTimeout.cancel(false));
+          eventLoop.schedule(
+              () -> failCall("the request was not written before its deadline"),
+              lease.getWriteTimeoutNs(),
+              TimeUnit.NANOSECONDS);
+      written.addListener(ignored -> writeTimeout.cancel(false));
     }
   }
 
-  /** A client supplied these values, and a malformed one must not fail the call. */
-  private static void addTraceContext(HttpClientRequest request, ObligationRecorded obligation) {
-    String traceparent = obligation.getTraceparent();
-    if (!traceparent.isEmpty() && TRACEPARENT.matcher(traceparent).matches()) {
-      request.putHeader("traceparent", traceparent);
-      if (TRACESTATE.matcher(obligation.getTracestate()).matches()) {
-        request.putHeader("tracestate", obligation.getTracestate());
-      }
+  private void finishWrite(ChannelFuture written) {
+    if (!written.isSuccess()) {
+      onError(written.cause());
+    } else if (responseStarted) {
+      lease.release();
+    } else {
+      lease.finishWrite(startNs + getCallTimeoutNs());
     }
   }
 
-  private void readResponse(HttpClientResponse response) {
+  private long getCallTimeoutNs() {
+    return TimeUnit.MILLISECONDS.toNanos(call.provider().getCallTimeoutMs());
+  }
+
+  @Override
+  public void onResponse(HttpResponse response) {
     responseStarted = true;
-    if (requestWritten != null && requestWritten.isComplete()) {
+    if (requestWritten != null && requestWritten.isSuccess()) {
       lease.release();
     }
-    response.exceptionHandler(this::onError);
-    response.handler(chunk -> readChunk(response, chunk));
-    response.endHandler(ignored -> completeCall(response, isConnectionReusable(response)));
   }
 
-  private void readChunk(HttpClientResponse response, Buffer chunk) {
+  @Override
+  public void onResponseEnd(HttpResponse response) {
+    completeCall(response, isConnectionReusable(response));
+  }
+
+  @Override
+  public void onContent(HttpResponse response, ByteBuf chunk) {
     if (finished) {
       return;
     }
     if (abridger != null) {
       responseBody = abridger.appendChunk(chunk);
     } else {
-      responseBody = responseBody == null ? chunk : responseBody.appendBuffer(chunk);
-      if (responseBody.length() > MAX_RESPONSE_BYTES) {
+      if (responseBody == null) {
+        responseBody = Unpooled.buffer(chunk.readableBytes());
+      }
+      responseBody.writeBytes(chunk);
+      if (responseBody.readableBytes() > MAX_RESPONSE_BYTES) {
         abridger = new JsonAbridger();
         responseBody = abridger.appendChunk(responseBody);
       }
     }
-    if (responseBody.length() > MAX_RESPONSE_BYTES) {
+    if (responseBody.readableBytes() > MAX_RESPONSE_BYTES) {
       failCall(
           "the body of the HTTP %d response exceeds %d bytes"
-              .formatted(response.statusCode(), MAX_RESPONSE_BYTES));
-    } else if (!readingPaused && !reservation.tryAdmit(response, responseBody.length())) {
+              .formatted(response.status().code(), MAX_RESPONSE_BYTES));
+    } else if (!readingPaused && !reservation.tryAdmit(response, responseBody.readableBytes())) {
       setReadingPaused(true);
       awaitMemory(response);
     }
   }
 
-  private void awaitMemory(HttpClientResponse response) {
+  private void awaitMemory(HttpResponse response) {
     if (finished) {
       return;
     }
-    if (reservation.tryAdmit(response, Objects.requireNonNull(responseBody).length())) {
+    if (reservation.tryAdmit(response, Objects.requireNonNull(responseBody).readableBytes())) {
       setReadingPaused(false);
     } else {
-      context.setTimer(ResourceBudget.RETRY_INTERVAL_MS, id -> awaitMemory(response));
+      eventLoop.schedule(
+          () -> awaitMemory(response), ResourceBudget.RETRY_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
   }
 
@@ -231,23 +213,23 @@ final class ActiveCall implements ConnectionPool.Waiter {
     readingPaused = paused;
     Objects.requireNonNull(connection).setReading(!paused);
     ScheduledFuture<?> current = Objects.requireNonNull(timeout);
-    if (paused && requestWritten != null && requestWritten.succeeded()) {
+    if (paused && requestWritten != null && requestWritten.isSuccess()) {
       current.cancel(false);
     } else if (current.isCancelled() && !finished) {
       startTimeout();
     }
   }
 
-  private boolean isConnectionReusable(HttpClientResponse response) {
-    String options = response.getHeader(HttpHeaders.CONNECTION);
+  private boolean isConnectionReusable(HttpResponse response) {
+    String options = response.headers().get(HttpHeaderNames.CONNECTION);
     return requestWritten != null
-        && requestWritten.succeeded()
-        && response.statusCode() >= 200 // Otherwise the final response is still to come.
-        && response.version() == HttpVersion.HTTP_1_1
+        && requestWritten.isSuccess()
+        && response.status().code() >= 200 // Otherwise the final response is still to come.
+        && response.protocolVersion().equals(HttpVersion.HTTP_1_1)
         && (options == null || !options.toLowerCase(Locale.ROOT).contains("close"));
   }
 
-  private void completeCall(HttpClientResponse response, boolean reusable) {
+  private void completeCall(HttpResponse response, boolean reusable) {
     if (!markFinished()) {
       return;
     }
@@ -262,18 +244,13 @@ final class ActiveCall implements ConnectionPool.Waiter {
       reportAfterAbort(evidence);
       return;
     }
-    try {
-      onEvidence.accept(evidence);
-    } finally {
-      // Vert.x defers a flush on a connection that it is reading from. Releasing last keeps the
-      // callback's work from running between the next call's lease check and its write.
-      pool.releaseConnection(connection, parseKeepAliveSeconds(response));
-    }
+    connection.releaseAfterRead(parseKeepAliveSeconds(response));
+    onEvidence.accept(evidence);
   }
 
   /** Returns -1 if the response announces no idle timeout. */
-  private static int parseKeepAliveSeconds(HttpClientResponse response) {
-    String header = response.getHeader(HttpHeaders.KEEP_ALIVE);
+  private static int parseKeepAliveSeconds(HttpResponse response) {
+    String header = response.headers().get("keep-alive");
     if (header == null) {
       return -1;
     }
@@ -281,10 +258,10 @@ final class ActiveCall implements ConnectionPool.Waiter {
     return timeout.find() ? Integer.parseInt(timeout.group(1)) : -1;
   }
 
-  private Evidence readEvidence(HttpClientResponse response) {
-    String body = responseBody == null ? "" : responseBody.toString();
-    responseBody = null; // An idle connection may still refer to this call.
-    var reply = new ProviderResponse(response.statusCode(), response::getHeader, body);
+  private Evidence readEvidence(HttpResponse response) {
+    String body = responseBody == null ? "" : responseBody.toString(StandardCharsets.UTF_8);
+    responseBody = null;
+    var reply = new ProviderResponse(response.status().code(), response.headers()::get, body);
     try {
       return EvidenceMessages.toMessage(
           exchange.responseReader().apply(reply), reply, endpoint.redactor(), clock.getWallMs());
@@ -296,8 +273,13 @@ final class ActiveCall implements ConnectionPool.Waiter {
     }
   }
 
-  private void onError(Throwable error) {
-    failCall(error.getMessage() == null ? error.toString() : error.getMessage());
+  @Override
+  public void onError(Throwable error) {
+    failCall(describeError(error));
+  }
+
+  static String describeError(Throwable error) {
+    return error.getMessage() == null ? error.toString() : error.getMessage();
   }
 
   private void failCall(String message) {
@@ -305,7 +287,7 @@ final class ActiveCall implements ConnectionPool.Waiter {
       pool.removeWaiter(this);
       reportAfterAbort(
           EvidenceMessages.createEvidence(
-                  writeStarted ? EVIDENCE_KIND_UNKNOWN : EVIDENCE_KIND_NOT_SENT,
+                  connection != null ? EVIDENCE_KIND_UNKNOWN : EVIDENCE_KIND_NOT_SENT,
                   endpoint + ": " + message,
                   endpoint.redactor())
               .build());
@@ -317,12 +299,13 @@ final class ActiveCall implements ConnectionPool.Waiter {
       connection.abort();
     }
     // The JDK closes a registered socket in its next selection, which precedes a timer.
-    context.setTimer(
-        1,
-        id -> {
+    eventLoop.schedule(
+        () -> {
           lease.release();
           onEvidence.accept(evidence);
-        });
+        },
+        1,
+        TimeUnit.MILLISECONDS);
   }
 
   /** Returns false if the call has finished before. */

@@ -1,14 +1,8 @@
 package dev.surety.connectors;
 
 import dev.surety.core.port.Clock;
-import io.vertx.core.Future;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpClientAgent;
-import io.vertx.core.http.HttpClientConnection;
-import io.vertx.core.http.HttpConnectOptions;
-import io.vertx.core.internal.ContextInternal;
-import io.vertx.core.net.ClientSSLOptions;
-import io.vertx.core.net.PemTrustOptions;
+import io.netty.channel.Channel;
+import io.netty.util.concurrent.Future;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.concurrent.TimeUnit;
@@ -20,20 +14,24 @@ import java.util.concurrent.TimeUnit;
 final class ConnectionPool {
   private static final int MAX_CONNECTION_COUNT = 1024;
   private static final int MAX_CONNECTING_COUNT = 64;
+
+  /** A handshake costs as much CPU as ten calls or more. See journal/tls-handshakes.md. */
+  private static final int MAX_HANDSHAKE_COUNT = 8;
+
   private static final int MAX_WAITER_COUNT = 65_536;
 
   /** Receives exactly one of the two calls, unless it is removed first. */
   interface Waiter {
-    void onConnection(PooledConnection connection);
+    /** Returns false if the waiter has ended without writing to {@code connection}. */
+    boolean tryUseConnection(PooledConnection connection);
 
     void onConnectionFailure(String message);
   }
 
-  private final ContextInternal context;
-  private final HttpClientAgent client;
+  private final ProviderDialer dialer;
   private final Clock clock;
   private final ProviderBudgets budgets;
-  private final HttpConnectOptions options;
+  private final Endpoint.Origin origin;
   private final long idleTimeoutNs;
   private final ArrayDeque<PooledConnection> idleConnections = new ArrayDeque<>();
   private final LinkedHashSet<Waiter> waiters = new LinkedHashSet<>();
@@ -41,25 +39,12 @@ final class ConnectionPool {
   private int connectingCount;
 
   ConnectionPool(
-      ContextInternal context,
-      HttpClientAgent client,
-      Clock clock,
-      Endpoint.Origin origin,
-      ProviderBudgets budgets) {
+      ProviderDialer dialer, Clock clock, Endpoint.Origin origin, ProviderBudgets budgets) {
     this.budgets = budgets;
-    this.context = context;
-    this.client = client;
+    this.dialer = dialer;
+    this.origin = origin;
     this.clock = clock;
     idleTimeoutNs = TimeUnit.MILLISECONDS.toNanos(origin.idleTimeoutMs());
-    options =
-        new HttpConnectOptions().setHost(origin.host()).setPort(origin.port()).setSsl(origin.tls());
-    if (!origin.trustedPem().isEmpty()) {
-      var certificates = new PemTrustOptions().addCertValue(Buffer.buffer(origin.trustedPem()));
-      options.setSslOptions(
-          new ClientSSLOptions()
-              .setTrustOptions(certificates)
-              .setHostnameVerificationAlgorithm("HTTPS"));
-    }
   }
 
   ProviderBudgets getBudgets() {
@@ -70,7 +55,9 @@ final class ConnectionPool {
     while (!idleConnections.isEmpty()) {
       PooledConnection connection = idleConnections.removeLast();
       if (connection.isOpen() && !connection.isExpired(nowNs)) {
-        waiter.onConnection(connection);
+        if (!waiter.tryUseConnection(connection)) {
+          idleConnections.addLast(connection);
+        }
         return;
       }
       connection.close();
@@ -99,9 +86,15 @@ final class ConnectionPool {
               : Math.min(idleTimeoutNs, TimeUnit.SECONDS.toNanos(keepAliveSeconds) / 2);
       connection.setExpiryNs(clock.getMonotonicNs() + maxIdleNs);
       idleConnections.addLast(connection);
-    } else {
-      waiters.removeFirst().onConnection(connection);
+      return;
     }
+    // If each overdue call closed a connection, a backlog would cost one handshake for each call.
+    while (!waiters.isEmpty()) {
+      if (waiters.removeFirst().tryUseConnection(connection)) {
+        return;
+      }
+    }
+    connection.close();
   }
 
   /** Also passes descriptors from the pools with idle connections to those with waiters. */
@@ -120,23 +113,28 @@ final class ConnectionPool {
 
   /** Leaves as many descriptors free as it holds, so that a slow origin cannot take them all. */
   private void openConnections() {
-    while (connectingCount < Math.min(waiters.size(), MAX_CONNECTING_COUNT)
+    int maxConnectingCount = origin.tls() ? MAX_HANDSHAKE_COUNT : MAX_CONNECTING_COUNT;
+    while (connectingCount < Math.min(waiters.size(), maxConnectingCount)
         && openCount + connectingCount < MAX_CONNECTION_COUNT
         && budgets.connections().tryReserve(1, (long) openCount + connectingCount)) {
       connectingCount++;
-      // A task, so that the connection belongs to this context and a failure does not recurse.
-      context.runOnContext(
-          ignored ->
-              Future.succeededFuture(options)
-                  .compose(client::connect)
-                  .onComplete(this::onConnected, this::onConnectFailed));
+      Future<Channel> channel = dialer.openChannel(origin);
+      channel.addListener(
+          ignored -> {
+            if (channel.isSuccess()) {
+              onConnected(channel.getNow());
+            } else {
+              onConnectFailed(channel.cause());
+            }
+          });
     }
   }
 
-  private void onConnected(HttpClientConnection connection) {
+  private void onConnected(Channel channel) {
     connectingCount--;
     openCount++;
-    releaseConnection(new PooledConnection(connection, this::onClosed), -1);
+    channel.closeFuture().addListener(ignored -> onClosed());
+    releaseConnection(new PooledConnection(channel, this), -1);
     openConnections();
   }
 
@@ -144,7 +142,9 @@ final class ConnectionPool {
     connectingCount--;
     budgets.connections().release(1);
     if (!waiters.isEmpty()) {
-      waiters.removeFirst().onConnectionFailure("cannot connect: " + error.getMessage());
+      waiters
+          .removeFirst()
+          .onConnectionFailure("cannot connect: " + ActiveCall.describeError(error));
     }
     openConnections();
   }

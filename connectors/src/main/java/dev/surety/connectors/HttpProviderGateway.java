@@ -20,8 +20,7 @@ import dev.surety.sdk.connector.InvalidObligationException;
 import dev.surety.sdk.connector.InvalidSettingException;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
-import io.vertx.core.http.HttpClientAgent;
-import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.Promise;
 import io.vertx.core.internal.ContextInternal;
 import java.time.Duration;
 import java.util.HashMap;
@@ -42,15 +41,13 @@ public final class HttpProviderGateway implements ProviderGateway {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpProviderGateway.class);
   private static final Duration CLEANUP_WARNING_INTERVAL = Duration.ofMinutes(1);
-  private static final int CONNECT_TIMEOUT_MS = 5_000;
-  private static final int MAX_HEADER_BYTES = 64 << 10;
 
   private final ContextInternal context;
   private final ConnectorRegistry registry;
   private final Clock clock;
   private final ProviderBudgets budgets;
   private final KillDeadlines killDeadlines;
-  private final HttpClientAgent client;
+  private final ProviderDialer dialer;
   private final long evictionTimerId;
   private final Map<Endpoint.Origin, ConnectionPool> pools = new HashMap<>();
   private final IdentityHashMap<ProviderDefinition, Map<String, Endpoint>> endpointsByAccount =
@@ -77,11 +74,7 @@ public final class HttpProviderGateway implements ProviderGateway {
     this.registry = registry;
     this.clock = clock;
     killDeadlines = new KillDeadlines(killTimer);
-    var options =
-        new HttpClientOptions()
-            .setConnectTimeout(CONNECT_TIMEOUT_MS)
-            .setMaxHeaderSize(MAX_HEADER_BYTES);
-    client = context.owner().createHttpClient(options);
+    dialer = new ProviderDialer(this.context);
     evictionTimerId = this.context.setPeriodic(EVICTION_INTERVAL_MS, id -> evictCachedEntries());
   }
 
@@ -124,16 +117,29 @@ public final class HttpProviderGateway implements ProviderGateway {
     }
     ConnectionPool pool =
         pools.computeIfAbsent(
-            endpoint.origin(),
-            origin -> new ConnectionPool(context, client, clock, origin, budgets));
-    new ActiveCall(context, clock, pool, killDeadlines, call, endpoint, exchange, onEvidence)
+            endpoint.origin(), origin -> new ConnectionPool(dialer, clock, origin, budgets));
+    new ActiveCall(
+            context.nettyEventLoop(),
+            clock,
+            pool,
+            killDeadlines,
+            call,
+            endpoint,
+            exchange,
+            onEvidence)
         .start();
   }
 
   /** Closes every connection. Calls in flight end with evidence. */
   public Future<Void> close() {
     context.owner().cancelTimer(evictionTimerId);
-    return client.close();
+    Promise<Void> closed = Promise.promise();
+    context.runOnContext(
+        ignored -> {
+          dialer.close();
+          closed.complete();
+        });
+    return closed.future();
   }
 
   private Endpoint getEndpoint(ProviderDefinition provider, String account) {

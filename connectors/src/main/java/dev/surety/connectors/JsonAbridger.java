@@ -1,7 +1,8 @@
 package dev.surety.connectors;
 
 import dev.surety.protocol.Limits;
-import io.vertx.core.buffer.Buffer;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 
 /**
  * Shortens a JSON text that arrives in chunks: drops whitespace, and truncates each string to a
@@ -11,7 +12,7 @@ final class JsonAbridger {
   private static final int MAX_STRING_LENGTH = 2 * Limits.MAX_RESULT_BYTES;
   private static final int UNICODE_ESCAPE_DIGIT_COUNT = 4;
 
-  private final Buffer output = Buffer.buffer();
+  private final ByteBuf output = Unpooled.buffer();
   private boolean isOtherText;
   private boolean inString;
   private boolean afterBackslash;
@@ -19,11 +20,11 @@ final class JsonAbridger {
   private long stringLength;
 
   /** Returns the text so far, which is empty unless it starts as an object or an array. */
-  Buffer appendChunk(Buffer chunk) {
-    for (int index = 0; index < chunk.length() && !isOtherText; index++) {
+  ByteBuf appendChunk(ByteBuf chunk) {
+    for (int index = chunk.readerIndex(); index < chunk.writerIndex() && !isOtherText; index++) {
       byte next = chunk.getByte(index);
       if (inString ? scanStringByte(next) : scanStructureByte(next)) {
-        output.appendByte(next);
+        output.writeByte(next);
       }
     }
     return output;
@@ -34,7 +35,7 @@ final class JsonAbridger {
     if (next == ' ' || next == '\t' || next == '\r' || next == '\n') {
       return false;
     }
-    isOtherText = output.length() == 0 && next != '{' && next != '[';
+    isOtherText = !output.isReadable() && next != '{' && next != '[';
     inString = next == '"';
     stringLength = 0;
     return !isOtherText;

@@ -1,8 +1,8 @@
 package dev.surety.connectors;
 
 import dev.surety.protocol.ResourceBudget;
-import io.vertx.core.http.HttpClientResponse;
-import io.vertx.core.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,12 +27,12 @@ final class ReplyReservation {
   }
 
   /** Returns whether {@code response} may be read beyond {@code receivedBytes}. */
-  boolean tryAdmit(HttpClientResponse response, int receivedBytes) {
+  boolean tryAdmit(HttpResponse response, int receivedBytes) {
     if (receivedBytes <= admittedBytes) {
       return true;
     }
     // The decoder has validated the header, and removes it from a chunked response.
-    String contentLength = response.getHeader(HttpHeaders.CONTENT_LENGTH);
+    String contentLength = response.headers().get(HttpHeaderNames.CONTENT_LENGTH);
     long bodyBytes =
         contentLength != null
             ? Math.clamp(

@@ -147,6 +147,34 @@ class HttpProviderGatewayTest {
   }
 
   @Test
+  void keepsAConnectionToWhichACallWroteNothing() {
+    fixture.runCall(CALL_KIND_SEND, 200, "{}");
+    fixture.tryStartPermit = () -> false;
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("NOT_SENT");
+    fixture.tryStartPermit = () -> true;
+    fixture.runCall(CALL_KIND_SEND, 200, "{}");
+
+    assertThat(fixture.getLastRequest().connectionIndex()).isZero();
+  }
+
+  @Test
+  void doesNotTakeASurplusResponseForTheNextCalls() {
+    fixture.server.addRawResponse("HTTP/1.1 204 No Content\r\n\r\nHTTP/1.1 402 Declined\r\nA: ");
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("APPLIED");
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 200, "{}"))).isEqualTo("APPLIED");
+    assertThat(fixture.getLastRequest().connectionIndex()).isEqualTo(1);
+  }
+
+  @Test
+  void readsTheFinalResponseAfterContinueAndEarlyHints() {
+    fixture.server.addRawResponse(
+        "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 103 Early Hints\r\n\r\nHTTP/1.1 204 OK\r\n\r\n");
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("APPLIED");
+  }
+
+  @Test
   void writesNothingWithAVoidPermit() {
     fixture.tryStartPermit = () -> false;
 

@@ -5,14 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URLEncoder;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 
 /** An HTTP request below the provider's {@code url}. Its mutators return {@code this}. */
 public final class ProviderRequest {
   private final String method;
-  private final Map<String, String> headers = new LinkedHashMap<>();
+  private final Map<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private String path;
   private String body = "";
 
@@ -89,6 +89,7 @@ public final class ProviderRequest {
     return path;
   }
 
+  /** The names are compared without regard to letter case. */
   public Map<String, String> getHeaders() {
     return Collections.unmodifiableMap(headers);
   }

@@ -1,0 +1,168 @@
+package dev.surety.connectors;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.Promise;
+import io.vertx.core.internal.ContextInternal;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** Opens the TCP and TLS connections of one event loop, and is confined to it. */
+final class ProviderDialer {
+  private static final int CONNECT_TIMEOUT_MS = 5_000;
+
+  /** By trusted certificates. All event loops share a context, and so its resumable sessions. */
+  private static final Map<String, CompletableFuture<SslContext>> TLS_CONTEXTS =
+      new ConcurrentHashMap<>();
+
+  private final EventLoop eventLoop;
+  private final Bootstrap bootstrap;
+  private final Set<Channel> channels = new HashSet<>();
+  private boolean closed;
+
+  ProviderDialer(ContextInternal context) {
+    eventLoop = context.nettyEventLoop();
+    bootstrap =
+        new Bootstrap()
+            .group(eventLoop)
+            .channelFactory(context.owner().transport().channelFactory(false))
+            .resolver(context.owner().nameResolver().nettyAddressResolverGroup())
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
+  }
+
+  /** The result completes after the TLS handshake, if any, and never within this call. */
+  Future<Channel> openChannel(Endpoint.Origin origin) {
+    Promise<Channel> result = eventLoop.newPromise();
+    CompletableFuture<SslContext> tlsContext =
+        origin.tls()
+            ? TLS_CONTEXTS.computeIfAbsent(
+                origin.trustedPem(),
+                pem -> CompletableFuture.supplyAsync(() -> createTlsContext(pem)))
+            : CompletableFuture.completedFuture(null);
+    tlsContext
+        .thenAcceptAsync(context -> connectChannel(origin, context, result), eventLoop)
+        .exceptionallyAsync(
+            error -> {
+              TLS_CONTEXTS.remove(origin.trustedPem(), tlsContext);
+              result.tryFailure(Objects.requireNonNullElse(error.getCause(), error));
+              return null;
+            },
+            eventLoop);
+    return result;
+  }
+
+  /** Resets every connection, and opens no more. */
+  void close() {
+    closed = true;
+    List.copyOf(channels).forEach(PooledConnection::abortChannel);
+  }
+
+  private void connectChannel(
+      Endpoint.Origin origin, @Nullable SslContext tlsContext, Promise<Channel> result) {
+    if (closed) {
+      result.tryFailure(new IOException("the node is stopping"));
+      return;
+    }
+    String host = origin.host().replace("[", "").replace("]", "");
+    ChannelHandler handler = new ConnectHandler(host, origin.port(), tlsContext, result);
+    ChannelFuture connecting = bootstrap.clone().handler(handler).connect(host, origin.port());
+    connecting.addListener(
+        ignored -> {
+          if (!connecting.isSuccess()) {
+            result.tryFailure(connecting.cause());
+          }
+        });
+  }
+
+  /** Reads the JVM's trust store or {@code trustedPem}, so it must not run on an event loop. */
+  private static SslContext createTlsContext(String trustedPem) {
+    SslContextBuilder builder =
+        SslContextBuilder.forClient()
+            .protocols("TLSv1.3", "TLSv1.2")
+            .endpointIdentificationAlgorithm("HTTPS");
+    if (!trustedPem.isEmpty()) {
+      builder.trustManager(new ByteArrayInputStream(trustedPem.getBytes(UTF_8)));
+    }
+    try {
+      return builder.build();
+    } catch (SSLException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Stays in a channel's pipeline until the channel can take a request. */
+  private final class ConnectHandler extends ChannelInboundHandlerAdapter {
+    private final String host;
+    private final int port;
+    private final @Nullable SslContext tlsContext;
+    private final Promise<Channel> result;
+
+    ConnectHandler(
+        String host, int port, @Nullable SslContext tlsContext, Promise<Channel> result) {
+      this.host = host;
+      this.port = port;
+      this.tlsContext = tlsContext;
+      this.result = result;
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+      Channel channel = context.channel();
+      channels.add(channel);
+      channel.closeFuture().addListener(ignored -> channels.remove(channel));
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      if (tlsContext == null) {
+        finishConnecting(context);
+      } else {
+        context.pipeline().addFirst(tlsContext.newHandler(context.alloc(), host, port));
+      }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof SslHandshakeCompletionEvent handshake) {
+        if (handshake.isSuccess()) {
+          finishConnecting(context);
+        } else {
+          exceptionCaught(context, handshake.cause());
+        }
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      result.tryFailure(cause);
+      context.close();
+    }
+
+    private void finishConnecting(ChannelHandlerContext context) {
+      result.trySuccess(context.channel());
+      context.pipeline().remove(this);
+    }
+  }
+}
