@@ -21,6 +21,13 @@
     <dependency>
       <groupId>dev.surety</groupId>
       <artifactId>surety-worker</artifactId>
+      <!-- The kit opens no connection to a node. -->
+      <exclusions>
+        <exclusion>
+          <groupId>io.netty</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>dev.surety</groupId>

@@ -4,7 +4,9 @@
 worker_jars=()
 class_path=
 for library in surety-worker surety-sdk surety-protocol protobuf-java jackson-core jackson-databind \
-  jackson-annotations jackson-datatype-jsr310 jackson-datatype-jdk8; do
+  jackson-annotations jackson-datatype-jsr310 jackson-datatype-jdk8 \
+  netty-{common,buffer,transport,codec-base,handler,tcnative-classes} \
+  netty-tcnative-boringssl-static-{linux,osx}-{x86_64,aarch_64}; do
   worker_jars+=("$surety_home/lib/$library.jar")
   class_path+=${class_path:+:}$surety_home/lib/$library.jar
 done
@@ -92,7 +94,6 @@ if [[ -n $cache_directory && $* == *--nodes* ]]; then
   fi
 fi
 
-# The optimizing compiler costs about 2 s of CPU while every stream waits for a new worker, and later
-# saves 7 us for each event. It stays on for TLS, which is 30 times slower without it. For processors
-# that compute a lot, SURETY_JAVA_OPTS=-XX:TieredStopAtLevel=4 turns it on.
-[[ $* == *https://* ]] || options+=(-XX:TieredStopAtLevel=1)
+# The optimizing compiler costs seconds of CPU while every stream waits for a new worker. For
+# processors that compute a lot, SURETY_JAVA_OPTS=-XX:TieredStopAtLevel=4 turns it on.
+options+=(-XX:TieredStopAtLevel=1)

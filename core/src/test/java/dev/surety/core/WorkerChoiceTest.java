@@ -6,16 +6,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.surety.core.port.WorkerLink;
+import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
+import dev.surety.protocol.Isolation;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.StateEntry;
 import dev.surety.protocol.WorkerHello;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,7 +81,7 @@ class WorkerChoiceTest {
   }
 
   @Test
-  void tracedDeliveriesOfALostWorkerAreSpread() {
+  void deliveriesOfALostWorkerAreSpreadAndRunInParallel() {
     appendTogether(listStreams(20));
     fixture.partition.removeWorker(messages.removeFirst().worker());
     fixture.runUntilIdle();
@@ -85,7 +89,114 @@ class WorkerChoiceTest {
         .hasSizeGreaterThan(5)
         .flatMap(Message::deliveries)
         .hasSize(20)
-        .allMatch(Delivery::getTraced);
+        .allMatch(each -> each.getIsolation() == Isolation.ISOLATION_PARALLEL)
+        .noneMatch(Delivery::getTraced);
+  }
+
+  @Test
+  void narrowsDownTheSuspectsAndBlamesOnlyOneThatRanAlone() {
+    allWorkers.stream().skip(1).forEach(fixture.partition::removeWorker);
+    List<String> streams = listStreams(20);
+    appendTogether(streams);
+
+    assertThat(crashWorker().values()).hasSize(20).containsOnly(Isolation.ISOLATION_PARALLEL);
+    assertThat(crashWorker().values()).hasSize(20).containsOnly(Isolation.ISOLATION_GROUP);
+    assertThat(crashWorker("s0", "s1"))
+        .containsEntry("s0", Isolation.ISOLATION_SERIAL)
+        .containsEntry("s1", Isolation.ISOLATION_SERIAL)
+        .containsEntry("s2", Isolation.ISOLATION_GROUP);
+    assertThat(streams).noneMatch(this::hasFailure);
+    assertThat(crashWorker("s1")).containsEntry("s1", Isolation.ISOLATION_EXCLUSIVE);
+    assertThat(streams).filteredOn(this::hasFailure).containsExactly("s1");
+  }
+
+  @Test
+  void silentWorkerLosesItsDeliveriesOnceAnotherResponds() {
+    appendTogether(listStreams(20));
+    Worker holder = messages.removeFirst().worker();
+    allWorkers.forEach(worker -> worker.silent = true);
+    fixture.runUntilIdle();
+    holder.silent = false;
+    fixture.runUntilIdle();
+    assertThat(messages).isEmpty();
+
+    allWorkers.forEach(worker -> worker.silent = worker.equals(holder));
+    appendTogether(listStreams(200));
+
+    assertThat(messages).flatMap(Message::deliveries).hasSize(200);
+    assertThat(messages).map(Message::worker).doesNotContain(holder);
+  }
+
+  @Test
+  void largeStateTravelsOnlyToAWorkerThatDidNotProduceIt() {
+    appendTogether(List.of("s"));
+    Worker producer = completeWithLargeState().get("s");
+    fixture.changeLeader();
+    appendTogether(List.of("s"));
+    assertThat(messages.removeFirst().deliveries().getFirst().getStateIncluded()).isFalse();
+
+    fixture.partition.removeWorker(producer);
+    fixture.runUntilIdle();
+
+    assertThat(messages.removeFirst().deliveries().getFirst().getStateCount()).isEqualTo(1);
+  }
+
+  @Test
+  void readsALargeStateInShortTasksBesideOtherStreams() {
+    storeManyEntries("large");
+    allWorkers.forEach(fixture.partition::removeWorker);
+    appendTogether(List.of("large", "small"));
+    fixture.partition.addWorker(new Worker("new"));
+
+    assertThat(measureLargestScan()).isBetween(1000, 2000);
+    assertThat(messages)
+        .flatMap(Message::deliveries)
+        .map(Delivery::getStateCount)
+        .containsExactly(0, 20_000);
+  }
+
+  /** Runs 100 tasks, and returns the most entries that one of them scanned. */
+  private int measureLargestScan() {
+    int largestCount = 0;
+    for (int index = 0; index < 100; index++) {
+      fixture.scannedEntryCount = 0;
+      fixture.partition.runPending();
+      largestCount = Math.max(largestCount, fixture.scannedEntryCount);
+    }
+    return largestCount;
+  }
+
+  private void storeManyEntries(String stream) {
+    appendTogether(List.of(stream));
+    Message message = messages.removeFirst();
+    var result = DeliveryResult.newBuilder().setEpoch(message.deliveries().getFirst().getEpoch());
+    for (int index = 0; index < 20_000; index++) {
+      result.addStateChanges(
+          StateEntry.newBuilder().setKey("k" + index).setValueJson(ByteString.copyFromUtf8("1")));
+    }
+    fixture.partition.handleDeliveryResult(message.worker(), result.setProcessedCount(1).build());
+    fixture.runUntilIdle();
+    fixture.partition.flushChanges();
+  }
+
+  /** Replaces the first worker. Returns the isolation of each stream's next delivery. */
+  private Map<String, Isolation> crashWorker(String... startedStreams) {
+    Worker worker = allWorkers.getFirst();
+    messages.stream()
+        .flatMap(message -> message.deliveries().stream())
+        .filter(delivery -> List.of(startedStreams).contains(delivery.getStream()))
+        .forEach(delivery -> fixture.partition.handleDeliveryStarted(worker, delivery.getEpoch()));
+    messages.clear();
+    fixture.partition.removeWorker(worker);
+    fixture.partition.addWorker(worker);
+    fixture.advanceTime(Duration.ofSeconds(1));
+    return messages.stream()
+        .flatMap(message -> message.deliveries().stream())
+        .collect(Collectors.toMap(Delivery::getStream, Delivery::getIsolation));
+  }
+
+  private boolean hasFailure(String stream) {
+    return fixture.partition.getState().findCheckpoint(new StreamKeys(stream), "main").hasFailure();
   }
 
   private static List<String> listStreams(int count) {
@@ -126,6 +237,7 @@ class WorkerChoiceTest {
 
   private final class Worker implements WorkerLink {
     private final WorkerHello hello;
+    boolean silent;
 
     Worker(String id) {
       hello = fixture.getHello().toBuilder().setWorkerId(id).build();
@@ -134,6 +246,11 @@ class WorkerChoiceTest {
     @Override
     public WorkerHello getHello() {
       return hello;
+    }
+
+    @Override
+    public boolean isSilent() {
+      return silent;
     }
 
     @Override

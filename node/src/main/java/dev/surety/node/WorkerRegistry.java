@@ -34,4 +34,7 @@ public interface WorkerRegistry {
 
   /** Hands {@code results}, of any partitions, to their threads. */
   void handleDeliveryResults(WorkerLink worker, List<DeliveryResult> results);
+
+  /** Makes the partitions notice that {@link WorkerLink#isSilent} has changed for a worker. */
+  void notifySilenceChanged();
 }

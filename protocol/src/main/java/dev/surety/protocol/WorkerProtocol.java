@@ -18,7 +18,10 @@ public final class WorkerProtocol {
   /** A sender adds no further delivery or result to a message of this size. */
   public static final int TARGET_MESSAGE_BYTES = 1 << 20;
 
-  public static final int HEARTBEAT_INTERVAL_MS = 500;
+  public static final int HEARTBEAT_INTERVAL_MS = 200;
+
+  /** After this long without a byte from a worker, a node prefers its other workers. */
+  public static final int SILENCE_TIMEOUT_MS = 800;
 
   /** Each end closes a connection on which no byte has arrived for this long. */
   public static final int READ_TIMEOUT_MS = 3000;

@@ -39,4 +39,11 @@ public @interface ProcessorSpec {
    * timers always arrive.
    */
   String[] eventTypes() default "*";
+
+  /**
+   * The most events that one worker passes to this processor at once, for instance the size of its
+   * connection pool. Further events wait, without a timeout. By default thousands can block at
+   * once.
+   */
+  int maxConcurrency() default Integer.MAX_VALUE;
 }

@@ -6,18 +6,16 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocketFactory;
-import javax.net.ssl.TrustManagerFactory;
+import java.security.cert.X509Certificate;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The token with which a worker authenticates itself, and the certificates that it trusts. */
 final class Credentials {
   private final Path tokenFile;
-  private final @Nullable SSLSocketFactory caSocketFactory;
+  private final List<X509Certificate> trustedCertificates;
+  private @Nullable TlsContext tlsContext;
 
   /**
    * Throws IOException if a file is unusable.
@@ -27,7 +25,7 @@ final class Credentials {
   Credentials(Path tokenFile, @Nullable Path caFile) throws IOException {
     this.tokenFile = tokenFile;
     readToken();
-    caSocketFactory = caFile == null ? null : createSocketFactory(caFile);
+    trustedCertificates = caFile == null ? List.of() : readCertificates(caFile);
   }
 
   static boolean usesTls(URI url) {
@@ -36,14 +34,14 @@ final class Credentials {
 
   /** Reads the token file each time, so that a rotated token needs no restart. */
   NodeSocket openSocket(URI url) throws IOException {
-    SSLSocketFactory tls = null;
-    if (usesTls(url)) {
-      tls =
-          caSocketFactory != null
-              ? caSocketFactory
-              : (SSLSocketFactory) SSLSocketFactory.getDefault();
+    return NodeSocket.open(url, readToken(), usesTls(url) ? getTlsContext() : null);
+  }
+
+  private synchronized TlsContext getTlsContext() throws IOException {
+    if (tlsContext == null) {
+      tlsContext = new TlsContext(trustedCertificates);
     }
-    return NodeSocket.open(url, readToken(), tls);
+    return tlsContext;
   }
 
   private String readToken() throws IOException {
@@ -66,21 +64,16 @@ final class Credentials {
     return token;
   }
 
-  private static SSLSocketFactory createSocketFactory(Path caFile) throws IOException {
+  private static List<X509Certificate> readCertificates(Path caFile) throws IOException {
     try (InputStream input = Files.newInputStream(caFile)) {
-      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-      trusted.load(null, null);
-      for (Certificate ca : CertificateFactory.getInstance("X.509").generateCertificates(input)) {
-        trusted.setCertificateEntry("ca-" + trusted.size(), ca);
-      }
-      if (trusted.size() == 0) {
+      List<X509Certificate> certificates =
+          CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+              .map(X509Certificate.class::cast)
+              .toList();
+      if (certificates.isEmpty()) {
         throw new IOException("the file has no certificate");
       }
-      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      trust.init(trusted);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, trust.getTrustManagers(), null);
-      return context.getSocketFactory();
+      return certificates;
     } catch (IOException | GeneralSecurityException e) {
       throw new IOException("--ca-file: cannot read PEM certificates from " + caFile + ": " + e, e);
     }

@@ -3,59 +3,83 @@ package dev.surety.worker;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.DeliveryStarted;
-import dev.surety.worker.DeliveryQueue.Task;
 import dev.surety.worker.host.DeliveryRun;
+import dev.surety.worker.host.HostId;
 import dev.surety.worker.host.HostRunner;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs deliveries on platform threads. One thread serves the queue, and their number doubles, up to
- * the core count, on each tick that finds a backlog. A thread that is blocked in a processor does
- * not count, so that a slow stream does not delay the others.
+ * Runs deliveries on virtual threads, one at a time for each host. Each processor has its own queue
+ * and threads. A thread that takes a delivery wakes one more for the rest of the queue, which runs
+ * as soon as a carrier is free. So there are about as many threads as cores plus blocked handlers.
+ * Threads are reused, because libraries keep their buffers in thread-local variables.
  *
  * <p>Its time advances only in {@link #runTick}, so events read no clock, and a pause of the whole
  * process does not count toward an event's timeout. The executor's monitor guards its fields.
  */
 final class DeliveryExecutor {
   static final int TICK_MS = 10;
-  static final int MAX_ABANDONED_COUNT = 32;
 
-  private static final int MAX_THREAD_COUNT = 512;
+  /** The threads of timed-out events that may remain. A blocked one costs only its memory. */
+  static final int MAX_ABANDONED_COUNT = 10_000;
+
+  private static final int MAX_ABANDONED_BUSY_COUNT = 32;
+
+  /** The time that the thread of a timed-out event has to react to its interrupt. */
+  private static final int INTERRUPT_TIMEOUT_MS = 1000;
+
+  /** A processor starts no delivery while this many of its threads keep a carrier. */
+  private static final int MAX_BUSY_COUNT = 128;
+
+  private static final int MAX_SPARE_CARRIER_COUNT = 8192;
+  private static final int SAMPLE_INTERVAL_MS = 25;
+
+  /** With fewer events for each carrier between two samples, handlers are keeping the carriers. */
+  private static final int MIN_EVENTS_PER_SAMPLE = 5;
+
   private static final int MAX_UNFLUSHED_COUNT = 128;
 
-  /** After this time in one event, a thread no longer counts as one that serves the queue. */
-  private static final int STALL_MS = 3 * TICK_MS;
+  /** A thread yields its carrier after this many deliveries. */
+  private static final int MAX_CONSECUTIVE_COUNT = 16;
 
   /** After this time, a delivery commits what it has. */
   private static final int MAX_DELIVERY_MS = 50;
 
-  /** After this time, a slow traced delivery no longer holds up the other traced ones. */
-  private static final int MAX_TRACING_MS = 1000;
+  /** In each second. Every failure is also stored with its stream. */
+  private static final int MAX_LOGGED_FAILURE_COUNT = 100;
 
-  private static final int THREAD_KEEP_ALIVE_MS = 60_000;
+  private static final int THREAD_KEEP_ALIVE_MS = 10_000;
 
   private final HostRunner runner;
   private final Duration eventTimeout;
   private final Consumer<String> onFatalError;
   private final HeapGuard heapGuard;
-  private final int parallelism = Runtime.getRuntime().availableProcessors();
-  private final DeliveryQueue queue = new DeliveryQueue();
-  private final Set<ProcessorThread> activeThreads = new HashSet<>();
-  private final Deque<ProcessorThread> idleThreads = new ArrayDeque<>();
-  private final List<Thread> abandonedThreads = new ArrayList<>();
+  private final ClassLoader classLoader = Thread.currentThread().getContextClassLoader();
+  private final Map<String, ProcessorPool> pools = new ConcurrentHashMap<>();
+  private final Map<HostId, DeliveryTask> tasksByHost = new HashMap<>();
+  private final SuspectGate suspects = new SuspectGate(this::queueTask);
+  private final Set<ProcessorThread> abandonedThreads = ConcurrentHashMap.newKeySet();
   private final List<ResultSink> unflushedSinks = new ArrayList<>();
+  private final AtomicInteger loggedFailureCount = new AtomicInteger();
   private int unflushedCount;
-  private int stalledCount;
-  private int createdThreadCount;
+
+  /** No running event started before this time. */
+  private long oldestEventStartMs;
+
   private volatile long nowMs;
   private volatile boolean closed;
 
@@ -67,144 +91,199 @@ final class DeliveryExecutor {
     this.eventTimeout = eventTimeout;
     this.onFatalError = onFatalError;
     heapGuard = new HeapGuard(runner.getCache(), onFatalError);
+    Thread.ofPlatform().name("surety-carrier-monitor").daemon().start(this::monitorCarriers);
   }
 
   synchronized void submitDeliveries(List<Delivery> deliveries, ResultSink sink) {
     try {
       for (Delivery delivery : deliveries) {
-        queue.addTask(new Task(delivery, sink, nowMs));
+        addTask(new DeliveryTask(delivery, sink));
       }
     } catch (OutOfMemoryError e) {
       // A task that is added in part would block its host for good.
       onFatalError.accept("Out of memory while queueing a delivery");
     }
-    activateThreads(1);
   }
 
   /** Call every {@link #TICK_MS}. Returns the executor's time. */
   synchronized long runTick() {
     long tickMs = nowMs + TICK_MS;
     nowMs = tickMs;
-    stalledCount = 0;
-    for (ProcessorThread thread : List.copyOf(activeThreads)) {
-      inspectThread(thread);
+    if (tickMs - oldestEventStartMs > eventTimeout.toMillis()) {
+      abandonTimedOutEvents();
     }
-    Task oldest = queue.peekTask();
-    if (oldest != null) {
-      boolean backlogged = tickMs - oldest.queuedMs > TICK_MS;
-      activateThreads(backlogged ? getServingCount() + Math.max(1, activeThreads.size()) : 1);
+    if (tickMs % INTERRUPT_TIMEOUT_MS == 0) {
+      checkAbandonedThreads();
+      loggedFailureCount.set(0);
+    }
+    suspects.advanceTime(tickMs);
+    for (ProcessorPool pool : pools.values()) {
+      pool.wakeThread();
+      while (!pool.idleThreads.isEmpty()
+          && tickMs - pool.idleThreads.getLast().eventStartMs > THREAD_KEEP_ALIVE_MS) {
+        pool.idleThreads.removeLast().retire();
+      }
     }
     flushResults();
-    while (!idleThreads.isEmpty() && nowMs - idleThreads.getLast().idleMs > THREAD_KEEP_ALIVE_MS) {
-      idleThreads.removeLast().retire();
-    }
     return tickMs;
   }
 
   /** Ends each thread after its current event. */
   synchronized void close() {
     closed = true;
-    idleThreads.forEach(ProcessorThread::retire);
-    activeThreads.forEach(ProcessorThread::retire);
+    pools.values().forEach(pool -> pool.threads.forEach(ProcessorThread::retire));
   }
 
-  private int getServingCount() {
-    return Math.max(0, activeThreads.size() - stalledCount);
+  Stream<Thread> listThreads() {
+    return pools.values().stream().flatMap(pool -> pool.threads.stream()).map(each -> each.thread);
   }
 
-  private void activateThreads(int servingCount) {
-    while (getServingCount() < Math.min(servingCount, parallelism)
-        && activeThreads.size() < MAX_THREAD_COUNT
-        && !closed) {
-      ProcessorThread thread = idleThreads.pollFirst();
-      if (thread == null) {
-        thread = new ProcessorThread(++createdThreadCount);
-        thread.start();
-      } else {
-        thread.idle = false;
-        LockSupport.unpark(thread);
+  private void addTask(DeliveryTask task) {
+    DeliveryTask predecessor = tasksByHost.putIfAbsent(task.host, task);
+    if (predecessor != null) {
+      if (predecessor.successors == null) {
+        predecessor.successors = new ArrayList<>();
       }
-      activeThreads.add(thread);
+      predecessor.successors.add(task);
+    } else if (task.isSuspect()) {
+      suspects.addTask(task);
+    } else {
+      queueTask(task);
     }
   }
 
-  private void inspectThread(ProcessorThread thread) {
-    Task task = thread.task;
-    if (task == null) {
-      return;
+  private void queueTask(DeliveryTask task) {
+    ProcessorPool pool = pools.computeIfAbsent(task.delivery.getProcessorId(), ProcessorPool::new);
+    (task.isSuspect() ? pool.suspectTasks : pool.tasks).add(task);
+    pool.wakeThread();
+  }
+
+  private void completeTask(ProcessorThread thread, DeliveryTask task) {
+    thread.task = null;
+    thread.run = null;
+    thread.pool.runningCount--;
+    tasksByHost.remove(task.host);
+    if (task.isSuspect()) {
+      suspects.completeTask(task);
     }
-    DeliveryRun run = thread.run;
-    long eventMs = nowMs - thread.eventStartMs;
-    try {
-      if (run != null && eventMs > eventTimeout.toMillis() && abandonThread(thread, task, run)) {
-        return;
+    if (task.successors != null) {
+      task.successors.forEach(this::addTask);
+    }
+  }
+
+  /** Takes no lock, because a lock can pass to a virtual thread that has no carrier. */
+  private void monitorCarriers() {
+    var carriers = new CarrierPool();
+    while (!closed) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(SAMPLE_INTERVAL_MS));
+      try {
+        long eventCount = 0;
+        int busyCount = 0;
+        for (ProcessorPool pool : pools.values()) {
+          eventCount += pool.sampleThreads();
+          busyCount += pool.busyCount;
+        }
+        // While events flow, a thread that seems busy has only been preempted, and more carriers
+        // would cause more of that. But each processor with a backlog can keep one to itself.
+        boolean isFlowing = eventCount >= (long) MIN_EVENTS_PER_SAMPLE * carriers.getSize();
+        carriers.requestSpareCarriers(
+            Math.min(2 * busyCount, isFlowing ? pools.size() : MAX_SPARE_CARRIER_COUNT));
+      } catch (OutOfMemoryError e) {
+        heapGuard.requireFreeHeap(); // The thread of the event may be unable to resume.
+      } catch (RuntimeException | LinkageError e) {
+        onFatalError.accept("Cannot add carrier threads: " + e);
       }
-    } catch (OutOfMemoryError e) {
-      // The result may be taken but not queued, and the node would wait for it for good.
-      onFatalError.accept("Out of memory while reporting a timeout");
-    }
-    Thread.State state = thread.getState();
-    thread.stalled =
-        eventMs >= STALL_MS || state == Thread.State.WAITING || state == Thread.State.TIMED_WAITING;
-    stalledCount += thread.stalled ? 1 : 0;
-    if (eventMs > MAX_TRACING_MS) {
-      queue.releaseTracing(task);
     }
   }
 
-  private boolean abandonThread(ProcessorThread thread, Task task, DeliveryRun run) {
+  private void abandonTimedOutEvents() {
+    long oldestMs = nowMs;
+    for (ProcessorPool pool : pools.values()) {
+      for (ProcessorThread thread : pool.threads) {
+        DeliveryTask task = thread.task;
+        DeliveryRun run = thread.run;
+        if (task == null) {
+          continue;
+        }
+        oldestMs = Math.min(oldestMs, thread.eventStartMs);
+        try {
+          if (run != null && nowMs - thread.eventStartMs > eventTimeout.toMillis()) {
+            abandonThread(thread, task, run);
+          }
+        } catch (OutOfMemoryError e) {
+          // The result may be taken but not queued, and the node would wait for it for good.
+          onFatalError.accept("Out of memory while reporting a timeout");
+        }
+      }
+    }
+    oldestEventStartMs = oldestMs;
+  }
+
+  private void abandonThread(ProcessorThread thread, DeliveryTask task, DeliveryRun run) {
     var error = new StringBuilder("The event timed out after " + eventTimeout.toMillis() + " ms");
-    for (StackTraceElement frame : thread.getStackTrace()) {
+    for (StackTraceElement frame : thread.thread.getStackTrace()) {
       error.append("\n\tat ").append(frame);
     }
     DeliveryResult result = run.abandon(error.toString());
     if (result == null) {
-      return false;
+      return;
     }
-    activeThreads.remove(thread);
-    queue.completeTask(task);
+    completeTask(thread, task);
+    abandonedThreads.add(thread);
+    thread.eventStartMs = nowMs;
     thread.retire();
-    thread.interrupt();
+    thread.thread.interrupt();
     logFailure(task.delivery, result);
     task.sink.queueResult(result);
     task.sink.flushResults();
-    abandonedThreads.removeIf(abandoned -> !abandoned.isAlive());
-    if (abandonedThreads.size() == MAX_ABANDONED_COUNT) {
+    if (abandonedThreads.size() > MAX_ABANDONED_COUNT) {
       onFatalError.accept(MAX_ABANDONED_COUNT + " threads of timed-out events are still running");
     }
-    abandonedThreads.add(thread);
-    return true;
+  }
+
+  private void checkAbandonedThreads() {
+    int busyCount = 0;
+    for (ProcessorThread thread : abandonedThreads) {
+      busyCount += thread.busy && nowMs - thread.eventStartMs > INTERRUPT_TIMEOUT_MS ? 1 : 0;
+    }
+    if (busyCount > MAX_ABANDONED_BUSY_COUNT) {
+      onFatalError.accept(busyCount + " threads of timed-out events are still computing");
+    }
   }
 
   /** Completes the thread's task and assigns the next. Without one, the thread becomes idle. */
-  private synchronized @Nullable Task exchangeTask(ProcessorThread thread) {
+  private synchronized @Nullable DeliveryTask exchangeTask(ProcessorThread thread) {
     if (thread.retired) {
       return null;
     }
-    Task completed = thread.task;
-    if (completed != null) {
-      queue.completeTask(completed);
+    ProcessorPool pool = thread.pool;
+    DeliveryTask completed = thread.task;
+    if (completed == null) {
+      pool.hasWakingThread = false;
+      thread.consecutiveCount = 0;
+    } else {
+      completeTask(thread, completed);
       unflushedCount++;
       if (!unflushedSinks.contains(completed.sink)) {
         unflushedSinks.add(completed.sink);
       }
     }
-    stalledCount -= thread.stalled ? 1 : 0;
-    thread.stalled = false;
-    Task next = getServingCount() > parallelism ? null : queue.pollTask();
-    thread.task = next;
-    thread.run = null;
+    boolean yields =
+        pool.hasWakingThread
+            && (++thread.consecutiveCount >= MAX_CONSECUTIVE_COUNT || thread.eventStartMs != nowMs);
     thread.eventStartMs = nowMs;
-    if (next == null || unflushedCount >= MAX_UNFLUSHED_COUNT) {
+    if (!pool.canStartTask() || unflushedCount >= MAX_UNFLUSHED_COUNT) {
       flushResults();
     }
-    if (next == null) {
-      activeThreads.remove(thread);
-      idleThreads.addFirst(thread);
-      thread.idleMs = nowMs;
+    if (yields || !pool.canStartTask()) {
+      pool.idleThreads.addFirst(thread);
       thread.idle = true;
+      return null;
     }
-    return next;
+    thread.task = (pool.suspectTasks.isEmpty() ? pool.tasks : pool.suspectTasks).remove();
+    pool.runningCount++;
+    pool.wakeThread();
+    return thread.task;
   }
 
   private void flushResults() {
@@ -213,7 +292,7 @@ final class DeliveryExecutor {
     unflushedCount = 0;
   }
 
-  private void runTask(ProcessorThread thread, Task task) {
+  private void runTask(ProcessorThread thread, DeliveryTask task) {
     Delivery delivery = task.delivery;
     if (delivery.getTraced()) {
       task.sink.writeStarted(
@@ -229,7 +308,7 @@ final class DeliveryExecutor {
     thread.run = run;
     long startMs = nowMs;
     do {
-      thread.eventStartMs = nowMs;
+      thread.startEvent();
     } while (processEvent(run) && nowMs - startMs < MAX_DELIVERY_MS);
     if (run.getFailure() instanceof OutOfMemoryError) {
       heapGuard.requireFreeHeap();
@@ -253,7 +332,10 @@ final class DeliveryExecutor {
     return hasNextEvent;
   }
 
-  private static void logFailure(Delivery delivery, DeliveryResult result) {
+  private void logFailure(Delivery delivery, DeliveryResult result) {
+    if (loggedFailureCount.incrementAndGet() > MAX_LOGGED_FAILURE_COUNT) {
+      return;
+    }
     Log.logWarning(
         "Processor \"%s\" failed on stream \"%s\" at offset %d: %s"
             .formatted(
@@ -263,33 +345,116 @@ final class DeliveryExecutor {
                 result.getError().stripTrailing()));
   }
 
-  private final class ProcessorThread extends Thread {
-    @Nullable Task task;
-    boolean stalled;
-    long idleMs;
+  /** The queue and the threads of one processor. */
+  private final class ProcessorPool {
+    final Deque<DeliveryTask> tasks = new ArrayDeque<>();
+
+    /** These run first, because other suspects may be waiting for them. */
+    final Deque<DeliveryTask> suspectTasks = new ArrayDeque<>();
+
+    final Set<ProcessorThread> threads = ConcurrentHashMap.newKeySet();
+    final Deque<ProcessorThread> idleThreads = new ArrayDeque<>();
+    final Thread.Builder threadBuilder;
+    final int maxConcurrency;
+    int runningCount;
+
+    /** Whether a thread has been woken and has not yet looked at the queue. */
+    boolean hasWakingThread;
+
+    volatile int busyCount;
+
+    ProcessorPool(String processorId) {
+      maxConcurrency = runner.getProcessor(processorId).maxConcurrency();
+      threadBuilder =
+          Thread.ofVirtual()
+              .name("surety-processor-" + processorId + "-", 1)
+              .inheritInheritableThreadLocals(false);
+    }
+
+    boolean canStartTask() {
+      return !(tasks.isEmpty() && suspectTasks.isEmpty())
+          && runningCount < maxConcurrency
+          && busyCount < MAX_BUSY_COUNT;
+    }
+
+    void wakeThread() {
+      if (hasWakingThread || closed || !canStartTask()) {
+        return;
+      }
+      ProcessorThread next = idleThreads.pollFirst();
+      if (next == null) {
+        next = new ProcessorThread(this);
+        threads.add(next);
+        next.thread.start();
+      } else {
+        next.idle = false;
+        LockSupport.unpark(next.thread);
+      }
+      hasWakingThread = true;
+    }
+
+    /** Updates {@link #busyCount}, and returns the number of events since the last call. */
+    long sampleThreads() {
+      long eventCount = 0;
+      int count = 0;
+      for (ProcessorThread thread : threads) {
+        eventCount += thread.sampleState();
+        count += thread.busy ? 1 : 0;
+      }
+      busyCount = count;
+      return eventCount;
+    }
+  }
+
+  private final class ProcessorThread implements Runnable {
+    final ProcessorPool pool;
+    final Thread thread;
+    @Nullable DeliveryTask task;
+    int consecutiveCount;
     volatile @Nullable DeliveryRun run;
+
+    /** When the thread started its event, became idle or was abandoned. */
     volatile long eventStartMs;
+
     volatile boolean idle;
     volatile boolean retired;
 
-    ProcessorThread(int number) {
-      super("surety-processor-" + number);
-      setDaemon(true);
+    /** Whether the last two samples found it runnable in the same event. */
+    volatile boolean busy;
+
+    private final AtomicInteger unsampledEventCount = new AtomicInteger();
+    private boolean wasRunnable;
+
+    ProcessorThread(ProcessorPool pool) {
+      this.pool = pool;
+      thread = pool.threadBuilder.unstarted(this);
+      thread.setContextClassLoader(classLoader);
+    }
+
+    void startEvent() {
+      eventStartMs = nowMs;
+      unsampledEventCount.incrementAndGet();
+    }
+
+    /** Updates {@link #busy}, and returns the number of events since the last call. */
+    int sampleState() {
+      int eventCount = unsampledEventCount.getAndSet(0);
+      boolean isRunnable = !idle && thread.getState() == Thread.State.RUNNABLE;
+      busy = isRunnable && wasRunnable && eventCount == 0;
+      wasRunnable = isRunnable;
+      return eventCount;
     }
 
     void retire() {
       retired = true;
-      LockSupport.unpark(this);
+      LockSupport.unpark(thread);
     }
 
     @Override
     public void run() {
       try {
         while (!retired) {
-          Task next = exchangeTask(this);
-          if (next != null) {
-            runTask(this, next);
-          }
+          runNextTask();
           while (idle && !retired) {
             Thread.interrupted();
             LockSupport.park();
@@ -298,6 +463,16 @@ final class DeliveryExecutor {
       } catch (RuntimeException | Error e) {
         // The node would wait for this delivery for as long as the connection stays open.
         onFatalError.accept("A delivery failed outside its processor: " + e);
+      } finally {
+        pool.threads.remove(this);
+        abandonedThreads.remove(this);
+      }
+    }
+
+    private void runNextTask() {
+      DeliveryTask next = exchangeTask(this);
+      if (next != null) {
+        runTask(this, next);
       }
     }
   }

@@ -2,7 +2,6 @@ package dev.surety.worker;
 
 import dev.surety.worker.host.StateCache;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
@@ -11,12 +10,16 @@ import java.util.function.Consumer;
  */
 final class HeapGuard {
   private static final int ATTEMPT_COUNT = 5;
-  private static final int RETRY_DELAY_MS = 200;
+  private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** The first use of a literal allocates it, so the constructor does that. */
+  private final String fatalReason;
 
   private final StateCache cache;
   private final Consumer<String> onFatalError;
 
   HeapGuard(StateCache cache, Consumer<String> onFatalError) {
+    fatalReason = "The heap is still full after an OutOfMemoryError";
     this.cache = cache;
     this.onFatalError = onFatalError;
   }
@@ -30,8 +33,12 @@ final class HeapGuard {
       if (runtime.totalMemory() - runtime.freeMemory() < runtime.maxMemory() / 4 * 3) {
         return;
       }
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_DELAY_MS));
+      // A virtual thread needs heap to park, and without it may never wake up.
+      long retryNs = System.nanoTime() + RETRY_DELAY_NS;
+      while (System.nanoTime() - retryNs < 0) {
+        Thread.onSpinWait();
+      }
     }
-    onFatalError.accept("The heap is still full after an OutOfMemoryError");
+    onFatalError.accept(fatalReason);
   }
 }

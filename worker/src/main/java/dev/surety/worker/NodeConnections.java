@@ -185,6 +185,8 @@ final class NodeConnections {
       } catch (IOException | RuntimeException e) {
         String cause = e instanceof EOFException ? "closed by the node" : e.toString();
         logError("No connection to " + url + ", retrying: " + cause);
+      } catch (LinkageError e) {
+        onRefused.accept("Cannot load a library for " + url + ": " + e + ", " + e.getCause());
       }
       return RECONNECT_DELAY;
     }

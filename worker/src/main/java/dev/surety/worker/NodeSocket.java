@@ -10,6 +10,7 @@ import dev.surety.protocol.WorkerProtocol;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
@@ -17,9 +18,6 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.Locale;
-import javax.net.ssl.SSLParameters;
-import javax.net.ssl.SSLSocket;
-import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /** A blocking socket to one node, upgraded from HTTP to length-prefixed messages. */
@@ -29,32 +27,35 @@ final class NodeSocket implements AutoCloseable {
   private static final int READ_BUFFER_BYTES = 128 << 10;
 
   private final Socket tcpSocket;
-  private final Socket socket;
   private final DataInputStream input;
   private final OutputStream output;
   private final byte[] readBuffer = new byte[READ_BUFFER_BYTES];
   private String nodeId = "";
 
-  private NodeSocket(Socket tcpSocket, Socket socket) throws IOException {
+  private NodeSocket(Socket tcpSocket, InputStream input, OutputStream output) {
     this.tcpSocket = tcpSocket;
-    this.socket = socket;
-    input = new DataInputStream(new BufferedInputStream(socket.getInputStream(), 64 << 10));
-    output = socket.getOutputStream();
+    this.input = new DataInputStream(input);
+    this.output = output;
   }
 
   /**
    * @param tls null for plain HTTP
    */
-  static NodeSocket open(URI url, String token, @Nullable SSLSocketFactory tls) throws IOException {
+  static NodeSocket open(URI url, String token, @Nullable TlsContext tls) throws IOException {
     int port = url.getPort() >= 0 ? url.getPort() : tls == null ? 80 : 443;
     var tcpSocket = new Socket(Proxy.NO_PROXY);
     try {
       tcpSocket.setTcpNoDelay(true);
       tcpSocket.setSoTimeout(WorkerProtocol.READ_TIMEOUT_MS);
       tcpSocket.connect(new InetSocketAddress(url.getHost(), port), CONNECT_TIMEOUT_MS);
-      var result =
-          new NodeSocket(
-              tcpSocket, tls == null ? tcpSocket : startTls(tls, tcpSocket, url.getHost(), port));
+      NodeSocket result;
+      if (tls == null) {
+        var input = new BufferedInputStream(tcpSocket.getInputStream(), 64 << 10);
+        result = new NodeSocket(tcpSocket, input, tcpSocket.getOutputStream());
+      } else {
+        TlsStreams streams = tls.startSession(tcpSocket, url.getHost());
+        result = new NodeSocket(tcpSocket, streams.input, streams.output);
+      }
       result.upgradeProtocol(url, token);
       return result;
     } catch (IOException | RuntimeException | Error e) {
@@ -93,7 +94,7 @@ final class NodeSocket implements AutoCloseable {
 
   /** Ends the output without the reset that closing a socket with unread input causes. */
   void shutDownOutput() throws IOException {
-    socket.shutdownOutput();
+    tcpSocket.shutdownOutput();
   }
 
   /** Unblocks a reader and a writer. Closing the TLS socket would wait for the writer instead. */
@@ -104,16 +105,6 @@ final class NodeSocket implements AutoCloseable {
     } catch (IOException e) {
       Log.logWarning("Cannot close the connection to " + nodeId + ": " + e);
     }
-  }
-
-  private static Socket startTls(SSLSocketFactory tls, Socket tcpSocket, String host, int port)
-      throws IOException {
-    var socket = (SSLSocket) tls.createSocket(tcpSocket, host, port, true);
-    SSLParameters parameters = socket.getSSLParameters();
-    parameters.setEndpointIdentificationAlgorithm("HTTPS");
-    socket.setSSLParameters(parameters);
-    socket.startHandshake();
-    return socket;
   }
 
   private void upgradeProtocol(URI url, String token) throws IOException {

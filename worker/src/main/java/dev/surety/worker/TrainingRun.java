@@ -12,11 +12,10 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.File;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -45,19 +44,18 @@ public final class TrainingRun {
   }
 
   /** Takes a worker's arguments, of which it uses only --processors. */
-  public static void main(String[] arguments) throws IOException {
+  public static void main(String[] arguments)
+      throws IOException, GeneralSecurityException, InterruptedException {
     List<Path> userPaths = WorkerOptions.parseProcessorPaths(List.of(arguments));
-    Path tokenFile = Files.writeString(Files.createTempFile("surety-training", ".token"), "none");
-    try (var server = new ServerSocket(0, 1, InetAddress.getByAddress(new byte[] {127, 0, 0, 1}))) {
+    try (var credentials = new TrainingCredentials();
+        ServerSocket server = credentials.openServerSocket()) {
       server.setSoTimeout(SOCKET_TIMEOUT_MS);
-      String url = "http://127.0.0.1:" + server.getLocalPort();
-      Worker worker = startWorker(url, tokenFile);
+      String url = "https://127.0.0.1:" + server.getLocalPort();
+      Worker worker = startWorker(url, credentials);
       try (Socket socket = server.accept()) {
         new TrainingRun(socket).serveWorker(url);
       }
       worker.close();
-    } finally {
-      Files.delete(tokenFile);
     }
     loadUserClasses(userPaths);
   }
@@ -80,14 +78,24 @@ public final class TrainingRun {
     Log.logInfo(failureCount + " classes cannot be loaded and are not cached");
   }
 
-  private static Worker startWorker(String url, Path tokenFile) throws IOException {
+  private static Worker startWorker(String url, TrainingCredentials credentials)
+      throws IOException {
     WorkerOptions options =
         WorkerOptions.parse(
-            List.of("--nodes", url, "--token-file", tokenFile.toString(), "--processors", "none"));
+            List.of(
+                "--nodes",
+                url,
+                "--token-file",
+                credentials.tokenFile.toString(),
+                "--ca-file",
+                credentials.caFile.toString(),
+                "--processors",
+                "none"));
     List<Path> jars =
         Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
             .map(Path::of)
             .toList();
+    WarmUp.startTls(options);
     CompletableFuture<Void> warmUp = WarmUp.start();
     ClassScanner.findCandidates(jars);
     return WorkerMain.startWorker(

@@ -24,6 +24,13 @@ final class WarmUp {
         CompletableFuture.supplyAsync(WarmUp::runDelivery, newThread));
   }
 
+  /** Loads the native library, which the first connection would otherwise wait for. */
+  static void startTls(WorkerOptions options) {
+    if (options.nodeUrls().stream().anyMatch(Credentials::usesTls)) {
+      Thread.ofPlatform().name("surety-warm-up").daemon().start(() -> TlsContext.loadLibrary());
+    }
+  }
+
   private static ByteString runDelivery() {
     ByteString nodeUrls =
         NodeMessage.newBuilder().putNodeUrls("node", "url").build().toByteString();

@@ -11,11 +11,15 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** A running worker: its connections to the nodes, and the threads that run its processors. */
 public final class Worker implements AutoCloseable {
   /** The nodes reassign whatever is still running after this time. */
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Sending a smaller state costs less than a cache miss, or than its copying by the collector. */
+  private static final int MAX_UNCACHED_STATE_BYTES = 16 << 10;
 
   private final StateCache cache;
   private final DeliveryExecutor executor;
@@ -35,7 +39,7 @@ public final class Worker implements AutoCloseable {
         new StateCache(Math.min(options.memoryBudgetBytes(), Runtime.getRuntime().maxMemory() / 3));
     idleTimeoutMs = options.idleTimeout().toMillis();
     id = "worker-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
-    var runner = new HostRunner(processors, cache);
+    var runner = new HostRunner(processors, cache, MAX_UNCACHED_STATE_BYTES);
     executor = new DeliveryExecutor(runner, options.eventTimeout(), onFatalError);
     connections =
         new NodeConnections(
@@ -72,6 +76,10 @@ public final class Worker implements AutoCloseable {
 
   boolean isReady() {
     return connections.isReady();
+  }
+
+  Stream<Thread> listProcessorThreads() {
+    return executor.listThreads();
   }
 
   public String getId() {

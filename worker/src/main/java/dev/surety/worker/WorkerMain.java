@@ -30,6 +30,7 @@ public final class WorkerMain {
       return;
     }
     try {
+      WarmUp.startTls(options);
       CompletableFuture<Void> warmUp = WarmUp.start();
       ClassLoader loader = ProcessorFinder.createClassLoader(options.processorPaths());
       Thread.currentThread().setContextClassLoader(loader);
@@ -61,7 +62,9 @@ public final class WorkerMain {
   /** An event that has called System.exit never ends, so a drain would wait for it in vain. */
   private static void drainOnSignal(Worker worker) {
     boolean exitCalled =
-        Thread.getAllStackTraces().values().stream()
+        Stream.concat(
+                Thread.getAllStackTraces().values().stream(),
+                worker.listProcessorThreads().map(Thread::getStackTrace))
             .flatMap(Stream::of)
             .filter(frame -> frame.getClassName().equals(Runtime.class.getName()))
             .anyMatch(frame -> frame.getMethodName().equals("exit"));

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.DeliveryStarted;
+import dev.surety.protocol.Isolation;
+import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.sdk.Event;
 import dev.surety.sdk.Obligation;
 import dev.surety.sdk.ProcessorContext;
-import dev.surety.worker.host.Deliveries;
+import dev.surety.worker.host.HostRunner;
+import dev.surety.worker.host.LoadedProcessor;
 import dev.surety.worker.host.StateCache;
 import java.time.Duration;
 import java.util.List;
@@ -21,6 +24,9 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The test's thread runs the ticks, so no result depends on the speed of the machine. */
 @Timeout(120)
@@ -35,9 +41,17 @@ class DeliveryExecutorTest implements ResultSink {
   private final Semaphore releases = new Semaphore(0);
   private final DeliveryExecutor executor =
       new DeliveryExecutor(
-          Deliveries.createRunner(this::process, new StateCache(0)),
+          new HostRunner(
+              List.of(loadProcessor("test", Integer.MAX_VALUE), loadProcessor("limited", 3)),
+              new StateCache(0)),
           EVENT_TIMEOUT,
           fatalErrors::add);
+  private volatile boolean spinning = true;
+
+  private LoadedProcessor loadProcessor(String id, int maxConcurrency) {
+    return new LoadedProcessor(
+        ProcessorDefinition.newBuilder().setId(id).build(), this::process, maxConcurrency);
+  }
 
   private void process(Event event, ProcessorContext context) throws InterruptedException {
     context.recordObligation(Obligation.of("p", "t", 1));
@@ -45,6 +59,12 @@ class DeliveryExecutorTest implements ResultSink {
       case "block" -> {
         blockedEvents.release();
         releases.acquireUninterruptibly();
+      }
+      case "spin" -> {
+        blockedEvents.release();
+        while (spinning) {
+          Thread.onSpinWait();
+        }
       }
       case "interrupt" -> Thread.currentThread().interrupt();
       case "sleep" -> Thread.sleep(1);
@@ -55,7 +75,59 @@ class DeliveryExecutorTest implements ResultSink {
   @AfterEach
   void stopExecutor() {
     executor.close();
-    releases.release(1000);
+    spinning = false;
+    releases.release(100_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"block", "spin"})
+  void hungProcessorDoesNotStarveAnother(String type) throws Exception {
+    for (int index = 0; index < 5000; index++) {
+      submit(createDelivery("s" + index, index, type));
+    }
+    int hungCount =
+        type.equals("block") ? 5000 : Math.min(100, 2 * Runtime.getRuntime().availableProcessors());
+    runTicksUntil(() -> blockedEvents.availablePermits() >= hungCount);
+
+    submit(createDelivery("s0", 5000, "sleep").setProcessorId("limited"));
+
+    assertThat(results.take().getEpoch()).isEqualTo(5000);
+  }
+
+  @Test
+  void runsNoMoreEventsThanAProcessorDeclares() throws Exception {
+    for (int index = 0; index < 10; index++) {
+      submit(createDelivery("s" + index, index, "block").setProcessorId("limited"));
+    }
+    assertStartedCount(3);
+    releases.release(2);
+    assertStartedCount(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ISOLATION_PARALLEL, 1000, 0",
+    "ISOLATION_GROUP, 32, 32",
+    "ISOLATION_SERIAL, 1, 1",
+    "ISOLATION_EXCLUSIVE, 1, 0"
+  })
+  void limitsSuspectsByTheirIsolation(Isolation isolation, int firstCount, int laterCount)
+      throws Exception {
+    for (int index = 0; index < 1000; index++) {
+      submit(createDelivery("s" + index, index, "block").setIsolation(isolation));
+    }
+    assertStartedCount(firstCount);
+    runTicks(SuspectGate.MAX_HOLD_MS / DeliveryExecutor.TICK_MS + 1);
+    assertStartedCount(laterCount);
+  }
+
+  @Test
+  void startsNoSuspectBesideOneThatRunsAlone() throws Exception {
+    submit(createDelivery("a", 1, "block").setIsolation(Isolation.ISOLATION_SERIAL));
+    submit(createDelivery("b", 2, "block").setIsolation(Isolation.ISOLATION_PARALLEL));
+    assertStartedCount(1);
+    releases.release();
+    assertStartedCount(1);
   }
 
   @Test
@@ -138,6 +210,11 @@ class DeliveryExecutorTest implements ResultSink {
     submit(createDelivery("s", 1, "interrupt", "sleep"));
 
     assertThat(results.take().getProcessedCount()).isEqualTo(2);
+  }
+
+  private void assertStartedCount(int expectedCount) throws InterruptedException {
+    blockedEvents.acquire(expectedCount);
+    assertThat(blockedEvents.tryAcquire(100, TimeUnit.MILLISECONDS)).isFalse();
   }
 
   private void submit(Delivery.Builder delivery) {

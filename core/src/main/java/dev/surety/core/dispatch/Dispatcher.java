@@ -17,6 +17,7 @@ import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.InputValidator;
+import dev.surety.protocol.Isolation;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.OffsetValue;
 import dev.surety.protocol.PartitionStatistics;
@@ -34,11 +35,12 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Pushes committed events to workers and turns their results into atomic commits. A host is always
- * in exactly one state: ready, delivered, committing, backing off or parked.
+ * in exactly one state: ready, loading, delivered, committing, backing off or parked.
  */
 public final class Dispatcher {
   /** Further hosts stay in the index of streams that are behind until a rescan has room. */
@@ -49,6 +51,9 @@ public final class Dispatcher {
 
   /** A delivery counts as one more record for each time it has this size. */
   private static final int BYTES_PER_RECORD = 4 << 10;
+
+  /** Up to this many suspects of one lost worker skip {@code ISOLATION_GROUP}. */
+  private static final int MAX_SERIAL_SUSPECT_COUNT = 2;
 
   private static final long FIRST_BACKOFF_MS = 250;
   private static final long EMPTY_RESULT_BACKOFF_MS = 10;
@@ -137,17 +142,32 @@ public final class Dispatcher {
   public void removeWorker(WorkerLink worker) {
     selectionConfiguration = null;
     queues.values().forEach(queue -> queue.slots.removeIf(slot -> slot.worker.equals(worker)));
-    for (var iterator = deliveries.values().iterator(); iterator.hasNext(); ) {
-      PendingDelivery delivery = iterator.next();
-      if (delivery.slot.worker.equals(worker)) {
-        iterator.remove();
-        Host host = delivery.host;
-        host.tracedUntilOffset = Math.max(host.tracedUntilOffset, delivery.range.endOffset());
-        if (delivery.started) {
-          submitFailure(delivery, "The worker exited or stopped responding during this event");
-        } else {
-          resumeHost(host);
-        }
+    reassignDeliveries(delivery -> delivery.slot.worker.equals(worker));
+  }
+
+  /** An event that runs alone stays, because only the end of the connection can blame it. */
+  private void reassignSilentDeliveries(ProcessorQueue queue) {
+    List<WorkerSlot> silentSlots = queue.slots.stream().filter(slot -> slot.silent).toList();
+    if (!silentSlots.isEmpty() && queue.hasResponsiveSlot()) {
+      reassignDeliveries(
+          delivery -> silentSlots.contains(delivery.slot) && !delivery.isRunningAlone());
+    }
+  }
+
+  private void reassignDeliveries(Predicate<PendingDelivery> isLost) {
+    List<PendingDelivery> lost = deliveries.values().stream().filter(isLost).toList();
+    long suspectCount =
+        lost.stream().filter(each -> each.isolation != Isolation.ISOLATION_UNSPECIFIED).count();
+    deliveries.values().removeIf(isLost);
+    for (PendingDelivery delivery : lost) {
+      delivery.slot.returnCredit(delivery.byteCount);
+      delivery.host.isolateEvents(
+          delivery.range.endOffset(),
+          delivery.getIsolationAfterLoss(suspectCount <= MAX_SERIAL_SUSPECT_COUNT));
+      if (delivery.isRunningAlone()) {
+        submitFailure(delivery, "The worker exited or stopped responding during this event");
+      } else {
+        resumeHost(delivery.host);
       }
     }
   }
@@ -170,6 +190,7 @@ public final class Dispatcher {
       }
       if (queue.hasActiveSlot()) {
         running.add(registered);
+        reassignSilentDeliveries(queue);
       }
     }
     reporter.reportProcessors(running);
@@ -218,12 +239,47 @@ public final class Dispatcher {
     }
     boolean unfinished = false;
     for (ProcessorQueue queue : queues.values()) {
-      if (!queue.readyHosts.isEmpty()) {
-        unfinished |= dispatchQueue(queue);
+      if (queue.updateSilence()) {
+        reassignSilentDeliveries(queue);
+      }
+      if (!queue.readyHosts.isEmpty() || !queue.loadingHosts.isEmpty()) {
+        boolean hadNoLoad = queue.loadingHosts.isEmpty();
+        // The load goes first, because the ready hosts may use up the credit.
+        unfinished |= continueLoading(queue);
+        unfinished |= dispatchQueue(queue) || (hadNoLoad && !queue.loadingHosts.isEmpty());
         queue.slots.forEach(WorkerSlot::sendDeliveries);
       }
     }
     return unfinished;
+  }
+
+  /** Reads one page for the first loading host. Returns whether it made progress. */
+  private boolean continueLoading(ProcessorQueue queue) {
+    Host host = queue.loadingHosts.peekFirst();
+    if (host == null
+        || context.batcher().isOverloaded()
+        || queue.chooseSlot(host.id.stream()) == null) {
+      return false;
+    }
+    Checkpoint checkpoint = findCheckpoint(host);
+    if (checkpoint != null) {
+      StateLoad load = takeStateLoad(host, checkpoint);
+      load.readPage(state);
+      host.stateLoad = load;
+      if (!load.isComplete()) {
+        return true;
+      }
+    }
+    queue.readyHosts.addFirst(queue.loadingHosts.removeFirst());
+    return true;
+  }
+
+  private static StateLoad takeStateLoad(Host host, Checkpoint checkpoint) {
+    StateLoad load = host.stateLoad;
+    host.stateLoad = null;
+    return load != null && load.isValidFor(checkpoint)
+        ? load
+        : new StateLoad(new StreamKeys(host.id.stream()), checkpoint);
   }
 
   private boolean dispatchQueue(ProcessorQueue queue) {
@@ -243,7 +299,7 @@ public final class Dispatcher {
         continue;
       }
       // With many workers, choosing by stream alone would cost one message for each delivery.
-      if (slot == null || !slot.hasOpenBatch() || !canJoinBatch(host, checkpoint)) {
+      if (slot == null || !slot.hasOpenBatch() || !canJoinBatch(host, checkpoint, slot)) {
         slot = queue.chooseSlot(host.id.stream());
       }
       if (slot == null) {
@@ -255,10 +311,10 @@ public final class Dispatcher {
     return false;
   }
 
-  /** A spilled state is cached by the stream's own worker, and traced deliveries run serially. */
-  private static boolean canJoinBatch(Host host, Checkpoint checkpoint) {
-    return checkpoint.getSpilledEntryCount() == 0
-        && checkpoint.getCursor() >= host.tracedUntilOffset;
+  /** A large state is cached by the stream's own worker, and suspects are spread over all. */
+  private static boolean canJoinBatch(Host host, Checkpoint checkpoint, WorkerSlot slot) {
+    return !slot.isStateCacheable(checkpoint)
+        && host.getIsolation(checkpoint.getCursor()) == Isolation.ISOLATION_UNSPECIFIED;
   }
 
   /** Moves a ready host to its next state, and returns how many records that read. */
@@ -273,9 +329,16 @@ public final class Dispatcher {
       return 0;
     }
     long cursor = checkpoint.getCursor();
-    boolean traced = cursor < host.tracedUntilOffset;
+    Isolation isolation = host.getIsolation(cursor);
+    boolean traced = isolation.getNumber() >= Isolation.ISOLATION_GROUP_VALUE;
     boolean single = traced || cursor < host.singleUntilOffset;
     Delivery.Builder builder = Delivery.newBuilder();
+    boolean includesState = host.stateNeeded || !slot.isStateCached(checkpoint);
+    StateLoad load =
+        includesState && checkpoint.getSpilledEntryCount() > 0
+            ? takeStateLoad(host, checkpoint)
+            : null;
+    host.stateLoad = null;
     int eventLimit = single ? 1 : host.eventLimit;
     DeliveryReader.Range range =
         DeliveryReader.readEvents(state, keys, checkpoint, eventLimit, builder);
@@ -289,24 +352,38 @@ public final class Dispatcher {
       submitForHost(host, Command.newBuilder().setCommit(commit));
       return range.endOffset() - cursor;
     }
-    if (checkpoint.getSpilledEntryCount() == 0 || host.stateNeeded) {
-      builder.setStateIncluded(true).addAllState(state.getProcessorState(keys, checkpoint));
+    if (load != null && !load.isComplete() && !StateLoad.fitsOnePage(checkpoint)) {
+      queue.loadingHosts.addLast(host);
+      return range.endOffset() - cursor;
+    }
+    if (includesState) {
+      builder.setStateIncluded(true).addAllState(checkpoint.getInlineStateList());
+    }
+    if (load != null) {
+      while (!load.isComplete()) {
+        load.readPage(state);
+      }
+      builder.addAllState(load.getEntries());
     }
     host.stateNeeded = false;
     Delivery delivery =
         builder
             .setPartition(context.partition())
-            .setEpoch(nextEpoch++)
+            .setEpoch(slot.tagEpoch(takeEpoch()))
             .setBaseEpoch(checkpoint.getEpoch())
             .setStream(host.id.stream())
             .setProcessorId(queue.processorId)
             .setTraced(traced)
+            .setIsolation(isolation)
             .setRebuildUntilOffset(checkpoint.getRebuildUntilOffset())
             .build();
     slot.addDelivery(delivery);
     deliveries.put(
         delivery.getEpoch(), new PendingDelivery(host, slot, condition, delivery, range));
-    return delivery.getSerializedSize() / BYTES_PER_RECORD + range.endOffset() - cursor;
+    return delivery.getSerializedSize() / BYTES_PER_RECORD
+        + (load == null ? 0 : load.getEntries().size())
+        + range.endOffset()
+        - cursor;
   }
 
   private void addHosts(String stream) {
@@ -400,13 +477,18 @@ public final class Dispatcher {
     ResetState.Builder reset =
         ResetState.newBuilder()
             .setCondition(createCondition(checkpoint))
-            .setNewEpoch(nextEpoch++)
+            .setNewEpoch(takeEpoch())
             .setStartOffset(host.startSearchOffset);
     entries
         .subList(checkpoint.getInlineStateCount(), entries.size())
         .forEach(entry -> reset.addSpilledKeys(entry.getKey()));
     submitForHost(host, Command.newBuilder().setResetState(reset));
     return checkpoint.getSpilledEntryCount() + checkpoint.getStartOffset() - host.startSearchOffset;
+  }
+
+  private long takeEpoch() {
+    nextEpoch += WorkerSlot.EPOCH_STEP;
+    return nextEpoch;
   }
 
   private void submitForHost(Host host, Command.Builder command) {

@@ -1,5 +1,8 @@
 package dev.surety.core.dispatch;
 
+import dev.surety.protocol.Isolation;
+import org.jspecify.annotations.Nullable;
+
 /** The leader's view of one (stream, processor), which exists only while that is behind. */
 final class Host {
   record Id(String stream, String processorId) {}
@@ -12,11 +15,13 @@ final class Host {
   /** The most events in the next delivery. */
   int eventLimit = DEFAULT_EVENT_LIMIT;
 
-  /**
-   * Events below this offset were in flight when a worker was lost. Any of them may have killed it,
-   * so they are delivered singly and traced.
-   */
-  long tracedUntilOffset;
+  /** Events below this offset were in flight when a worker was lost. Any may have killed it. */
+  private long suspectUntilOffset;
+
+  private Isolation isolation = Isolation.ISOLATION_UNSPECIFIED;
+
+  /** The part of a large state that has been read for the next delivery. */
+  @Nullable StateLoad stateLoad;
 
   /** Events below this offset were in a rejected commit, and are delivered singly to find which. */
   long singleUntilOffset;
@@ -29,6 +34,15 @@ final class Host {
 
   Host(Id id) {
     this.id = id;
+  }
+
+  Isolation getIsolation(long cursor) {
+    return cursor < suspectUntilOffset ? isolation : Isolation.ISOLATION_UNSPECIFIED;
+  }
+
+  void isolateEvents(long endOffset, Isolation level) {
+    suspectUntilOffset = Math.max(suspectUntilOffset, endOffset);
+    isolation = level;
   }
 
   /**

@@ -6,6 +6,7 @@ import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.InvalidInputException;
+import dev.surety.protocol.Isolation;
 import dev.surety.protocol.Limits;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ final class PendingDelivery {
   final CheckpointCondition condition;
   final int byteCount;
   final boolean stateIncluded;
+  final Isolation isolation;
 
   /** The records that were read for the delivery. */
   final DeliveryReader.Range range;
@@ -38,8 +40,29 @@ final class PendingDelivery {
     this.range = range;
     byteCount = delivery.getSerializedSize();
     stateIncluded = delivery.getStateIncluded();
+    isolation = delivery.getIsolation();
     eventOffsets = new long[delivery.getEventsCount()];
     Arrays.setAll(eventOffsets, index -> delivery.getEvents(index).getOffset());
+  }
+
+  /** Whether no other suspect was running, so that the loss of the worker counts as a failure. */
+  boolean isRunningAlone() {
+    return started && isolation.getNumber() >= Isolation.ISOLATION_SERIAL_VALUE;
+  }
+
+  /**
+   * Returns how the events run again after the loss of their worker. Most losses are deploys, so
+   * the first restricts nothing. Each further loss narrows down the suspects.
+   *
+   * @param hasFewSuspects whether running the suspects serially is cheaper than another crash
+   */
+  Isolation getIsolationAfterLoss(boolean hasFewSuspects) {
+    return switch (isolation) {
+      case ISOLATION_UNSPECIFIED -> Isolation.ISOLATION_PARALLEL;
+      case ISOLATION_PARALLEL, ISOLATION_GROUP ->
+          started || hasFewSuspects ? Isolation.ISOLATION_SERIAL : Isolation.ISOLATION_GROUP;
+      default -> started ? Isolation.ISOLATION_EXCLUSIVE : isolation;
+    };
   }
 
   /** Returns the cursor after the first {@code processedCount} events. */

@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 final class ProcessorQueue {
   final String processorId;
   final Deque<Host> readyHosts = new ArrayDeque<>();
+
+  /** Hosts whose state takes several tasks to read. Only the first holds a part of it. */
+  final Deque<Host> loadingHosts = new ArrayDeque<>();
+
   final Set<Host> parkedHosts = new LinkedHashSet<>();
   final List<WorkerSlot> slots = new ArrayList<>();
 
@@ -49,6 +53,22 @@ final class ProcessorQueue {
     return previous == null || !previous.equals(lastActiveDefinition);
   }
 
+  boolean hasResponsiveSlot() {
+    return activeSlots.stream().anyMatch(slot -> !slot.silent);
+  }
+
+  /** Returns whether any worker has fallen silent or has returned since the last call. */
+  boolean updateSilence() {
+    boolean changed = false;
+    for (WorkerSlot slot : slots) {
+      if (slot.silent != slot.worker.isSilent()) {
+        slot.silent = !slot.silent;
+        changed = true;
+      }
+    }
+    return changed;
+  }
+
   boolean hasActiveSlot() {
     return !activeSlots.isEmpty();
   }
@@ -62,7 +82,9 @@ final class ProcessorQueue {
   @Nullable WorkerSlot chooseSlot(String stream) {
     WorkerSlot best = null;
     for (WorkerSlot slot : activeSlots) {
-      if (slot.hasCredit() && (best == null || slot.getWeight(stream) > best.getWeight(stream))) {
+      if (!slot.silent
+          && slot.hasCredit()
+          && (best == null || slot.getWeight(stream) > best.getWeight(stream))) {
         best = slot;
       }
     }

@@ -1,6 +1,7 @@
 package dev.surety.core.dispatch;
 
 import dev.surety.core.port.WorkerLink;
+import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.ProcessorDefinition;
 import java.util.ArrayList;
@@ -14,11 +15,16 @@ final class WorkerSlot {
   /** A slow worker reaches this soon, and then gets only its own share of the streams. */
   private static final int MAX_BATCHED_COUNT = 32;
 
+  /** The low bits of a delivery's epoch are those of its worker's hash. */
+  static final int EPOCH_STEP = 1 << 12;
+
   final WorkerLink worker;
   final ProcessorDefinition processor;
   boolean draining;
+  boolean silent;
 
   private final int workerHash;
+  private final int maxUncachedStateBytes;
   private List<Delivery> unsent = new ArrayList<>();
   private int inFlightCount;
   private long inFlightBytes;
@@ -27,6 +33,22 @@ final class WorkerSlot {
     this.worker = worker;
     this.processor = processor;
     workerHash = worker.getHello().getWorkerId().hashCode();
+    maxUncachedStateBytes = worker.getHello().getMaxUncachedStateBytes();
+  }
+
+  /** Marks an epoch, so that every later leader can tell which worker produced a checkpoint. */
+  long tagEpoch(long epoch) {
+    return (epoch & -EPOCH_STEP) | (workerHash & (EPOCH_STEP - 1));
+  }
+
+  boolean isStateCacheable(Checkpoint checkpoint) {
+    return checkpoint.getSpilledEntryCount() > 0
+        && checkpoint.getStateBytes() > maxUncachedStateBytes;
+  }
+
+  /** Only a hint: a worker that has evicted the state asks for it. */
+  boolean isStateCached(Checkpoint checkpoint) {
+    return isStateCacheable(checkpoint) && tagEpoch(checkpoint.getEpoch()) == checkpoint.getEpoch();
   }
 
   boolean hasCredit() {

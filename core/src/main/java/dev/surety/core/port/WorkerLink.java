@@ -8,6 +8,11 @@ import java.util.List;
 public interface WorkerLink {
   WorkerHello getHello();
 
+  /** Whether the worker has missed its heartbeats, although its connection is still open. */
+  default boolean isSilent() {
+    return false;
+  }
+
   /** Queues {@code deliveries} without blocking. The caller bounds what is unanswered. */
   void sendDeliveries(List<Delivery> deliveries);
 }

@@ -22,6 +22,9 @@ final class BalsaProjects {
   /** Covers what the provider drains between the filling of a backlog and the kill. */
   private static final int BACKLOG_MARGIN = 4000;
 
+  /** Under a workload whose handlers block, some hosts are behind at almost every instant. */
+  private static final int MAX_BLOCKED_HOST_COUNT = 50;
+
   private static final int BACKLOG_TARGET_COUNT = 8;
   private static final Duration MAX_WORKLOAD_DURATION = Duration.ofHours(1);
 
@@ -83,9 +86,10 @@ final class BalsaProjects {
     long missingCount = openCount + BACKLOG_MARGIN - testbed.getOpenCount(BACKLOG_PROVIDER);
     while (missingCount > BACKLOG_MARGIN / 4) {
       testbed.getProgress().printLine("Adding %,d obligations at a limited provider", missingCount);
-      testbed.loadEvents(
-          routeEvents(createEvents(effects)),
-          Math.toIntExact(Math.ceilDiv(missingCount, effectsPerEvent)));
+      int eventCount = Math.toIntExact(Math.ceilDiv(missingCount, effectsPerEvent));
+      testbed.waitForProcessors(
+          testbed.startBurst(routeEvents(createEvents(effects)), eventCount).getRun(),
+          production ? MAX_BLOCKED_HOST_COUNT : 0);
       missingCount = openCount + BACKLOG_MARGIN - testbed.getOpenCount(BACKLOG_PROVIDER);
     }
   }

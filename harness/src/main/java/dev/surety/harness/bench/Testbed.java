@@ -161,13 +161,17 @@ public final class Testbed implements AutoCloseable {
 
   /** Waits until the run is acknowledged and no processor is behind. */
   void waitForProcessors(LoadRun run) {
+    waitForProcessors(run, 0);
+  }
+
+  void waitForProcessors(LoadRun run, int maxBehindHostCount) {
     waitForSetup("appends", run::isComplete);
     waitForSetup(
         "the processors to catch up",
         () -> {
           JsonNode status = client.getJson("/v1/cluster");
           return status.path("complete").asBoolean()
-              && status.path("behind_host_count").asLong() == 0;
+              && status.path("behind_host_count").asLong() <= maxBehindHostCount;
         });
   }
 

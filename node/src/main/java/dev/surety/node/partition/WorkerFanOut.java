@@ -48,6 +48,11 @@ public final class WorkerFanOut implements WorkerRegistry {
   }
 
   @Override
+  public void notifySilenceChanged() {
+    partitions.postToAll(partition -> {}); // A partition dispatches after every task.
+  }
+
+  @Override
   public void handleDeliveryStarted(WorkerLink worker, DeliveryStarted started) {
     partitions.postTask(
         started.getPartition(),

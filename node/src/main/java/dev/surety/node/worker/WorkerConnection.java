@@ -40,8 +40,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The node's end of one worker's connection. Everything but {@link #sendDeliveries} and {@link
- * #getStatus} runs on the socket's event loop, so partitions see each message before the close.
+ * The node's end of one worker's connection. Everything but {@link #sendDeliveries}, {@link
+ * #isSilent} and {@link #getStatus} runs on the socket's event loop, so partitions see each message
+ * before the close.
  */
 final class WorkerConnection implements WorkerLink {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerConnection.class);
@@ -54,6 +55,9 @@ final class WorkerConnection implements WorkerLink {
   /** Silence is counted in timer ticks, so that a pause of this node does not evict its workers. */
   private static final int MAX_SILENT_TICK_COUNT =
       WorkerProtocol.READ_TIMEOUT_MS / WorkerProtocol.HEARTBEAT_INTERVAL_MS;
+
+  private static final int SILENCE_TICK_COUNT =
+      WorkerProtocol.SILENCE_TIMEOUT_MS / WorkerProtocol.HEARTBEAT_INTERVAL_MS;
 
   private enum State {
     AWAITING_HELLO,
@@ -76,6 +80,7 @@ final class WorkerConnection implements WorkerLink {
   private volatile WorkerHello hello = WorkerHello.getDefaultInstance();
   private Map<String, String> sentNodeUrls = Map.of();
   private String sentStandbyReason = "";
+  private volatile boolean silent;
   private int silentTickCount;
   private boolean readingPaused;
   private long timerId;
@@ -122,6 +127,11 @@ final class WorkerConnection implements WorkerLink {
   @Override
   public WorkerHello getHello() {
     return hello;
+  }
+
+  @Override
+  public boolean isSilent() {
+    return silent;
   }
 
   @Override
@@ -243,6 +253,14 @@ final class WorkerConnection implements WorkerLink {
     if (state == State.ACTIVE) {
       reviewRegistrations();
     }
+    updateSilence();
+  }
+
+  private void updateSilence() {
+    if (silent != (silentTickCount >= SILENCE_TICK_COUNT)) {
+      silent = silentTickCount >= SILENCE_TICK_COUNT;
+      registry.notifySilenceChanged();
+    }
   }
 
   private void reviewRegistrations() {
@@ -337,6 +355,7 @@ final class WorkerConnection implements WorkerLink {
     @Override
     public void channelRead(ChannelHandlerContext handler, Object bytes) throws Exception {
       silentTickCount = 0;
+      updateSilence();
       super.channelRead(handler, bytes);
     }
   }

@@ -93,6 +93,9 @@ final class FakeNode implements WorkerRegistry {
   }
 
   @Override
+  public void notifySilenceChanged() {}
+
+  @Override
   public void handleDeliveryStarted(WorkerLink worker, DeliveryStarted started) {
     calls.add(started);
   }

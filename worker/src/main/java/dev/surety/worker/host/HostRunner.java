@@ -14,17 +14,24 @@ import java.util.Objects;
  * the simulation and the test kit run it as a worker does. Thread-safe.
  */
 public final class HostRunner {
-  /**
-   * A smaller state normally travels with each delivery, so a cached copy would never be read. This
-   * is only a hint: the state of a host that had to ask for it is cached at any size.
-   */
-  private static final int MIN_CACHED_STATE_BYTES = 2048;
+  /** A node stores a state of up to this size in the checkpoint, and always includes it. */
+  private static final int INLINE_STATE_BYTES = 2048;
 
+  private final int maxUncachedStateBytes;
   private final Map<String, LoadedProcessor> processors = new LinkedHashMap<>();
   private final StateCache cache;
 
   /** Throws IllegalArgumentException if two processors have the same id. */
   public HostRunner(List<LoadedProcessor> processors, StateCache cache) {
+    this(processors, cache, INLINE_STATE_BYTES);
+  }
+
+  /**
+   * @param maxUncachedStateBytes a state up to this size is requested with each delivery. It is
+   *     cached only if a node omits it anyway
+   */
+  public HostRunner(List<LoadedProcessor> processors, StateCache cache, int maxUncachedStateBytes) {
+    this.maxUncachedStateBytes = maxUncachedStateBytes;
     this.cache = cache;
     for (LoadedProcessor loaded : processors) {
       String id = loaded.definition().getId();
@@ -46,7 +53,10 @@ public final class HostRunner {
 
   public WorkerHello createHello(String workerId) {
     WorkerHello.Builder hello =
-        WorkerHello.newBuilder().setProtocolVersion(WorkerProtocol.VERSION).setWorkerId(workerId);
+        WorkerHello.newBuilder()
+            .setProtocolVersion(WorkerProtocol.VERSION)
+            .setWorkerId(workerId)
+            .setMaxUncachedStateBytes(maxUncachedStateBytes);
     for (LoadedProcessor loaded : processors.values()) {
       hello.addProcessors(loaded.definition());
     }
@@ -63,14 +73,19 @@ public final class HostRunner {
     return Objects.requireNonNull(run.finish());
   }
 
-  /** For a caller that may stop between events or abandon one. */
-  public DeliveryRun startDelivery(Delivery delivery) {
-    LoadedProcessor loaded = processors.get(delivery.getProcessorId());
+  public LoadedProcessor getProcessor(String processorId) {
+    LoadedProcessor loaded = processors.get(processorId);
     if (loaded == null) {
       throw new IllegalArgumentException(
           "processor_id: expected one of %s, actual \"%s\""
-              .formatted(processors.keySet(), delivery.getProcessorId()));
+              .formatted(processors.keySet(), processorId));
     }
+    return loaded;
+  }
+
+  /** For a caller that may stop between events or abandon one. */
+  public DeliveryRun startDelivery(Delivery delivery) {
+    LoadedProcessor loaded = getProcessor(delivery.getProcessorId());
     HostId host = HostId.of(delivery);
     StateCache.Entry cached = cache.takeEntry(host);
     HostState state;
@@ -86,7 +101,7 @@ public final class HostRunner {
         loaded.processor(),
         state,
         result -> {
-          if (state == null || omittedByNode || state.getByteCount() > MIN_CACHED_STATE_BYTES) {
+          if (state == null || omittedByNode || state.getByteCount() > maxUncachedStateBytes) {
             boolean advanced = result.getProcessedCount() > 0;
             cache.putEntry(host, state, advanced ? delivery.getEpoch() : delivery.getBaseEpoch());
           }

@@ -9,7 +9,12 @@ import dev.surety.sdk.ProcessorSpec;
 import java.util.List;
 
 /** A processor and its registration. */
-public record LoadedProcessor(ProcessorDefinition definition, Processor processor) {
+public record LoadedProcessor(
+    ProcessorDefinition definition, Processor processor, int maxConcurrency) {
+  public LoadedProcessor(ProcessorDefinition definition, Processor processor) {
+    this(definition, processor, Integer.MAX_VALUE);
+  }
+
   /** Reads the class's annotation. Throws IllegalArgumentException if it is missing or invalid. */
   public static LoadedProcessor of(Processor processor) {
     String className = processor.getClass().getName();
@@ -23,6 +28,10 @@ public record LoadedProcessor(ProcessorDefinition definition, Processor processo
     if (spec.eventTypes().length == 0) {
       throw new IllegalArgumentException(
           className + ": eventTypes must not be empty. Omit it to receive all types");
+    }
+    if (spec.maxConcurrency() < 1) {
+      throw new IllegalArgumentException(
+          className + ": maxConcurrency: expected at least 1, actual " + spec.maxConcurrency());
     }
     ProcessorDefinition definition =
         ProcessorDefinition.newBuilder()
@@ -41,6 +50,6 @@ public record LoadedProcessor(ProcessorDefinition definition, Processor processo
     } catch (InvalidInputException e) {
       throw new IllegalArgumentException(className + ": " + e.getMessage(), e);
     }
-    return new LoadedProcessor(definition, processor);
+    return new LoadedProcessor(definition, processor, spec.maxConcurrency());
   }
 }

@@ -1,0 +1,32 @@
+package dev.surety.worker;
+
+import dev.surety.protocol.Delivery;
+import dev.surety.protocol.Isolation;
+import dev.surety.worker.host.HostId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A delivery and where its result goes. Compared by identity. */
+final class DeliveryTask {
+  final Delivery delivery;
+  final ResultSink sink;
+  final HostId host;
+  final Isolation isolation;
+
+  /** Later deliveries for the same host, which a node sends only after it gave up on this one. */
+  @Nullable List<DeliveryTask> successors;
+
+  DeliveryTask(Delivery delivery, ResultSink sink) {
+    this.delivery = delivery;
+    this.sink = sink;
+    host = HostId.of(delivery);
+    isolation =
+        delivery.getTraced() && delivery.getIsolation() == Isolation.ISOLATION_UNSPECIFIED
+            ? Isolation.ISOLATION_SERIAL
+            : delivery.getIsolation();
+  }
+
+  boolean isSuspect() {
+    return isolation != Isolation.ISOLATION_UNSPECIFIED;
+  }
+}
