@@ -87,6 +87,7 @@ public final class DeferredEntries {
 
   /** Installs changes or applies entries, and returns the monotonic time of the next step. */
   public long runPending(long nowNs) {
+    machine.releaseWrittenChanges();
     long stopBytes = deferredBytes - STEP_BYTES;
     while (true) {
       waitingChanges.removeIf(changes -> changes.getAppliedIndex() <= getAppliedIndex());

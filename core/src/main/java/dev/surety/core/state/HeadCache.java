@@ -4,6 +4,8 @@ import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.store.BufferedStore;
 import dev.surety.protocol.StreamHead;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +15,11 @@ import org.jspecify.annotations.Nullable;
  * copy and promote, so the others are one array each.
  */
 final class HeadCache {
-  private static final int MAX_PARSED_BYTES = 512 << 10;
+  private static final int MAX_PARSED_BYTES = 4 << 20;
+
+  /** So few that a head is encoded while it is still in the processor's cache. */
+  private static final int MAX_IDLE_COUNT = 32;
+
   private static final int PARSED_OVERHEAD_BYTES = 1024;
   private static final int MAX_ENCODED_BYTES = 8 << 20;
   private static final int ENCODED_OVERHEAD_BYTES = 96;
@@ -25,6 +31,8 @@ final class HeadCache {
     /** The store and the encoded heads have an older value. */
     boolean dirty;
 
+    boolean queued;
+
     ParsedHead(StreamKeys keys) {
       this.keys = keys;
     }
@@ -32,8 +40,10 @@ final class HeadCache {
 
   private final BufferedStore store;
   private final PartitionMemory memory;
-  private final LinkedHashMap<String, ParsedHead> parsedHeads =
-      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+  private final LinkedHashMap<String, ParsedHead> parsedHeads = new LinkedHashMap<>();
+
+  /** The parsed heads that were last seen without pending work, oldest first. */
+  private final Deque<String> idleStreams = new ArrayDeque<>();
 
   /** In insertion order, so that a hit writes no reference in the old generation. */
   private final LinkedHashMap<String, byte[]> encodedHeads = new LinkedHashMap<>();
@@ -72,6 +82,7 @@ final class HeadCache {
   /** Discards every head, dirty or not. */
   void clear() {
     parsedHeads.clear();
+    idleStreams.clear();
     encodedHeads.clear();
     parsedBytes = 0;
     encodedBytes = 0;
@@ -90,12 +101,36 @@ final class HeadCache {
     parsedBytes += head.getSerializedSize() - parsed.head.getSerializedSize();
     parsed.head = head;
     parsed.dirty = dirty;
-    while (parsedBytes + (long) parsedHeads.size() * PARSED_OVERHEAD_BYTES
-        > Math.min(MAX_PARSED_BYTES, memory.getBufferBytes())) {
-      ParsedHead eldest = parsedHeads.pollFirstEntry().getValue();
-      parsedBytes -= eldest.head.getSerializedSize();
-      writeIfDirty(eldest);
+    if (!parsed.queued && isIdle(head)) {
+      parsed.queued = true;
+      idleStreams.addLast(keys.getStream());
+      if (idleStreams.size() > MAX_IDLE_COUNT) {
+        evictIfIdle(parsedHeads.get(idleStreams.removeFirst()));
+      }
     }
+    while (parsedBytes + (long) parsedHeads.size() * PARSED_OVERHEAD_BYTES
+        > memory.scaleLimit(MAX_PARSED_BYTES)) {
+      evictHead(parsedHeads.firstEntry().getValue());
+    }
+  }
+
+  private static boolean isIdle(StreamHead head) {
+    return !head.getBehind() && head.getOpenObligationCount() == 0;
+  }
+
+  private void evictIfIdle(@Nullable ParsedHead parsed) {
+    if (parsed != null) {
+      parsed.queued = false;
+      if (isIdle(parsed.head)) {
+        evictHead(parsed);
+      }
+    }
+  }
+
+  private void evictHead(ParsedHead parsed) {
+    parsedHeads.remove(parsed.keys.getStream());
+    parsedBytes -= parsed.head.getSerializedSize();
+    writeIfDirty(parsed);
   }
 
   private void writeIfDirty(ParsedHead parsed) {

@@ -23,7 +23,7 @@ public final class StateMachine {
   private static final int MAX_BUFFERED_KEY_COUNT = 32_768;
 
   /** Larger values cost more to send a second time than to apply. */
-  private static final int MAX_SENT_BYTES_PER_KEY = 1024;
+  private static final int MAX_SENT_BYTES_PER_KEY = 4096;
 
   private final PartitionState state;
   private final PartitionMemory memory;
@@ -92,6 +92,11 @@ public final class StateMachine {
     state.store.flush();
     flushedIndex = state.getAppliedIndex();
     lastBatch = CommandBatch.getDefaultInstance();
+  }
+
+  /** Frees the changes that the base store has written. */
+  public void releaseWrittenChanges() {
+    state.store.releaseWrittenChanges();
   }
 
   public void shrinkEmptyBuffers() {

@@ -2,9 +2,11 @@ package dev.surety.core.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.surety.core.store.ByteArrays;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.StreamHash;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,23 +31,24 @@ public final class StreamKeys {
 
   /** Returns the stream's key in a table with one entry a stream, else its entries' prefix. */
   public Key createKey(Table table) {
-    return new Key(allocateKey(table, 0).array());
+    return new Key(allocateKey(table, 0));
   }
 
   public Key createKey(Table table, long offset) {
-    return new Key(allocateKey(table, Long.BYTES).putLong(offset).array());
+    byte[] key = allocateKey(table, Long.BYTES);
+    ByteArrays.putLong(key, key.length - Long.BYTES, offset);
+    return new Key(key);
   }
 
   /** With an empty {@code name}, returns the prefix of all keys in {@code scope}. */
   public Key createKey(Table table, String scope, String name) {
     byte[] scopeBytes = scope.getBytes(UTF_8);
     byte[] nameBytes = name.getBytes(UTF_8);
-    return new Key(
-        allocateKey(table, Short.BYTES + scopeBytes.length + nameBytes.length)
-            .putShort((short) scopeBytes.length)
-            .put(scopeBytes)
-            .put(nameBytes)
-            .array());
+    int suffixLength = Short.BYTES + scopeBytes.length + nameBytes.length;
+    byte[] key = allocateKey(table, suffixLength);
+    writeText(key, key.length - suffixLength, scopeBytes);
+    ByteArrays.copyBytes(nameBytes, 0, key, key.length - nameBytes.length, nameBytes.length);
+    return new Key(key);
   }
 
   public static String parseStream(Key key) {
@@ -69,17 +72,21 @@ public final class StreamKeys {
     return new String(key.getBytes(), buffer.position(), buffer.remaining(), UTF_8);
   }
 
-  private ByteBuffer allocateKey(Table table, int suffixLength) {
+  private byte[] allocateKey(Table table, int suffixLength) {
     if (prefix == null) {
       byte[] name = stream.getBytes(UTF_8);
-      prefix =
-          ByteBuffer.allocate(Integer.BYTES + Short.BYTES + name.length)
-              .putInt(StreamHash.hashStream(name))
-              .putShort((short) name.length)
-              .put(name)
-              .array();
+      prefix = new byte[NAME_START + Short.BYTES + name.length];
+      ByteArrays.putInt(prefix, 1, StreamHash.hashStream(name));
+      writeText(prefix, NAME_START, name);
     }
-    return ByteBuffer.allocate(1 + prefix.length + suffixLength).put(table.getTag()).put(prefix);
+    byte[] key = Arrays.copyOf(prefix, prefix.length + suffixLength);
+    key[0] = table.getTag();
+    return key;
+  }
+
+  private static void writeText(byte[] key, int index, byte[] text) {
+    ByteArrays.putShort(key, index, text.length);
+    ByteArrays.copyBytes(text, 0, key, index + Short.BYTES, text.length);
   }
 
   private static String readText(ByteBuffer buffer) {

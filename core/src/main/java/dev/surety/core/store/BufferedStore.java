@@ -80,8 +80,7 @@ public final class BufferedStore {
 
   /** Like {@link #put}. The caller may change {@code encoded} afterwards. */
   public void putEncoded(Key key, byte[] encoded) {
-    current.setChange(
-        key, key.isInSortedTable() ? encoded.clone() : encoded, /* keyIsNew= */ false);
+    current.setChange(key, key.isInIndexTable() ? encoded.clone() : encoded, /* keyIsNew= */ false);
   }
 
   /** Stores a key that does not exist. */
@@ -168,16 +167,18 @@ public final class BufferedStore {
 
   /** Returns the changes since the last flush, for {@link #addEncodedChanges} of another store. */
   public ByteString encodeChanges() {
-    return current.encodeChanges();
+    return current.sortChanges().toByteString();
   }
 
+  /** Requires that no change is buffered, and that {@link #flush} follows. */
   public void addEncodedChanges(ByteString encoded) {
-    current.addEncodedChanges(encoded);
+    current.installChanges(encoded);
   }
 
   /** Hands the buffered changes to the base store as one atomic write. */
   public void flush() {
     ChangeSet flushed = current;
+    flushed.sortChanges();
     current = spare == null ? new ChangeSet(hashSeed) : spare;
     spare = null;
     layers.addFirst(current);
@@ -242,11 +243,10 @@ public final class BufferedStore {
   @SuppressWarnings("unchecked") // Each table holds one message type.
   public static <T> T decodeValue(Object value, Parser<T> parser) {
     try {
-      return switch (value) {
-        case byte[] bytes -> parser.parseFrom(bytes);
-        case ByteBuffer bytes -> parser.parseFrom(bytes);
-        default -> (T) value;
-      };
+      if (value instanceof byte[] bytes) {
+        return parser.parseFrom(bytes);
+      }
+      return value instanceof ByteBuffer bytes ? parser.parseFrom(bytes) : (T) value;
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("A stored value is not a valid message", e);
     }

@@ -1,14 +1,8 @@
 package dev.surety.core.store;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.MessageLite;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,117 +24,104 @@ public final class ChangeSet {
 
   private final EncodedChanges hashedChanges;
 
-  /** Most of these are deleted within milliseconds, so they are encoded only when written. */
-  private final NavigableMap<Key, Change> sortedChanges = new TreeMap<>();
+  /** By {@link Key#getIndexTableNumber}. */
+  private final @Nullable IndexChanges[] indexChanges = new IndexChanges[Key.INDEX_TABLE_COUNT];
 
-  private long sortedBytes;
+  private int indexKeyCount;
+  private long unhashedBytes;
+
+  /** All changes, from when they are sorted until the next change. */
+  private @Nullable SortedRun run;
+
+  /** The changes are another replica's, and are only in {@link #run}. */
+  private boolean installed;
+
   private volatile boolean written;
 
   ChangeSet(long hashSeed) {
     hashedChanges = new EncodedChanges(hashSeed);
   }
 
-  /** Visits the changes nearly in key order, which is the cheapest order to insert them in. */
+  /** Visits the changes in key order, which is the cheapest order to insert them in. */
   public <E extends Exception> void visitChanges(Visitor<E> visitor) throws E {
-    hashedChanges.visitChanges(visitor);
-    for (Map.Entry<Key, Change> entry : sortedChanges.entrySet()) {
-      Object value = entry.getValue().value();
-      visitor.visitChange(
-          entry.getKey().getBytes(),
-          value instanceof MessageLite message ? message.toByteArray() : (byte[]) value);
-    }
+    Objects.requireNonNull(run).visitChanges(visitor);
   }
 
   public void markWritten() {
     written = true;
   }
 
-  /** Encodes each change as protobuf values: the key, whether it has a value, and that value. */
-  ByteString encodeChanges() {
-    ByteString.Output bytes = ByteString.newOutput(hashedChanges.getByteCount());
-    CodedOutputStream output = CodedOutputStream.newInstance(bytes);
-    try {
-      visitChanges(
-          (key, value) -> {
-            output.writeByteArrayNoTag(key);
-            output.writeBoolNoTag(value != null);
-            if (value != null) {
-              output.writeByteArrayNoTag(value);
-            }
-          });
-      output.flush();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return bytes.toByteString();
+  /** Includes the values that were overwritten. */
+  public long getByteCount() {
+    return hashedChanges.getByteCount() + unhashedBytes;
   }
 
-  /** Adds a result of {@link #encodeChanges}. */
-  void addEncodedChanges(ByteString encoded) {
-    CodedInputStream input = encoded.newCodedInput();
-    try {
-      while (!input.isAtEnd()) {
-        var key = new Key(input.readByteArray());
-        setChange(key, input.readBool() ? input.readByteArray() : null, /* keyIsNew= */ false);
+  SortedRun sortChanges() {
+    if (run == null) {
+      run = new SortedRun();
+      hashedChanges.appendTo(run);
+      for (IndexChanges table : indexChanges) {
+        if (table != null) {
+          table.appendTo(run);
+        }
       }
-    } catch (IOException e) {
-      throw new IllegalStateException("The encoded changes are invalid", e);
     }
+    return run;
   }
 
-  static int getEncodedSize(@Nullable Object value) {
-    return switch (value) {
-      case null -> 0;
-      case byte[] bytes -> bytes.length;
-      default -> ((MessageLite) value).getSerializedSize();
-    };
+  /** Takes the encoding of a {@link SortedRun}. No other change may precede or follow it. */
+  void installChanges(ByteString encoded) {
+    if (installed || getKeyCount() > 0) {
+      throw new IllegalStateException("Changes can be installed only in an empty change set");
+    }
+    run = SortedRun.parseRun(encoded);
+    unhashedBytes = encoded.size();
+    installed = true;
   }
 
   @Nullable Change getChange(Key key) {
-    return key.isInSortedTable() ? sortedChanges.get(key) : hashedChanges.getChange(key);
+    if (installed) {
+      return sortChanges().getChange(key);
+    }
+    return key.isInIndexTable()
+        ? getIndexChanges(key).getChange(key)
+        : hashedChanges.getChange(key);
   }
 
   /**
-   * @param value a message, an array with its encoding, or null to delete the key. A sorted table
+   * @param value a message, an array with its encoding, or null to delete the key. An index table
    *     retains the array, and the others copy it.
    * @param keyIsNew the key does not exist now
    */
   void setChange(Key key, @Nullable Object value, boolean keyIsNew) {
-    if (!key.isInSortedTable()) {
-      hashedChanges.setChange(key, value, keyIsNew);
-      return;
+    if (installed) {
+      throw new IllegalStateException("Installed changes must be flushed before the next change");
     }
-    sortedBytes += getEncodedSize(value);
-    sortedChanges.compute(
-        key,
-        (unused, old) -> {
-          boolean inserted = old == null ? keyIsNew : old.inserted();
-          return inserted && value == null ? null : new Change(value, inserted);
-        });
+    run = null;
+    if (key.isInIndexTable()) {
+      IndexChanges table = getIndexChanges(key);
+      indexKeyCount -= table.getKeyCount();
+      table.setChange(key, value, keyIsNew);
+      indexKeyCount += table.getKeyCount();
+      unhashedBytes += ChangeEncoding.computeValueSize(value);
+    } else {
+      hashedChanges.setChange(key, value, keyIsNew);
+    }
   }
 
   /** Visits at least the first {@code limit} changes of one table with {@code from <= key < to}. */
   void visitRange(Key from, Key to, int limit, BiConsumer<Key, Change> visitor) {
-    if (!from.isInSortedTable()) {
+    if (installed) {
+      sortChanges().visitRange(from, to, limit, visitor);
+    } else if (from.isInIndexTable()) {
+      getIndexChanges(from).visitRange(from, to, limit, visitor);
+    } else {
       hashedChanges.visitRange(from, to, visitor);
-      return;
-    }
-    int remainingCount = limit;
-    for (Map.Entry<Key, Change> entry : sortedChanges.subMap(from, to).entrySet()) {
-      if (remainingCount-- == 0) {
-        return;
-      }
-      visitor.accept(entry.getKey(), entry.getValue());
     }
   }
 
   int getKeyCount() {
-    return hashedChanges.getKeyCount() + sortedChanges.size();
-  }
-
-  /** Includes the values that were overwritten. */
-  public long getByteCount() {
-    return hashedChanges.getByteCount() + sortedBytes;
+    return hashedChanges.getKeyCount() + indexKeyCount;
   }
 
   long getCapacityBytes() {
@@ -157,8 +138,20 @@ public final class ChangeSet {
 
   void clear() {
     hashedChanges.clear();
-    sortedChanges.clear();
-    sortedBytes = 0;
+    Arrays.fill(indexChanges, null);
+    indexKeyCount = 0;
+    unhashedBytes = 0;
+    run = null;
+    installed = false;
     written = false;
+  }
+
+  private IndexChanges getIndexChanges(Key key) {
+    IndexChanges table = indexChanges[key.getIndexTableNumber()];
+    if (table == null) {
+      table = new IndexChanges();
+      indexChanges[key.getIndexTableNumber()] = table;
+    }
+    return table;
   }
 }

@@ -1,12 +1,10 @@
 package dev.surety.core.store;
 
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.MessageLite;
 import dev.surety.core.store.ChangeSet.Change;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,14 +12,15 @@ import org.jspecify.annotations.Nullable;
  * A hash table of changes in two reusable arrays. Changes live for seconds, so as objects each
  * would be copied and promoted by the garbage collector. See journal/throughput.md.
  *
- * <p>An entry is its key length, its value length, its inserted flag, the key and the value. A key
- * that changes again gets a new entry.
+ * <p>An entry is a byte of flags and a change in {@link ChangeEncoding}, whose position identifies
+ * it. A key that changes again gets a new entry, unless its size is the same.
  */
 final class EncodedChanges {
-  private static final int VALUE_LENGTH_OFFSET = Integer.BYTES;
-  private static final int INSERTED_OFFSET = 2 * Integer.BYTES;
-  private static final int KEY_OFFSET = INSERTED_OFFSET + 1;
-  private static final int DELETED_LENGTH = -1;
+  private static final byte INSERTED_FLAG = 1;
+
+  /** The entry has a successor, or its key was inserted and then deleted. */
+  private static final byte OBSOLETE_FLAG = 2;
+
   private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
   private static final int MIN_SLOT_COUNT = 16;
   private static final int MIN_CAPACITY_BYTES = 1024;
@@ -34,7 +33,7 @@ final class EncodedChanges {
   /** A key's hash above its entry's position, by linear probing. At most half are used. */
   private long[] slots = new long[MIN_SLOT_COUNT];
 
-  private ByteBuffer entries = ByteBuffer.allocate(MIN_CAPACITY_BYTES);
+  private byte[] entries = new byte[MIN_CAPACITY_BYTES];
   private int endPosition = FIRST_POSITION;
   private int keyCount;
   private int recentPeakBytes;
@@ -54,7 +53,19 @@ final class EncodedChanges {
     int slot = findSlot(key, hash);
     int oldPosition = (int) slots[slot];
     boolean inserted = oldPosition == 0 ? keyIsNew : isInserted(oldPosition);
-    slots[slot] = (long) hash << Integer.SIZE | appendEntry(key, value, inserted);
+    int size = ChangeEncoding.computeSize(key, value);
+    int position = oldPosition;
+    if (oldPosition == 0
+        || ChangeEncoding.getEndPosition(entries, oldPosition) != oldPosition + size) {
+      position = allocateEntry(size);
+      slots[slot] = (long) hash << Integer.SIZE | position;
+      if (oldPosition != 0) {
+        entries[oldPosition - 1] = OBSOLETE_FLAG;
+      }
+    }
+    entries[position - 1] =
+        !inserted ? 0 : value == null ? INSERTED_FLAG | OBSOLETE_FLAG : INSERTED_FLAG;
+    ChangeEncoding.writeChange(entries, position, size, key, value);
     if (oldPosition == 0 && ++keyCount > slots.length / 2) {
       rehashSlots(new long[2 * slots.length]);
     }
@@ -64,30 +75,43 @@ final class EncodedChanges {
   void visitRange(Key from, Key to, BiConsumer<Key, Change> visitor) {
     for (long slot : slots) {
       int position = (int) slot;
-      if (changesBaseStore(position)
+      if (position != 0
+          && !isObsolete(position)
           && compareKey(position, from) >= 0
           && compareKey(position, to) < 0) {
-        visitor.accept(new Key(copyKey(position)), readChange(position));
+        visitor.accept(new Key(ChangeEncoding.copyKey(entries, position)), readChange(position));
       }
     }
   }
 
-  /** Visits the changes in the order of their keys' first four bytes, then of their writes. */
-  <E extends Exception> void visitChanges(ChangeSet.Visitor<E> visitor) throws E {
+  /** Sorts numbers that hold a key's leading bits above its index, and then each group of ties. */
+  void appendTo(SortedRun run) {
+    long indexMask = (Long.highestOneBit(keyCount | 1) << 1) - 1;
+    int[] positions = new int[keyCount];
     long[] order = new long[keyCount];
-    int changeCount = 0;
-    for (long slot : slots) {
-      int position = (int) slot;
-      if (changesBaseStore(position)) {
-        long prefix =
-            getKeyLength(position) < Integer.BYTES ? 0 : entries.getInt(position + KEY_OFFSET);
-        order[changeCount++] = prefix << Integer.SIZE | position;
+    int count = 0;
+    for (int position = FIRST_POSITION + 1;
+        position < endPosition;
+        position = ChangeEncoding.getEndPosition(entries, position) + 1) {
+      if (!isObsolete(position)) {
+        long signedBits = ChangeEncoding.getLeadingKeyBytes(entries, position) ^ Long.MIN_VALUE;
+        order[count] = (signedBits & ~indexMask) | count;
+        positions[count++] = position;
       }
     }
-    Arrays.sort(order, 0, changeCount);
-    for (int index = 0; index < changeCount; index++) {
-      int position = (int) order[index];
-      visitor.visitChange(copyKey(position), copyValue(position));
+    Arrays.sort(order, 0, count);
+    List<Integer> ties = new ArrayList<>();
+    Comparator<Integer> byKey =
+        (first, second) -> ChangeEncoding.compareKeys(entries, first, second);
+    for (int index = 0; index < count; index++) {
+      ties.add(positions[(int) (order[index] & indexMask)]);
+      if (index + 1 == count || ((order[index] ^ order[index + 1]) & ~indexMask) != 0) {
+        ties.sort(byKey);
+        for (int position : ties) {
+          run.appendEncodedChange(entries, position);
+        }
+        ties.clear();
+      }
     }
   }
 
@@ -100,14 +124,14 @@ final class EncodedChanges {
   }
 
   long getCapacityBytes() {
-    return entries.capacity() + (long) slots.length * Long.BYTES;
+    return entries.length + (long) slots.length * Long.BYTES;
   }
 
   /** Keeps the arrays for reuse, unless they were mostly empty several times in a row. */
   void clear() {
     recentPeakBytes = Math.max(endPosition, recentPeakBytes - recentPeakBytes / 4);
-    if (recentPeakBytes < entries.capacity() / 4) {
-      entries = ByteBuffer.allocate(Math.max(MIN_CAPACITY_BYTES, recentPeakBytes));
+    if (recentPeakBytes < entries.length / 4) {
+      entries = new byte[Math.max(MIN_CAPACITY_BYTES, recentPeakBytes)];
       slots = new long[MIN_SLOT_COUNT];
     }
     Arrays.fill(slots, 0);
@@ -122,10 +146,11 @@ final class EncodedChanges {
       rehashSlots(empty.slots);
       empty.slots = smallerSlots;
     }
-    if (empty.entries.capacity() > entries.capacity()) {
-      ByteBuffer smallerEntries = entries;
+    if (empty.entries.length > entries.length) {
+      byte[] smallerEntries = entries;
       int smallerPeakBytes = Math.max(recentPeakBytes, endPosition);
-      entries = empty.entries.put(0, smallerEntries, 0, endPosition);
+      entries = empty.entries;
+      ByteArrays.copyBytes(smallerEntries, 0, entries, 0, endPosition);
       recentPeakBytes = empty.recentPeakBytes;
       empty.entries = smallerEntries;
       empty.recentPeakBytes = smallerPeakBytes;
@@ -134,16 +159,12 @@ final class EncodedChanges {
   }
 
   private int computeHash(Key key) {
-    ByteBuffer bytes = ByteBuffer.wrap(key.getBytes());
-    long hash = mixBits(hashSeed + bytes.remaining());
-    while (bytes.remaining() >= Long.BYTES) {
-      hash = mixBits(hash ^ bytes.getLong());
+    byte[] bytes = key.getBytes();
+    long hash = mixBits(hashSeed + bytes.length);
+    for (int index = 0; index < bytes.length; index += Long.BYTES) {
+      hash = mixBits(hash ^ ByteArrays.getPaddedLong(bytes, index, bytes.length));
     }
-    long lastBytes = 0;
-    while (bytes.hasRemaining()) {
-      lastBytes = lastBytes << Byte.SIZE | Byte.toUnsignedLong(bytes.get());
-    }
-    return Long.hashCode(mixBits(hash ^ lastBytes));
+    return Long.hashCode(hash);
   }
 
   private static long mixBits(long value) {
@@ -176,76 +197,29 @@ final class EncodedChanges {
     }
   }
 
-  private int appendEntry(Key key, @Nullable Object value, boolean inserted) {
-    int position = endPosition;
-    int valuePosition = position + KEY_OFFSET + key.getBytes().length;
-    int valueLength = ChangeSet.getEncodedSize(value);
-    endPosition = Math.addExact(valuePosition, valueLength);
-    if (endPosition > entries.capacity()) {
-      int capacity = Math.addExact(endPosition, endPosition / 2);
-      entries = ByteBuffer.wrap(Arrays.copyOf(entries.array(), capacity));
-    }
-    entries
-        .putInt(position, key.getBytes().length)
-        .putInt(position + VALUE_LENGTH_OFFSET, value == null ? DELETED_LENGTH : valueLength)
-        .put(position + INSERTED_OFFSET, (byte) (inserted ? 1 : 0))
-        .put(position + KEY_OFFSET, key.getBytes());
-    if (value instanceof byte[] bytes) {
-      entries.put(valuePosition, bytes);
-    } else if (value instanceof MessageLite message) {
-      try {
-        message.writeTo(CodedOutputStream.newInstance(entries.array(), valuePosition, valueLength));
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+  private int allocateEntry(int changeSize) {
+    int position = endPosition + 1;
+    endPosition = Math.addExact(position, changeSize);
+    if (endPosition > entries.length) {
+      entries = Arrays.copyOf(entries, Math.addExact(endPosition, endPosition / 2));
     }
     return position;
   }
 
-  /** False for an empty slot, and for a key that was inserted and then deleted. */
-  private boolean changesBaseStore(int position) {
-    return position != 0 && !(isInserted(position) && getValueLength(position) == DELETED_LENGTH);
+  private boolean isObsolete(int position) {
+    return (entries[position - 1] & OBSOLETE_FLAG) != 0;
   }
 
   private Change readChange(int position) {
-    int length = getValueLength(position);
-    return new Change(
-        length == DELETED_LENGTH ? null : entries.slice(getValuePosition(position), length),
-        isInserted(position));
+    return new Change(ChangeEncoding.wrapValue(entries, position), isInserted(position));
   }
 
   private int compareKey(int position, Key key) {
-    byte[] bytes = key.getBytes();
-    return Arrays.compareUnsigned(
-        entries.array(), position + KEY_OFFSET, getValuePosition(position), bytes, 0, bytes.length);
-  }
-
-  private byte[] copyKey(int position) {
-    return Arrays.copyOfRange(entries.array(), position + KEY_OFFSET, getValuePosition(position));
-  }
-
-  private byte @Nullable [] copyValue(int position) {
-    int length = getValueLength(position);
-    int start = getValuePosition(position);
-    return length == DELETED_LENGTH
-        ? null
-        : Arrays.copyOfRange(entries.array(), start, start + length);
-  }
-
-  private int getKeyLength(int position) {
-    return entries.getInt(position);
-  }
-
-  private int getValueLength(int position) {
-    return entries.getInt(position + VALUE_LENGTH_OFFSET);
-  }
-
-  private int getValuePosition(int position) {
-    return position + KEY_OFFSET + getKeyLength(position);
+    return ChangeEncoding.compareKey(entries, position, key);
   }
 
   private boolean isInserted(int position) {
-    return entries.get(position + INSERTED_OFFSET) != 0;
+    return (entries[position - 1] & INSERTED_FLAG) != 0;
   }
 
   private static int getHash(long slot) {

@@ -1,10 +1,11 @@
 package dev.surety.core.store;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** An immutable store key, ordered by unsigned bytes. */
 public final class Key implements Comparable<Key> {
+  static final int INDEX_TABLE_COUNT = Byte.MAX_VALUE + 1 - 'a';
+
   private final byte[] bytes;
 
   /** The first 8 bytes, which hold the table and the stream's hash and decide most comparisons. */
@@ -14,9 +15,7 @@ public final class Key implements Comparable<Key> {
   public Key(byte[] bytes) {
     this.bytes = bytes;
 
-    leadingBytes =
-        ByteBuffer.wrap(bytes.length < Long.BYTES ? Arrays.copyOf(bytes, Long.BYTES) : bytes)
-            .getLong();
+    leadingBytes = ByteArrays.getPaddedLong(bytes, 0, bytes.length);
   }
 
   /** The caller must not change the result. */
@@ -25,11 +24,14 @@ public final class Key implements Comparable<Key> {
   }
 
   /**
-   * The first byte of a key names its table. Buffered changes are kept sorted for the tables with a
-   * lower-case letter, which are scanned often, and hashed for the others.
+   * The first byte names the table. The indexes, which are scanned often, have lower-case letters.
    */
-  boolean isInSortedTable() {
-    return bytes[0] >= 'a';
+  boolean isInIndexTable() {
+    return getIndexTableNumber() >= 0;
+  }
+
+  int getIndexTableNumber() {
+    return bytes[0] - 'a';
   }
 
   /** Returns the least key that is greater than this one. */

@@ -4,14 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import dev.surety.protocol.Event;
 import dev.surety.protocol.OffsetValue;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -159,15 +164,64 @@ class BufferedStoreTest {
     assertThat(capacities.getLast()).isLessThan(capacities.getFirst() * 11 / 10);
   }
 
+  /** The keys share long prefixes, and the values fill many blocks or exceed one. */
+  @Property(tries = 20)
+  void readsInstalledChangesBeforeTheyAreWrittenInKeyOrder(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    var leader = new BufferedStore(new MemoryStore(), seed);
+    var base = new DelayedStore();
+    var follower = new BufferedStore(base, seed + 1);
+    var expected = new TreeMap<Key, Event>();
+    var usedKeys = new TreeSet<Key>();
+    for (int round = 0; round < 4; round++) {
+      for (int count = random.nextInt(600); count > 0; count--) {
+        String prefix = (random.nextBoolean() ? "R" : "o") + "é".repeat(random.nextInt(6));
+        var key = new Key((prefix + random.nextInt(40)).getBytes(StandardCharsets.UTF_8));
+        usedKeys.add(key);
+        if (random.nextInt(4) == 0) {
+          expected.remove(key);
+          leader.delete(key);
+        } else {
+          int length = random.nextInt(50) == 0 ? 40_000 : random.nextInt(3) * 200;
+          expected.put(
+              key, Event.newBuilder().setId(Integer.toString(count % 10).repeat(length)).build());
+          leader.put(key, expected.get(key));
+        }
+      }
+      follower.addEncodedChanges(leader.encodeChanges());
+      follower.flush();
+      leader.flush();
+
+      assertThat(follower.getAll(List.copyOf(usedKeys), Event.parser())).isEqualTo(expected);
+      List<Event> scanned = new ArrayList<>();
+      for (byte table : new byte[] {'R', 'o'}) {
+        scanned.addAll(scanTable(follower, table, 1 + random.nextInt(30), Event.parser()));
+      }
+      assertThat(scanned).isEqualTo(List.copyOf(expected.values()));
+      List<Key> writtenKeys = new ArrayList<>();
+      base.pending.getLast().visitChanges((key, value) -> writtenKeys.add(new Key(key)));
+      assertThat(writtenKeys).isSorted().doesNotHaveDuplicates();
+      if (random.nextBoolean()) {
+        base.contents.write(base.pending.removeFirst());
+        follower.releaseWrittenChanges();
+      }
+    }
+  }
+
   private static Key createHashedKey(int index) {
     return new Key(ByteBuffer.allocate(1 + Integer.BYTES).put((byte) 'R').putInt(index).array());
   }
 
   private static List<OffsetValue> scanTable(BufferedStore store, byte table, int pageSize) {
-    List<OffsetValue> values = new ArrayList<>();
+    return scanTable(store, table, pageSize, OffsetValue.parser());
+  }
+
+  private static <T extends MessageLite> List<T> scanTable(
+      BufferedStore store, byte table, int pageSize, Parser<T> parser) {
+    List<T> values = new ArrayList<>();
     var prefix = new Key(new byte[] {table});
     for (Key from = prefix; from != null; ) {
-      var page = store.scan(from, prefix.getPrefixEnd(), pageSize, OffsetValue.parser());
+      var page = store.scan(from, prefix.getPrefixEnd(), pageSize, parser);
       page.entries().forEach(entry -> values.add(entry.value()));
       from = page.nextKey();
     }

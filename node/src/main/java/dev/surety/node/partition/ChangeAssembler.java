@@ -17,7 +17,13 @@ final class ChangeAssembler {
   /** Returns the message that {@code part} completes, if it completes one. */
   @Nullable FlushedChanges addPart(FlushedChangesPart part) {
     ByteString data = joinPart(part);
-    return data == null ? null : Messages.parseMessage(FlushedChanges.parser(), data);
+    if (data == null) {
+      return null;
+    }
+    int headerEnd = 1 + data.byteAt(0);
+    return Messages.parseMessage(FlushedChanges.parser(), data.substring(1, headerEnd)).toBuilder()
+        .setChanges(data.substring(headerEnd))
+        .build();
   }
 
   private synchronized @Nullable ByteString joinPart(FlushedChangesPart part) {

@@ -32,7 +32,8 @@ final class ChangeSender {
   }
 
   void sendChanges(FlushedChanges changes, Set<String> voterIds) {
-    ByteString message = changes.toByteString();
+    ByteString header = encodeHeader(changes);
+    ByteString message = header.concat(changes.getChanges());
     long messageId = ThreadLocalRandom.current().nextLong();
     for (String voterId : voterIds) {
       if (voterId.equals(nodeId)) {
@@ -42,9 +43,15 @@ final class ChangeSender {
         sendParts(voterId, messageId, message, 0)
             .whenComplete((_, _) -> busyFollowerIds.remove(voterId));
       } else {
-        sendParts(voterId, messageId, changes.toBuilder().clearChanges().build().toByteString(), 0);
+        sendParts(voterId, messageId, header, 0);
       }
     }
+  }
+
+  /** Returns a length byte and every field but the changes, which then need not be copied. */
+  private static ByteString encodeHeader(FlushedChanges changes) {
+    ByteString fields = changes.toBuilder().clearChanges().build().toByteString();
+    return ByteString.copyFrom(new byte[] {(byte) fields.size()}).concat(fields);
   }
 
   private CompletableFuture<byte[]> sendParts(

@@ -1,6 +1,7 @@
 package dev.surety.node.storage;
 
 import com.google.protobuf.ByteString;
+import dev.surety.core.store.BaseStore.Entry;
 import dev.surety.protocol.RangeDigest;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -10,7 +11,6 @@ import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
 
 /** Computes the digests by which replicas are compared. */
 final class RangeDigests {
@@ -19,32 +19,26 @@ final class RangeDigests {
 
   private RangeDigests() {}
 
-  /**
-   * @param families in the order of their keys
-   */
+  /** The digest does not depend on which of the {@code families} holds a key. */
   static RangeDigest computeDigest(
       RocksDB database, List<ColumnFamilyHandle> families, ByteString fromKey)
       throws RocksDBException, NoSuchAlgorithmException {
     MessageDigest hash = MessageDigest.getInstance("SHA-256");
     RangeDigest.Builder digest = RangeDigest.newBuilder();
     ByteBuffer lengths = ByteBuffer.allocate(2 * Integer.BYTES);
-    for (ColumnFamilyHandle family : families) {
-      try (ReadOptions options = new ReadOptions().setFillCache(false);
-          RocksIterator iterator = database.newIterator(family, options)) {
-        iterator.seek(fromKey.toByteArray());
-        for (; iterator.isValid() && digest.getByteCount() < RANGE_BYTES; iterator.next()) {
-          byte[] key = iterator.key();
-          byte[] value = iterator.value();
-          hash.update(lengths.clear().putInt(key.length).putInt(value.length).array());
-          hash.update(key);
-          hash.update(value);
-          digest.setByteCount(digest.getByteCount() + key.length + value.length);
-        }
-        iterator.status();
-        if (iterator.isValid()) {
-          digest.setNextKey(ByteString.copyFrom(iterator.key()));
+    try (ReadOptions options = new ReadOptions().setFillCache(false);
+        var iterator = new MergingIterator(database, families, options, fromKey.toByteArray())) {
+      for (Entry entry = iterator.readEntry(); entry != null; entry = iterator.readEntry()) {
+        byte[] key = entry.key();
+        byte[] value = entry.value();
+        if (digest.getByteCount() >= RANGE_BYTES) {
+          digest.setNextKey(ByteString.copyFrom(key));
           break;
         }
+        hash.update(lengths.clear().putInt(key.length).putInt(value.length).array());
+        hash.update(key);
+        hash.update(value);
+        digest.setByteCount(digest.getByteCount() + key.length + value.length);
       }
     }
     return digest.setSha256(ByteString.copyFrom(hash.digest())).build();

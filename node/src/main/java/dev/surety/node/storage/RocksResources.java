@@ -13,6 +13,7 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
@@ -30,6 +31,8 @@ public final class RocksResources implements AutoCloseable {
   static final int MIN_OPEN_FILE_COUNT = 20;
 
   private static final int BLOOM_BITS_PER_KEY = 10;
+  private static final int LOOKUP_RUN_COUNT = 8;
+  private static final int RECORD_RUN_COUNT = 20;
 
   static {
     RocksDB.loadLibrary();
@@ -39,6 +42,7 @@ public final class RocksResources implements AutoCloseable {
   final BooleanSupplier isDiskFull;
   final Cache cache;
   final DBOptions databaseOptions;
+  final ColumnFamilyOptions lookupOptions;
   final ColumnFamilyOptions recordOptions;
   final ColumnFamilyOptions indexOptions;
 
@@ -63,6 +67,8 @@ public final class RocksResources implements AutoCloseable {
       };
 
   private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
+  private final CompactionOptionsUniversal recordCompaction =
+      new CompactionOptionsUniversal().setMaxSizeAmplificationPercent(10_000);
   private final WriteBufferManager writeBuffers;
   private final AtomicLong largestStoreBytes = new AtomicLong();
 
@@ -96,16 +102,13 @@ public final class RocksResources implements AutoCloseable {
             .setMaxLogFileSize(1 << 20)
             .setStatsDumpPeriodSec(0)
             .setStatsPersistPeriodSec(0);
-    // Records are written once, all over the key space: tiered compaction rewrites them least.
-    // LZ4 saves as much CPU in writing as it costs. See journal/storage.md.
+    lookupOptions = createTieredOptions(LOOKUP_RUN_COUNT);
+    // Records have most of the bytes, and are seldom replaced or read from a file. So they get more
+    // sorted runs, and no compaction to reclaim space. See journal/storage-layout.md.
     recordOptions =
-        createFamilyOptions()
-            .setCompactionStyle(CompactionStyle.UNIVERSAL)
-            .setLevel0FileNumCompactionTrigger(8)
-            .setLevel0SlowdownWritesTrigger(32)
-            .setLevel0StopWritesTrigger(48)
-            .setTargetFileSizeBase(128L << 20)
-            .setCompressionType(CompressionType.LZ4_COMPRESSION);
+        createTieredOptions(RECORD_RUN_COUNT)
+            .setNumLevels(RECORD_RUN_COUNT + 2)
+            .setCompactionOptionsUniversal(recordCompaction);
     // Indexes are small queues: leveled compaction drops their tombstones soon.
     indexOptions =
         createFamilyOptions()
@@ -134,12 +137,28 @@ public final class RocksResources implements AutoCloseable {
             writeOptions,
             indexOptions,
             recordOptions,
+            lookupOptions,
+            recordCompaction,
             databaseOptions,
             recoveryVeto,
             writeBuffers,
             filter,
             cache)
         .forEach(AbstractImmutableNativeReference::close);
+  }
+
+  /**
+   * Keys are written all over the key space, so tiered compaction rewrites them least. LZ4 saves as
+   * much CPU in writing as it costs. See journal/storage.md.
+   */
+  private ColumnFamilyOptions createTieredOptions(int sortedRunCount) {
+    return createFamilyOptions()
+        .setCompactionStyle(CompactionStyle.UNIVERSAL)
+        .setLevel0FileNumCompactionTrigger(sortedRunCount)
+        .setLevel0SlowdownWritesTrigger(sortedRunCount + 24)
+        .setLevel0StopWritesTrigger(sortedRunCount + 40)
+        .setTargetFileSizeBase(128L << 20)
+        .setCompressionType(CompressionType.LZ4_COMPRESSION);
   }
 
   private ColumnFamilyOptions createFamilyOptions() {

@@ -3,6 +3,7 @@ package dev.surety.node.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import dev.surety.core.state.Table;
 import dev.surety.core.store.BaseStore;
 import dev.surety.core.store.ChangeSet;
 import dev.surety.core.store.Key;
@@ -34,7 +35,6 @@ import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
@@ -46,6 +46,8 @@ import org.rocksdb.WriteBatch;
  */
 public final class RocksStore implements BaseStore, AutoCloseable {
   private static final int MAX_QUEUED_WRITE_COUNT = 3;
+  private static final int MAX_RESERVED_BATCH_BYTES = 16 << 20;
+  private static final byte RECORD_TAG = Table.RECORDS.createKey().getBytes()[0];
 
   /** The lookups of this many keys repay the hand-off to another thread. */
   private static final int KEYS_PER_READ_TASK = 128;
@@ -60,8 +62,16 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   private final RocksResources resources;
   private final Consumer<Throwable> onWriteFailure;
   private final RocksDB database;
+
+  /** Heads, ids and other tables that are read by key, and the records of release 0.1.0. */
+  private final ColumnFamilyHandle lookups;
+
   private final ColumnFamilyHandle records;
   private final ColumnFamilyHandle indexes;
+
+  /** A key in an earlier family hides the same key in a later one. */
+  private final List<ColumnFamilyHandle> families;
+
   private final ScheduledThreadPoolExecutor writer;
   private final FileVerifier verifier = new FileVerifier();
   private int queuedWriteCount;
@@ -84,14 +94,17 @@ public final class RocksStore implements BaseStore, AutoCloseable {
     this.directory = directory;
     this.resources = resources;
     this.onWriteFailure = onWriteFailure;
-    List<ColumnFamilyDescriptor> families =
+    List<ColumnFamilyDescriptor> descriptors =
         List.of(
-            new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, resources.recordOptions),
+            new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, resources.lookupOptions),
+            new ColumnFamilyDescriptor("records".getBytes(UTF_8), resources.recordOptions),
             new ColumnFamilyDescriptor("indexes".getBytes(UTF_8), resources.indexOptions));
     List<ColumnFamilyHandle> handles = new ArrayList<>();
-    database = openDatabase(families, handles);
-    records = handles.get(0);
-    indexes = handles.get(1);
+    database = openDatabase(descriptors, handles);
+    lookups = handles.get(0);
+    records = handles.get(1);
+    indexes = handles.get(2);
+    families = List.of(records, lookups, indexes);
     writer =
         new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("store-" + directory.getFileName()).daemon().factory());
@@ -103,7 +116,8 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   @Override
   public byte @Nullable [] get(byte[] key) {
     try {
-      return database.get(getFamily(key), key);
+      byte[] value = database.get(getFamily(key), key);
+      return value == null && isRecord(key) ? database.get(lookups, key) : value;
     } catch (RocksDBException e) {
       throw translateException(e);
     }
@@ -150,16 +164,14 @@ public final class RocksStore implements BaseStore, AutoCloseable {
     List<Entry> entries = new ArrayList<>();
     try (var upperBound = new Slice(to);
         ReadOptions options = new ReadOptions().setIterateUpperBound(upperBound);
-        RocksIterator iterator = database.newIterator(getFamily(from), options)) {
-      for (iterator.seek(from); iterator.isValid(); iterator.next()) {
-        byte[] value = iterator.value();
-        entries.add(new Entry(iterator.key(), value));
-        byteCount += value.length;
+        var iterator = new MergingIterator(database, listFamilies(from), options, from)) {
+      for (Entry entry = iterator.readEntry(); entry != null; entry = iterator.readEntry()) {
+        entries.add(entry);
+        byteCount += entry.value().length;
         if (entries.size() >= limit || byteCount >= maxBytes) {
           break;
         }
       }
-      iterator.status();
       return entries;
     } catch (RocksDBException e) {
       throw translateException(e);
@@ -206,7 +218,7 @@ public final class RocksStore implements BaseStore, AutoCloseable {
         () -> {
           requireNoWriteFailure();
           try {
-            return RangeDigests.computeDigest(database, List.of(records, indexes), fromKey);
+            return RangeDigests.computeDigest(database, families, fromKey);
           } catch (RocksDBException e) {
             throw translateException(e);
           } catch (NoSuchAlgorithmException e) {
@@ -243,8 +255,7 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   @Override
   public void close() {
     writer.close();
-    records.close();
-    indexes.close();
+    families.forEach(ColumnFamilyHandle::close);
     database.close();
   }
 
@@ -260,10 +271,10 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   }
 
   private RocksDB openDatabase(
-      List<ColumnFamilyDescriptor> families, List<ColumnFamilyHandle> handles) {
+      List<ColumnFamilyDescriptor> descriptors, List<ColumnFamilyHandle> handles) {
     for (boolean isFirst = true; ; isFirst = false) {
       try {
-        return RocksDB.open(resources.databaseOptions, directory.toString(), families, handles);
+        return RocksDB.open(resources.databaseOptions, directory.toString(), descriptors, handles);
       } catch (RocksDBException e) {
         if (!FullDisk.isCauseOf(e)) {
           throw translateException(e);
@@ -340,7 +351,7 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   private void updateCompactions() throws RocksDBException {
     boolean full = resources.isDiskFull.getAsBoolean();
     if (compacting == full) {
-      for (ColumnFamilyHandle family : List.of(records, indexes)) {
+      for (ColumnFamilyHandle family : families) {
         database.setOptions(
             family, MutableColumnFamilyOptions.builder().setDisableAutoCompactions(full).build());
       }
@@ -350,11 +361,14 @@ public final class RocksStore implements BaseStore, AutoCloseable {
 
   private void writeChanges(ChangeSet changes) throws RocksDBException {
     updateCompactions();
-    try (var batch = new WriteBatch()) {
+    try (var batch =
+        new WriteBatch((int) Math.min(changes.getByteCount(), MAX_RESERVED_BATCH_BYTES))) {
       changes.visitChanges(
           (key, value) -> {
             if (value == null) {
-              batch.delete(getFamily(key), key);
+              for (ColumnFamilyHandle family : listFamilies(key)) {
+                batch.delete(family, key);
+              }
             } else {
               batch.put(getFamily(key), key, value);
             }
@@ -368,7 +382,7 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   /** A write buffer that has shrunk was flushed for its size, so its age starts again. */
   private void scheduleFlush() throws RocksDBException {
     long previousBytes = writeBufferBytes;
-    writeBufferBytes = database.getLongProperty(records, "rocksdb.cur-size-active-mem-table");
+    writeBufferBytes = database.getAggregatedLongProperty("rocksdb.cur-size-active-mem-table");
     if (flushTimer != null && writeBufferBytes < previousBytes) {
       flushTimer.cancel(false);
     }
@@ -385,7 +399,7 @@ public final class RocksStore implements BaseStore, AutoCloseable {
 
   private void startFlush() throws RocksDBException {
     try (FlushOptions options = new FlushOptions().setWaitForFlush(false)) {
-      database.flush(options, List.of(records, indexes));
+      database.flush(options, families);
     } catch (RocksDBException e) {
       // Writes are stalled behind earlier flushes, and the next write schedules another.
       if (!RocksErrors.hasCode(e, Status.Code.TryAgain)) {
@@ -401,7 +415,19 @@ public final class RocksStore implements BaseStore, AutoCloseable {
 
   /** The tables with a lower-case tag are indexes that are scanned often. */
   private ColumnFamilyHandle getFamily(byte[] key) {
-    return key.length > 0 && key[0] >= 'a' ? indexes : records;
+    if (isRecord(key)) {
+      return records;
+    }
+    return key.length > 0 && key[0] >= 'a' ? indexes : lookups;
+  }
+
+  /** Returns every family that can hold {@code key}, in the order of {@link #families}. */
+  private List<ColumnFamilyHandle> listFamilies(byte[] key) {
+    return isRecord(key) ? List.of(records, lookups) : List.of(getFamily(key));
+  }
+
+  private static boolean isRecord(byte[] key) {
+    return key.length > 0 && key[0] == RECORD_TAG;
   }
 
   private RuntimeException translateException(RocksDBException error) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.surety.core.store.BufferedStore;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.OffsetValue;
@@ -48,6 +49,37 @@ class RocksStoreTest {
       assertThat(store.scan(new byte[] {'R'}, new byte[] {'T'}, 10, /* maxBytes= */ 3)).hasSize(2);
     }
     assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void mergesTheRecordsOfTheDefaultFamilyWithNewerOnes() throws RocksDBException {
+    byte[] value = OffsetValue.newBuilder().setOffset(1).build().toByteArray();
+    try (RocksDB released = RocksDB.open(directory.resolve("upgraded").toString())) {
+      for (String key : List.of("I1", "R1", "R3", "S1")) {
+        released.put(key.getBytes(UTF_8), value);
+      }
+      released.put("R2".getBytes(UTF_8), "replaced".getBytes(UTF_8));
+    }
+
+    try (RocksStore upgraded = openStore("upgraded");
+        RocksStore fresh = openStore("fresh")) {
+      writeKeys(upgraded, "R2", "R4", "o1");
+      writeKeys(fresh, "I1", "R1", "R2", "R3", "R4", "S1", "o1");
+
+      // A digest also waits for the earlier writes.
+      assertThat(upgraded.digestRange(ByteString.EMPTY).join())
+          .isEqualTo(fresh.digestRange(ByteString.EMPTY).join());
+      assertThat(upgraded.get("R1".getBytes(UTF_8))).isEqualTo(value);
+      assertThat(upgraded.get("R2".getBytes(UTF_8))).isEqualTo(value);
+      assertThat(scanKeys(upgraded, "R", "S", 10)).containsExactly("R1", "R2", "R3", "R4");
+
+      var buffer = new BufferedStore(upgraded, 1);
+      buffer.delete(createKey("R2"));
+      buffer.flush();
+      assertThat(upgraded.digestRange(ByteString.EMPTY).join())
+          .isNotEqualTo(fresh.digestRange(ByteString.EMPTY).join());
+      assertThat(upgraded.get("R2".getBytes(UTF_8))).isNull();
+    }
   }
 
   @Test
