@@ -13,12 +13,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
  * One account of one provider version, with its secrets resolved.
  *
  * @param basePath the path of the url, as configured
+ * @param credentialFingerprint a hash of the secrets that select the account, or 0 if none does
  */
 record Endpoint(
     Connector connector,
@@ -26,7 +29,8 @@ record Endpoint(
     Map<String, String> settings,
     Redactor redactor,
     Origin origin,
-    String basePath) {
+    String basePath,
+    long credentialFingerprint) {
   private static final Setting URL = Setting.required("url");
   private static final Setting CA_FILE = Setting.optional("ca_file");
   private static final Setting IDLE_TIMEOUT = Setting.optional("connection_idle_timeout");
@@ -61,8 +65,16 @@ record Endpoint(
     return text;
   }
 
-  /** Throws {@link InvalidSettingException} or {@link ConfigurationException}. */
-  static Endpoint resolve(ProviderDefinition provider, String account, ConnectorRegistry registry) {
+  /**
+   * Throws {@link InvalidSettingException} or {@link ConfigurationException}.
+   *
+   * @param formerSecrets by setting, the values to use instead of those behind the references
+   */
+  static Endpoint resolve(
+      ProviderDefinition provider,
+      String account,
+      ConnectorRegistry registry,
+      Map<String, String> formerSecrets) {
     Connector connector = registry.getConnector(provider.getConnector());
     Map<String, String> settings = new HashMap<>(provider.getSettingsMap());
     AccountDefinition accountDefinition = provider.getAccountsMap().get(account);
@@ -81,7 +93,10 @@ record Endpoint(
             "%s: is not set for account \"%s\"".formatted(setting.name(), account));
       }
       if (value != null && setting.secret()) {
-        String secret = Secrets.readSecret(setting.name(), value);
+        String secret =
+            formerSecrets.containsKey(setting.name())
+                ? formerSecrets.get(setting.name())
+                : Secrets.readSecret(setting.name(), value);
         settings.put(setting.name(), secret);
         secrets.add(secret);
       }
@@ -93,7 +108,22 @@ record Endpoint(
         Map.copyOf(settings),
         new Redactor(secrets),
         createOrigin(url, settings),
-        url.getRawPath());
+        url.getRawPath(),
+        Secrets.computeFingerprint(selectCredentials(connector, settings)));
+  }
+
+  /** Returns the secrets in {@code settings} that select the account. */
+  static SortedMap<String, String> selectCredentials(
+      Connector connector, Map<String, String> settings) {
+    SortedMap<String, String> credentials = new TreeMap<>();
+    for (Setting setting : connector.getSettings()) {
+      if (setting.secret()
+          && settings.containsKey(setting.name())
+          && connector.selectsAccount(setting)) {
+        credentials.put(setting.name(), settings.get(setting.name()));
+      }
+    }
+    return credentials;
   }
 
   /** Returns the request target for a connector's {@code path}, which may have a query. */

@@ -24,7 +24,6 @@ import io.vertx.core.Promise;
 import io.vertx.core.internal.ContextInternal;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -43,15 +42,14 @@ public final class HttpProviderGateway implements ProviderGateway {
   private static final Duration CLEANUP_WARNING_INTERVAL = Duration.ofMinutes(1);
 
   private final ContextInternal context;
-  private final ConnectorRegistry registry;
+  private final EndpointCache endpoints;
   private final Clock clock;
   private final ProviderBudgets budgets;
   private final KillDeadlines killDeadlines;
   private final ProviderDialer dialer;
   private final long evictionTimerId;
   private final Map<Endpoint.Origin, ConnectionPool> pools = new HashMap<>();
-  private final IdentityHashMap<ProviderDefinition, Map<String, Endpoint>> endpointsByAccount =
-      new IdentityHashMap<>();
+
   private long nextCleanupWarningNs = Long.MIN_VALUE;
 
   public HttpProviderGateway(Context context, ConnectorRegistry registry, Clock clock) {
@@ -71,7 +69,7 @@ public final class HttpProviderGateway implements ProviderGateway {
       KillTimer killTimer) {
     this.budgets = budgets;
     this.context = (ContextInternal) context;
-    this.registry = registry;
+    endpoints = new EndpointCache(registry);
     this.clock = clock;
     killDeadlines = new KillDeadlines(killTimer);
     dialer = new ProviderDialer(this.context);
@@ -107,7 +105,11 @@ public final class HttpProviderGateway implements ProviderGateway {
     Endpoint endpoint = null;
     Exchange exchange;
     try {
-      endpoint = getEndpoint(call.provider(), call.obligation().getRequest().getAccount());
+      endpoint =
+          endpoints.getEndpoint(
+              call.provider(),
+              call.obligation().getRequest().getAccount(),
+              call.credentialFingerprint());
       exchange = Objects.requireNonNull(buildExchange(call, endpoint), "exchange");
     } catch (Exception | LinkageError | StackOverflowError | AssertionError e) {
       Evidence refusal =
@@ -142,10 +144,13 @@ public final class HttpProviderGateway implements ProviderGateway {
     return closed.future();
   }
 
-  private Endpoint getEndpoint(ProviderDefinition provider, String account) {
-    return endpointsByAccount
-        .computeIfAbsent(provider, key -> new HashMap<>())
-        .computeIfAbsent(account, key -> Endpoint.resolve(provider, account, registry));
+  @Override
+  public long getCredentialFingerprint(ProviderDefinition provider, String account) {
+    try {
+      return endpoints.getEndpoint(provider, account, 0).credentialFingerprint();
+    } catch (RuntimeException | LinkageError | StackOverflowError | AssertionError e) {
+      return UNREADABLE_CREDENTIALS; // The call's evidence reports the error.
+    }
   }
 
   private Exchange buildExchange(ProviderCall providerCall, Endpoint endpoint) {
@@ -208,7 +213,7 @@ public final class HttpProviderGateway implements ProviderGateway {
   }
 
   private void evictCachedEntries() {
-    endpointsByAccount.clear();
+    endpoints.evictEndpoints();
     long nowNs = clock.getMonotonicNs();
     pools.values().forEach(pool -> pool.closeIdleConnections(nowNs));
     pools.values().removeIf(ConnectionPool::isUnused);

@@ -1,9 +1,13 @@
 package dev.surety.connectors;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.surety.sdk.connector.InvalidSettingException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.SortedMap;
+import java.util.UUID;
 
 /** Resolves the references {@code env:NAME} and {@code file:PATH}. */
 final class Secrets {
@@ -51,5 +55,14 @@ final class Secrets {
     } catch (IOException e) {
       throw new InvalidSettingException(name + ": cannot read " + file + " as UTF-8: " + e);
     }
+  }
+
+  /** Returns a positive hash, or 0 if {@code secrets} is empty. */
+  static long computeFingerprint(SortedMap<String, String> secrets) {
+    if (secrets.isEmpty()) {
+      return 0;
+    }
+    UUID hash = UUID.nameUUIDFromBytes(secrets.toString().getBytes(UTF_8));
+    return hash.getMostSignificantBits() >>> 1;
   }
 }

@@ -52,6 +52,21 @@ class CredentialsTest {
   }
 
   @Test
+  void makesAPinnedCallOnlyWithTheSecretThatItIsPinnedTo() throws Exception {
+    fixture.configure(PROVIDER + "token: " + createReference("token", "first"));
+    long first = fixture.readCredentialFingerprint();
+    fixture.configure(PROVIDER + "token: " + createReference("token", "second"));
+    assertThat(fixture.readCredentialFingerprint()).isPositive().isNotEqualTo(first);
+
+    fixture.credentialFingerprint = first;
+    assertThat(sendForAuthorization()).isEqualTo("Bearer first");
+
+    fixture.credentialFingerprint = first + 1;
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("MISCONFIGURED");
+    assertThat(fixture.server.requests).hasSize(1);
+  }
+
+  @Test
   void namesAnUnsetEnvironmentVariable() {
     fixture.configure(PROVIDER + "token: 'env:SURETY_TEST_UNSET_VARIABLE'");
 

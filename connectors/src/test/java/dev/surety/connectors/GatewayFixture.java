@@ -44,6 +44,7 @@ final class GatewayFixture implements Clock, AutoCloseable {
   BooleanSupplier tryStartPermit = () -> true;
   Runnable afterStart = () -> {};
   ProviderDefinition provider;
+  long credentialFingerprint;
   volatile long monotonicNs;
 
   private final ConnectorRegistry registry;
@@ -87,6 +88,7 @@ final class GatewayFixture implements Clock, AutoCloseable {
         new ProviderCall(
             kind,
             provider,
+            credentialFingerprint,
             new ObligationId(stream, 0),
             obligation.setRequest(request).build(),
             getWallMs(),
@@ -113,6 +115,14 @@ final class GatewayFixture implements Clock, AutoCloseable {
           afterStart.run();
         });
     return result.orTimeout(60, TimeUnit.SECONDS);
+  }
+
+  long readCredentialFingerprint() {
+    var result = new CompletableFuture<Long>();
+    context.runOnContext(
+        ignored ->
+            result.complete(gateway.getCredentialFingerprint(provider, request.getAccount())));
+    return result.join();
   }
 
   Evidence runCall(CallKind kind) {

@@ -83,6 +83,7 @@ class VendorConnectorsTest {
       slack | LOOKUP | 200 | {'ok':true,'messages':[{'ts':'9999999999.1','bot_id':'B1','text':'&lt;!channel&gt; <http://a> &amp; b'}]} | MISCONFIGURED
       slack | LOOKUP | 200 | {'ok':true,'messages':[{'ts':'9999999999.1','bot_id':'B1','text':'other'},{'ts':'1.1','bot_id':'B1','text':'channel a b'}]} | ABSENT
       slack | SEND | 200 | {'ok':false,'error':'channel_not_found'} | REFUSED
+      slack | SEND | 200 | {'ok':false,'error':'restricted_action'} | REFUSED
       slack | LOOKUP | 200 | {'ok':false,'error':'missing_scope'} | MISCONFIGURED
       slack | LOOKUP | 200 | {'ok':true,'messages':[],'response_metadata':{'next_cursor':'c'}} | MORE_PAGES
       slack | LOOKUP | 200 | {'ok':true,'messages':[],'has_more':true} | UNKNOWN

@@ -96,6 +96,16 @@ class DeployTest {
   }
 
   @Test
+  void countsTheEventsThatARollbackPassesOver() {
+    deployVersion(1, "b");
+    fixture.append("s", createEvent("0", "a"), createEvent("1", "b"), createEvent("2", "a"));
+    fixture.append("t", createEvent("0", "a"), createEvent("1", "never declared"));
+    fixture.restart();
+
+    assertThat(fixture.getStatistics().getUndeclaredEventCount()).isEqualTo(3);
+  }
+
+  @Test
   void replacedCodeCommitsNothingAfterTheRegistration() {
     fixture.workerResponds = false;
     fixture.append("s", createEvent("0", "a"), createEvent("1", "b"), createEvent("2", "a"));

@@ -286,7 +286,8 @@ class ObligationTest {
     fixture.advanceTime(Duration.ofSeconds(7));
     fixture.stallsCall = call -> false;
     fixture.provider = call -> EVIDENCE_KIND_UNKNOWN;
-    fixture.changeLeader(); // The new leader does not know of the stalled lookup.
+    fixture.changeLeader();
+    fixture.advanceTime(Duration.ofSeconds(5)); // The former leader is paused past call_timeout.
     var declined =
         Outcome.newBuilder()
             .setKind(OutcomeKind.OUTCOME_KIND_FAILED)

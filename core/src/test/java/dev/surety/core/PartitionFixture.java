@@ -10,6 +10,7 @@ import dev.surety.core.port.Permit;
 import dev.surety.core.port.PermitRequest;
 import dev.surety.core.port.PermitSource;
 import dev.surety.core.port.ProviderCall;
+import dev.surety.core.port.ProviderGateway;
 import dev.surety.core.port.RefusalLog;
 import dev.surety.core.port.TimeRange;
 import dev.surety.core.port.WorkerLink;
@@ -59,7 +60,8 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** One partition that leads alone, with a virtual clock, one worker and a scripted provider. */
-final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGateway, WorkerLink {
+final class PartitionFixture
+    implements Clock, ProviderGateway, LeaderLog, PermitSource, PeerGateway, WorkerLink {
   static final String PROVIDER = "payments";
   static final Contract KEYS_ONLY = Contract.newBuilder().setKeyRetentionMs(60_000).build();
 
@@ -91,6 +93,9 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
 
   /** Is added to the wall clock. */
   long wallStepMs;
+
+  /** Identifies the secret that is behind every reference. */
+  long credentialFingerprint = 1;
 
   boolean peersReachable = true;
   boolean forwardingFails;
@@ -174,7 +179,7 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
             this,
             new SplittableRandom(term),
             this,
-            this::startCall,
+            this,
             this);
     partition = new Partition(0, new CorruptibleStore(), ports, settings);
     partition.offerConfiguration(configuration);
@@ -292,7 +297,13 @@ final class PartitionFixture implements Clock, LeaderLog, PermitSource, PeerGate
     }
   }
 
-  private void startCall(ProviderCall call, Consumer<Evidence> onEvidence) {
+  @Override
+  public long getCredentialFingerprint(ProviderDefinition definition, String account) {
+    return credentialFingerprint;
+  }
+
+  @Override
+  public void startCall(ProviderCall call, Consumer<Evidence> onEvidence) {
     calls.add(call);
     Runnable reply =
         () ->

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RefusalTest extends EffectTestBase {
@@ -90,6 +91,28 @@ class RefusalTest extends EffectTestBase {
 
     assertThat(getState("corrected")).isEqualTo(FULFILLED);
     assertThat(getState("s")).isEqualTo("refused");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, fulfilled/none", "false, refused"})
+  void neverFailsValidWorkWhenAMisconfigurationEndsAndReturnsBetweenTwoRetries(
+      boolean hasPermit, String expectedState) {
+    startPartition(KEYS, EVIDENCE_KIND_REFUSED, EVIDENCE_KIND_REFUSED);
+    recordObligation("s");
+    advanceSeconds(600);
+    for (int count = fixture.calls.size(); fixture.calls.size() == count; ) {
+      advanceSeconds(1);
+    }
+
+    setReplies(EVIDENCE_KIND_APPLIED, EVIDENCE_KIND_APPLIED);
+    recordObligation("other");
+    fixture.permitsAvailable = hasPermit;
+    advanceSeconds(1);
+    setReplies(EVIDENCE_KIND_REFUSED, EVIDENCE_KIND_REFUSED);
+    fixture.grantPermits();
+    advanceSeconds(600);
+
+    assertThat(getState("s")).isEqualTo(expectedState);
   }
 
   @Test

@@ -24,6 +24,8 @@ import dev.surety.protocol.ResolveDoubt;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ResolutionTest extends EffectTestBase {
   private static final Outcome EXPIRY =
@@ -42,6 +44,24 @@ class ResolutionTest extends EffectTestBase {
 
     assertThat(responseCodes).containsExactly(ERROR_CODE_CONFLICT);
     assertThat(getState("s")).isEqualTo(FULFILLED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"EVIDENCE_KIND_APPLIED, fulfilled/none", "EVIDENCE_KIND_UNKNOWN, expired/cancelled"})
+  void waitsForTheLookupOfAFormerLeader(EvidenceKind lookupReply, String expectedState) {
+    startPartition(LOOKUP, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_UNKNOWN);
+    fixture.stallsCall = call -> fixture.calls.size() == 2;
+    recordObligation("s");
+    advanceSeconds(7);
+    fixture.changeLeader();
+    resolveDoubt(EXPIRY);
+    advanceSeconds(1);
+
+    setReplies(EVIDENCE_KIND_UNKNOWN, lookupReply);
+    fixture.finishStalledCalls();
+    advanceSeconds(4);
+
+    assertThat(getState("s")).isEqualTo(expectedState);
   }
 
   @Test

@@ -11,6 +11,7 @@ import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.core.port.ProviderCall;
+import dev.surety.core.port.ProviderGateway;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.OperatorRequest;
@@ -103,6 +104,70 @@ class SettingsChangeTest extends EffectTestBase {
     advanceSeconds(120);
 
     assertThat(getState("s")).isEqualTo(UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void neverResendsADoubtWithAnotherSecretBehindTheSameReference(boolean hasKeys) {
+    startPartition(
+        hasKeys ? KEYS.toBuilder().setKeyRetentionMs(3_600_000).build() : LOOKUP,
+        EVIDENCE_KIND_UNKNOWN,
+        EVIDENCE_KIND_UNKNOWN);
+    fixture.stallsCall = call -> fixture.calls.size() == 1;
+    recordObligation("s");
+
+    replaceSecret(EVIDENCE_KIND_ABSENT);
+    changeLeaders(2, Duration.ofSeconds(50));
+    recordObligation("new work");
+
+    assertThat(getState("s")).isEqualTo("outdated_settings");
+    assertThat(getState("new work")).isEqualTo(FULFILLED);
+
+    repinObligation();
+    assertThat(getState("s")).isEqualTo(FULFILLED);
+  }
+
+  @Test
+  void sendsAPreparedObjectThatAReplacedSecretFinds() {
+    startPartition(
+        KEYS_AND_LOOKUP.toBuilder().setPrepare(true).build(),
+        EVIDENCE_KIND_MISCONFIGURED,
+        EVIDENCE_KIND_PREPARED);
+    fixture.replyHandle = call -> "intent";
+    recordObligation("s");
+
+    replaceSecret(EVIDENCE_KIND_ABSENT);
+    advanceSeconds(1);
+
+    assertThat(getState("s")).isEqualTo(FULFILLED);
+    assertThat(fixture.calls)
+        .filteredOn(call -> call.credentialFingerprint() != 1)
+        .map(ProviderCall::kind)
+        .containsExactly(CALL_KIND_LOOKUP, CALL_KIND_SEND);
+  }
+
+  @Test
+  void pinsNoSecretThatWasUnreadableWhenTheLeaderFailed() {
+    startPartition(KEYS, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_UNKNOWN);
+    fixture.credentialFingerprint = ProviderGateway.UNREADABLE_CREDENTIALS;
+    fixture.stallsCall = call -> fixture.calls.size() == 1;
+    recordObligation("s");
+
+    replaceSecret(EVIDENCE_KIND_ABSENT);
+    changeLeaders(1, Duration.ofSeconds(1));
+
+    assertThat(fixture.calls.getLast().credentialFingerprint()).isEqualTo(2);
+    assertThat(getState("s")).isEqualTo(FULFILLED);
+  }
+
+  /** Revokes the secret behind the unchanged reference, and puts another one there. */
+  private void replaceSecret(EvidenceKind lookupReply) {
+    fixture.credentialFingerprint = 2;
+    fixture.provider =
+        call ->
+            call.credentialFingerprint() == 1
+                ? EVIDENCE_KIND_MISCONFIGURED
+                : call.kind() == CALL_KIND_SEND ? EVIDENCE_KIND_APPLIED : lookupReply;
   }
 
   /** From now on the provider rejects every call without the new setting. */

@@ -37,7 +37,8 @@ final class ExactDeserializers extends BeanDeserializerModifier {
   @Override
   public JsonDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription bean, JsonDeserializer<?> deserializer) {
-    if (deserializer instanceof BeanDeserializerBase) {
+    if (deserializer instanceof BeanDeserializerBase
+        || deserializer.getDelegatee() instanceof BeanDeserializerBase) {
       return AliasDeserializer.wrapDeserializer(bean, deserializer);
     }
     return Coercions.canBeLossy(bean.getBeanClass())

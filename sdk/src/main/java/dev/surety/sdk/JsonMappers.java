@@ -23,7 +23,11 @@ final class JsonMappers {
   private JsonMappers() {}
 
   static ObjectMapper createDataMapper() {
-    return createBuilder(new JsonFactory()).build();
+    return createBuilder(new JsonFactory())
+        .addModule(
+            new SimpleModule("required-primitives")
+                .setDeserializerModifier(new RequiredPrimitives()))
+        .build();
   }
 
   /** Only Java code reads and writes state, so its JSON can keep more of a Java value. */

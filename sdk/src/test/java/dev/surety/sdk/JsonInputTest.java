@@ -31,19 +31,20 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Input is converted only to a value that it states exactly. */
 class JsonInputTest {
+  /** Each case sets one field. */
   static final class Input {
-    public long cents;
+    public long cents = -1;
     public Integer count;
-    public byte level;
-    public double ratio;
-    public float weight;
+    public byte level = -1;
+    public double ratio = -1;
+    public float weight = -1;
     public BigDecimal price;
     public BigInteger serial;
     public Number number;
     public OptionalLong limit;
     public Optional<Long> quota;
-    public boolean paid;
-    public char initial;
+    public boolean paid = true;
+    public char initial = '?';
     public String text;
     public UUID id;
     public DayOfWeek day;

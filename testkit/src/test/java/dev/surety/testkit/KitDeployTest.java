@@ -172,6 +172,20 @@ class KitDeployTest {
   }
 
   @Test
+  void recordsEachEventThatOnlyARolledBackVersionDeclares() {
+    kit.deploy(Widened2::new);
+    kit.deploy(Earliest1::new);
+
+    kit.append("s", ESTIMATED, 1);
+    kit.append("s", RECORDED, 2);
+    kit.deploy(Widened2::new);
+
+    assertThat(listCharges()).containsExactly(2);
+    assertThat(kit.getEvents("s").get(1).data().toString())
+        .contains("skip_undeclared", "1, at offsets 0 to 0");
+  }
+
+  @Test
   void refusesOtherTypesInTheSameVersion() {
     kit.deploy(Earliest1::new);
 

@@ -41,6 +41,11 @@ public final class HttpConnector implements Connector {
   }
 
   @Override
+  public boolean selectsAccount(Setting secret) {
+    return secret.name().equals(BEARER_TOKEN);
+  }
+
+  @Override
   public Contract declareContract(Contract configured) {
     return configured;
   }

@@ -1,5 +1,6 @@
 package dev.surety.core.effect;
 
+import dev.surety.core.port.ProviderGateway;
 import dev.surety.core.port.TimeRange;
 import dev.surety.protocol.Attempt;
 import dev.surety.protocol.Cause;
@@ -177,6 +178,14 @@ public final class EffectRules {
   /** Whether later calls must use the pinned provider version instead of the current one. */
   public static boolean isPinned(OpenObligation obligation) {
     return mayHaveEffect(obligation) || !obligation.getHandle().isEmpty();
+  }
+
+  /** Returns 0 unless the obligation is pinned to known secrets, with which a request was made. */
+  public static long getPinnedFingerprint(OpenObligation obligation) {
+    long fingerprint = obligation.getCredentialFingerprint();
+    return fingerprint != ProviderGateway.UNREADABLE_CREDENTIALS && isPinned(obligation)
+        ? fingerprint
+        : 0;
   }
 
   /** Such a window allows no resend, but stays open for when the clocks agree again. */

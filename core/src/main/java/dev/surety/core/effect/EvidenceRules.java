@@ -195,8 +195,12 @@ public final class EvidenceRules {
   /** Records the reply to a lookup or an abort. */
   private static void recordPoll(OpenObligation.Builder obligation, Evidence evidence) {
     EvidenceKind kind = evidence.getKind();
-    obligation.setSettingsVersion(
-        Math.max(obligation.getSettingsVersion(), evidence.getSettingsVersion()));
+    if (evidence.getSettingsVersion() >= Math.max(1, obligation.getSettingsVersion())
+        && evidence.getSettingsVersion() >= obligation.getPinnedProviderVersion()) {
+      obligation
+          .setSettingsVersion(evidence.getSettingsVersion())
+          .setCredentialFingerprint(evidence.getCredentialFingerprint());
+    }
     if (kind != EvidenceKind.EVIDENCE_KIND_THROTTLED) {
       obligation.clearLookup();
     }
@@ -219,6 +223,7 @@ public final class EvidenceRules {
               obligation.toBuilder()
                   .setHandle(evidence.getHandle())
                   .setPinnedProviderVersion(evidence.getProviderVersion())
+                  .setCredentialFingerprint(evidence.getCredentialFingerprint())
                   .build());
     }
     if (!pinned && kind == EvidenceKind.EVIDENCE_KIND_INVALID) {

@@ -1,5 +1,6 @@
 package dev.surety.core.effect;
 
+import dev.surety.core.port.ProviderGateway;
 import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.AttemptHistory;
 import dev.surety.protocol.Evidence;
@@ -35,13 +36,15 @@ public final class ProviderSettings {
             && getSettings(first, account).equals(getSettings(second, account)));
   }
 
-  /** Whether the obligation's latest call failed, and its settings have been replaced. */
-  public static boolean isBlockedByOutdatedSettings(
-      OpenObligation obligation, ProviderDefinition pinned, ProviderDefinition current) {
+  public static boolean areSecretsReplaced(long pinnedFingerprint, long currentFingerprint) {
+    return pinnedFingerprint != 0
+        && pinnedFingerprint != currentFingerprint
+        && currentFingerprint != ProviderGateway.UNREADABLE_CREDENTIALS;
+  }
+
+  public static boolean hasLatestCallFailed(OpenObligation obligation) {
     AttemptHistory history = obligation.getHistory();
-    return history.getEvidenceCount() > 0
-        && isFailure(history.getEvidenceList().getLast())
-        && !haveSameSettings(pinned, current, obligation.getAccount());
+    return history.getEvidenceCount() > 0 && isFailure(history.getEvidenceList().getLast());
   }
 
   public static boolean isFailure(Evidence evidence) {

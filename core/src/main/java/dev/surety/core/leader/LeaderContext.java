@@ -1,9 +1,12 @@
 package dev.surety.core.leader;
 
 import dev.surety.core.PartitionSettings;
+import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.port.PartitionPorts;
 import dev.surety.core.port.TimeRange;
 import dev.surety.core.state.PartitionState;
+import dev.surety.protocol.OpenObligation;
+import dev.surety.protocol.ProviderDefinition;
 import java.util.concurrent.TimeUnit;
 
 /** What the parts of one leader share during its term. */
@@ -39,5 +42,24 @@ public record LeaderContext(
 
   public WakeQueue.Wake scheduleAfter(long delayMs, Runnable action) {
     return wakes.schedule(getMonotonicNs() + TimeUnit.MILLISECONDS.toNanos(delayMs), action);
+  }
+
+  /** Identifies the secrets that new work for the account of {@code obligation} would use. */
+  public long getCurrentFingerprint(OpenObligation obligation) {
+    return getCurrentFingerprint(obligation.getProvider(), obligation.getAccount());
+  }
+
+  public long getCurrentFingerprint(String provider, String account) {
+    return ports.providers().getCredentialFingerprint(state.getCurrentProvider(provider), account);
+  }
+
+  /** Whether the settings in {@code used}, or the secrets behind them, have been replaced. */
+  public boolean areSettingsOutdated(
+      OpenObligation obligation, ProviderDefinition used, long usedFingerprint) {
+    ProviderDefinition current = state.getCurrentProvider(obligation.getProvider());
+    return !ProviderSettings.haveSameSettings(used, current, obligation.getAccount())
+        || (usedFingerprint != 0
+            && ProviderSettings.areSecretsReplaced(
+                usedFingerprint, getCurrentFingerprint(obligation)));
   }
 }

@@ -12,6 +12,7 @@ import java.util.function.BooleanSupplier;
  * One request to a provider.
  *
  * @param provider the pinned definition
+ * @param credentialFingerprint no request may be made with other secrets, unless this is 0
  * @param recordedAtMs the obligation's commit time, before which no request for it existed
  * @param handle the prepared or accepted object at the provider, or empty
  * @param pageCursor for a lookup or prepare, the cursor that the previous call returned, or empty
@@ -24,6 +25,7 @@ import java.util.function.BooleanSupplier;
 public record ProviderCall(
     CallKind kind,
     ProviderDefinition provider,
+    long credentialFingerprint,
     ObligationId id,
     ObligationRecorded obligation,
     long recordedAtMs,

@@ -1,10 +1,14 @@
 package dev.surety.core.port;
 
 import dev.surety.protocol.Evidence;
+import dev.surety.protocol.ProviderDefinition;
 import java.util.function.Consumer;
 
 /** Makes requests to providers. */
 public interface ProviderGateway {
+  /** The fingerprint of secrets that cannot be read. No request is made for it. */
+  long UNREADABLE_CREDENTIALS = -1;
+
   /**
    * Makes at most one request, and never resends it. Calls {@code onEvidence} exactly once, later,
    * on the partition's thread, within the provider's call_timeout unless its reply waits for
@@ -12,4 +16,9 @@ public interface ProviderGateway {
    * call_kind and the attempt numbers.
    */
   void startCall(ProviderCall call, Consumer<Evidence> onEvidence);
+
+  /** Identifies the current values of the secrets that select {@code account}. 0 if none does. */
+  default long getCredentialFingerprint(ProviderDefinition provider, String account) {
+    return 0;
+  }
 }

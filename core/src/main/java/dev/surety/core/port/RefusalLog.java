@@ -27,6 +27,9 @@ public interface RefusalLog {
   /** An obligation that was refused has succeeded. */
   void recordRecovery(Scope scope);
 
-  /** Whether the scope accepts work, as shown by a call that started in the last {@code ageNs}. */
-  boolean acceptsOtherWork(Scope scope, long ageNs);
+  /**
+   * Whether the scope accepts work, as shown by a call that started in the last {@code ageNs} and
+   * was answered in the last {@code replyAgeNs}.
+   */
+  boolean acceptsOtherWork(Scope scope, long ageNs, long replyAgeNs);
 }

@@ -19,6 +19,7 @@ import dev.surety.protocol.FailureView;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.ListFailuresRequest;
 import dev.surety.protocol.OffsetValue;
+import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
@@ -137,12 +138,26 @@ public final class RequestHandler {
                   case CommandResult.AttemptStarted started ->
                       throw new IllegalStateException("A request caused " + started);
                 });
+    if (command.getOperator().hasRepinOffset()) {
+      addCredentialFingerprint(command);
+    }
     if (isBulk) {
       bulkAppends.submitAppend(command, onResult);
     } else if (command.getOperator().hasResolve()) {
       reconciler.getResolutionGate().submitResolution(command, onResult);
     } else {
       context.batcher().submit(command, onResult);
+    }
+  }
+
+  private void addCredentialFingerprint(Command.Builder repin) {
+    OpenObligation obligation =
+        state.findOpenObligation(
+            new StreamKeys(repin.getStream()), repin.getOperator().getRepinOffset());
+    if (obligation != null) {
+      repin
+          .getOperatorBuilder()
+          .setCredentialFingerprint(context.getCurrentFingerprint(obligation));
     }
   }
 
@@ -222,6 +237,7 @@ public final class RequestHandler {
         PartitionStatistics.newBuilder()
             .setBehindHostCount(dispatcher.getBehindHostCount())
             .setParkedHostCount(dispatcher.getParkedHostCount())
+            .setUndeclaredEventCount(state.getUndeclaredEventCount())
             .setConfigurationVersion(state.getConfiguration().getVersion())
             .setRecovered(behindScanner.isFirstPassComplete() && openScanner.isFirstPassComplete())
             .setRecoveryReadCount(

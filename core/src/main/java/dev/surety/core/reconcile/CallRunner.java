@@ -57,6 +57,7 @@ final class CallRunner {
       CallKind kind,
       @Nullable Attempt attempt,
       long triedVersion,
+      long credentialFingerprint,
       Permit permit) {}
 
   private final LeaderContext context;
@@ -64,6 +65,7 @@ final class CallRunner {
   private final LaneTable lanes;
   private final Sender sender;
   private final EvidenceOutbox outbox;
+  private final RefusalPoller refusalPoller;
   private int forwardingCount;
   private boolean closed;
 
@@ -72,6 +74,7 @@ final class CallRunner {
     this.context = context;
     this.state = context.state();
     this.lanes = lanes;
+    refusalPoller = new RefusalPoller(context, lanes);
     sender = context.ports().process().createSender(context.ports().nodeId(), context.term());
   }
 
@@ -108,6 +111,8 @@ final class CallRunner {
    *     command that creates it
    */
   void startAttempt(Lane lane, StartAttempt.Builder command, Permit permit) {
+    command.setCredentialFingerprint(
+        context.getCurrentFingerprint(lane.id.provider(), command.getAccount()));
     command.setProvider(lane.id.provider()).setTarget(lane.id.target()).setSender(sender);
     long leaseStartNs = context.getMonotonicNs();
     lane.pendingCount++;
@@ -144,6 +149,10 @@ final class CallRunner {
     var keys = new StreamKeys(lane.id.stream());
     ProviderDefinition provider = state.getProvider(obligation);
     long triedVersion = 0;
+    long fingerprint =
+        EffectRules.isPinned(obligation) && !decision.verifiesSettings()
+            ? EffectRules.getPinnedFingerprint(obligation)
+            : context.getCurrentFingerprint(obligation);
     if (decision.verifiesSettings()) {
       ProviderDefinition current = state.getCurrentProvider(lane.id.provider());
       provider = ProviderSettings.replaceSettings(provider, current);
@@ -151,7 +160,17 @@ final class CallRunner {
     }
     try {
       startCall(
-          new Call(lane, keys, offset, obligation, provider, kind, null, triedVersion, permit),
+          new Call(
+              lane,
+              keys,
+              offset,
+              obligation,
+              provider,
+              kind,
+              null,
+              triedVersion,
+              fingerprint,
+              permit),
           pageCursor,
           nowNs);
     } catch (RuntimeException e) {
@@ -180,7 +199,17 @@ final class CallRunner {
     CallKind kind = CallKind.CALL_KIND_SEND;
     permit.recordCommit();
     startCall(
-        new Call(lane, keys, started.offset(), obligation, provider, kind, attempt, 0, permit),
+        new Call(
+            lane,
+            keys,
+            started.offset(),
+            obligation,
+            provider,
+            kind,
+            attempt,
+            0,
+            obligation.getCredentialFingerprint(),
+            permit),
         "",
         leaseStartNs);
     return true;
@@ -195,6 +224,7 @@ final class CallRunner {
         new ProviderCall(
             call.kind(),
             call.provider(),
+            call.credentialFingerprint(),
             new ObligationId(call.keys().getStream(), call.offset()),
             record.getObligationRecorded(),
             // After a forced recovery, a forgotten request can be older than the record.
@@ -281,7 +311,9 @@ final class CallRunner {
       evidence.clearResultJson();
     }
     if (call.kind() == CallKind.CALL_KIND_PREPARE) {
-      evidence.setProviderVersion(call.provider().getVersion());
+      evidence
+          .setProviderVersion(call.provider().getVersion())
+          .setCredentialFingerprint(call.credentialFingerprint());
       if (reply.getKind() == EvidenceKind.EVIDENCE_KIND_MORE_PAGES) {
         call.lane().getProgress(call.offset()).prepareCursor = reply.getHandle();
       }
@@ -292,12 +324,13 @@ final class CallRunner {
               progress, call.obligation(), call.provider().getContract(), reply));
     }
     if (call.triedVersion() == 0) {
-      ProviderDefinition current = state.getCurrentProvider(call.lane().id.provider());
       evidence.setOutdatedSettings(
-          !ProviderSettings.haveSameSettings(
-              call.provider(), current, call.obligation().getAccount()));
+          context.areSettingsOutdated(
+              call.obligation(), call.provider(), call.credentialFingerprint()));
     } else if (ProviderSettings.provesSameAccount(call.obligation(), reply)) {
-      evidence.setSettingsVersion(call.triedVersion());
+      evidence
+          .setSettingsVersion(call.triedVersion())
+          .setCredentialFingerprint(call.credentialFingerprint());
     } else {
       evidence.setOutdatedSettings(true);
     }
@@ -334,6 +367,7 @@ final class CallRunner {
       progress.refusal =
           new RefusalWatch(log, scope, call.obligation().getRefusal().getElapsedMs(), nowNs);
     }
+    refusalPoller.addWatch(lane, progress.refusal);
     return progress.refusal.classifyRefusal(
         evidence, state.getCurrentProvider(lane.id.provider()), startNs, nowNs);
   }

@@ -1,6 +1,6 @@
 package dev.surety.core.reconcile;
 
-import dev.surety.core.effect.ProviderSettings;
+import dev.surety.core.effect.EffectRules;
 import dev.surety.core.leader.IndexScanner;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.Permit;
@@ -137,7 +137,8 @@ public final class CleanupRunner {
           usesPinned
               ? context.state().getProvider(obligation)
               : context.state().getCurrentProvider(obligation.getProvider());
-      call = createCall(id, obligation, provider, permit);
+      long fingerprint = usesPinned ? EffectRules.getPinnedFingerprint(obligation) : 0;
+      call = createCall(id, obligation, provider, fingerprint, permit);
     } catch (RuntimeException e) {
       permit.cancel(); // The provider's budget outlives a replica with an unreadable record.
       throw e;
@@ -158,11 +159,9 @@ public final class CleanupRunner {
             call,
             reply -> {
               budget.release(costBytes);
-              ProviderDefinition current =
-                  context.state().getCurrentProvider(obligation.getProvider());
               boolean outdated =
-                  !ProviderSettings.haveSameSettings(
-                      call.provider(), current, obligation.getAccount());
+                  context.areSettingsOutdated(
+                      obligation, call.provider(), call.credentialFingerprint());
               permit.complete(
                   reply.toBuilder().setCallKind(call.kind()).setOutdatedSettings(outdated).build());
               if (!closed) {
@@ -178,10 +177,15 @@ public final class CleanupRunner {
   }
 
   private ProviderCall createCall(
-      ObligationId id, OpenObligation obligation, ProviderDefinition provider, Permit permit) {
+      ObligationId id,
+      OpenObligation obligation,
+      ProviderDefinition provider,
+      long fingerprint,
+      Permit permit) {
     return new ProviderCall(
         CallKind.CALL_KIND_CLEANUP,
         provider,
+        fingerprint,
         id,
         context.state().getRecord(new StreamKeys(id.stream()), id.offset()).getObligationRecorded(),
         obligation.getRecordedAtMs(),

@@ -56,6 +56,9 @@ final class HeadProgress {
   /** Whether {@link #lookup} tries the current settings instead of the pinned ones. */
   boolean verifyingSettings;
 
+  /** The next call starts without backoff. */
+  boolean retryRequested;
+
   boolean abortTried;
   boolean timeCommitScheduled;
   boolean pausedSinceLastReply;
@@ -75,6 +78,7 @@ final class HeadProgress {
   private long watchedDoubtStartMs = Long.MIN_VALUE;
   private long doubtWatchStartNs;
   private long settingsVersion;
+  private long credentialFingerprint;
 
   HeadProgress(long offset) {
     this.offset = offset;
@@ -102,9 +106,12 @@ final class HeadProgress {
   }
 
   /** Discards the backoff and the lookup that belong to the obligation's previous settings. */
-  void applySettingsVersion(long version) {
-    if (version != settingsVersion) {
+  void applySettings(OpenObligation obligation) {
+    long version = obligation.getSettingsVersion();
+    if (version != settingsVersion
+        || (version > 0 && obligation.getCredentialFingerprint() != credentialFingerprint)) {
       settingsVersion = version;
+      credentialFingerprint = obligation.getCredentialFingerprint();
       retryCount = 0;
       lookup = null;
     }
@@ -118,6 +125,7 @@ final class HeadProgress {
     }
     retryCount = madeProgress ? 0 : retryCount + 1;
     lastReplyNs = nowNs;
+    retryRequested = false;
     pausedSinceLastReply = false;
     jitter = 1 + randomFraction / 4;
   }
@@ -129,7 +137,7 @@ final class HeadProgress {
       ProviderDefinition provider,
       boolean outdatedSettings,
       long nowMs) {
-    if (retryCount == 0 || (lookup != null && lastReplyWasPage)) {
+    if (retryCount == 0 || retryRequested || (lookup != null && lastReplyWasPage)) {
       return Long.MIN_VALUE;
     }
     double delayMs;

@@ -1,6 +1,7 @@
 package dev.surety.core.reconcile;
 
 import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -15,6 +16,9 @@ final class RefusalWatch {
 
   /** Longer than the cache of secrets, through which one node can use two values at once. */
   private static final long CONFIRMATION_NS = SECONDS.toNanos(3);
+
+  /** After a longer gap between a success and a refusal, the configuration may have changed. */
+  static final long MAX_GAP_NS = MILLISECONDS.toNanos(500);
 
   final RefusalLog.Scope scope;
   private final RefusalLog log;
@@ -37,8 +41,8 @@ final class RefusalWatch {
     long elapsedMs = earlierElapsedMs + NANOSECONDS.toMillis(nowNs - firstRefusalNs);
     long timeoutMs =
         provider.getRefusalTimeoutMs() > 0 ? provider.getRefusalTimeoutMs() : DEFAULT_TIMEOUT_MS;
-    boolean othersSucceed = log.acceptsOtherWork(scope, nowNs - firstRefusalNs);
-    if (othersSucceed) {
+    boolean othersSucceed = hasOtherWorkSucceeded(firstRefusalNs, nowNs);
+    if (hasOtherWorkSucceeded(callStartNs - MAX_GAP_NS, nowNs)) {
       confirmationEndNs = Math.min(confirmationEndNs, nowNs + CONFIRMATION_NS);
     }
     boolean isFinal = (othersSucceed && callStartNs >= confirmationEndNs) || elapsedMs >= timeoutMs;
@@ -49,7 +53,16 @@ final class RefusalWatch {
     return result.build();
   }
 
+  /** Whether a refusal of a call that starts now would be the first that is next to a success. */
+  boolean shouldRetryNow(long nowNs) {
+    return confirmationEndNs == Long.MAX_VALUE && hasOtherWorkSucceeded(nowNs - MAX_GAP_NS, nowNs);
+  }
+
   void recordRecovery() {
     log.recordRecovery(scope);
+  }
+
+  private boolean hasOtherWorkSucceeded(long sinceNs, long nowNs) {
+    return log.acceptsOtherWork(scope, nowNs - firstRefusalNs, nowNs - sinceNs);
   }
 }

@@ -1,5 +1,6 @@
 package dev.surety.core.reconcile;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.surety.core.leader.LeaderContext;
@@ -8,6 +9,7 @@ import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.OpenObligation;
+import dev.surety.protocol.ProviderDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,6 +27,9 @@ public final class ResolutionGate {
   /** After a timeout no new call starts for this long, so that a repeated request finds none. */
   private static final long HOLD_NS = SECONDS.toNanos(30);
 
+  /** The time that a deposed leader needs to notice it, and to forward a reply. */
+  private static final long FORMER_LEADER_MARGIN_NS = SECONDS.toNanos(3);
+
   private static final CommandResult CALL_IN_FLIGHT =
       new CommandResult.Rejected(
           ErrorCode.ERROR_CODE_CONFLICT, "A call for the obligation is still in flight. Try again");
@@ -36,11 +41,13 @@ public final class ResolutionGate {
 
   private final LeaderContext context;
   private final LaneTable lanes;
+  private final long termStartNs;
   private final List<Resolution> waiting = new ArrayList<>();
 
   ResolutionGate(LeaderContext context, LaneTable lanes) {
     this.context = context;
     this.lanes = lanes;
+    termStartNs = context.getMonotonicNs();
   }
 
   /** Calls {@code onResult} exactly once. */
@@ -78,14 +85,18 @@ public final class ResolutionGate {
         head == null || head.hasPreviousOffset()
             ? null
             : lanes.trackLane(stream, head.getProvider(), head.getAccount(), head.getTarget());
-    if (lane == null) {
+    if (head == null || lane == null) {
       context.batcher().submit(resolution.command(), resolution.onResult());
       return true;
     }
     long nowNs = context.getMonotonicNs();
     HeadProgress progress = lane.getProgress(offset);
-    progress.resolutionHoldEndNs = nowNs + HOLD_NS;
-    if (lane.pendingCount == 0) {
+    // This leader's calls go on meanwhile, since they can replace a reply that is lost.
+    boolean awaitsFormerLeader = mayFormerLeaderHaveCall(head, nowNs);
+    if (!awaitsFormerLeader) {
+      progress.resolutionHoldEndNs = nowNs + HOLD_NS;
+    }
+    if (!awaitsFormerLeader && lane.pendingCount == 0) {
       progress.resolutionCount++;
       context
           .batcher()
@@ -104,5 +115,16 @@ public final class ResolutionGate {
       return true;
     }
     return false;
+  }
+
+  /** Lookups and aborts are not committed, so only their timeout shows that they have ended. */
+  private boolean mayFormerLeaderHaveCall(OpenObligation obligation, long nowNs) {
+    ProviderDefinition provider = context.state().getProvider(obligation);
+    return (provider.getContract().hasLookupLagMs() || provider.getContract().getAbort())
+        && nowNs - termStartNs
+            < MILLISECONDS.toNanos(provider.getCallTimeoutMs()) + FORMER_LEADER_MARGIN_NS
+        && obligation.getHistory().getAttemptsList().stream()
+            .anyMatch(
+                attempt -> attempt.getOpen() && attempt.getSender().getTerm() != context.term());
   }
 }

@@ -100,7 +100,7 @@ final class StepPlanner {
       long delayMs = getIdleDelayMs(lane.getProgress(offset), obligation, nowMs);
       dueNs = nowNs + MILLISECONDS.toNanos(delayMs);
     } else if (progress != null) {
-      progress.applySettingsVersion(obligation.getSettingsVersion());
+      progress.applySettings(obligation);
       verifiesSettings = outdated && shouldVerifySettings(progress, obligation, provider);
       if (verifiesSettings) {
         step = Step.LOOKUP;
@@ -123,9 +123,9 @@ final class StepPlanner {
   }
 
   boolean isBlockedByOutdatedSettings(OpenObligation obligation, ProviderDefinition pinned) {
-    return obligation.hasHistory()
-        && ProviderSettings.isBlockedByOutdatedSettings(
-            obligation, pinned, state.getCurrentProvider(obligation.getProvider()));
+    return ProviderSettings.hasLatestCallFailed(obligation)
+        && context.areSettingsOutdated(
+            obligation, pinned, EffectRules.getPinnedFingerprint(obligation));
   }
 
   private boolean shouldVerifySettings(

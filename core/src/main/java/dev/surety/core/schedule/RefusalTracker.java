@@ -25,6 +25,7 @@ public final class RefusalTracker implements RefusalLog {
 
   private static final class History {
     long successStartNs = Timing.DISTANT_PAST;
+    long successReplyNs = Timing.DISTANT_PAST;
     long recoveryNs = Timing.DISTANT_PAST;
     long lastUseNs;
   }
@@ -48,8 +49,9 @@ public final class RefusalTracker implements RefusalLog {
       History history =
           histories.get(
               RefusalLog.Scope.of(provider, reply.getCallKind(), account, target, extent));
-      if (history != null) {
-        history.successStartNs = Math.max(history.successStartNs, startNs);
+      if (history != null && startNs >= history.successStartNs) {
+        history.successStartNs = startNs;
+        history.successReplyNs = nowNsSupplier.getAsLong();
       }
     }
     if (startNs - histories.firstEntry().getValue().lastUseNs > RETENTION_NS) {
@@ -69,10 +71,11 @@ public final class RefusalTracker implements RefusalLog {
   }
 
   @Override
-  public boolean acceptsOtherWork(RefusalLog.Scope scope, long ageNs) {
+  public boolean acceptsOtherWork(RefusalLog.Scope scope, long ageNs, long replyAgeNs) {
     History history = useHistory(scope);
     long nowNs = nowNsSupplier.getAsLong();
     return history.successStartNs > Math.max(nowNs - ageNs, history.recoveryNs)
+        && history.successReplyNs >= nowNs - replyAgeNs
         && nowNs >= history.recoveryNs + RECOVERY_PERIOD_NS;
   }
 

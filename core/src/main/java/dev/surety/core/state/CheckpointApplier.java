@@ -129,6 +129,7 @@ final class CheckpointApplier {
 
   private static void recordUndeclaredEvents(
       StreamWriter stream, String processorId, UndeclaredEvents events) {
+    stream.state.addUndeclaredEvents(events.getCount());
     OperatorAction.Builder action =
         OperatorAction.newBuilder()
             .setAction("skip_undeclared")

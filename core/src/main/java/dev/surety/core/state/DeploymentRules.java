@@ -46,6 +46,9 @@ final class DeploymentRules {
         recordHandover(
             result.getProcessorsBuilder(index), oldProcessors.get(index), processor, generation);
       }
+      if (index < oldProcessors.size()) {
+        recordVersion(result.getProcessorsBuilder(index), oldProcessors.get(index), processor);
+      }
     }
     return finishChange(old, result);
   }
@@ -107,6 +110,18 @@ final class DeploymentRules {
       Set<String> patterns = new LinkedHashSet<>(deployment.getFormerEventTypesList());
       patterns.addAll(Declarations.getPatterns(previous));
       deployment.clearFormerEventTypes().addAllFormerEventTypes(patterns);
+    }
+  }
+
+  private static void recordVersion(
+      ProcessorDeployment.Builder deployment,
+      ProcessorDefinition previous,
+      ProcessorDefinition next) {
+    if (next.getVersion() > previous.getVersion()) {
+      deployment.clearRolledBackEventTypes();
+    } else if (next.getVersion() < previous.getVersion()
+        && !Declarations.haveSameTypes(previous, next)) {
+      deployment.addAllRolledBackEventTypes(Declarations.getPatterns(previous));
     }
   }
 

@@ -4,6 +4,7 @@ import dev.surety.core.effect.Attempts;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.EvidenceRules;
 import dev.surety.core.effect.ForgottenAttempts;
+import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.effect.Step;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Contract;
@@ -40,6 +41,7 @@ final class EffectApplier {
     if (EffectRules.decideStep(obligation, provider, stream.now, List.of(), true) != Step.SEND) {
       return CommandResult.STALE;
     }
+    obligation = pinCredentials(stream.state, obligation, provider, command);
     obligation = Attempts.startAttempt(obligation, provider, command.getSender(), stream.now);
     ObligationWriter.updateObligation(stream, offset, obligation);
     ProviderCounts.Builder counts = stream.state.editCounts(command.getProvider());
@@ -111,6 +113,22 @@ final class EffectApplier {
     ObligationWriter.updateObligation(
         stream, command.getOffset(), Attempts.recordProgress(obligation, command));
     return CommandResult.APPLIED;
+  }
+
+  private static OpenObligation pinCredentials(
+      PartitionState state,
+      OpenObligation obligation,
+      ProviderDefinition provider,
+      StartAttempt command) {
+    ProviderDefinition current = state.getCurrentProvider(command.getProvider());
+    long fingerprint =
+        ProviderSettings.haveSameSettings(provider, current, command.getAccount())
+            ? command.getCredentialFingerprint()
+            : 0;
+    return fingerprint == obligation.getCredentialFingerprint()
+            || EffectRules.getPinnedFingerprint(obligation) != 0
+        ? obligation
+        : obligation.toBuilder().setCredentialFingerprint(fingerprint).build();
   }
 
   private static OpenObligation advanceTime(

@@ -3,6 +3,7 @@ package dev.surety.core.state;
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.ProviderSettings;
+import dev.surety.core.port.ProviderGateway;
 import dev.surety.protocol.Attempt;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Checkpoint;
@@ -108,7 +109,13 @@ final class OperatorApplier {
     }
     ProviderDefinition pinned = stream.state.getProvider(obligation);
     ProviderDefinition current = stream.state.getCurrentProvider(obligation.getProvider());
-    if (ProviderSettings.haveSameSettings(pinned, current, obligation.getAccount())) {
+    long fingerprint = request.getCredentialFingerprint();
+    if (fingerprint == ProviderGateway.UNREADABLE_CREDENTIALS) {
+      return rejectAsConflict("The partition's leader cannot read the account's current secrets");
+    }
+    if (ProviderSettings.haveSameSettings(pinned, current, obligation.getAccount())
+        && !ProviderSettings.areSecretsReplaced(
+            EffectRules.getPinnedFingerprint(obligation), fingerprint)) {
       return rejectAsConflict("The obligation already uses the provider's current settings");
     }
     if (!pinned.getConnector().equals(current.getConnector())) {
@@ -118,7 +125,12 @@ final class OperatorApplier {
     }
     appendAction(createAction("repin").setObligationOffset(offset));
     ObligationWriter.updateObligation(
-        stream, offset, obligation.toBuilder().setSettingsVersion(current.getVersion()).build());
+        stream,
+        offset,
+        obligation.toBuilder()
+            .setSettingsVersion(current.getVersion())
+            .setCredentialFingerprint(fingerprint)
+            .build());
     return new CommandResult.Applied(List.of(offset));
   }
 

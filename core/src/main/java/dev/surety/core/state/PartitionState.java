@@ -293,6 +293,15 @@ public final class PartitionState {
     indexConfiguration();
   }
 
+  public long getUndeclaredEventCount() {
+    return header.getUndeclaredEventCount();
+  }
+
+  void addUndeclaredEvents(long count) {
+    header = header.toBuilder().setUndeclaredEventCount(getUndeclaredEventCount() + count).build();
+    store.put(Table.HEADER.createKey(), header);
+  }
+
   ProviderCounts.Builder editCounts(String provider) {
     return requireStored(counts.get(provider), "provider", provider);
   }

@@ -10,6 +10,7 @@ import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProcessorOffsets;
 import dev.surety.protocol.StreamHead;
 import dev.surety.protocol.StreamRecord;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +84,12 @@ final class StreamWriter {
     for (ProcessorDefinition processor : state.getConfiguration().getProcessorsList()) {
       if (EventFilter.matches(processor, record)) {
         markPending(processor, offset);
+      } else if (record.hasEvent() && hasRolledBackType(processor, record)) {
+        // The dispatcher records each such event that it passes over.
+        markPending(processor, offset);
+        setCheckpoint(
+            getHead().getCheckpoints(findCheckpointIndex(processor.getId())).toBuilder()
+                .setHandoverEndOffset(offset + 1));
       }
     }
     return offset;
@@ -165,6 +172,12 @@ final class StreamWriter {
       head = state.getHead(keys).toBuilder();
     }
     return head;
+  }
+
+  /** A rollback may be a crash of the newer workers, whose producers still expect processing. */
+  private boolean hasRolledBackType(ProcessorDefinition processor, StreamRecord record) {
+    List<String> patterns = state.getDeployment(processor.getId()).getRolledBackEventTypesList();
+    return !patterns.isEmpty() && EventFilter.matchesAnyPattern(patterns, record);
   }
 
   private void markPending(ProcessorDefinition processor, long offset) {

@@ -177,6 +177,10 @@ final class MetricsRoute {
         "parked.hosts",
         "Pairs of stream and processor that are parked",
         () -> statistics.sumPartitions(PartitionStatistics::getParkedHostCount));
+    addGauge(
+        "undeclared.events",
+        "Events that were passed over because only a replaced version declared their type",
+        () -> statistics.sumPartitions(PartitionStatistics::getUndeclaredEventCount));
     addGauge("http.request.bytes", "Bytes held for requests", api.requestBudget()::getUsed);
     addGauge("http.response.bytes", "Bytes held for responses", api.responseBudget()::getUsed);
   }

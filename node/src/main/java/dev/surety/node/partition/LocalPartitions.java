@@ -6,6 +6,7 @@ import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.LocalProcess;
 import dev.surety.core.port.PartitionPorts;
+import dev.surety.core.port.ProviderCall;
 import dev.surety.core.port.ProviderGateway;
 import dev.surety.core.port.WorkerLink;
 import dev.surety.core.query.Responses;
@@ -22,10 +23,12 @@ import dev.surety.node.routing.LocalLeaders;
 import dev.surety.node.storage.RocksResources;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.DeliveryResult;
+import dev.surety.protocol.Evidence;
 import dev.surety.protocol.FlushedChanges;
 import dev.surety.protocol.FlushedChangesPart;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.SenderProbe;
 import dev.surety.protocol.SenderProbeReply;
 import dev.surety.protocol.StreamHash;
@@ -223,19 +226,27 @@ public final class LocalPartitions implements LocalLeaders {
   }
 
   private ProviderGateway bindProviders(ProviderGateway providers, PartitionThread thread) {
-    return (call, onEvidence) -> {
-      openCallCount.increment();
-      providers.startCall(
-          call,
-          evidence ->
-              thread.execute(
-                  () -> {
-                    try {
-                      onEvidence.accept(evidence);
-                    } finally {
-                      openCallCount.decrement();
-                    }
-                  }));
+    return new ProviderGateway() {
+      @Override
+      public long getCredentialFingerprint(ProviderDefinition provider, String account) {
+        return providers.getCredentialFingerprint(provider, account);
+      }
+
+      @Override
+      public void startCall(ProviderCall call, Consumer<Evidence> onEvidence) {
+        openCallCount.increment();
+        providers.startCall(
+            call,
+            evidence ->
+                thread.execute(
+                    () -> {
+                      try {
+                        onEvidence.accept(evidence);
+                      } finally {
+                        openCallCount.decrement();
+                      }
+                    }));
+      }
     };
   }
 

@@ -210,8 +210,8 @@ public final class PermitService implements AutoCloseable {
     }
 
     @Override
-    public boolean acceptsOtherWork(Scope scope, long ageNs) {
-      return callLocked(() -> log.acceptsOtherWork(scope, ageNs));
+    public boolean acceptsOtherWork(Scope scope, long ageNs, long replyAgeNs) {
+      return callLocked(() -> log.acceptsOtherWork(scope, ageNs, replyAgeNs));
     }
   }
 }

@@ -38,6 +38,36 @@ public record Call(
     Contract contract,
     Map<String, String> settings) {
 
+  /** Creates a call without {@code sendAges}. */
+  public Call(
+      String idempotencyKey,
+      String stream,
+      String target,
+      String payloadJson,
+      String account,
+      long recordedAtMs,
+      long nowMs,
+      String handle,
+      String pageCursor,
+      OptionalLong notAfterMs,
+      Contract contract,
+      Map<String, String> settings) {
+    this(
+        idempotencyKey,
+        stream,
+        target,
+        payloadJson,
+        account,
+        recordedAtMs,
+        nowMs,
+        handle,
+        pageCursor,
+        notAfterMs,
+        Optional.empty(),
+        contract,
+        settings);
+  }
+
   /**
    * Bounds how long before the provider answers this call the requests in doubt were written. A
    * step of a wall clock cannot narrow the range.

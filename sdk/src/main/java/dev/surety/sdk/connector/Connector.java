@@ -25,6 +25,15 @@ public interface Connector {
   }
 
   /**
+   * Whether another value of {@code secret} can reach another account, where a resend would repeat
+   * the effect. An obligation in doubt is pinned to the value of such a secret. Return false only
+   * if each request names its destination completely, as with a repository or a channel id.
+   */
+  default boolean selectsAccount(Setting secret) {
+    return true;
+  }
+
+  /**
    * Returns what the provider promises through this connector.
    *
    * @param configured the {@code contract} section of the configuration, which may be empty

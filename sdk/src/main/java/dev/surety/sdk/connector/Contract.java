@@ -33,6 +33,28 @@ public record Contract(
     notAppliedStatuses = Set.copyOf(notAppliedStatuses);
   }
 
+  /** Creates a contract without {@code cleanup}. */
+  public Contract(
+      Optional<Duration> keyRetention,
+      Optional<Duration> lookupLag,
+      boolean abort,
+      Optional<Duration> requestLifetime,
+      boolean enforcesDeadline,
+      boolean cachesErrors,
+      boolean prepare,
+      Set<Integer> notAppliedStatuses) {
+    this(
+        keyRetention,
+        lookupLag,
+        abort,
+        requestLifetime,
+        enforcesDeadline,
+        cachesErrors,
+        prepare,
+        notAppliedStatuses,
+        false);
+  }
+
   public static Builder builder() {
     return new Builder();
   }

@@ -116,6 +116,32 @@ class ProgressMutantTest extends MutantTest {
             "true",
             Detector.simulate(WRONG_RESULT)),
         new Mutant(
+            "SECRET_VALUE_IS_NOT_PINNED",
+            "core.state.EffectApplier",
+            "command.getCredentialFingerprint()",
+            "0",
+            Detector.runTest(
+                "core.SettingsChangeTest#neverResendsADoubtWithAnotherSecretBehindTheSameReference")),
+        new Mutant(
+            "RESOLVE_DURING_FORMER_LEADERS_CALL",
+            "core.reconcile.ResolutionGate",
+            "mayFormerLeaderHaveCall(head, nowNs)",
+            "false",
+            Detector.runTest("core.ResolutionTest#waitsForTheLookupOfAFormerLeader")),
+        new Mutant(
+            "DISTANT_SUCCESS_CONFIRMS_REFUSAL",
+            "core.reconcile.RefusalWatch",
+            "callStartNs - MAX_GAP_NS",
+            "firstRefusalNs",
+            Detector.runTest(
+                "core.RefusalTest#neverFailsValidWorkWhenAMisconfigurationEndsAndReturnsBetweenTwoRetries")),
+        new Mutant(
+            "ROLLBACK_PASSES_EVENTS_SILENTLY",
+            "core.state.StreamWriter",
+            "!patterns.isEmpty()",
+            "false",
+            Detector.runTest("core.DeployTest#countsTheEventsThatARollbackPassesOver")),
+        new Mutant(
             "REPIN_HAS_NO_EFFECT",
             "core.state.PartitionState",
             "obligation.getSettingsVersion() > version",

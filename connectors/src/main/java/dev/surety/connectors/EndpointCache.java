@@ -1,0 +1,66 @@
+package dev.surety.connectors;
+
+import dev.surety.protocol.ProviderDefinition;
+import dev.surety.sdk.connector.InvalidSettingException;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * The resolved endpoints of one event loop. It retains replaced secrets, so that a doubt that spans
+ * the renewal of a token is settled with the token that it began with.
+ */
+final class EndpointCache {
+  private static final int MAX_RETAINED_COUNT = 1_024;
+
+  private final ConnectorRegistry registry;
+  private final IdentityHashMap<ProviderDefinition, Map<String, Endpoint>> endpointsByAccount =
+      new IdentityHashMap<>();
+
+  /** In the order of their last use. */
+  private final LinkedHashMap<Long, Map<String, String>> secretsByFingerprint =
+      new LinkedHashMap<>();
+
+  EndpointCache(ConnectorRegistry registry) {
+    this.registry = registry;
+  }
+
+  /**
+   * Throws as {@link Endpoint#resolve} does.
+   *
+   * @param fingerprint of the required secrets, or 0 for the current ones
+   */
+  Endpoint getEndpoint(ProviderDefinition provider, String account, long fingerprint) {
+    Endpoint current =
+        endpointsByAccount
+            .computeIfAbsent(provider, key -> new HashMap<>())
+            .computeIfAbsent(account, key -> resolveEndpoint(provider, account, Map.of()));
+    if (fingerprint == 0 || fingerprint == current.credentialFingerprint()) {
+      return current;
+    }
+    Map<String, String> formerSecrets = secretsByFingerprint.get(fingerprint);
+    if (formerSecrets == null) {
+      throw new InvalidSettingException(
+          "the secret that the obligation is pinned to was replaced, and this node does not have it");
+    }
+    return resolveEndpoint(provider, account, formerSecrets);
+  }
+
+  /** Makes the next call read its secrets again. */
+  void evictEndpoints() {
+    endpointsByAccount.clear();
+  }
+
+  private Endpoint resolveEndpoint(
+      ProviderDefinition provider, String account, Map<String, String> formerSecrets) {
+    Endpoint endpoint = Endpoint.resolve(provider, account, registry, formerSecrets);
+    secretsByFingerprint.putLast(
+        endpoint.credentialFingerprint(),
+        Endpoint.selectCredentials(endpoint.connector(), endpoint.settings()));
+    if (secretsByFingerprint.size() > MAX_RETAINED_COUNT) {
+      secretsByFingerprint.pollFirstEntry();
+    }
+    return endpoint;
+  }
+}
