@@ -3,6 +3,7 @@ package dev.surety.core.dispatch;
 import dev.surety.core.record.EventFilter;
 import dev.surety.core.record.RecordEvents;
 import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.RerunRules;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Commit;
@@ -96,8 +97,9 @@ final class DeliveryReader {
           delivery.addEvents(
               DeliveredEvent.newBuilder()
                   .setOffset(offset)
-                  .setTimeMs(
-                      record.hasOriginTimeMs() ? record.getOriginTimeMs() : record.getTimeMs())
+                  .setTimeMs(RecordEvents.getTimeMs(record))
+                  .setImported(record.getImported())
+                  .setRerun(RerunRules.isPending(state, keys, checkpoint, offset))
                   .setEvent(RecordEvents.toEvent(keys.getStream(), offset, record)));
         } else if (isUndeclaredSinceDeploy(state, checkpoint, offset, record)) {
           undeclaredOffsets.add(offset);

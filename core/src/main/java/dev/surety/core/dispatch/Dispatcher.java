@@ -185,7 +185,12 @@ public final class Dispatcher {
     List<ProcessorDefinition> running = new ArrayList<>();
     for (ProcessorDefinition registered : state.getConfiguration().getProcessorsList()) {
       ProcessorQueue queue = getQueue(registered.getId());
-      if (queue.selectActiveSlots(registered)) {
+      if (state.isStopped(registered.getId())) {
+        queue.deactivateSlots();
+        if (state.isRemoved(registered.getId())) {
+          List.copyOf(queue.parkedHosts).forEach(this::unparkHost);
+        }
+      } else if (queue.selectActiveSlots(registered)) {
         List.copyOf(queue.parkedHosts).forEach(this::unparkHost);
       }
       if (queue.hasActiveSlot()) {
@@ -418,6 +423,7 @@ public final class Dispatcher {
             .createCommit(newCursor)
             .setCondition(delivery.condition)
             .setNewEpoch(result.getEpoch())
+            .setProcessorVersion(delivery.slot.processor.getVersion())
             .addAllStateChanges(result.getStateChangesList())
             .addAllOutputs(result.getOutputsList());
     String stream = delivery.host.id.stream();

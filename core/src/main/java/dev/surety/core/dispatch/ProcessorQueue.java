@@ -69,6 +69,11 @@ final class ProcessorQueue {
     return changed;
   }
 
+  void deactivateSlots() {
+    activeSlots = List.of();
+    successor = null;
+  }
+
   boolean hasActiveSlot() {
     return !activeSlots.isEmpty();
   }

@@ -89,6 +89,12 @@ public final class MetadataRules {
       case SET_PROVIDER_ACCOUNT -> ProviderRules.setAccount(next, command.getSetProviderAccount());
       case REGISTER_PROCESSORS ->
           ProcessorRules.registerProcessors(next, command.getRegisterProcessors());
+      case PAUSE_PROCESSOR_ID ->
+          ProcessorRules.setPaused(next, command.getPauseProcessorId(), true);
+      case RESUME_PROCESSOR_ID ->
+          ProcessorRules.setPaused(next, command.getResumeProcessorId(), false);
+      case REMOVE_PROCESSOR_ID ->
+          ProcessorRules.removeProcessor(next, command.getRemoveProcessorId());
       case CREATE_TOKEN -> TokenRules.createToken(next, command.getCreateToken());
       case ROTATE_TOKEN -> TokenRules.rotateToken(next, command.getRotateToken());
       case REVOKE_TOKEN_ID -> TokenRules.revokeToken(next, command.getRevokeTokenId());

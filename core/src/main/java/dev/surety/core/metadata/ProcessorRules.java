@@ -8,6 +8,8 @@ import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.RegisterProcessors;
 import dev.surety.protocol.StartPosition;
+import java.util.HashSet;
+import java.util.Set;
 
 /** Registrations of processors. */
 final class ProcessorRules {
@@ -20,6 +22,9 @@ final class ProcessorRules {
     ClusterConfiguration.Builder configuration = state.getConfigurationBuilder();
     for (ProcessorDefinition processor : command.getProcessorsList()) {
       validateDefinition(processor);
+      if (configuration.getRemovedProcessorIdsList().contains(processor.getId())) {
+        continue; // The worker's other processors still run.
+      }
       int index =
           MetadataRules.findIndex(
               configuration.getProcessorsList(), ProcessorDefinition::getId, processor.getId());
@@ -33,6 +38,31 @@ final class ProcessorRules {
             ErrorCode.ERROR_CODE_TOO_LARGE,
             "A cluster has at most " + MAX_PROCESSOR_COUNT + " processors");
       }
+    }
+  }
+
+  static void setPaused(ClusterMetadata.Builder state, String id, boolean paused) {
+    ClusterConfiguration.Builder configuration = state.getConfigurationBuilder();
+    MetadataRules.requireIndex(
+        configuration.getProcessorsList(), ProcessorDefinition::getId, id, "processor");
+    if (configuration.getRemovedProcessorIdsList().contains(id)) {
+      throw MetadataRules.createConflict("Processor '" + id + "' was removed");
+    }
+    Set<String> ids = new HashSet<>(configuration.getPausedProcessorIdsList());
+    if (paused) {
+      ids.add(id);
+    } else {
+      ids.remove(id);
+    }
+    configuration
+        .clearPausedProcessorIds()
+        .addAllPausedProcessorIds(ids.stream().sorted().toList());
+  }
+
+  static void removeProcessor(ClusterMetadata.Builder state, String id) {
+    if (!state.getConfiguration().getRemovedProcessorIdsList().contains(id)) {
+      setPaused(state, id, false);
+      state.getConfigurationBuilder().addRemovedProcessorIds(id);
     }
   }
 

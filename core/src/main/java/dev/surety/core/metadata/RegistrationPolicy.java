@@ -53,6 +53,7 @@ public final class RegistrationPolicy {
         successors.merge(processor.getId(), processor, BinaryOperator.maxBy(PRECEDENCE));
       }
     }
+    configuration.getRemovedProcessorIdsList().forEach(successors::remove);
     RegisterProcessors.Builder command = RegisterProcessors.newBuilder();
     Map<Rollback, Long> currentStartTimesNs = new HashMap<>();
     for (ProcessorDefinition successor : successors.values()) {

@@ -99,6 +99,7 @@ final class ObligationQueries {
       StreamRecord record = state.getRecord(streamKeys, offset);
       readBytes += record.getSerializedSize();
       if (record.hasObligationRecorded()
+          && Selectors.matchesObligation(request.getSelector(), streamKeys.getStream(), record)
           && matchesProvider(request, record.getObligationRecorded().getRequest().getProvider())) {
         ObligationView view =
             createView(streamKeys, offset, record, candidates.scanned().get(key), lanes);
@@ -115,7 +116,11 @@ final class ObligationQueries {
       StreamKeys keys, ListObligationsRequest request, @Nullable Key from, int limit) {
     boolean doubtsOnly = request.getFilter() == ObligationFilter.OBLIGATION_FILTER_IN_DOUBT;
     int scanCount =
-        doubtsOnly || !request.getProvider().isEmpty() ? FILTERED_SCAN_COUNT : limit + 1;
+        doubtsOnly
+                || !request.getProvider().isEmpty()
+                || request.getSelector().getSerializedSize() > 0
+            ? FILTERED_SCAN_COUNT
+            : limit + 1;
     if (request.getFilter() == ObligationFilter.OBLIGATION_FILTER_OUTCOME_UNKNOWN) {
       Key prefix = createPrefix(keys, Table.UNKNOWN_OUTCOMES);
       var page = state.scan(prefix, from, scanCount, OffsetValue.parser());

@@ -95,6 +95,7 @@ public final class RequestHandler {
           GET_STREAM,
           LIST_FAILURES,
           LIST_STREAMS,
+          BULK,
           READ_OUTCOMES,
           GET_STATISTICS ->
           log.confirmLeadership(
@@ -173,6 +174,8 @@ public final class RequestHandler {
       onResponse.accept(obligations.getObligation(keys, request.getGetObligation().getOffset()));
     } else if (request.hasGetStream()) {
       onResponse.accept(getStream(keys, request.getGetStream().getStateProcessorId()));
+    } else if (request.hasBulk()) {
+      new BulkOperation(context, dispatcher, request.getBulk(), onResponse).runPage(keys);
     } else if (request.hasListStreams()) {
       onResponse.accept(StreamLister.listStreams(state, request.getListStreams()));
     } else if (request.hasReadOutcomes()) {

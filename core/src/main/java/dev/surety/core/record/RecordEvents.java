@@ -15,6 +15,7 @@ import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.TimerFired;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.DateTimeException;
 import java.time.Instant;
 
 /** Presents stream records as CloudEvents, for readers and processors alike. */
@@ -57,6 +58,18 @@ public final class RecordEvents {
       case OPERATOR_ACTION -> "surety.operator.action";
       case BODY_NOT_SET -> throw new IllegalArgumentException("record: expected a body");
     };
+  }
+
+  /** Returns the time that a processor sees. An imported event has that of its time attribute. */
+  public static long getTimeMs(StreamRecord record) {
+    if (record.getImported() && record.getEvent().containsAttributes("time")) {
+      try {
+        return Instant.parse(record.getEvent().getAttributesOrThrow("time")).toEpochMilli();
+      } catch (DateTimeException e) {
+        return record.getTimeMs(); // RFC 3339 allows zone offsets and digits that Instant does not.
+      }
+    }
+    return record.hasOriginTimeMs() ? record.getOriginTimeMs() : record.getTimeMs();
   }
 
   public static String getSource(StreamRecord record) {
@@ -108,6 +121,7 @@ public final class RecordEvents {
     json.writeStringField("idempotency_key", recorded.getIdempotencyKey());
     json.writeNumberField("source_offset", recorded.getSourceOffset());
     json.writeStringField("processor", recorded.getProcessorId());
+    writeOrigin(json, recorded);
     json.writeStringField("provider", request.getProvider());
     json.writeStringField("target", request.getTarget());
     writeJson(json, "payload", request.getPayloadJson());
@@ -124,6 +138,17 @@ public final class RecordEvents {
     writeUnlessEmpty(json, "tag", request.getTag());
     if (recorded.hasResubmittedFromOffset()) {
       writeId(json, "resubmitted_from", stream, recorded.getResubmittedFromOffset());
+    }
+  }
+
+  /** Writes which code and which run recorded the obligation into the current object. */
+  public static void writeOrigin(JsonGenerator json, ObligationRecorded recorded)
+      throws IOException {
+    if (recorded.hasProcessorVersion()) {
+      json.writeNumberField("processor_version", recorded.getProcessorVersion());
+    }
+    if (recorded.getRerun()) {
+      json.writeBooleanField("rerun", true);
     }
   }
 

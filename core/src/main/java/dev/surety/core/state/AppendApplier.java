@@ -57,7 +57,12 @@ final class AppendApplier {
     newEvents.forEach(
         (key, newEvent) -> {
           long offset =
-              stream.appendRecord(stream.createRecord().setEvent(newEvent.event()).build());
+              stream.appendRecord(
+                  stream
+                      .createRecord()
+                      .setImported(request.getImported())
+                      .setEvent(newEvent.event())
+                      .build());
           stream.store.insert(key, OffsetValue.newBuilder().setOffset(offset).build());
         });
     return new CommandResult.Applied(offsets);

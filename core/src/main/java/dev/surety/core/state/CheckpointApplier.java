@@ -1,5 +1,6 @@
 package dev.surety.core.state;
 
+import dev.surety.core.record.RecordEvents;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Commit;
 import dev.surety.protocol.ErrorCode;
@@ -39,7 +40,7 @@ final class CheckpointApplier {
       }
       previousOffset = offset;
       for (ObligationRequest request : output.getObligationsList()) {
-        if (offset >= checkpoint.getRebuildUntilOffset()
+        if ((offset >= checkpoint.getRebuildUntilOffset() || checkpoint.hasRerunVersion())
             && !ObligationWriter.isProviderAvailable(stream, request.getProvider())) {
           return rejectAsInvalid(ObligationWriter.describeUnknownProvider(stream, request));
         }
@@ -58,9 +59,12 @@ final class CheckpointApplier {
       result.clearFailure();
     }
     stream.setCheckpoint(result);
+    if (checkpoint.hasRerunVersion() && !stream.state.needsRebuild(checkpoint)) {
+      RerunApplier.applyCommit(stream, checkpoint, commit);
+    }
     for (EventOutput output : commit.getOutputsList()) {
       if (output.getSourceOffset() >= checkpoint.getRebuildUntilOffset()) {
-        applyOutput(stream, checkpoint.getProcessorId(), output);
+        applyOutput(stream, commit, output);
       }
     }
     if (commit.hasUndeclaredEvents()) {
@@ -142,24 +146,21 @@ final class CheckpointApplier {
     stream.appendRecord(stream.createRecord().setOperatorAction(action).build());
   }
 
-  private static void applyOutput(StreamWriter stream, String processorId, EventOutput output) {
+  private static void applyOutput(StreamWriter stream, Commit commit, EventOutput output) {
     StreamRecord source = stream.state.getRecord(stream.keys, output.getSourceOffset());
+    if (source.getImported()) {
+      return;
+    }
+    String processorId = commit.getCondition().getProcessorId();
     var ids = new DerivedIds(stream, processorId, output.getSourceOffset(), source);
-    long sourceTimeMs = source.hasOriginTimeMs() ? source.getOriginTimeMs() : source.getTimeMs();
+    long sourceTimeMs = RecordEvents.getTimeMs(source);
     String traceparent = source.getEvent().getAttributesOrDefault("traceparent", "");
-    String tracestate = source.getEvent().getAttributesOrDefault("tracestate", "");
+
     for (String key : output.getCancelledSupersedeKeysList()) {
       ObligationWriter.cancelByKey(stream, processorId, key);
     }
     for (int index = 0; index < output.getObligationsCount(); index++) {
-      ObligationRecorded.Builder recorded =
-          ObligationRecorded.newBuilder()
-              .setRequest(output.getObligations(index))
-              .setIdempotencyKey(ids.deriveIdempotencyKey(index))
-              .setProcessorId(processorId)
-              .setSourceOffset(output.getSourceOffset())
-              .setTraceparent(traceparent)
-              .setTracestate(tracestate);
+      ObligationRecorded.Builder recorded = createObligation(commit, output, index, source, ids);
       ObligationWriter.recordObligation(stream, recorded, sourceTimeMs, source);
     }
     for (int index = 0; index < output.getEmittedEventsCount(); index++) {
@@ -180,6 +181,21 @@ final class CheckpointApplier {
       TimerApplier.applyChange(
           stream, processorId, output.getTimerChanges(index), ids.deriveTimerId(index), source);
     }
+  }
+
+  static ObligationRecorded.Builder createObligation(
+      Commit commit, EventOutput output, int index, StreamRecord source, DerivedIds ids) {
+    ObligationRecorded.Builder recorded =
+        ObligationRecorded.newBuilder()
+            .setRequest(output.getObligations(index))
+            .setIdempotencyKey(ids.deriveIdempotencyKey(index))
+            .setProcessorId(commit.getCondition().getProcessorId())
+            .setSourceOffset(output.getSourceOffset())
+            .setTraceparent(source.getEvent().getAttributesOrDefault("traceparent", ""))
+            .setTracestate(source.getEvent().getAttributesOrDefault("tracestate", ""));
+    return commit.hasProcessorVersion()
+        ? recorded.setProcessorVersion(commit.getProcessorVersion())
+        : recorded;
   }
 
   private static CommandResult rejectAsInvalid(String message) {

@@ -27,7 +27,8 @@ final class ConfigurationApplier {
         DeploymentRules.applyDefinitions(
             state.getDeployments(), old.getProcessorsList(), configuration.getProcessorsList());
     PartitionHeader.Builder header = editHeader(state, deployments).setConfiguration(configuration);
-    if (needsBackfill(state, configuration.getProcessorsList(), deployments)) {
+    if (needsBackfill(state, configuration.getProcessorsList(), deployments)
+        || configuration.getRemovedProcessorIdsCount() > old.getRemovedProcessorIdsCount()) {
       header.setBackfill(Backfill.newBuilder().setConfigurationVersion(offered.getVersion()));
     }
     if (offered.getRecoveryCount() > old.getRecoveryCount()) {
@@ -99,6 +100,10 @@ final class ConfigurationApplier {
         .addAllProcessors(processors.values())
         .clearProviders()
         .addAllProviders(providers.values())
+        .addAllRemovedProcessorIds(
+            old.getRemovedProcessorIdsList().stream()
+                .filter(id -> !offered.getRemovedProcessorIdsList().contains(id))
+                .toList())
         .build();
   }
 

@@ -86,6 +86,19 @@ public final class Findings {
         : isFulfilled(proof);
   }
 
+  /** Whether the effect never happened and never will. An operator's finding is no proof. */
+  static boolean isAbsenceProven(StreamWriter stream, ObligationRecorded recorded) {
+    Outcome proof = findProof(stream, recorded);
+    return proof != null && deniesEffect(proof);
+  }
+
+  static boolean isUnknownAfterRestore(StreamWriter stream, ObligationRecorded recorded) {
+    ObligationSettled settled = getSettled(stream, recorded);
+    return settled.getOutcome().getCause() == Cause.CAUSE_OUTCOME_UNKNOWN
+        && ForgottenAttempts.hasOpenAttempt(
+            OpenObligation.newBuilder().setHistory(settled.getHistory()).build());
+  }
+
   static boolean isDisproved(StreamWriter stream, ObligationRecorded recorded, Outcome finding) {
     Outcome proof = findProof(stream, recorded);
     return proof != null && contradictsProof(finding, proof);

@@ -143,6 +143,9 @@ final class OperatorApplier {
       return rejectAsConflict(
           "The obligation was already resubmitted, at offset " + original.getResubmittedAsOffset());
     }
+    if (new RerunRules(stream, original.getProcessorId()).isReplaced(original, offset)) {
+      return rejectAsConflict("A rerun of its event has replaced the obligation");
+    }
     if (Findings.isKnownToBeFulfilled(stream, original)) {
       return rejectAsConflict("The obligation took effect, so resubmitting it would duplicate it");
     }
@@ -152,18 +155,30 @@ final class OperatorApplier {
     }
     appendAction(createAction("resubmit").setObligationOffset(offset));
     StreamRecord record = stream.state.getRecord(stream.keys, offset);
+    // A forgotten history may have resubmitted it too, under the same key, so the copy is in doubt.
+    // Once such a doubt has ended as outcome_unknown, the operator's decision gets an unused key.
+    boolean mayRepeatCopy = stream.state.mayRepeatForgottenWork(record.getRecoveryCount());
+    String keyScope = "";
+    if (mayRepeatCopy && Findings.isUnknownAfterRestore(stream, original)) {
+      mayRepeatCopy = false;
+      keyScope = "\0" + stream.state.getConfiguration().getRecoveryCount();
+    }
     // An old intent must not supersede a newer one, so the copy has no supersede key.
     ObligationRecorded.Builder copy =
         ObligationRecorded.newBuilder()
             .setRequest(original.getRequest().toBuilder().clearSupersedeKey())
-            .setIdempotencyKey(new DerivedIds(stream, "", offset, record).deriveIdempotencyKey(0))
+            .setIdempotencyKey(
+                new DerivedIds(stream, keyScope, offset, record).deriveIdempotencyKey(0))
             .setProcessorId(original.getProcessorId())
             .setSourceOffset(original.getSourceOffset())
             .setResubmittedFromOffset(offset);
+    if (original.hasProcessorVersion()) {
+      copy.setProcessorVersion(original.getProcessorVersion());
+    }
 
     long newOffset =
         ObligationWriter.recordObligation(
-            stream, copy, stream.nowMs, stream.createRecord().build());
+            stream, copy, stream.nowMs, mayRepeatCopy ? record : stream.createRecord().build());
     stream.replaceRecord(
         offset,
         record.toBuilder()

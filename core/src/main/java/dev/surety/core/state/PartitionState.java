@@ -96,6 +96,18 @@ public final class PartitionState {
     return deployments.getProcessors(getProcessorIndex(processorId));
   }
 
+  public boolean isRemoved(String processorId) {
+    return getConfiguration().getRemovedProcessorIdsCount() > 0
+        && getConfiguration().getRemovedProcessorIdsList().contains(processorId);
+  }
+
+  /** Whether the processor is paused or removed. */
+  public boolean isStopped(String processorId) {
+    return isRemoved(processorId)
+        || (getConfiguration().getPausedProcessorIdsCount() > 0
+            && getConfiguration().getPausedProcessorIdsList().contains(processorId));
+  }
+
   /** Whether the log says that no worker runs the processor's registered declaration. */
   public boolean isAbsent(String processorId) {
     return getDeployment(processorId).hasAbsenceGeneration();
@@ -161,7 +173,8 @@ public final class PartitionState {
 
   /** Whether the checkpoint has events to process or a state to rebuild. */
   public boolean isBehind(Checkpoint checkpoint) {
-    return checkpoint.getCursor() < checkpoint.getPendingEnd() || needsRebuild(checkpoint);
+    return (checkpoint.getCursor() < checkpoint.getPendingEnd() || needsRebuild(checkpoint))
+        && !isRemoved(checkpoint.getProcessorId());
   }
 
   public boolean needsRebuild(Checkpoint checkpoint) {

@@ -158,6 +158,7 @@ public final class StateMachine {
           case FINISH_CLEANUP ->
               CleanupApplier.applyFinishCleanup(stream, command.getFinishCleanup());
           case RECORD_PROGRESS -> EffectApplier.applyProgress(stream, command.getRecordProgress());
+          case REQUEST_RERUN -> RerunApplier.applyRequest(stream, command.getRequestRerun());
           case FIRE_TIMER -> TimerApplier.applyFire(stream, command.getFireTimer());
           case OPERATOR -> new OperatorApplier(stream, command.getOperator()).applyRequest();
           case CONFIGURE ->

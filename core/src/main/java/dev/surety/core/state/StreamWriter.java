@@ -111,6 +111,7 @@ final class StreamWriter {
     Checkpoint checkpoint = findCheckpoint(condition.getProcessorId());
     boolean matches =
         checkpoint != null
+            && !state.isStopped(condition.getProcessorId())
             && checkpoint.getCursor() == condition.getCursor()
             && checkpoint.getEpoch() == condition.getEpoch()
             && state.getDeployment(condition.getProcessorId()).getHandoverGeneration()
@@ -146,6 +147,16 @@ final class StreamWriter {
   /** Brings an existing stream up to date with the registered processors. */
   void refreshCheckpoints() {
     changed |= getNextOffset() > 0;
+    for (String processorId : state.getConfiguration().getRemovedProcessorIdsList()) {
+      Checkpoint checkpoint = findCheckpoint(processorId);
+      if (checkpoint != null) {
+        setCheckpoint(
+            checkpoint.toBuilder()
+                .clearFailure()
+                .clearRebuildRequired()
+                .setPendingEnd(checkpoint.getCursor()));
+      }
+    }
   }
 
   /** Stores the head if the command changed it. */
@@ -181,6 +192,9 @@ final class StreamWriter {
   }
 
   private void markPending(ProcessorDefinition processor, long offset) {
+    if (state.isRemoved(processor.getId())) {
+      return;
+    }
     Checkpoint checkpoint = findCheckpoint(processor.getId());
     Checkpoint.Builder result =
         checkpoint != null

@@ -29,6 +29,8 @@ public enum Table {
   SUPERSEDE_KEYS('K'),
   /** Stream, processor and name to PendingTimer. */
   TIMERS('T'),
+  /** Stream, processor and event offset in decimal to RerunMark. */
+  RERUNS('X'),
   /**
    * Provider, account and configuration version to the account's definition before that version.
    */

@@ -50,6 +50,9 @@ final class TimerApplier {
       return CommandResult.STALE;
     }
     deleteTimer(stream, key, timer);
+    if (stream.state.isRemoved(command.getProcessorId())) {
+      return CommandResult.APPLIED;
+    }
     TimerFired.Builder fired =
         TimerFired.newBuilder()
             .setProcessorId(command.getProcessorId())

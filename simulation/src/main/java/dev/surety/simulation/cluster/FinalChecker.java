@@ -55,7 +55,7 @@ final class FinalChecker {
     for (int offset = 0; offset < records.size(); offset++) {
       StreamRecord record = records.get(offset);
       require(!record.hasEvent() || eventIds.add(record.getEvent().getId()), "repeated id", record);
-      if (hasType(record, SimulatedProcessors.ORDER_TYPE)) {
+      if (hasType(record, SimulatedProcessors.ORDER_TYPE) && !record.getImported()) {
         Order order = Order.decode(record.getEvent().getData());
         require(
             countObligations(records, offset) == order.effects().size(),
@@ -136,7 +136,9 @@ final class FinalChecker {
   private static long countObligations(List<StreamRecord> records, long sourceOffset) {
     return records.stream()
         .filter(StreamRecord::hasObligationRecorded)
-        .filter(record -> record.getObligationRecorded().getSourceOffset() == sourceOffset)
+        .map(StreamRecord::getObligationRecorded)
+        .filter(recorded -> !recorded.getRerun() && !recorded.hasResubmittedFromOffset())
+        .filter(recorded -> recorded.getSourceOffset() == sourceOffset)
         .count();
   }
 

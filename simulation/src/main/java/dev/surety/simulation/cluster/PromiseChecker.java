@@ -66,6 +66,7 @@ final class PromiseChecker {
   final DeployChecker deploys = new DeployChecker();
 
   private final Scenario scenario;
+  private final RerunChecker reruns = new RerunChecker();
   private final Map<String, List<StreamRecord>> streams = new HashMap<>();
   private final Map<ObligationId, Tracked> obligations = new HashMap<>();
   private final Map<String, Deque<Long>> recentCalls = new HashMap<>();
@@ -135,6 +136,7 @@ final class PromiseChecker {
         StreamRecord record = machine.getState().getRecord(keys, records.size());
         checkRecord(new ObligationId(stream, records.size()), record);
         deploys.checkRecord(stream, records.size(), record);
+        reruns.checkRecord(records, record);
         records.add(record);
       }
     }
@@ -165,6 +167,7 @@ final class PromiseChecker {
 
   private void restoreStream(String stream, List<StreamRecord> records) {
     long endOffset = getState(stream).getHead(new StreamKeys(stream)).getNextOffset();
+    reruns.forgetRecords(records.subList((int) endOffset, records.size()));
     records.subList((int) endOffset, records.size()).clear();
     for (int offset = 0; offset < endOffset; offset++) {
       StreamRecord record = records.get(offset);
@@ -255,6 +258,7 @@ final class PromiseChecker {
     ObligationId id = call.id();
     Tracked tracked = getTrackedByKey(call);
     require(++tracked.effectCount == 1, "duplicate effect", id);
+    reruns.checkEffect(call.obligation());
     if (tracked.settled != null) {
       Outcome outcome = tracked.settled.getOutcome();
       require(Promises.isTrueOutcome(outcome, 1), "effect after " + outcome.getCause(), id);
@@ -277,6 +281,10 @@ final class PromiseChecker {
               && getRecords(stream).get((int) offset).getEvent().equals(request.getEvents(index)),
           "acknowledged event is not at its offset",
           request.getEvents(index).getId());
+      require(
+          getRecords(stream).get((int) offset).getImported() == request.getImported(),
+          "wrong import flag",
+          stream);
       acknowledgedEndOffsets.merge(stream, offset + 1, Math::max);
     }
   }

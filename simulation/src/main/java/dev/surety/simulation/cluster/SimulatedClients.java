@@ -37,6 +37,10 @@ final class SimulatedClients {
     timeline.repeatWhile(cluster::hasFaults, intervalMs, this::appendEvents);
     timeline.repeatWhile(cluster::hasFaults, intervalMs, this::readStream);
     timeline.repeatWhile(cluster::hasFaults, intervalMs * 2, this::cancelObligation);
+    if (cluster.rerunsEvents) {
+      timeline.repeatWhile(
+          cluster::hasFaults, intervalMs / 3, new SimulatedReruns(cluster, this)::runAction);
+    }
   }
 
   void abandonAppends() {
@@ -74,7 +78,8 @@ final class SimulatedClients {
               .setType(SimulatedProcessors.ORDER_TYPE)
               .setData(drawOrder().encode()));
     }
-    appendToAnyStream(builder.build());
+    appendToAnyStream(
+        builder.setImported(cluster.rerunsEvents && timeline.drawChance(0.15)).build());
   }
 
   void appendToAnyStream(AppendRequest request) {
@@ -125,8 +130,7 @@ final class SimulatedClients {
   }
 
   /** Asks every node, so that a deposed leader is asked too. */
-  private void sendRequest(
-      PartitionRequest.Builder builder, Consumer<PartitionResponse> onResponse) {
+  void sendRequest(PartitionRequest.Builder builder, Consumer<PartitionResponse> onResponse) {
     PartitionRequest request = builder.build();
     int index = StreamHash.getPartition(request.getStream(), Scenario.PARTITION_COUNT);
     for (SimulatedNode node : cluster.nodes) {

@@ -29,6 +29,11 @@ import org.jspecify.annotations.Nullable;
  * obligation has settled.
  */
 public final class SimulatedCluster {
+  /**
+   * From this seed on, runs also have imports, pauses, bulk cancellations, resubmits and reruns.
+   */
+  public static final long FIRST_RERUN_SEED = 1_000_000_000;
+
   private static final long EVIDENCE_TIMEOUT_MS = 120_000;
   private static final long SETTLE_TIMEOUT_MS = 3_600_000;
   private static final int WORKER_COUNT = 2;
@@ -48,6 +53,7 @@ public final class SimulatedCluster {
   final List<SimulatedLog> logs = new ArrayList<>();
   final SimulatedRestore restore = new SimulatedRestore(this);
   final boolean restoresCopies;
+  final boolean rerunsEvents;
   int permitLeaseMs = IssuerLease.MIN_DURATION_MS;
 
   private final List<SimulatedWorker> workers = new ArrayList<>();
@@ -68,6 +74,7 @@ public final class SimulatedCluster {
     rebuilds = timeline.drawChance(0.3);
     // Not drawn, so that the other seeds, which include the regression seeds, keep their runs.
     replacesMachines = seed % 4 == 1;
+    rerunsEvents = seed >= FIRST_RERUN_SEED;
     changesDeclarations = seed % 3 == 0;
     restoresCopies = seed % 5 == 2 && !changesDeclarations;
     configuration =
@@ -123,6 +130,13 @@ public final class SimulatedCluster {
     return response.hasMetadata();
   }
 
+  void setProcessorPaused(boolean paused) {
+    publishConfiguration(
+        configuration.toBuilder()
+            .clearPausedProcessorIds()
+            .addAllPausedProcessorIds(paused ? List.of(SimulatedProcessors.MAIN_ID) : List.of()));
+  }
+
   SimulatedNode getNode(String id) {
     return nodes.stream().filter(node -> node.id.equals(id)).findFirst().orElseThrow();
   }
@@ -156,6 +170,9 @@ public final class SimulatedCluster {
       clients.startRequests();
       runWithFaults();
     }
+    if (rerunsEvents) {
+      setProcessorPaused(false);
+    }
     clockFaults.correctClocks();
     reconnectNodes();
     deployRelease(SimulatedProcessors.LAST_RELEASE);
@@ -179,7 +196,8 @@ public final class SimulatedCluster {
       PromiseChecker.require(waitedMs < SETTLE_TIMEOUT_MS, "work never settled in", indexes);
       timeline.runFor(2_000);
     }
-    SimulatedClients.STREAMS.forEach(stream -> finalChecker.checkStream(stream, rebuilds));
+    SimulatedClients.STREAMS.forEach(
+        stream -> finalChecker.checkStream(stream, rebuilds || rerunsEvents));
     return new Result(timeline.getStepCount(), finalChecker.checkReplicas(), countRecords());
   }
 
@@ -264,7 +282,7 @@ public final class SimulatedCluster {
     publishConfiguration(changed);
   }
 
-  private void deployRelease(int newRelease) {
+  void deployRelease(int newRelease) {
     List<LoadedProcessor> processors =
         SimulatedProcessors.loadRelease(newRelease, rebuilds, timeline);
     MetadataCommand registration =
@@ -292,6 +310,9 @@ public final class SimulatedCluster {
     for (String stream : SimulatedClients.STREAMS) {
       for (var record : checker.getRecords(stream)) {
         counts.merge(RecordEvents.getType(record), 1L, Long::sum);
+        if (record.getObligationRecorded().getRerun()) {
+          counts.merge("rerun/obligation", 1L, Long::sum);
+        }
         if (record.hasForgottenTime()) {
           counts.merge("restore/timer_in_doubt", 1L, Long::sum);
         }

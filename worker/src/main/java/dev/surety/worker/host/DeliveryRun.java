@@ -63,7 +63,9 @@ public final class DeliveryRun {
         return false;
       }
       event = delivery.getEvents(result.getProcessedCount());
-      boolean rebuilding = event.getOffset() < delivery.getRebuildUntilOffset();
+      boolean rebuilding =
+          event.getImported()
+              || (event.getOffset() < delivery.getRebuildUntilOffset() && !event.getRerun());
       eventContext = new EventContext(hostState, event.getOffset(), rebuilding);
       context = eventContext;
     }

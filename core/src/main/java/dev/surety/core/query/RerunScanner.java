@@ -1,0 +1,192 @@
+package dev.surety.core.query;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.surety.core.record.EventFilter;
+import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.RerunRules;
+import dev.surety.core.state.StreamKeys;
+import dev.surety.core.state.Table;
+import dev.surety.core.store.Key;
+import dev.surety.protocol.BulkItem;
+import dev.surety.protocol.BulkPage;
+import dev.surety.protocol.BulkRequest;
+import dev.surety.protocol.ObligationRecorded;
+import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.RequestRerun;
+import dev.surety.protocol.RerunEvent;
+import dev.surety.protocol.RerunPosition;
+import dev.surety.protocol.Selector;
+import dev.surety.protocol.StreamHead;
+import dev.surety.protocol.StreamRecord;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds one page of events to run again, each with its obligations. No index leads from an event to
+ * them, but first runs record them in the order of their events, so a merge join finds them.
+ */
+final class RerunScanner {
+  /** Receives one stream's command, and the page's items for its events. */
+  interface Submitter {
+    void submitRerun(String stream, RequestRerun.Builder rerun, List<BulkItem.Builder> items);
+  }
+
+  private static final int MAX_STREAM_COUNT = 128;
+  private static final int MAX_RECORD_COUNT = 4096;
+
+  /** One event's obligations are separated by at most the outcome of a superseded one. */
+  private static final int MAX_OBLIGATION_DISTANCE = 2;
+
+  private final PartitionState state;
+  private final Selector selector;
+  private final ProcessorDefinition processor;
+  private final int limit;
+  private final BulkPage.Builder page;
+  private final Submitter submitter;
+  private final RerunPosition.Builder position;
+  private int recordCount;
+  private long readBytes;
+
+  RerunScanner(
+      PartitionState state,
+      BulkRequest request,
+      int limit,
+      BulkPage.Builder page,
+      Submitter submitter) {
+    this.state = state;
+    this.limit = limit;
+    this.page = page;
+    this.submitter = submitter;
+    selector = request.getSelector();
+    processor = state.getProcessor(selector.getProcessorId());
+    try {
+      position = RerunPosition.newBuilder().mergeFrom(request.getPageToken());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException("page_token: expected a RerunPosition", e);
+    }
+  }
+
+  /** Scans the stream of {@code scope}, or all streams if its name is empty. */
+  void scanStreams(StreamKeys scope) {
+    List<String> streams = scope.getStream().isEmpty() ? listStreams() : List.of(scope.getStream());
+    for (int index = 0; index < streams.size(); index++) {
+      String stream = streams.get(index);
+      if (!stream.equals(position.getStream())) {
+        position.clear().setStream(stream);
+      }
+      if (index == MAX_STREAM_COUNT
+          || (stream.startsWith(selector.getStreamPrefix())
+              && !scanStream(new StreamKeys(stream)))) {
+        page.setNextPageToken(position.build().toByteString());
+        return;
+      }
+    }
+  }
+
+  /** Returns one more stream than a page scans, unless the partition ends before it. */
+  private List<String> listStreams() {
+    List<String> streams = new ArrayList<>();
+    Key from =
+        position.getStream().isEmpty()
+            ? Table.STREAMS.createKey()
+            : new StreamKeys(position.getStream()).createKey(Table.STREAMS);
+    while (from != null && streams.size() <= MAX_STREAM_COUNT) {
+      var heads =
+          state.scan(Table.STREAMS.createKey(), from, MAX_STREAM_COUNT + 1, StreamHead.parser());
+      heads.entries().forEach(entry -> streams.add(StreamKeys.parseStream(entry.key())));
+      from = heads.nextKey();
+    }
+    return streams;
+  }
+
+  /** Returns whether the scan has reached the stream's end. */
+  private boolean scanStream(StreamKeys keys) {
+    var rules = new RerunRules(state, keys.getStream(), processor.getId());
+    long endOffset = rules.getEndOffset();
+    long nextOffset = state.getHead(keys).getNextOffset();
+    RequestRerun.Builder rerun =
+        RequestRerun.newBuilder()
+            .setProcessorId(processor.getId())
+            .setProcessorVersion(processor.getVersion());
+    List<BulkItem.Builder> items = new ArrayList<>();
+    long offset = Math.max(position.getEventOffset(), rules.getStartOffset());
+    for (; offset < endOffset && !isPageFull(); offset++) {
+      StreamRecord record = readRecord(keys, offset);
+      if (record.getImported()
+          || !Selectors.matchesTime(selector, record.getTimeMs())
+          || !EventFilter.matches(processor, record)) {
+        continue;
+      }
+      RerunEvent event = joinObligations(keys, offset, nextOffset);
+      if (event == null) {
+        break;
+      }
+      BulkItem.Builder item = page.addItemsBuilder().setStream(keys.getStream()).setOffset(offset);
+      RerunRules.Refusal refusal = rules.findRefusal(event, processor.getVersion());
+      if (refusal == null) {
+        rerun.addEvents(event);
+        items.add(item);
+        position.setHasMarks(true);
+      } else {
+        item.setRefusal(refusal.reason());
+        if (refusal.obligationOffset() >= 0) {
+          item.setObligationOffset(refusal.obligationOffset());
+        }
+      }
+    }
+    position.setEventOffset(offset);
+    rerun.setStartsRebuild(offset >= endOffset && position.getHasMarks());
+    if (!items.isEmpty() || rerun.getStartsRebuild()) {
+      submitter.submitRerun(keys.getStream(), rerun, items);
+    }
+    return offset >= endOffset;
+  }
+
+  /** Returns null if the page is full before the event's obligations are known. */
+  private @Nullable RerunEvent joinObligations(StreamKeys keys, long eventOffset, long nextOffset) {
+    RerunEvent.Builder event = RerunEvent.newBuilder().setOffset(eventOffset);
+    long endOffset = nextOffset;
+    for (long offset = Math.max(position.getObligationOffset(), eventOffset + 1);
+        offset < endOffset;
+        offset++) {
+      long sourceOffset = getFirstRunSourceOffset(readRecord(keys, offset));
+      if (sourceOffset > eventOffset) {
+        break;
+      }
+      position.setObligationOffset(offset + 1);
+      if (sourceOffset == eventOffset) {
+        event.addObligationOffsets(offset);
+        endOffset = Math.min(nextOffset, offset + MAX_OBLIGATION_DISTANCE + 1);
+      } else if (event.getObligationOffsetsCount() == 0 && isPageFull()) {
+        return null;
+      }
+    }
+    return event.build();
+  }
+
+  /**
+   * Returns -1 unless {@code record} is an obligation from the processor's first run of an event.
+   */
+  private long getFirstRunSourceOffset(StreamRecord record) {
+    ObligationRecorded recorded = record.getObligationRecorded();
+    return recorded.getProcessorId().equals(processor.getId())
+            && !recorded.hasResubmittedFromOffset()
+            && !recorded.getRerun()
+        ? recorded.getSourceOffset()
+        : -1;
+  }
+
+  private StreamRecord readRecord(StreamKeys keys, long offset) {
+    StreamRecord record = state.getRecord(keys, offset);
+    recordCount++;
+    readBytes += record.getSerializedSize();
+    return record;
+  }
+
+  private boolean isPageFull() {
+    return page.getItemsCount() >= limit
+        || recordCount >= MAX_RECORD_COUNT
+        || readBytes >= Responses.MAX_PAGE_BYTES;
+  }
+}

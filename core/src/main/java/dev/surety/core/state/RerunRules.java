@@ -1,0 +1,142 @@
+package dev.surety.core.state;
+
+import dev.surety.core.store.Key;
+import dev.surety.protocol.Cause;
+import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.ObligationRecorded;
+import dev.surety.protocol.RerunEvent;
+import dev.surety.protocol.RerunMark;
+import dev.surety.protocol.StreamRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which of a stream's events one processor may run again. It changes nothing. */
+public final class RerunRules {
+  /**
+   * Why an event is not run again.
+   *
+   * @param obligationOffset of the obligation that may have had an effect, or -1
+   */
+  public record Refusal(String reason, long obligationOffset) {}
+
+  private final StreamWriter stream;
+  private final String processorId;
+
+  public RerunRules(PartitionState state, String stream, String processorId) {
+    this(new StreamWriter(state, stream, StateObserver.NONE, 0), processorId);
+  }
+
+  RerunRules(StreamWriter stream, String processorId) {
+    this.stream = stream;
+    this.processorId = processorId;
+  }
+
+  /** Whether the checkpoint's current rebuild runs the event at {@code offset} again. */
+  public static boolean isPending(
+      PartitionState state, StreamKeys keys, Checkpoint checkpoint, long offset) {
+    if (!checkpoint.hasRerunVersion()) {
+      return false;
+    }
+    RerunMark mark =
+        state.store.get(createKey(keys, checkpoint.getProcessorId(), offset), RerunMark.parser());
+    return mark != null
+        && mark.hasPendingVersion()
+        && mark.getPendingVersion() == checkpoint.getRerunVersion();
+  }
+
+  /** Returns the first offset that a rebuild delivers. */
+  public long getStartOffset() {
+    Checkpoint checkpoint = stream.findCheckpoint(processorId);
+    return checkpoint != null
+        ? checkpoint.getStartOffset()
+        : HeadUpdater.getOffsets(
+                stream.state.getHead(stream.keys), stream.state.getProcessorIndex(processorId))
+            .getStartOffset();
+  }
+
+  /** Returns the first offset that has not had its turn. */
+  public long getEndOffset() {
+    Checkpoint checkpoint = stream.findCheckpoint(processorId);
+    long endOffset = stream.getAbsenceOffset(processorId);
+    return checkpoint != null && checkpoint.getCursor() < checkpoint.getPendingEnd()
+        ? Math.min(endOffset, Math.max(checkpoint.getCursor(), checkpoint.getRebuildUntilOffset()))
+        : endOffset;
+  }
+
+  /** Returns null if {@code version} may run {@code event} again. */
+  public @Nullable Refusal findRefusal(RerunEvent event, int version) {
+    return findRefusal(event.getOffset(), loadMark(event), version);
+  }
+
+  @Nullable Refusal findRefusal(long eventOffset, RerunMark mark, int version) {
+    if (mark.getCompletedVersionsList().contains(version)) {
+      return new Refusal("already_rerun", -1);
+    }
+    // A forgotten history may have rerun the event, or resubmitted one of its obligations.
+    StreamRecord event = stream.state.getRecord(stream.keys, eventOffset);
+    if (stream.state.mayRepeatForgottenWork(event.getRecoveryCount())) {
+      return new Refusal("predates_restore", -1);
+    }
+    for (long offset : mark.getObligationOffsetsList()) {
+      Refusal refusal = findPossibleEffect(offset);
+      if (refusal != null) {
+        return refusal;
+      }
+    }
+    return null;
+  }
+
+  boolean isReplaced(ObligationRecorded recorded, long offset) {
+    RerunMark mark = findMark(recorded.getSourceOffset());
+    return mark != null && offset < mark.getReplacedUntilOffset();
+  }
+
+  RerunMark loadMark(RerunEvent event) {
+    RerunMark mark = findMark(event.getOffset());
+    return mark != null
+        ? mark
+        : RerunMark.newBuilder().addAllObligationOffsets(event.getObligationOffsetsList()).build();
+  }
+
+  @Nullable RerunMark findMark(long eventOffset) {
+    return stream.store.get(createKey(stream.keys, processorId, eventOffset), RerunMark.parser());
+  }
+
+  static Key createKey(StreamKeys keys, String processorId, long eventOffset) {
+    return keys.createKey(Table.RERUNS, processorId, Long.toString(eventOffset));
+  }
+
+  /** Checks the obligation at {@code firstOffset} and the chain of its resubmitted copies. */
+  private @Nullable Refusal findPossibleEffect(long firstOffset) {
+    for (long offset = firstOffset; ; ) {
+      ObligationRecorded recorded =
+          stream.state.getRecord(stream.keys, offset).getObligationRecorded();
+      if (!recorded.hasSettledOffset()) {
+        return new Refusal("open", offset);
+      }
+      if (!Findings.isAbsenceProven(stream, recorded)) {
+        return new Refusal(
+            Findings.isKnownToBeFulfilled(stream, recorded) ? "fulfilled" : "unproven", offset);
+      }
+      if (!recorded.hasResubmittedAsOffset()) {
+        return isWithdrawnByProcessor(recorded) ? new Refusal("superseded", offset) : null;
+      }
+      offset = recorded.getResubmittedAsOffset();
+    }
+  }
+
+  /** A rerun must not revive an intent that a later event has replaced or cancelled. */
+  private boolean isWithdrawnByProcessor(ObligationRecorded recorded) {
+    if (recorded.getRequest().getSupersedeKey().isEmpty()) {
+      return false;
+    }
+    Cause cause =
+        stream
+            .state
+            .getRecord(stream.keys, recorded.getSettledOffset())
+            .getObligationSettled()
+            .getOutcome()
+            .getCause();
+    return cause == Cause.CAUSE_SUPERSEDED
+        || (cause == Cause.CAUSE_CANCELLED && recorded.getDecisionOffsetsCount() == 0);
+  }
+}

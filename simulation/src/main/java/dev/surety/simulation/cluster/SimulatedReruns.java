@@ -1,0 +1,58 @@
+package dev.surety.simulation.cluster;
+
+import com.google.protobuf.ByteString;
+import dev.surety.protocol.BulkAction;
+import dev.surety.protocol.BulkRequest;
+import dev.surety.protocol.OperatorRequest;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.Selector;
+import dev.surety.protocol.StreamRecord;
+import java.util.List;
+
+/** An operator who pauses, rolls back, cancels, resubmits and reruns, in any order. */
+record SimulatedReruns(SimulatedCluster cluster, SimulatedClients clients) {
+  void runAction() {
+    Timeline timeline = cluster.timeline;
+    String stream = timeline.drawItem(SimulatedClients.STREAMS);
+    switch (timeline.random.nextInt(10)) {
+      case 0 -> cluster.setProcessorPaused(timeline.drawChance(0.3));
+      case 1 -> cluster.deployRelease(timeline.random.nextInt(1, SimulatedProcessors.LAST_RELEASE));
+      case 2, 3 -> sendPage(stream, BulkAction.BULK_ACTION_CANCEL, ByteString.EMPTY);
+      case 4, 5, 6 -> sendPage(stream, BulkAction.BULK_ACTION_RERUN, ByteString.EMPTY);
+      default -> resubmitObligations(stream);
+    }
+  }
+
+  private void sendPage(String stream, BulkAction action, ByteString pageToken) {
+    BulkRequest.Builder request =
+        BulkRequest.newBuilder()
+            .setAction(action)
+            .setSelector(Selector.newBuilder().setProcessorId(SimulatedProcessors.MAIN_ID))
+            .setOperator("root")
+            .setConfigurationVersion(cluster.getConfiguration().getVersion())
+            .setPageToken(pageToken)
+            .setLimit(cluster.timeline.drawItem(List.of(1, 3, 100)));
+    clients.sendRequest(
+        PartitionRequest.newBuilder().setStream(stream).setBulk(request),
+        response -> {
+          if (cluster.hasFaults() && !response.getBulk().getNextPageToken().isEmpty()) {
+            sendPage(stream, action, response.getBulk().getNextPageToken());
+          }
+        });
+  }
+
+  private void resubmitObligations(String stream) {
+    for (StreamRecord record : cluster.checker.getRecords(stream)) {
+      if (record.hasObligationSettled() && cluster.timeline.drawChance(0.3)) {
+        clients.sendRequest(
+            PartitionRequest.newBuilder()
+                .setStream(stream)
+                .setOperator(
+                    OperatorRequest.newBuilder()
+                        .setOperator("root")
+                        .setResubmitOffset(record.getObligationSettled().getObligationOffset())),
+            response -> {});
+      }
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package dev.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.surety.simulation.cluster.SimulatedCluster;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class RerunSimulationTest {
+  @Test
+  void neverDuplicatesAnEffect() {
+    long rerunCount =
+        LongStream.range(0, 150)
+            .parallel()
+            .mapToObj(index -> SimulatedCluster.runSeed(SimulatedCluster.FIRST_RERUN_SEED + index))
+            .mapToLong(result -> result.counts().getOrDefault("rerun/obligation", 0L))
+            .sum();
+    assertThat(rerunCount).isGreaterThan(100);
+  }
+}

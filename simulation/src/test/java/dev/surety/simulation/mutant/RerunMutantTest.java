@@ -1,0 +1,67 @@
+package dev.surety.simulation.mutant;
+
+import java.util.List;
+
+class RerunMutantTest extends MutantTest {
+  @Override
+  List<Mutant> listMutants() {
+    Detector simulation =
+        Detector.runTest("simulation.RerunSimulationTest#neverDuplicatesAnEffect");
+    return List.of(
+        new Mutant(
+            "RESUBMIT_IGNORES_A_RESTORE",
+            "core.state.OperatorApplier",
+            "stream.state.mayRepeatForgottenWork(record.getRecoveryCount())",
+            "false",
+            simulation),
+        new Mutant(
+            "ONE_VERSION_RERUNS_TWICE",
+            "core.state.RerunRules",
+            "mark.getCompletedVersionsList().contains(version)",
+            "false",
+            simulation),
+        new Mutant(
+            "RERUN_IGNORES_RESUBMITTED_COPIES",
+            "core.state.RerunRules",
+            "!recorded.hasResubmittedAsOffset()",
+            "true",
+            simulation),
+        new Mutant(
+            "RERUN_IGNORES_A_RESTORE",
+            "core.state.RerunRules",
+            "stream.state.mayRepeatForgottenWork(event.getRecoveryCount())",
+            "false",
+            simulation),
+        new Mutant(
+            "REPLACED_OBLIGATION_IS_RESUBMITTED",
+            "core.state.RerunRules",
+            "offset < mark.getReplacedUntilOffset()",
+            "false",
+            simulation),
+        new Mutant(
+            "COMMIT_TRUSTS_THE_MARK",
+            "core.state.RerunApplier",
+            "refusal != null",
+            "false",
+            simulation),
+        new Mutant(
+            "OPERATOR_FINDING_IS_PROOF",
+            "core.state.Findings",
+            "proof != null && deniesEffect(proof)",
+            "!isKnownToBeFulfilled(stream, recorded)",
+            Detector.runTest("core.BadDeployTest#rerunsOnlyEventsThatProvablyHadNoEffect")),
+        new Mutant(
+            "IMPORT_FLAG_IS_LOST",
+            "core.state.AppendApplier",
+            "request.getImported()",
+            "false",
+            simulation),
+        new Mutant(
+            "NODE_TRUSTS_THE_WORKER_WITH_IMPORTS",
+            "core.state.CheckpointApplier",
+            "source.getImported()",
+            "false",
+            Detector.runTest(
+                "core.BadDeployTest#importedEventHasNoOutputEvenIfTheWorkerReturnsSome")));
+  }
+}
