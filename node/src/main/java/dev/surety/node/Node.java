@@ -11,7 +11,6 @@ import dev.surety.node.cluster.ClusterAgent;
 import dev.surety.node.cluster.ProviderUpdater;
 import dev.surety.node.http.ApiBackend;
 import dev.surety.node.http.ApiServer;
-import dev.surety.node.http.LimitedTransport;
 import dev.surety.node.partition.EventLoops;
 import dev.surety.node.process.LinuxKillTimer;
 import dev.surety.node.process.ProcessHistory;
@@ -203,7 +202,6 @@ public final class Node implements AutoCloseable {
 
   private static Vertx createVertx(int eventLoopCount) {
     return Vertx.builder()
-        .withTransport(new LimitedTransport())
         .with(
             new VertxOptions()
                 .setEventLoopPoolSize(eventLoopCount)

@@ -13,7 +13,8 @@ import dev.surety.node.http.event.JsonInput;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.Limits;
-import io.vertx.core.MultiMap;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -41,7 +42,7 @@ final class EventFile implements AutoCloseable {
     }
   }
 
-  private static final MultiMap NO_HEADERS = MultiMap.caseInsensitiveMultiMap();
+  private static final HttpHeaders NO_HEADERS = EmptyHttpHeaders.INSTANCE;
 
   private static final Pattern ZONED_TIME =
       Pattern.compile("(\"\\d{4}-\\d\\d-\\d\\d)[ T]([\\d:.]+) ?(?:Z|UTC|([+-]\\d\\d):?(\\d\\d))\"");

@@ -13,6 +13,10 @@ import java.util.Base64;
 public final class Secrets {
   private static final SecureRandom RANDOM = new SecureRandom();
 
+  /** Looking up the algorithm takes three times as long as a digest. */
+  private static final ThreadLocal<MessageDigest> SHA_256 =
+      ThreadLocal.withInitial(Secrets::createSha256);
+
   private Secrets() {}
 
   /** Returns 256 random bits, behind a prefix that secret scanners can match. */
@@ -27,9 +31,12 @@ public final class Secrets {
   }
 
   public static ByteString computeDigest(String secret) {
+    return UnsafeByteOperations.unsafeWrap(SHA_256.get().digest(secret.getBytes(UTF_8)));
+  }
+
+  private static MessageDigest createSha256() {
     try {
-      return UnsafeByteOperations.unsafeWrap(
-          MessageDigest.getInstance("SHA-256").digest(secret.getBytes(UTF_8)));
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("Every Java platform has SHA-256", e);
     }

@@ -6,9 +6,8 @@ import dev.surety.core.schedule.ProviderStatus;
 import dev.surety.node.MetadataService;
 import dev.surety.node.RequestRouter;
 import dev.surety.node.StatusService;
+import dev.surety.node.http.transport.RequestHandler;
 import dev.surety.protocol.MetadataResponse;
-import io.vertx.core.Handler;
-import io.vertx.core.http.HttpServerRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -30,4 +29,4 @@ public record ApiBackend(
     Supplier<List<ProviderStatus>> providerStatuses,
     ConnectorRegistry connectors,
     Function<String, CompletableFuture<MetadataResponse>> configurationApplier,
-    Handler<HttpServerRequest> workerEndpoint) {}
+    RequestHandler workerEndpoint) {}

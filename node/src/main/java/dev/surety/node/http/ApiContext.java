@@ -7,7 +7,7 @@ import dev.surety.protocol.MetadataResponse;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ResourceBudget;
-import io.vertx.core.http.HttpServerRequest;
+import io.netty.handler.codec.http.HttpRequest;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,12 +44,13 @@ record ApiContext(
   /** Logs who made {@code change}, because it belongs to no stream that could record it. */
   CompletableFuture<ClusterMetadata> auditChange(
       Exchange exchange, CompletableFuture<MetadataResponse> change) {
-    HttpServerRequest request = exchange.getRequest();
+    HttpRequest request = exchange.getRequest();
     String operator = exchange.getPrincipal().name();
     return change.thenApply(
         response -> {
           ClusterMetadata metadata = requireMetadata(response);
-          AUDIT.info("Operator {}: {} {}", operator, request.method(), request.path());
+          AUDIT.info(
+              "Operator {}: {} {}", operator, request.method(), Router.getPath(request.uri()));
           return metadata;
         });
   }

@@ -1,17 +1,20 @@
 package dev.surety.node.http;
 
 import dev.surety.node.http.event.Refusals;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpServerRequest;
+import dev.surety.node.http.transport.HttpConnection;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Collects a request's body within the node's budget. After a refusal, it discards the rest. */
-final class BodyReader {
+final class BodyReader implements HttpConnection.BodyListener {
   private static final byte[] EMPTY = new byte[0];
-  private static final long NO_TIMER = -1;
 
   private final Exchange exchange;
   private final int maxBytes;
@@ -19,7 +22,7 @@ final class BodyReader {
   private final Consumer<byte[]> onBody;
   private byte[] body = EMPTY;
   private int length;
-  private long timerId = NO_TIMER;
+  private @Nullable Future<?> timer;
   private boolean stopped;
 
   BodyReader(Exchange exchange, int maxBytes, Duration timeout, Consumer<byte[]> onBody) {
@@ -30,34 +33,38 @@ final class BodyReader {
   }
 
   void startReading() {
-    HttpServerRequest request = exchange.getRequest();
-    String encoding = request.getHeader(HttpHeaders.CONTENT_ENCODING);
+    HttpHeaders headers = exchange.getRequest().headers();
+    String encoding = headers.get(HttpHeaderNames.CONTENT_ENCODING);
     if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
       throw new ApiException(
           415, "content-encoding: expected none, actual " + Refusals.quoteValue(encoding));
     }
-    String contentLength = request.getHeader(HttpHeaders.CONTENT_LENGTH);
+    String contentLength = headers.get(HttpHeaderNames.CONTENT_LENGTH);
     if (contentLength != null) {
       growBody(Exchange.parseLong("content-length", contentLength, 0, Long.MAX_VALUE));
     }
-    request.handler(this::appendChunk).endHandler(ignored -> endBody());
-    request.exceptionHandler(
-        failure -> failBody(new ApiException(400, "body: the transfer was interrupted")));
-    if (request.headers().contains(HttpHeaders.EXPECT)) {
-      request.response().writeContinue();
+    exchange.getConnection().readBody(this);
+    if (headers.contains(HttpHeaderNames.EXPECT)) {
+      exchange.getConnection().sendContinue();
     }
   }
 
-  private void appendChunk(Buffer chunk) {
+  @Override
+  public void onInterruption() {
+    failBody(new ApiException(400, "body: the transfer was interrupted"));
+  }
+
+  @Override
+  public void onContent(ByteBuf chunk) {
     if (stopped) {
       return;
     }
     try {
-      int newLength = length + chunk.length();
+      int newLength = length + chunk.readableBytes();
       if (newLength > body.length) {
         growBody(Math.max(newLength, Math.min(2L * body.length, maxBytes)));
       }
-      chunk.getBytes(body, length);
+      chunk.readBytes(body, length, newLength - length);
       length = newLength;
     } catch (RuntimeException e) {
       failBody(e);
@@ -70,17 +77,21 @@ final class BodyReader {
     }
     exchange.reserveBytes(capacity - body.length);
     body = Arrays.copyOf(body, (int) capacity);
-    if (capacity >= Exchange.LARGE_BODY_BYTES && timerId == NO_TIMER) {
-      timerId = exchange.getContext().owner().setTimer(timeout.toMillis(), id -> handleTimeout());
+    if (capacity >= Exchange.LARGE_BODY_BYTES && timer == null) {
+      timer =
+          exchange
+              .getEventLoop()
+              .schedule(this::handleTimeout, timeout.toMillis(), TimeUnit.MILLISECONDS);
     }
   }
 
   private void handleTimeout() {
     failBody(new ApiException(408, "body: not received within " + timeout.toMillis() + " ms"));
-    exchange.closeConnection();
+    exchange.getConnection().abort();
   }
 
-  private void endBody() {
+  @Override
+  public void onEnd() {
     if (!stopped) {
       byte[] content = length == body.length ? body : Arrays.copyOf(body, length);
       stopReading();
@@ -98,8 +109,8 @@ final class BodyReader {
   private void stopReading() {
     stopped = true;
     body = EMPTY;
-    if (timerId != NO_TIMER) {
-      exchange.getContext().owner().cancelTimer(timerId);
+    if (timer != null) {
+      timer.cancel(false);
     }
   }
 }

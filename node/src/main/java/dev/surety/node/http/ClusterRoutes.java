@@ -53,7 +53,7 @@ final class ClusterRoutes {
 
   private void connectWorker(Exchange exchange) {
     exchange.startSession();
-    backend.workerEndpoint().handle(exchange.getRequest());
+    backend.workerEndpoint().handleRequest(exchange.getConnection(), exchange.getRequest());
   }
 
   private void getCluster(Exchange exchange) {

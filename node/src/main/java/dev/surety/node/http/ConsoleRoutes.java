@@ -1,6 +1,5 @@
 package dev.surety.node.http;
 
-import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -26,7 +25,7 @@ final class ConsoleRoutes {
           + " base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
           + " require-trusted-types-for 'script'; trusted-types 'none'";
 
-  private final Map<String, Buffer> files = new ConcurrentHashMap<>();
+  private final Map<String, byte[]> files = new ConcurrentHashMap<>();
 
   List<Route> listRoutes() {
     return List.of(
@@ -40,24 +39,22 @@ final class ConsoleRoutes {
 
   private void sendFile(Exchange exchange, String name) {
     Matcher matcher = FILE_NAME.matcher(name);
-    Buffer content =
+    byte[] content =
         matcher.matches() ? files.computeIfAbsent(name, ConsoleRoutes::readFile) : null;
     if (content == null) {
       throw new ApiException(404, "file: the console has no such file");
     }
     exchange
-        .getRequest()
-        .response()
-        .putHeader("content-security-policy", SECURITY_POLICY)
-        .putHeader("x-content-type-options", "nosniff")
-        .putHeader("referrer-policy", "no-referrer")
-        .putHeader("cache-control", "no-cache");
+        .addHeader("content-security-policy", SECURITY_POLICY)
+        .addHeader("x-content-type-options", "nosniff")
+        .addHeader("referrer-policy", "no-referrer")
+        .addHeader("cache-control", "no-cache");
     exchange.sendBody(MEDIA_TYPES.get(matcher.group(1)) + "; charset=utf-8", content);
   }
 
-  private static @Nullable Buffer readFile(String name) {
+  private static byte @Nullable [] readFile(String name) {
     try (InputStream input = ConsoleRoutes.class.getResourceAsStream("/console/" + name)) {
-      return input == null ? null : Buffer.buffer(input.readAllBytes());
+      return input == null ? null : input.readAllBytes();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

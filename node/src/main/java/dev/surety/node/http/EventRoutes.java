@@ -17,8 +17,9 @@ import dev.surety.protocol.ReadResponse;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.vertx.core.MultiMap;
-import io.vertx.core.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 
@@ -57,10 +58,10 @@ final class EventRoutes {
   }
 
   private void appendEvents(Exchange exchange) {
-    MultiMap headers = exchange.getRequest().headers();
+    HttpHeaders headers = exchange.getRequest().headers();
     AppendParser.Mode mode = AppendParser.findMode(headers);
     if (mode == null) {
-      String contentType = headers.get(HttpHeaders.CONTENT_TYPE);
+      String contentType = headers.get(HttpHeaderNames.CONTENT_TYPE);
       throw new ApiException(
           415,
           "content-type: expected %s, %s, %s or the ce- headers of binary mode, actual %s"
@@ -121,20 +122,18 @@ final class EventRoutes {
 
   private void sendOffsets(Exchange exchange, AppendResponse response) {
     appendedEvents.increment(response.getOffsetsCount());
-    exchange.sendJson(
-        json -> {
-          json.writeArrayFieldStart("offsets");
-          for (int index = 0; index < response.getOffsetsCount(); index++) {
-            json.writeNumber(response.getOffsets(index));
-          }
-          json.writeEndArray();
-        });
+    var json = new StringBuilder(32).append("{\"offsets\":[");
+    for (int index = 0; index < response.getOffsetsCount(); index++) {
+      json.append(index == 0 ? "" : ",").append(response.getOffsets(index));
+    }
+    exchange.sendBody(
+        MediaTypes.JSON, json.append("]}").toString().getBytes(StandardCharsets.UTF_8));
   }
 
   private void readEvents(Exchange exchange) {
     long fromOffset = exchange.getLong("from", 0, -MAX_OFFSET, MAX_OFFSET);
     int limit = (int) exchange.getLong("limit", DEFAULT_PAGE_SIZE, 1, Limits.MAX_PAGE_SIZE);
-    String accept = exchange.getRequest().getHeader(HttpHeaders.ACCEPT);
+    String accept = exchange.getRequest().headers().get(HttpHeaderNames.ACCEPT);
     if (accept != null && accept.contains(LiveTail.MEDIA_TYPE)) {
       startTail(exchange, fromOffset, limit);
       return;
@@ -160,7 +159,7 @@ final class EventRoutes {
   }
 
   private void startTail(Exchange exchange, long fromOffset, int limit) {
-    String lastEventId = exchange.getRequest().getHeader("last-event-id");
+    String lastEventId = exchange.getRequest().headers().get("last-event-id");
     boolean resumes = lastEventId != null && !lastEventId.isEmpty();
     long startOffset =
         resumes ? Exchange.parseLong("last-event-id", lastEventId, -1, MAX_OFFSET) + 1 : fromOffset;

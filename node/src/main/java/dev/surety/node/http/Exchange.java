@@ -3,25 +3,25 @@ package dev.surety.node.http;
 import dev.surety.node.auth.Principal;
 import dev.surety.node.http.event.MediaTypes;
 import dev.surety.node.http.event.Refusals;
+import dev.surety.node.http.transport.HttpConnection;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.ObligationId;
-import dev.surety.raft.net.ConnectionLimiter;
 import dev.surety.raft.net.ConnectionLimiter.Phase;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.vertx.core.Context;
-import io.vertx.core.Future;
-import io.vertx.core.Vertx;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
 import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.http.HttpServerResponse;
-import io.vertx.core.net.impl.ConnectionBase;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,35 +36,48 @@ final class Exchange {
   /** What a request costs apart from its body. It bounds the number of requests in flight. */
   private static final int OVERHEAD_BYTES = 2048;
 
-  private static final CharSequence JSON = HttpHeaders.createOptimized(MediaTypes.JSON);
-
   private final ApiContext api;
-  private final HttpServerRequest request;
+  private final HttpConnection connection;
+  private final HttpRequest request;
   private final RequestMetrics.Recorder recorder;
-  private final Context context = Objects.requireNonNull(Vertx.currentContext());
   private final long startNs = System.nanoTime();
   private Map<String, String> parameters = Map.of();
   private @Nullable Principal principal;
   private long reservedBytes;
   private boolean finished;
 
-  Exchange(ApiContext api, HttpServerRequest request, RequestMetrics.Recorder recorder) {
+  Exchange(
+      ApiContext api,
+      HttpConnection connection,
+      HttpRequest request,
+      RequestMetrics.Recorder recorder) {
     this.api = api;
+    this.connection = connection;
     this.request = request;
     this.recorder = recorder;
   }
 
-  HttpServerRequest getRequest() {
+  HttpRequest getRequest() {
     return request;
   }
 
-  Context getContext() {
-    return context;
+  HttpConnection getConnection() {
+    return connection;
+  }
+
+  EventLoop getEventLoop() {
+    return connection.getChannel().eventLoop();
+  }
+
+  /** Adds a header to the response. */
+  Exchange addHeader(String name, String value) {
+    connection.addHeader(name, value);
+    return this;
   }
 
   void setPrincipal(Principal principal) {
     this.principal = principal;
-    ConnectionLimiter.setPhase(getChannel(), Phase.REQUEST);
+    connection.setPhase(Phase.REQUEST);
   }
 
   Principal getPrincipal() {
@@ -131,11 +144,6 @@ final class Exchange {
     }
   }
 
-  /** Whether the client sent this request without reading the responses to its earlier ones. */
-  boolean hasUnreadResponses() {
-    return !getChannel().isWritable();
-  }
-
   /** Holds {@code byteCount} of the node's request budget until the response is sent. */
   void reserveBytes(long byteCount) {
     if (!api.requestBudget().tryReserve(byteCount)) {
@@ -153,16 +161,7 @@ final class Exchange {
 
   /** Continues on the event loop. A failure, also one of {@code onValue}, is sent as a problem. */
   <T> void whenComplete(CompletableFuture<T> future, Consumer<T> onValue) {
-    future.whenComplete(
-        (value, failure) ->
-            context.runOnContext(
-                ignored -> {
-                  if (failure == null) {
-                    runGuarded(() -> onValue.accept(value));
-                  } else {
-                    sendProblem(failure);
-                  }
-                }));
+    future.whenComplete(new Continuation<>(onValue));
   }
 
   /** Runs {@code task} on another thread if it is large, since partitions share the event loop. */
@@ -187,7 +186,7 @@ final class Exchange {
   }
 
   void sendJson(Json.Content fields) {
-    sendBody(JSON, Json.renderObject(fields));
+    sendBody(MediaTypes.JSON, Json.renderObject(fields));
   }
 
   /** Sends the answer to a read, whose size is about {@code byteCount}. */
@@ -202,86 +201,111 @@ final class Exchange {
           "responses in flight: the limit is %d bytes for one node"
               .formatted(api.responseBudget().getLimit()));
     }
-    Future.fromCompletionStage(
-            CompletableFuture.supplyAsync(() -> Json.renderObject(fields), BACKGROUND), context)
-        .onFailure(this::sendProblem)
-        .compose(body -> limitTransferTime(sendBody(JSON, body)))
-        .onComplete(ignored -> api.responseBudget().release(byteCount));
+    CompletableFuture.supplyAsync(() -> Json.renderObject(fields), BACKGROUND)
+        .whenCompleteAsync(
+            (body, failure) -> {
+              if (failure == null) {
+                limitTransferTime(sendBody(MediaTypes.JSON, body))
+                    .addListener(_ -> api.responseBudget().release(byteCount));
+              } else {
+                api.responseBudget().release(byteCount);
+                sendProblem(failure);
+              }
+            },
+            getEventLoop());
   }
 
-  Future<Void> sendBody(CharSequence contentType, Buffer body) {
-    HttpServerResponse response = request.response();
-    if (ConnectionLimiter.isSaturated(getChannel())) {
-      // Gives the connections that wait to be accepted a turn.
-      response.putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
-    }
-    Future<Void> written = response.putHeader(HttpHeaders.CONTENT_TYPE, contentType).end(body);
-    finishRequest();
+  void sendBody(String contentType, byte[] body) {
+    sendBody(contentType, Unpooled.wrappedBuffer(body));
+  }
+
+  void sendBody(String contentType, Buffer body) {
+    sendBody(contentType, body.getBytes());
+  }
+
+  private ChannelFuture sendBody(String contentType, ByteBuf body) {
+    ChannelFuture written = connection.sendResponse(200, contentType, body);
+    finishRequest(200);
     return written;
   }
 
   void sendProblem(Throwable failure) {
-    HttpServerResponse response = request.response();
     if (finished) {
-      closeConnection();
+      connection.abort();
       return;
     }
     // A client that waits for "100 Continue" will not send the body that the decoder expects.
-    if (!request.isEnded() && request.headers().contains(HttpHeaders.EXPECT)) {
-      response.putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
-      Problems.sendProblem(response, failure).onComplete(ignored -> closeConnection());
-    } else {
-      Problems.sendProblem(response, failure);
+    if (request.headers().contains(HttpHeaderNames.EXPECT)) {
+      connection.abandonBody();
     }
-    finishRequest();
+    ApiException problem = Problems.toApiException(failure);
+    Problems.sendProblem(connection, problem);
+    finishRequest(problem.getStatus());
   }
 
   /** Closes the connection unless {@code write} completes within the transfer timeout. */
-  Future<Void> limitTransferTime(Future<Void> write) {
-    if (write.isComplete()) {
+  ChannelFuture limitTransferTime(ChannelFuture write) {
+    if (write.isDone()) {
       return write;
     }
-    Vertx vertx = context.owner();
     long timeoutMs = api.capacity().transferTimeout().toMillis();
-    long timerId = vertx.setTimer(timeoutMs, ignored -> closeConnection());
-    return write.andThen(ignored -> vertx.cancelTimer(timerId));
+    Future<?> timer = getEventLoop().schedule(connection::abort, timeoutMs, TimeUnit.MILLISECONDS);
+    return write.addListener(_ -> timer.cancel(false));
   }
 
   /** Ends the request's accounting. The connection lives on until its token is invalid. */
   void startSession() {
-    finishRequest();
-    ConnectionLimiter.setPhase(getChannel(), Phase.SESSION);
-    Runnable terminate = this::closeConnection;
+    finishRequest(200);
+    connection.setPhase(Phase.SESSION);
+    Runnable terminate = connection::abort;
     api.authenticator().addSession(getPrincipal(), terminate);
     whenClosed(() -> api.authenticator().removeSession(terminate));
   }
 
   void whenClosed(Runnable onClose) {
-    getChannel().closeFuture().addListener(ignored -> onClose.run());
+    connection.getChannel().closeFuture().addListener(ignored -> onClose.run());
   }
 
-  /** Unlike Vert.x's close, this drops unsent data and works after an upgrade, from any thread. */
-  void closeConnection() {
-    ChannelHandlerContext first = getChannel().pipeline().firstContext();
-    if (first != null) {
-      first.close();
-    }
-  }
-
-  void finishRequest() {
+  private void finishRequest(int status) {
     if (!finished) {
       finished = true;
       api.requestBudget().release(reservedBytes);
       if (principal != null) {
         // A large response may still be in transfer.
-        ConnectionLimiter.setPhase(
-            getChannel(), getChannel().isWritable() ? Phase.IDLE : Phase.REQUEST);
+        connection.setPhase(connection.getChannel().isWritable() ? Phase.IDLE : Phase.REQUEST);
       }
-      recorder.recordRequest(request.response().getStatusCode(), System.nanoTime() - startNs);
+      recorder.recordRequest(status, System.nanoTime() - startNs);
     }
   }
 
-  private Channel getChannel() {
-    return ((ConnectionBase) request.connection()).channel();
+  /** Carries a future's result to the event loop. */
+  private final class Continuation<T> implements BiConsumer<T, @Nullable Throwable>, Runnable {
+    private final Consumer<T> onValue;
+    private @Nullable T value;
+    private @Nullable Throwable failure;
+
+    Continuation(Consumer<T> onValue) {
+      this.onValue = onValue;
+    }
+
+    @Override
+    public void accept(T value, @Nullable Throwable failure) {
+      this.value = value;
+      this.failure = failure;
+      getEventLoop().execute(this);
+    }
+
+    @Override
+    public void run() {
+      if (failure != null) {
+        sendProblem(failure);
+        return;
+      }
+      try {
+        onValue.accept(value);
+      } catch (RuntimeException e) {
+        sendProblem(e);
+      }
+    }
   }
 }

@@ -5,8 +5,6 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.internal.buffer.BufferInternal;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -26,7 +24,7 @@ final class Json {
 
   private Json() {}
 
-  static Buffer renderObject(Content fields) {
+  static ByteBuf renderObject(Content fields) {
     return renderContent(
         json -> {
           json.writeStartObject();
@@ -35,7 +33,7 @@ final class Json {
         });
   }
 
-  static Buffer renderContent(Content content) {
+  static ByteBuf renderContent(Content content) {
     ByteBuf bytes = Unpooled.buffer(128);
     OutputStream output = new ByteBufOutputStream(bytes);
     try (JsonGenerator json = FACTORY.createGenerator(output)) {
@@ -43,7 +41,7 @@ final class Json {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return BufferInternal.buffer(bytes);
+    return bytes;
   }
 
   static <T> void writeObjects(

@@ -1,17 +1,17 @@
 package dev.surety.node.http;
 
 import dev.surety.node.http.event.RecordWriter;
+import dev.surety.node.http.transport.HttpConnection;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ReadRequest;
 import dev.surety.protocol.ReadResponse;
-import io.vertx.core.AsyncResult;
-import io.vertx.core.Future;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpServerResponse;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFuture;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a stream's records as server-sent events. It reads the next page only after the socket has
@@ -39,7 +39,7 @@ final class LiveTail {
 
   private final ApiContext api;
   private final Exchange exchange;
-  private final HttpServerResponse response;
+  private final HttpConnection connection;
   private final String stream;
   private final RecordWriter writer;
   private final int pageSize;
@@ -56,7 +56,7 @@ final class LiveTail {
     this.api = api;
     this.exchange = exchange;
     this.pageSize = pageSize;
-    response = exchange.getRequest().response();
+    connection = exchange.getConnection();
     stream = exchange.getStream();
     writer = new RecordWriter(stream);
   }
@@ -66,13 +66,13 @@ final class LiveTail {
     endOffset = position.getEndOffset();
     exchange.startSession();
     exchange.whenClosed(() -> closed = true);
-    response
-        .setChunked(true)
-        .putHeader(HttpHeaders.CONTENT_TYPE, MEDIA_TYPE)
-        .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")
-        .putHeader("x-accel-buffering", "no")
-        .putHeader("surety-first-offset", Long.toString(nextOffset));
-    continueAfter(response.write(": connected\n\n"));
+    exchange
+        .addHeader("cache-control", "no-store")
+        .addHeader("x-accel-buffering", "no")
+        .addHeader("surety-first-offset", Long.toString(nextOffset));
+    connection.startStream(MEDIA_TYPE);
+    continueAfter(
+        connection.writeChunk(Json.renderContent(json -> json.writeRaw(": connected\n\n"))));
   }
 
   private void readNextPage() {
@@ -83,7 +83,7 @@ final class LiveTail {
       retryLater();
       return;
     }
-    Future.fromCompletionStage(requestPage(), exchange.getContext()).onComplete(this::handlePage);
+    requestPage().whenCompleteAsync(this::handlePage, exchange.getEventLoop());
   }
 
   private CompletableFuture<ReadResponse> requestPage() {
@@ -105,15 +105,14 @@ final class LiveTail {
     return api.runRequest(request).thenApply(PartitionResponse::getRead);
   }
 
-  private void handlePage(AsyncResult<ReadResponse> result) {
+  private void handlePage(ReadResponse page, @Nullable Throwable failure) {
     if (closed) {
       return;
     }
-    if (result.failed()) {
+    if (failure != null) {
       retryLater();
       return;
     }
-    ReadResponse page = result.result();
     lastPageBytes = page.getSerializedSize();
     endOffset = page.getEndOffset();
     if (page.getRecordsCount() == 0 && nextOffset < endOffset) {
@@ -130,21 +129,26 @@ final class LiveTail {
     }
     refusedBytes = 0;
     nextOffset += page.getRecordsCount();
-    CompletableFuture<Buffer> events =
-        CompletableFuture.supplyAsync(
+    CompletableFuture.supplyAsync(
             () -> renderEvents(page),
-            byteCount < Exchange.LARGE_BODY_BYTES ? Runnable::run : Exchange.BACKGROUND);
-    continueAfter(
-        Future.fromCompletionStage(events, exchange.getContext())
-            .compose(response::write)
-            .andThen(
-                ignored -> {
-                  api.responseBudget().release(reservedBytes);
-                  lastPageNs = System.nanoTime();
-                }));
+            byteCount < Exchange.LARGE_BODY_BYTES ? Runnable::run : Exchange.BACKGROUND)
+        .whenCompleteAsync(
+            (events, error) -> {
+              ChannelFuture written =
+                  error == null
+                      ? connection.writeChunk(events)
+                      : connection.getChannel().newFailedFuture(error);
+              continueAfter(
+                  written.addListener(
+                      _ -> {
+                        api.responseBudget().release(reservedBytes);
+                        lastPageNs = System.nanoTime();
+                      }));
+            },
+            exchange.getEventLoop());
   }
 
-  private Buffer renderEvents(ReadResponse page) {
+  private ByteBuf renderEvents(ReadResponse page) {
     return Json.renderContent(
         json -> {
           if (page.getRecordsCount() == 0) {
@@ -161,17 +165,22 @@ final class LiveTail {
 
   private void retryLater() {
     if (System.nanoTime() - lastPageNs > OUTAGE_TIMEOUT.toNanos()) {
-      exchange.limitTransferTime(response.end()).onComplete(ignored -> exchange.closeConnection());
+      exchange.limitTransferTime(connection.endStream()).addListener(_ -> connection.abort());
     } else {
-      continueAfter(exchange.getContext().owner().timer(RETRY_DELAY_MS));
+      exchange.getEventLoop().schedule(this::readNextPage, RETRY_DELAY_MS, TimeUnit.MILLISECONDS);
     }
   }
 
-  private void continueAfter(Future<Void> step) {
+  private void continueAfter(ChannelFuture write) {
     exchange
-        .limitTransferTime(step)
-        .onComplete(
-            ignored -> exchange.getContext().runOnContext(next -> readNextPage()),
-            failure -> exchange.closeConnection());
+        .limitTransferTime(write)
+        .addListener(
+            result -> {
+              if (result.isSuccess()) {
+                exchange.getEventLoop().execute(this::readNextPage);
+              } else {
+                connection.abort();
+              }
+            });
   }
 }

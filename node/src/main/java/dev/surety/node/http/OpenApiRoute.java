@@ -2,7 +2,6 @@ package dev.surety.node.http;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.surety.node.http.event.MediaTypes;
-import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -25,12 +24,12 @@ final class OpenApiRoute {
                 document -> exchange.sendBody(MediaTypes.JSON, document)));
   }
 
-  static Buffer renderDocument() {
+  static byte[] renderDocument() {
     var options = new LoaderOptions();
     options.setMaxAliasesForCollections(Integer.MAX_VALUE);
     try (InputStream input = OpenApiRoute.class.getResourceAsStream("openapi.yaml")) {
       Object document = new Yaml(new SafeConstructor(options)).load(input);
-      return Buffer.buffer(new ObjectMapper().writeValueAsBytes(document));
+      return new ObjectMapper().writeValueAsBytes(document);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,11 +1,9 @@
 package dev.surety.node.http;
 
+import dev.surety.node.http.transport.HttpConnection;
 import dev.surety.protocol.InvalidInputException;
+import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.vertx.core.Future;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpServerResponse;
 import java.util.concurrent.CompletionException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,21 +18,20 @@ final class Problems {
 
   private Problems() {}
 
-  static Future<Void> sendProblem(HttpServerResponse response, Throwable failure) {
-    ApiException problem = toApiException(failure);
+  static void sendProblem(HttpConnection connection, ApiException problem) {
     int status = problem.getStatus();
     if (status == 429 || status == 503) {
-      response.putHeader("retry-after", "1");
+      connection.addHeader("retry-after", "1");
     } else if (status == 401) {
-      response.putHeader("www-authenticate", "Bearer realm=\"surety\"");
+      connection.addHeader("www-authenticate", "Bearer realm=\"surety\"");
     }
-    return response
-        .setStatusCode(status)
-        .putHeader(HttpHeaders.CONTENT_TYPE, "application/problem+json")
-        .end(renderProblem(status, String.valueOf(problem.getMessage())));
+    connection.sendResponse(
+        status,
+        "application/problem+json",
+        renderProblem(status, String.valueOf(problem.getMessage())));
   }
 
-  private static ApiException toApiException(Throwable failure) {
+  static ApiException toApiException(Throwable failure) {
     if (failure instanceof CompletionException && failure.getCause() != null) {
       return toApiException(failure.getCause());
     } else if (failure instanceof ApiException problem) {
@@ -47,7 +44,7 @@ final class Problems {
     return new ApiException(500, "Internal error. The node's log has the cause");
   }
 
-  private static Buffer renderProblem(int status, String detail) {
+  private static ByteBuf renderProblem(int status, String detail) {
     return Json.renderObject(
         json -> {
           json.writeStringField("type", "about:blank");

@@ -1,7 +1,7 @@
 package dev.surety.node.http;
 
 import dev.surety.protocol.TokenScope;
-import io.vertx.core.http.HttpMethod;
+import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -4,14 +4,19 @@ import dev.surety.core.record.WireNames;
 import dev.surety.node.auth.Principal;
 import dev.surety.node.http.event.PercentEncoding;
 import dev.surety.node.http.event.Refusals;
+import dev.surety.node.http.transport.HttpConnection;
+import dev.surety.node.http.transport.HttpPort;
+import dev.surety.node.http.transport.RequestHandler;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.TokenScope;
-import io.vertx.core.Handler;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpServerRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +24,9 @@ import org.jspecify.annotations.Nullable;
  * Authorizes a request and calls its route. The raw path is split before it is decoded, and is
  * never normalized, so any text can be a stream name.
  */
-final class Router implements Handler<HttpServerRequest> {
+final class Router implements RequestHandler {
   private static final String BEARER = "Bearer ";
+  private static final Pattern URL_ORIGIN = Pattern.compile("^\\w+://[^/]*/?");
 
   private static final class Entry {
     final Route route;
@@ -60,23 +66,19 @@ final class Router implements Handler<HttpServerRequest> {
   }
 
   @Override
-  public void handle(HttpServerRequest request) {
-    String rawPath = request.path();
-    String[] path = (rawPath == null ? "" : rawPath).split("/", -1);
+  public void handleRequest(HttpConnection connection, HttpRequest request) {
+    String[] path = getPath(request.uri()).split("/", -1);
     Entry entry = findEntry(request, path);
-    var exchange = new Exchange(api, request, entry == null ? unmatchedRecorder : entry.recorder);
-    if (exchange.hasUnreadResponses() && findPrincipal(request) == null) {
-      exchange.closeConnection(); // No budget counts the responses to anonymous requests.
-      return;
-    }
+    var exchange =
+        new Exchange(api, connection, request, entry == null ? unmatchedRecorder : entry.recorder);
     try {
       if (entry == null || entry.route.access() != Route.Access.PUBLIC) {
         exchange.setPrincipal(authenticateRequest(request));
       }
       if (entry == null) {
-        throw refuseUnmatched(request, path);
+        throw refuseUnmatched(exchange, path);
       }
-      exchange.setParameters(parseParameters(entry, path, request.query()));
+      exchange.setParameters(parseParameters(entry, path, getQuery(request.uri())));
       authorizeRequest(entry.route, exchange);
       exchange.reserveOverhead();
       entry.route.handler().accept(exchange);
@@ -85,7 +87,34 @@ final class Router implements Handler<HttpServerRequest> {
     }
   }
 
-  private @Nullable Entry findEntry(HttpServerRequest request, String[] path) {
+  @Override
+  public void refuseRequest(HttpConnection connection, Throwable cause) {
+    Problems.sendProblem(
+        connection,
+        switch (cause) {
+          case TooLongHttpLineException _ ->
+              new ApiException(
+                  414, "request line: the limit is " + HttpPort.MAX_REQUEST_LINE_BYTES + " bytes");
+          case TooLongHttpHeaderException _ ->
+              new ApiException(
+                  431, "headers: the limit is " + HttpPort.MAX_HEADER_BYTES + " bytes");
+          default -> new ApiException(400, "request: expected valid HTTP/1.1");
+        });
+  }
+
+  /** Returns the raw path of a request's {@code target}, which may be an absolute URL. */
+  static String getPath(String target) {
+    int queryIndex = target.indexOf('?');
+    String path = queryIndex < 0 ? target : target.substring(0, queryIndex);
+    return path.startsWith("/") ? path : URL_ORIGIN.matcher(path).replaceFirst("/");
+  }
+
+  private static @Nullable String getQuery(String target) {
+    int queryIndex = target.indexOf('?');
+    return queryIndex < 0 ? null : target.substring(queryIndex + 1);
+  }
+
+  private @Nullable Entry findEntry(HttpRequest request, String[] path) {
     for (Entry entry : entries) {
       if (entry.route.method().equals(request.method()) && entry.matchesPath(path)) {
         return entry;
@@ -94,7 +123,7 @@ final class Router implements Handler<HttpServerRequest> {
     return null;
   }
 
-  private ApiException refuseUnmatched(HttpServerRequest request, String[] path) {
+  private ApiException refuseUnmatched(Exchange exchange, String[] path) {
     String methods =
         entries.stream()
             .filter(entry -> entry.matchesPath(path))
@@ -104,23 +133,18 @@ final class Router implements Handler<HttpServerRequest> {
       return new ApiException(
           404, "path: no such route. Percent-encode each name, and see /openapi.json");
     }
-    request.response().putHeader(HttpHeaders.ALLOW, methods);
-    return new ApiException(405, "method: expected " + methods + ", actual " + request.method());
+    exchange.addHeader("allow", methods);
+    return new ApiException(
+        405, "method: expected " + methods + ", actual " + exchange.getRequest().method());
   }
 
-  private @Nullable Principal findPrincipal(HttpServerRequest request) {
-    String header = request.getHeader(HttpHeaders.AUTHORIZATION);
-    return header == null || header.length() < BEARER.length()
-        ? null
-        : api.authenticator().findPrincipal(header.substring(BEARER.length()).strip());
-  }
-
-  private Principal authenticateRequest(HttpServerRequest request) {
-    String header = request.getHeader(HttpHeaders.AUTHORIZATION);
+  private Principal authenticateRequest(HttpRequest request) {
+    String header = request.headers().get(HttpHeaderNames.AUTHORIZATION);
     if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
       throw new ApiException(401, "authorization: expected the header \"Bearer TOKEN\"");
     }
-    Principal principal = findPrincipal(request);
+    Principal principal =
+        api.authenticator().findPrincipal(header.substring(BEARER.length()).strip());
     if (principal != null) {
       return principal;
     }

@@ -11,7 +11,6 @@ import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.RotateToken;
 import dev.surety.protocol.TokenRecord;
 import dev.surety.protocol.TokenScope;
-import io.vertx.core.http.HttpHeaders;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -145,7 +144,7 @@ final class TokenRoutes {
 
   private void sendSecret(
       Exchange exchange, String name, String secret, MetadataCommand.Builder command) {
-    exchange.getRequest().response().putHeader(HttpHeaders.CACHE_CONTROL, "no-store");
+    exchange.addHeader("cache-control", "no-store");
     exchange.sendJson(
         api.submitCommand(exchange, command),
         (json, metadata) -> {

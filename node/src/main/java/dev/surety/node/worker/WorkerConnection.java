@@ -14,16 +14,16 @@ import dev.surety.protocol.WorkerHello;
 import dev.surety.protocol.WorkerMessage;
 import dev.surety.protocol.WorkerProtocol;
 import dev.surety.protocol.WorkerStatus;
+import dev.surety.raft.net.ConnectionLimiter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import io.netty.util.ReferenceCountUtil;
-import io.vertx.core.Context;
-import io.vertx.core.Future;
-import io.vertx.core.Vertx;
-import io.vertx.core.internal.net.NetSocketInternal;
-import io.vertx.core.net.NetSocket;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -33,6 +33,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +51,7 @@ final class WorkerConnection implements WorkerLink {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerConnection.class);
   private static final int REGISTRATION_RETRY_MS = 50;
   private static final int MAX_PROCESSOR_COUNT = 1000;
+  private static final int MAX_UNFLUSHED_MESSAGE_COUNT = 64;
 
   /** Smaller messages are bounded by the credit of a worker, and skip the shared counter. */
   private static final int MIN_BUDGETED_BYTES = 4 << 10;
@@ -69,9 +73,8 @@ final class WorkerConnection implements WorkerLink {
     CLOSED
   }
 
-  private final Vertx vertx;
-  private final Context context;
-  private final NetSocketInternal socket;
+  private final Channel channel;
+  private final EventLoop eventLoop;
   private final WorkerRegistry registry;
   private final Supplier<Map<String, String>> nodeUrls;
   private final Supplier<Registrations> registrations;
@@ -83,31 +86,33 @@ final class WorkerConnection implements WorkerLink {
   private volatile boolean silent;
   private int silentTickCount;
   private boolean readingPaused;
-  private long timerId;
 
   WorkerConnection(
-      Vertx vertx,
-      NetSocket socket,
+      Channel channel,
       WorkerRegistry registry,
       Supplier<Map<String, String>> nodeUrls,
       Supplier<Registrations> registrations,
       Consumer<WorkerConnection> onClosed) {
-    this.vertx = vertx;
-    this.socket = (NetSocketInternal) socket;
+    this.channel = channel;
     this.registry = registry;
     this.nodeUrls = nodeUrls;
     this.registrations = registrations;
     this.onClosed = onClosed;
-    context = vertx.getOrCreateContext();
+    eventLoop = channel.eventLoop();
   }
 
   void start() {
-    ChannelHandlerContext handler = socket.channelHandlerContext();
-    handler.pipeline().addBefore(handler.name(), "worker-frames", new FrameDecoder());
-    socket.messageHandler(this::handleFrame);
-    socket.exceptionHandler(error -> close(error.toString()));
-    socket.closeHandler(ignored -> close("the connection was closed"));
-    timerId = vertx.setPeriodic(WorkerProtocol.HEARTBEAT_INTERVAL_MS, ignored -> runTick());
+    channel
+        .pipeline()
+        .addLast(
+            new FlushConsolidationHandler(MAX_UNFLUSHED_MESSAGE_COUNT, true),
+            new FrameDecoder(),
+            new FrameHandler());
+    long intervalMs = WorkerProtocol.HEARTBEAT_INTERVAL_MS;
+    Future<?> timer =
+        eventLoop.scheduleWithFixedDelay(
+            this::runTick, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
+    channel.closeFuture().addListener(_ -> timer.cancel(false));
   }
 
   /** Returns nothing unless the worker is registered. */
@@ -149,16 +154,6 @@ final class WorkerConnection implements WorkerLink {
     }
   }
 
-  private void handleFrame(Object frame) {
-    try {
-      handleMessage(WorkerMessage.parseFrom(((ByteBuf) frame).nioBuffer()));
-    } catch (InvalidProtocolBufferException e) {
-      close("invalid message: " + e.getMessage());
-    } finally {
-      ReferenceCountUtil.release(frame);
-    }
-  }
-
   private void handleMessage(WorkerMessage message) {
     if (state == State.AWAITING_HELLO) {
       hello = message.getHello();
@@ -192,9 +187,10 @@ final class WorkerConnection implements WorkerLink {
   private void updateReading() {
     readingPaused = state != State.CLOSED && registry.getMemory().commands.isExhausted();
     silentTickCount = 0;
-    socket.channelHandlerContext().channel().config().setAutoRead(!readingPaused);
+    channel.config().setAutoRead(!readingPaused);
     if (readingPaused) {
-      vertx.setTimer(ResourceBudget.RETRY_INTERVAL_MS, ignored -> updateReading());
+      eventLoop.schedule(
+          this::updateReading, ResourceBudget.RETRY_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
   }
 
@@ -202,8 +198,7 @@ final class WorkerConnection implements WorkerLink {
     if (state == State.REGISTERING) {
       registry
           .registerProcessors(hello.getProcessorsList())
-          .whenComplete(
-              (ignored, error) -> context.runOnContext(none -> finishRegistration(error)));
+          .whenComplete((ignored, error) -> eventLoop.execute(() -> finishRegistration(error)));
     }
   }
 
@@ -216,20 +211,20 @@ final class WorkerConnection implements WorkerLink {
       state = State.ACTIVE;
       writeMessage(NodeMessage.newBuilder().setAccepted(true));
       registry.addWorker(this);
-      LOG.info("Worker {} connected from {}", hello.getWorkerId(), socket.remoteAddress());
+      LOG.info("Worker {} connected from {}", hello.getWorkerId(), channel.remoteAddress());
     } else if (cause instanceof InvalidInputException refusal) {
       refuseWorker(refusal);
     } else {
       LOG.debug("Registration of worker {} failed, retrying", hello.getWorkerId(), cause);
       writeStandbyReason("the registration waits for the metadata group and every partition");
-      vertx.setTimer(REGISTRATION_RETRY_MS, ignored -> registerProcessors());
+      eventLoop.schedule(this::registerProcessors, REGISTRATION_RETRY_MS, TimeUnit.MILLISECONDS);
     }
   }
 
   /** The worker closes the connection. A close from here could discard the message. */
   private void refuseWorker(InvalidInputException refusal) {
     state = State.FINISHED;
-    LOG.warn("Refused a worker at {}: {}", socket.remoteAddress(), refusal.getMessage());
+    LOG.warn("Refused a worker at {}: {}", channel.remoteAddress(), refusal.getMessage());
     writeMessage(NodeMessage.newBuilder().setRefusal(String.valueOf(refusal.getMessage())));
   }
 
@@ -300,11 +295,17 @@ final class WorkerConnection implements WorkerLink {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    Future<Void> written = socket.writeMessage(Unpooled.wrappedBuffer(bytes));
+    ChannelPromise written = channel.newPromise();
     if (length >= MIN_BUDGETED_BYTES) {
       ResourceBudget budget = registry.getMemory().deliveries;
       budget.forceReserve(length);
-      written.onComplete(ignored -> budget.release(length));
+      written.addListener(_ -> budget.release(length));
+    }
+    // A direct write on the event loop would pass the queued writes of other threads.
+    try {
+      eventLoop.execute(() -> channel.writeAndFlush(Unpooled.wrappedBuffer(bytes), written));
+    } catch (RejectedExecutionException e) {
+      LOG.debug("Dropped a message to worker {}: the node is closed", hello.getWorkerId());
     }
   }
 
@@ -314,14 +315,12 @@ final class WorkerConnection implements WorkerLink {
       return;
     }
     state = State.CLOSED;
-    vertx.cancelTimer(timerId);
     if (previous == State.ACTIVE || previous == State.DRAINING) {
       registry.removeWorker(this);
       LOG.info("Worker {} disconnected: {}", hello.getWorkerId(), reason);
     }
     onClosed.accept(this);
-    // NetSocket.close would first wait for pending writes, which a silent worker never reads.
-    socket.channelHandlerContext().close();
+    ConnectionLimiter.abortChannel(channel);
   }
 
   private static void validateHello(WorkerHello hello) {
@@ -343,6 +342,27 @@ final class WorkerConnection implements WorkerLink {
         throw new InvalidInputException(
             "processor id \"" + processor.getId() + "\": is declared twice");
       }
+    }
+  }
+
+  private final class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+      try {
+        handleMessage(WorkerMessage.parseFrom(frame.nioBuffer()));
+      } catch (InvalidProtocolBufferException e) {
+        close("invalid message: " + e.getMessage());
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      close("the connection was closed");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      close(cause.toString());
     }
   }
 

@@ -3,16 +3,19 @@ package dev.surety.node.worker;
 import dev.surety.node.NodeContext;
 import dev.surety.node.ProcessLimits;
 import dev.surety.node.WorkerRegistry;
+import dev.surety.node.http.transport.HttpConnection;
+import dev.surety.node.http.transport.RequestHandler;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.WorkerProtocol;
 import dev.surety.protocol.WorkerStatus;
-import io.vertx.core.Handler;
-import io.vertx.core.Vertx;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpServerRequest;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.vertx.core.json.JsonObject;
-import io.vertx.core.net.NetSocket;
+import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -21,25 +24,23 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
 /** Accepts workers on this node. The HTTP API passes it their authenticated upgrade requests. */
-public final class WorkerGateway implements Handler<HttpServerRequest> {
+public final class WorkerGateway implements RequestHandler {
   private static final int MAX_CONNECTION_COUNT = ProcessLimits.WORKER_COUNT;
 
   private final String nodeId;
-  private final Vertx vertx;
   private final WorkerRegistry registry;
   private final Set<WorkerConnection> connections = ConcurrentHashMap.newKeySet();
   private volatile Map<String, String> nodeUrls = Map.of();
   private volatile Registrations registrations = new Registrations(List.of());
 
   public WorkerGateway(NodeContext node) {
-    this(node.nodeId(), node.vertx(), node.workers());
+    this(node.nodeId(), node.workers());
     node.metadata().addListener(this::updateNodeUrls);
     node.metadata().addListener(this::updateRegistrations);
   }
 
-  WorkerGateway(String nodeId, Vertx vertx, WorkerRegistry registry) {
+  WorkerGateway(String nodeId, WorkerRegistry registry) {
     this.nodeId = nodeId;
-    this.vertx = vertx;
     this.registry = registry;
   }
 
@@ -51,30 +52,25 @@ public final class WorkerGateway implements Handler<HttpServerRequest> {
   }
 
   @Override
-  public void handle(HttpServerRequest request) {
-    if (!WorkerProtocol.UPGRADE_TOKEN.equalsIgnoreCase(request.getHeader(HttpHeaders.UPGRADE))) {
-      request.response().putHeader(HttpHeaders.UPGRADE, WorkerProtocol.UPGRADE_TOKEN);
-      refuseRequest(request, 426, "Upgrade: expected " + WorkerProtocol.UPGRADE_TOKEN);
+  public void handleRequest(HttpConnection client, HttpRequest request) {
+    if (!WorkerProtocol.UPGRADE_TOKEN.equalsIgnoreCase(
+        request.headers().get(HttpHeaderNames.UPGRADE))) {
+      client.addHeader(HttpHeaderNames.UPGRADE, WorkerProtocol.UPGRADE_TOKEN);
+      sendProblem(client, 426, "Upgrade: expected " + WorkerProtocol.UPGRADE_TOKEN);
     } else if (connections.size() >= MAX_CONNECTION_COUNT) {
-      request.response().putHeader(HttpHeaders.RETRY_AFTER, "1");
-      refuseRequest(request, 503, "worker connections: the limit is " + MAX_CONNECTION_COUNT);
+      client.addHeader(HttpHeaderNames.RETRY_AFTER, "1");
+      sendProblem(client, 503, "worker connections: the limit is " + MAX_CONNECTION_COUNT);
     } else {
-      request
-          .response()
-          .putHeader(HttpHeaders.CONNECTION, HttpHeaders.UPGRADE)
-          .putHeader(HttpHeaders.UPGRADE, WorkerProtocol.UPGRADE_TOKEN)
-          .putHeader(WorkerProtocol.NODE_ID_HEADER, nodeId);
-      request
-          .toNetSocket()
-          .onSuccess(this::addConnection)
-          .onFailure(error -> request.connection().close());
+      client.addHeader(HttpHeaderNames.UPGRADE, WorkerProtocol.UPGRADE_TOKEN);
+      client.addHeader(WorkerProtocol.NODE_ID_HEADER, nodeId);
+      client.switchProtocol(this::addConnection);
     }
   }
 
-  private void addConnection(NetSocket socket) {
+  private void addConnection(Channel channel) {
     var connection =
         new WorkerConnection(
-            vertx, socket, registry, () -> nodeUrls, () -> registrations, connections::remove);
+            channel, registry, () -> nodeUrls, () -> registrations, connections::remove);
     connections.add(connection);
     connection.start();
   }
@@ -90,12 +86,10 @@ public final class WorkerGateway implements Handler<HttpServerRequest> {
             .collect(Collectors.toUnmodifiableMap(Member::getId, Member::getUrl));
   }
 
-  private static void refuseRequest(HttpServerRequest request, int status, String detail) {
-    var response = request.response().setStatusCode(status);
-    response
-        .putHeader(HttpHeaders.CONTENT_TYPE, "application/problem+json")
-        .end(
-            JsonObject.of("title", response.getStatusMessage(), "status", status, "detail", detail)
-                .toBuffer());
+  private static void sendProblem(HttpConnection client, int status, String detail) {
+    String title = HttpResponseStatus.valueOf(status).reasonPhrase();
+    String problem = JsonObject.of("title", title, "status", status, "detail", detail).encode();
+    client.sendResponse(
+        status, "application/problem+json", Unpooled.copiedBuffer(problem, StandardCharsets.UTF_8));
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.surety.node.http.transport.HttpPort;
 import dev.surety.protocol.Limits;
 import io.cloudevents.CloudEvent;
 import io.cloudevents.core.builder.CloudEventBuilder;
@@ -415,9 +416,9 @@ class EventApiTest extends NodeTestBase {
 
   @Test
   void answersMalformedHttpWithAProblem() throws Exception {
-    try (Socket line = api.openSocket("GET /" + "x".repeat(ApiServer.MAX_REQUEST_LINE_BYTES));
+    try (Socket line = api.openSocket("GET /" + "x".repeat(HttpPort.MAX_REQUEST_LINE_BYTES));
         Socket header =
-            api.openSocket("GET /health/live", "x: " + "y".repeat(ApiServer.MAX_HEADER_BYTES));
+            api.openSocket("GET /health/live", "x: " + "y".repeat(HttpPort.MAX_HEADER_BYTES));
         Socket escape = api.openSocket("GET /v1/streams/a%2/events");
         Socket announced =
             api.openSocket(

@@ -72,7 +72,7 @@ final class OpenApiDocument {
 
   private static JsonNode loadDocument() {
     try {
-      JsonNode document = ApiCaller.MAPPER.readTree(OpenApiRoute.renderDocument().getBytes());
+      JsonNode document = ApiCaller.MAPPER.readTree(OpenApiRoute.renderDocument());
       forbidUnknownFields(document);
       return document;
     } catch (IOException e) {

@@ -182,7 +182,7 @@ final class TestNode implements AutoCloseable, WorkerLink {
             List::of,
             ConnectorRegistry.load(List.of()),
             yaml -> CompletableFuture.failedFuture(new UnsupportedOperationException()),
-            request -> request.toNetSocket()));
+            (connection, _) -> connection.switchProtocol(_ -> {})));
   }
 
   @Override

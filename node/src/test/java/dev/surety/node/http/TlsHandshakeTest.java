@@ -1,16 +1,15 @@
 package dev.surety.node.http;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.surety.node.TestCertificate;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.vertx.core.Context;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLSocket;
-import jdk.jfr.Recording;
-import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -18,23 +17,26 @@ class TlsHandshakeTest extends NodeTestBase {
   @Test
   void computesTheKeyAgreementOutsideTheEventLoops(@TempDir Path directory) throws Exception {
     ApiOptions.Tls tls = TestCertificate.createFiles(directory);
-    Path recordingFile = directory.resolve("handshake.jfr");
+    var release = new CompletableFuture<Boolean>();
     try (ApiServer server =
-            node.startServer(tls, ApiOptions.Capacity.DEFAULT, (_, route) -> route.get());
-        var recording = new Recording()) {
-      recording.enable("jdk.SecurityProviderService");
-      recording.start();
-      completeHandshake(server.getPort(), tls.certificateFile());
-      recording.dump(recordingFile);
-    }
+        node.startServer(tls, ApiOptions.Capacity.DEFAULT, (_, route) -> route.get())) {
+      try {
+        for (Context eventLoop : node.getContext().eventLoops()) {
+          var blocked = new CompletableFuture<Boolean>();
+          eventLoop.runOnContext(
+              _ -> {
+                blocked.complete(true);
+                release.join();
+              });
+          blocked.join();
+        }
 
-    List<String> serverThreadNames =
-        RecordingFile.readAllEvents(recordingFile).stream()
-            .filter(event -> event.getString("type").equals("KeyAgreement"))
-            .map(event -> event.getThread().getJavaName())
-            .filter(name -> !name.equals(Thread.currentThread().getName()))
-            .toList();
-    assertThat(serverThreadNames).isNotEmpty().noneMatch(name -> name.contains("eventloop"));
+        assertThatCode(() -> completeHandshake(server.getPort(), tls.certificateFile()))
+            .doesNotThrowAnyException();
+      } finally {
+        release.complete(true);
+      }
+    }
   }
 
   private static void completeHandshake(int port, Path caFile) throws Exception {
@@ -46,6 +48,7 @@ class TlsHandshakeTest extends NodeTestBase {
                 .build();
     try (var socket =
         (SSLSocket) client.context().getSocketFactory().createSocket("localhost", port)) {
+      socket.setSoTimeout(30_000);
       socket.startHandshake();
     }
   }

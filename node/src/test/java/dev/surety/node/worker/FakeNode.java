@@ -6,11 +6,17 @@ import dev.surety.core.PartitionSettings;
 import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.port.WorkerLink;
 import dev.surety.node.WorkerRegistry;
+import dev.surety.node.http.transport.HttpPort;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.DeliveryStarted;
 import dev.surety.protocol.ProcessorDefinition;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.ssl.SslContext;
 import io.vertx.core.Vertx;
-import io.vertx.core.http.HttpServerOptions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
@@ -20,7 +26,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 
 /** A real gateway on a real HTTP server, in front of a registry that records its calls. */
-final class FakeNode implements WorkerRegistry {
+final class FakeNode implements WorkerRegistry, AutoCloseable {
   static final String TOKEN = "test-token";
 
   record Added(WorkerLink worker) {}
@@ -31,25 +37,34 @@ final class FakeNode implements WorkerRegistry {
 
   final WorkerGateway gateway;
   final int port;
+  private final HttpPort server;
   final Queue<RuntimeException> registrationErrors = new ConcurrentLinkedQueue<>();
   final BlockingQueue<Object> calls = new LinkedBlockingQueue<>();
 
-  FakeNode(String id, Vertx vertx, HttpServerOptions options) {
-    gateway = new WorkerGateway(id, vertx, this);
-    port =
-        vertx
-            .createHttpServer(options)
-            .requestHandler(
-                request -> {
-                  if (("Bearer " + TOKEN).equals(request.getHeader("Authorization"))) {
-                    gateway.handle(request);
-                  } else {
-                    request.response().setStatusCode(401).end();
-                  }
-                })
-            .listen(0, "127.0.0.1")
-            .await()
-            .actualPort();
+  FakeNode(String id, Vertx vertx, SslContext tls) {
+    gateway = new WorkerGateway(id, this);
+    try {
+      server =
+          new HttpPort(
+              List.of(vertx.getOrCreateContext()),
+              new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+              tls,
+              (connection, request) -> {
+                if (("Bearer " + TOKEN).equals(request.headers().get("Authorization"))) {
+                  gateway.handleRequest(connection, request);
+                } else {
+                  connection.sendResponse(401, "text/plain", Unpooled.EMPTY_BUFFER);
+                }
+              });
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    port = server.getPort();
+  }
+
+  @Override
+  public void close() {
+    server.close();
   }
 
   String getUrl() {

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.surety.core.port.WorkerLink;
 import dev.surety.node.TestCertificate;
 import dev.surety.node.http.ApiOptions;
+import dev.surety.node.http.transport.HttpPort;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.DeliveredEvent;
 import dev.surety.protocol.Delivery;
@@ -29,9 +30,8 @@ import dev.surety.sdk.StartPosition;
 import dev.surety.worker.Worker;
 import dev.surety.worker.WorkerOptions;
 import dev.surety.worker.host.LoadedProcessor;
+import io.netty.handler.ssl.SslContext;
 import io.vertx.core.Vertx;
-import io.vertx.core.http.HttpServerOptions;
-import io.vertx.core.net.PemKeyCertOptions;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -74,12 +74,19 @@ class WorkerGatewayTest {
 
   @TempDir Path directory;
   private final Vertx vertx = Vertx.vertx();
-  private final FakeNode node = new FakeNode("node-1", vertx, new HttpServerOptions());
+  private final List<FakeNode> nodes = new ArrayList<>();
+  private final FakeNode node = startNode("node-1", null);
   private final BlockingQueue<String> fatalErrors = new LinkedBlockingQueue<>();
   private final List<Worker> workers = new ArrayList<>();
 
+  private FakeNode startNode(String id, SslContext tls) {
+    nodes.add(new FakeNode(id, vertx, tls));
+    return nodes.getLast();
+  }
+
   @AfterEach
   void stopAll() {
+    nodes.forEach(FakeNode::close);
     vertx.close().await();
     workers.forEach(Worker::close);
   }
@@ -140,7 +147,7 @@ class WorkerGatewayTest {
 
   @Test
   void workerKeepsOneLiveConnectionToEachListedNode() throws Exception {
-    var other = new FakeNode("node-2", vertx, new HttpServerOptions());
+    var other = startNode("node-2", null);
     node.gateway.updateNodeUrls(
         ClusterMetadata.newBuilder()
             .addMembers(Member.newBuilder().setId("node-1").setUrl(node.getUrl()))
@@ -203,12 +210,8 @@ class WorkerGatewayTest {
   void connectsOverTlsOnlyToTheCertifiedHostName() throws Exception {
     ApiOptions.Tls tls = TestCertificate.createFiles(directory);
     String caFile = tls.certificateFile().toString();
-    var options =
-        new HttpServerOptions()
-            .setSsl(true)
-            .setKeyCertOptions(
-                new PemKeyCertOptions().setCertPath(caFile).setKeyPath(tls.keyFile().toString()));
-    var secure = new FakeNode("node-2", vertx, options);
+    var secure =
+        startNode("node-2", HttpPort.createTlsContext(vertx, tls.certificateFile(), tls.keyFile()));
 
     startWorker(FakeNode.TOKEN, "https://127.0.0.1:" + secure.port, "--ca-file", caFile);
     assertThat(secure.calls.poll(2, TimeUnit.SECONDS)).isNull();

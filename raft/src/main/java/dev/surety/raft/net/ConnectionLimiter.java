@@ -75,6 +75,16 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     return connection != null && connection.isPortSaturated();
   }
 
+  /** Closes {@code channel} below all handlers, because they would wait for unsent data. */
+  public static void abortChannel(Channel channel) {
+    ChannelHandlerContext first = channel.pipeline().firstContext();
+    if (first == null) {
+      channel.close();
+    } else {
+      first.close();
+    }
+  }
+
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     var channel = (Channel) message;
@@ -176,16 +186,14 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
       return paused && connections.size() - anonymousConnections.size() > maxCount * 3L / 4;
     }
 
-    /** Closes below all handlers, because they would wait for unsent data. */
     void closeIfUnchanged(long expectedSinceNs) {
       if (channel.isRegistered()) {
         channel
             .eventLoop()
             .execute(
                 () -> {
-                  ChannelHandlerContext first = channel.pipeline().firstContext();
-                  if (first != null && sinceNs == expectedSinceNs) {
-                    first.close();
+                  if (sinceNs == expectedSinceNs) {
+                    abortChannel(channel);
                   }
                 });
       }

@@ -6,7 +6,9 @@ import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.Event;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.Limits;
-import io.vertx.core.MultiMap;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -26,23 +28,26 @@ public final class AppendParser {
   }
 
   private static final String HEADER_PREFIX = "ce-";
+  private static final AsciiString ID = AsciiString.cached("ce-id");
+  private static final AsciiString SPEC_VERSION = AsciiString.cached("ce-specversion");
+  private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
 
   private final String stream;
-  private final MultiMap headers;
+  private final HttpHeaders headers;
   private final AppendRequest.Builder request = AppendRequest.newBuilder();
   private final @Nullable String traceparent;
 
-  private AppendParser(String stream, MultiMap headers) {
+  private AppendParser(String stream, HttpHeaders headers) {
     this.stream = stream;
     this.headers = headers;
     // W3C Trace Context requires that a malformed header is ignored.
-    String header = headers.get("traceparent");
+    String header = headers.get(TRACEPARENT);
     traceparent = header != null && EventAttributes.isTraceparent(header) ? header : null;
   }
 
   /** Returns null if {@code headers} select no supported mode. */
-  public static @Nullable Mode findMode(MultiMap headers) {
-    String contentType = headers.get("content-type");
+  public static @Nullable Mode findMode(HttpHeaders headers) {
+    String contentType = headers.get(HttpHeaderNames.CONTENT_TYPE);
     String essence = contentType == null ? "" : MediaTypes.getEssence(contentType);
     if (essence.startsWith("application/cloudevents")) {
       return switch (essence) {
@@ -51,7 +56,7 @@ public final class AppendParser {
         default -> null;
       };
     }
-    if (headers.contains("ce-specversion") || headers.contains("ce-id")) {
+    if (headers.contains(SPEC_VERSION) || headers.contains(ID)) {
       return Mode.BINARY;
     }
     return essence.equals(MediaTypes.JSON) ? Mode.PLAIN : null;
@@ -59,7 +64,7 @@ public final class AppendParser {
 
   /** The result refers to {@code body}, and has not passed InputValidator yet. */
   public static AppendRequest.Builder parseAppend(
-      String stream, Mode mode, MultiMap headers, byte[] body) {
+      String stream, Mode mode, HttpHeaders headers, byte[] body) {
     var parser = new AppendParser(stream, headers);
     if (mode == Mode.BINARY) {
       parser.addEvent(parser.readBinaryEvent(body));
@@ -111,7 +116,7 @@ public final class AppendParser {
         throw Refusals.createInvalid(HEADER_PREFIX + name, "is required in binary mode");
       }
     }
-    String contentType = headers.get("content-type");
+    String contentType = headers.get(HttpHeaderNames.CONTENT_TYPE);
     if (contentType != null) {
       EventAttributes.setAttribute(event, stream, "datacontenttype", contentType);
     } else if (body.length > 0 && !names.contains("datacontenttype")) {

@@ -12,7 +12,7 @@ import dev.surety.protocol.Event;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.StreamRecord;
-import io.vertx.core.MultiMap;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
@@ -138,8 +138,7 @@ class ParserFuzzTest {
   private static Optional<AppendRequest> parseBody(byte[] body) {
     try {
       AppendRequest request =
-          AppendParser.parseAppend(
-                  "s", AppendParser.Mode.PLAIN, MultiMap.caseInsensitiveMultiMap(), body)
+          AppendParser.parseAppend("s", AppendParser.Mode.PLAIN, EmptyHttpHeaders.INSTANCE, body)
               .build();
       InputValidator.validateAppend("s", request);
       return Optional.of(request);
