@@ -89,6 +89,8 @@ A search for repeated blocks and unused methods found nothing else to change in 
 
 ## What remains
 
+This is the list as of release 0.1.0. `provider-replies.md` has the later fixes. A deleted Slack message leaves no trace, so that case remains.
+
 - Kubernetes deletes pods by itself, at a preemption or a drain. One that is deleted while its create call is in doubt can run twice, or be reported as expired.
   A finalizer would hold the name, but something must then remove it.
 - A pod that its node rejects, and a doubt that is withdrawn after half of `key_retention`, now block their lane until `doubt_timeout`. So does an abort at a full quota.

@@ -26,3 +26,4 @@ The first three have a test and a mutant each.
 **Cost.** Invalid work with no later success on its node, such as the only lane of a target-scoped refusal, blocks its lane until `refusal_timeout` or a cancel.
 The default is 24 hours rather than 1, because a wait is visible and reversible, and a failure is neither. A misconfiguration that ends and returns within one
 retry interval, with a success in between and no new work after, still looks like invalid work. The simulation therefore injects one period for each provider.
+[A later change](review-wrong-answers.md) narrowed that interval to 0.5 s.

@@ -13,6 +13,7 @@
 Only the pinned account ever received the key or made the object, so a find proves the account. Any other reply to that lookup is discarded. A new URL is never tried, since it may serve a copy.
 
 The value behind an unchanged reference is not pinned. Tokens that are renewed every hour work that way, and pinning a digest would send each of their doubts to an operator.
+That allowed a duplicate, so [the value is now pinned too](review-wrong-answers.md).
 
 Failures under outdated settings no longer count for the scope's health. Otherwise the revoked key keeps an account with a good key on single probes.
 

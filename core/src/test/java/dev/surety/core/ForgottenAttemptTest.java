@@ -89,6 +89,21 @@ class ForgottenAttemptTest {
         .isOne();
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, url", "false, url", "true, token"})
+  void sendsNothingToAnEndpointThatChangedSinceTheCopy(boolean hasKeys, String setting) {
+    PartitionFixture fixture =
+        createFixture(hasKeys ? LOOKUP_ONLY.toBuilder().mergeFrom(KEYS_ONLY).build() : LOOKUP_ONLY);
+    fixture.append("s", createEvent("a", "t"));
+    fixture.partition.stopLeading();
+    fixture.changeProvider(provider -> provider.putSettings(setting, "new"));
+
+    restoreAfter(fixture, Duration.ofSeconds(1));
+
+    assertThat(countSends(fixture)).isZero();
+    assertThat(getCause(fixture)).isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
+  }
+
   @Test
   void obligationThatWasNotDueYetHasNoDoubt() {
     PartitionFixture fixture = createFixture(KEYS_ONLY);

@@ -33,6 +33,7 @@ final class ConfigurationApplier {
     }
     if (offered.getRecoveryCount() > old.getRecoveryCount()) {
       header.setRecoveredAtMs(nowMs);
+      ProviderVersions.storeRecoveredVersions(state);
     }
     for (ProviderDefinition provider : offered.getProvidersList()) {
       ProviderVersions.storeVersion(state, provider, offered.getVersion());

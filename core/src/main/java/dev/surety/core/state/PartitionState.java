@@ -233,7 +233,9 @@ public final class PartitionState {
   public @Nullable OpenObligation findOpenObligation(StreamKeys keys, long offset) {
     OpenObligation stored =
         store.get(keys.createKey(Table.OPEN_OBLIGATIONS, offset), OpenObligation.parser());
-    return stored == null ? null : accountForRecovery(stored);
+    return stored == null
+        ? null
+        : ProviderVersions.closeWindowOfUnknownEndpoint(this, accountForRecovery(stored));
   }
 
   public OpenObligation getOpenObligation(StreamKeys keys, long offset) {

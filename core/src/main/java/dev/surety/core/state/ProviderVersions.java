@@ -2,8 +2,11 @@ package dev.surety.core.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.surety.core.effect.ForgottenAttempts;
+import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.AccountDefinition;
+import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
 import java.util.HexFormat;
 import java.util.Map;
@@ -15,6 +18,9 @@ import java.util.stream.Stream;
  * which can take megabytes. Instead, each change of an account stores its former definition.
  */
 final class ProviderVersions {
+  /** Its entry names the version that the latest restore or forced recovery started from. */
+  private static final long RECOVERED_VERSION = -1;
+
   private ProviderVersions() {}
 
   /**
@@ -82,6 +88,42 @@ final class ProviderVersions {
         .clearAccountsVersion()
         .putAllAccounts(selectAccount(source, account))
         .build();
+  }
+
+  /** Must be called while {@code state} has the configuration from before the recovery. */
+  static void storeRecoveredVersions(PartitionState state) {
+    if (state.isApplyingUnversionedEntry()) {
+      return;
+    }
+    for (ProviderDefinition provider : state.getConfiguration().getProvidersList()) {
+      state.store.put(
+          createVersionKey(provider.getName(), RECOVERED_VERSION),
+          ProviderDefinition.newBuilder().setVersion(provider.getVersion()).build());
+    }
+  }
+
+  /**
+   * A forgotten attempt may have used the recovered settings or the current ones. If they differ,
+   * neither endpoint can deduplicate a resend or prove absence, so this closes the key window.
+   */
+  static OpenObligation closeWindowOfUnknownEndpoint(
+      PartitionState state, OpenObligation obligation) {
+    if (state.getConfiguration().getRecoveryCount() == 0
+        || obligation.getKeyWindowClosed()
+        || !ForgottenAttempts.hasOpenAttempt(obligation)) {
+      return obligation;
+    }
+    String name = obligation.getProvider();
+    String account = obligation.getAccount();
+    ProviderDefinition recovered =
+        state.store.get(createVersionKey(name, RECOVERED_VERSION), ProviderDefinition.parser());
+    return recovered == null
+            || ProviderSettings.haveSameSettings(
+                loadVersion(state, name, recovered.getVersion(), account),
+                state.getCurrentProvider(name),
+                account)
+        ? obligation
+        : obligation.toBuilder().setKeyWindowClosed(true).build();
   }
 
   private static Map<String, AccountDefinition> selectAccount(

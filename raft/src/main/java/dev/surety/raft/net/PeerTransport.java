@@ -189,7 +189,19 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
                   reportFailure(route, result.cause());
                 }
               });
-          connecting.channel().closeFuture().addListener(_ -> link.isDialing.set(false));
+          runAfterConnectionEnds(connecting, () -> link.isDialing.set(false));
+        });
+  }
+
+  /** A channel whose socket could not be created, as at the descriptor limit, never closes. */
+  static void runAfterConnectionEnds(ChannelFuture connecting, Runnable action) {
+    connecting.addListener(
+        result -> {
+          if (result.isSuccess()) {
+            connecting.channel().closeFuture().addListener(_ -> action.run());
+          } else {
+            action.run();
+          }
         });
   }
 

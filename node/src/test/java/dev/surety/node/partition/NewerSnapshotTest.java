@@ -1,0 +1,65 @@
+package dev.surety.node.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.surety.core.PartitionSettings;
+import dev.surety.core.port.LocalProcess;
+import dev.surety.core.port.PartitionPorts;
+import dev.surety.node.Replica;
+import dev.surety.node.SystemClock;
+import dev.surety.node.storage.RocksResources;
+import dev.surety.node.storage.RocksStore;
+import dev.surety.protocol.FeatureVersions;
+import dev.surety.protocol.NewerFeatureException;
+import io.vertx.core.Vertx;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NewerSnapshotTest implements Replica.Observer {
+  @AutoClose private final Vertx vertx = Vertx.vertx();
+  @AutoClose private final RocksResources resources = new RocksResources(16 << 20);
+  private final List<Throwable> failures = new ArrayList<>();
+
+  @Test
+  void refusesASnapshotOfANewerVersionBeforeItReplacesTheState(@TempDir Path directory) {
+    Path snapshot = directory.resolve("snapshot");
+    try (var source = new RocksStore(directory.resolve("source"), resources, failures::add)) {
+      source.saveSnapshot(snapshot, 17, FeatureVersions.LATEST + 1).join();
+    }
+    var clock = new SystemClock();
+    var ports =
+        new PartitionPorts("a", new LocalProcess(1, _ -> false), clock, null, null, null, null);
+    PartitionSettings settings = PartitionSettings.DEFAULT;
+    var runtime =
+        new PartitionRuntime(
+            0,
+            vertx.getOrCreateContext(),
+            clock,
+            settings,
+            _ -> ports,
+            _ -> {},
+            (_, cause) -> failures.add(cause));
+    var replica =
+        new PartitionReplica(
+            runtime, directory.resolve("state"), resources, settings.memory(), null, this);
+
+    assertThatThrownBy(() -> replica.loadSnapshot(snapshot, 17))
+        .isInstanceOf(NewerFeatureException.class);
+
+    assertThat(failures).singleElement().isInstanceOf(NewerFeatureException.class);
+    assertThat(directory.resolve("state")).doesNotExist();
+  }
+
+  @Override
+  public void onStatusChange() {}
+
+  @Override
+  public void onReplicaFailure(Throwable cause) {
+    failures.add(cause);
+  }
+}
