@@ -29,7 +29,7 @@ final class AppendBatcher {
       int byteCount,
       CompletableFuture<List<Long>> result) {}
 
-  private final Transport transport;
+  private final AppendMultiplexer multiplexer;
   private final Executor executor;
   private final int maxBufferedBytes;
   private final Semaphore bufferPermits;
@@ -37,8 +37,8 @@ final class AppendBatcher {
   /** Has an entry for each stream whose sender is running. Guarded by itself. */
   private final Map<String, Queue<Call>> queues = new HashMap<>();
 
-  AppendBatcher(Transport transport, Executor executor, int maxBufferedBytes) {
-    this.transport = transport;
+  AppendBatcher(AppendMultiplexer multiplexer, Executor executor, int maxBufferedBytes) {
+    this.multiplexer = multiplexer;
     this.executor = executor;
     this.maxBufferedBytes = maxBufferedBytes;
     bufferPermits = new Semaphore(maxBufferedBytes, true);
@@ -129,7 +129,8 @@ final class AppendBatcher {
   private boolean sendCalls(String stream, List<Call> calls) {
     JsonNode offsets;
     try {
-      offsets = transport.fetchJson(createRequest(stream, calls)).path("offsets");
+      offsets =
+          multiplexer.appendEvents(stream, encodeEvents(calls), calls.getFirst().expectedOffset);
       if (offsets.size() != calls.stream().mapToInt(call -> call.events.size()).sum()) {
         throw new SuretyException(200, "The response lacks an offset for each event", true, null);
       }
@@ -141,7 +142,7 @@ final class AppendBatcher {
         return sendHalves(stream, calls);
       }
       calls.forEach(call -> failCall(call, e));
-      return refused;
+      return refused && !((SuretyException) e).mayHaveTakenEffect();
     }
     int index = 0;
     for (Call call : calls) {
@@ -181,7 +182,7 @@ final class AppendBatcher {
     executor.execute(complete);
   }
 
-  private static Request createRequest(String stream, List<Call> calls) {
+  private static byte[] encodeEvents(List<Call> calls) {
     var body = new ByteArrayOutputStream();
     for (Call call : calls) {
       for (NewEvent event : call.events) {
@@ -190,8 +191,6 @@ final class AppendBatcher {
       }
     }
     body.write(']');
-    return Request.createForStream("POST", stream, "events")
-        .withQuery("expected_offset", calls.getFirst().expectedOffset)
-        .withBody("application/json", body.toByteArray());
+    return body.toByteArray();
   }
 }

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -12,6 +14,8 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -20,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** The settings of a {@link SuretyClient}. A token is required. */
 public final class ClientBuilder {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
   private final List<String> nodeUrls;
   private @Nullable Supplier<String> token;
@@ -128,9 +133,19 @@ public final class ClientBuilder {
     if (sslContext != null) {
       http.sslContext(sslContext);
     }
-    var nodes = new NodeDirectory(nodeUrls);
-    var transport = new Transport(http.build(), nodes, token, requestTimeout, retryTimeout);
+    HttpClient client = http.build();
+    var nodes = new NodeDirectory(nodeUrls, url -> sendProbe(client, url));
+    var transport = new Transport(client, nodes, token, requestTimeout, retryTimeout);
     return new SuretyClient(transport, nodes, maxBufferedBytes, discoverLeaders);
+  }
+
+  private static CompletableFuture<Integer> sendProbe(HttpClient http, String url) {
+    HttpRequest request = HttpRequest.newBuilder(URI.create(url + "/health/ready")).build();
+    var response = http.sendAsync(request, HttpResponse.BodyHandlers.discarding());
+    return response
+        .thenApply(HttpResponse::statusCode)
+        .orTimeout(PROBE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .whenComplete((status, failure) -> response.cancel(true));
   }
 
   private static String normalizeUrl(String url) {

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * One call of the HTTP API.
  *
  * @param stream the stream whose leader is preferred, or null
- * @param idempotent whether the call may be repeated when its outcome is unknown
  */
 record Request(
     String method,
@@ -20,7 +19,16 @@ record Request(
     @Nullable String stream,
     Map<String, String> headers,
     Body body,
-    boolean idempotent) {
+    Repetition repetition) {
+  /** Whether the call may be repeated while the outcome of an earlier attempt is unknown. */
+  enum Repetition {
+    NEVER,
+    /** Only after the attempt has failed, because a delayed copy could undo a later call. */
+    SEQUENTIAL,
+    /** A copy is harmless at any time. */
+    CONCURRENT
+  }
+
   /** Keeps the array out of the record's equals. */
   static final class Body {
     static final Body EMPTY = new Body(new byte[0]);
@@ -41,12 +49,13 @@ record Request(
       // A proxy would resolve the segments "." and "..".
       target.append('/').append(encodeText(segment).replaceFirst("^\\.", "%2E"));
     }
-    return new Request(method, target.toString(), null, Map.of(), Body.EMPTY, true);
+    Repetition repetition = method.equals("GET") ? Repetition.CONCURRENT : Repetition.SEQUENTIAL;
+    return new Request(method, target.toString(), null, Map.of(), Body.EMPTY, repetition);
   }
 
   static Request createForStream(String method, String stream, String resource) {
-    String target = create(method, "streams", stream, resource).target;
-    return new Request(method, target, stream, Map.of(), Body.EMPTY, true);
+    Request request = create(method, "streams", stream, resource);
+    return new Request(method, request.target, stream, Map.of(), Body.EMPTY, request.repetition);
   }
 
   /** Adds nothing if {@code value} is null. */
@@ -55,12 +64,18 @@ record Request(
       return this;
     }
     String pair = (target.contains("?") ? "&" : "?") + name + '=' + encodeText(value.toString());
-    return new Request(method, target + pair, stream, headers, body, idempotent);
+    return new Request(method, target + pair, stream, headers, body, repetition);
   }
 
   Request withBody(String contentType, byte[] bytes) {
     return new Request(
-        method, target, stream, Map.of("content-type", contentType), new Body(bytes), idempotent);
+        method, target, stream, Map.of("content-type", contentType), new Body(bytes), repetition);
+  }
+
+  /** Makes this an append for the leader of {@code leaderStream}. Its ids make copies harmless. */
+  Request withEvents(String leaderStream, byte[] json) {
+    return new Request(method, target, leaderStream, headers, body, Repetition.CONCURRENT)
+        .withBody("application/json", json);
   }
 
   Request withJson(Object value) {
@@ -70,11 +85,11 @@ record Request(
   Request withHeader(String name, String value) {
     Map<String, String> allHeaders = new HashMap<>(headers);
     allHeaders.put(name, value);
-    return new Request(method, target, stream, allHeaders, body, idempotent);
+    return new Request(method, target, stream, allHeaders, body, repetition);
   }
 
   Request withoutRepeat() {
-    return new Request(method, target, stream, headers, body, false);
+    return new Request(method, target, stream, headers, body, Repetition.NEVER);
   }
 
   private static String encodeText(String text) {

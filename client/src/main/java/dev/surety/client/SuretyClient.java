@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * A client of one Surety cluster. Thread-safe; share one. Every method repeats a failed request on
  * other nodes until the retry timeout, and then throws {@link SuretyException}.
  *
- * <p>Appends to one stream are stored in the order of the calls. Concurrent ones share requests,
- * and an event that is refused fails only its own call.
+ * <p>Appends to one stream are stored in the order of the calls. Concurrent appends share requests,
+ * also across streams, and an event that is refused fails only its own call.
  */
 public final class SuretyClient implements AutoCloseable {
   private static final Duration LEADER_REFRESH_INTERVAL = Duration.ofMillis(500);
@@ -27,11 +27,13 @@ public final class SuretyClient implements AutoCloseable {
   SuretyClient(
       Transport transport, NodeDirectory nodes, int maxBufferedBytes, boolean discoverLeaders) {
     this.transport = transport;
-    batcher = new AppendBatcher(transport, Thread::startVirtualThread, maxBufferedBytes);
+    batcher =
+        new AppendBatcher(
+            new AppendMultiplexer(transport), Thread::startVirtualThread, maxBufferedBytes);
     leaderRefresher =
         discoverLeaders
             ? Thread.startVirtualThread(
-                () -> refreshLeaders(transport.withSingleAttempt(LEADER_REFRESH_TIMEOUT), nodes))
+                () -> refreshLeaders(transport.withTimeout(LEADER_REFRESH_TIMEOUT), nodes))
             : null;
   }
 

@@ -10,11 +10,17 @@ public final class SuretyException extends RuntimeException {
 
   private final int status;
   private final boolean mayHaveTakenEffect;
+  private final long retryAfterSeconds;
 
   SuretyException(
       int status, String message, boolean mayHaveTakenEffect, @Nullable Throwable cause) {
-    super(message, cause);
-    this.status = status;
+    this(new AttemptFailure(status, message, mayHaveTakenEffect, 0, cause), mayHaveTakenEffect);
+  }
+
+  SuretyException(AttemptFailure lastFailure, boolean mayHaveTakenEffect) {
+    super(lastFailure.message(), lastFailure.cause());
+    status = lastFailure.status();
+    retryAfterSeconds = lastFailure.retryAfterMs() / 1000;
     this.mayHaveTakenEffect = mayHaveTakenEffect;
   }
 
@@ -28,6 +34,15 @@ public final class SuretyException extends RuntimeException {
    */
   public boolean mayHaveTakenEffect() {
     return mayHaveTakenEffect;
+  }
+
+  /** Returns the Retry-After of the last response, or 0. */
+  long getRetryAfterSeconds() {
+    return retryAfterSeconds;
+  }
+
+  static boolean isRetryable(int status) {
+    return status == 0 || status == 408 || status == 429 || status >= 500;
   }
 
   /** The content of the request was refused, so repeating it cannot help. */

@@ -22,32 +22,58 @@ public final class Tail implements AutoCloseable {
   /** A node sends a line at least every 5 seconds. */
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(15);
 
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(400);
+
   private static final String DATA_PREFIX = "data: ";
   private static final long RECONNECT_DELAY_MS = 100;
 
   private record Connection(String url, InputStream body, BufferedReader lines) {}
 
-  /** Closes the stream if a read blocks for too long, which makes that read fail. */
-  private static final class TimeoutInputStream extends FilterInputStream {
-    TimeoutInputStream(InputStream input) {
+  /** Closes the stream while a read is blocked on a failed node, which makes that read fail. */
+  private final class MonitoredInputStream extends FilterInputStream {
+    private final String url;
+    private volatile long readStartNs;
+    private volatile boolean reading;
+    private volatile boolean inputClosed;
+
+    MonitoredInputStream(String url, InputStream input) {
       super(input);
+      this.url = url;
     }
 
     @Override
     public int read(byte[] buffer, int offset, int length) throws IOException {
-      var finished = new CompletableFuture<Boolean>();
-      finished
-          .completeOnTimeout(false, SILENCE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-          .thenAccept(
-              inTime -> {
-                if (!inTime) {
-                  closeBody(in);
-                }
-              });
+      readStartNs = System.nanoTime();
+      reading = true;
       try {
         return in.read(buffer, offset, length);
       } finally {
-        finished.complete(true);
+        reading = false;
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      inputClosed = true;
+      in.close();
+    }
+
+    void scheduleCheck() {
+      CompletableFuture.delayedExecutor(
+              CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+          .execute(this::checkNode);
+    }
+
+    private void checkNode() {
+      if (inputClosed || transport.isClosed()) {
+        return;
+      }
+      long blockedNs = reading ? System.nanoTime() - readStartNs : 0;
+      if (blockedNs > SILENCE_TIMEOUT.toNanos()
+          || (blockedNs > CHECK_INTERVAL.toNanos() && transport.getNodes().detectFailure(url))) {
+        Transport.closeBody(this);
+      } else {
+        scheduleCheck();
       }
     }
   }
@@ -79,13 +105,13 @@ public final class Tail implements AutoCloseable {
         hasReadRecord = true;
         return record;
       } catch (IOException e) {
-        closeBody(connection.body);
+        Transport.closeBody(connection.body);
         if (!closed) {
           reconnect();
         }
       }
     }
-    closeBody(connection.body);
+    Transport.closeBody(connection.body);
     return null;
   }
 
@@ -97,7 +123,7 @@ public final class Tail implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    closeBody(connection.body);
+    Transport.closeBody(connection.body);
   }
 
   private void reconnect() {
@@ -106,7 +132,7 @@ public final class Tail implements AutoCloseable {
     } catch (InterruptedException e) {
       throw SuretyException.createInterrupted(e, false);
     }
-    transport.markFailed(connection.url);
+    transport.getNodes().getHealth(connection.url).recordFailure();
     connection = openConnection();
   }
 
@@ -121,8 +147,10 @@ public final class Tail implements AutoCloseable {
                 : request.withQuery("from", nextOffset));
     // A negative offset is relative to the end, which moves before a reconnection.
     nextOffset = response.headers().firstValueAsLong("surety-first-offset").orElse(nextOffset);
-    var text = new InputStreamReader(new TimeoutInputStream(response.body()), UTF_8);
-    return new Connection(response.url(), response.body(), new BufferedReader(text));
+    var body = new MonitoredInputStream(response.url(), response.body());
+    body.scheduleCheck();
+    return new Connection(
+        response.url(), body, new BufferedReader(new InputStreamReader(body, UTF_8)));
   }
 
   /** An event counts only after its closing blank line, so a truncated one is read again. */
@@ -141,13 +169,5 @@ public final class Tail implements AutoCloseable {
       }
     }
     throw new EOFException();
-  }
-
-  private static void closeBody(InputStream body) {
-    try {
-      body.close();
-    } catch (IOException e) {
-      // The connection is abandoned either way.
-    }
   }
 }

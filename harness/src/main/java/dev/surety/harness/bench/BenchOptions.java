@@ -16,7 +16,10 @@ final class BenchOptions {
   enum Keys {
     UNIFORM,
     ZIPF,
-    BOTH
+    BOTH,
+    /** Uniform keys through the Java client, which batches across streams. */
+    BATCHED,
+    ALL
   }
 
   @Option(
@@ -101,8 +104,10 @@ final class BenchOptions {
       description = "Replaces the events/s of a scenario. For throughput, skips the search.")
   @Nullable Double eventsPerSecond;
 
-  @Option(names = "--keys", description = "The rows of throughput: uniform, zipf or both.")
-  Keys keys = Keys.BOTH;
+  @Option(
+      names = "--keys",
+      description = "The rows of throughput: uniform, zipf, both, batched or all.")
+  Keys keys = Keys.ALL;
 
   @Option(
       names = "--streams",

@@ -4,14 +4,17 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.surety.harness.bench.EffectTracker.TrackedRun;
 import dev.surety.harness.cluster.Waits;
+import dev.surety.harness.load.EventSender;
 import dev.surety.harness.load.LoadRun;
 import dev.surety.harness.load.StreamSet;
+import dev.surety.harness.load.Workload;
 import dev.surety.harness.provider.StandardMocks;
 import dev.surety.harness.provider.WallClock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One constant rate, and whether the cluster carried it to recorded outcomes.
@@ -36,6 +39,16 @@ record RateTrial(
   private static final double MAX_FINAL_BACKLOG_SHARE = 0.04;
 
   static RateTrial runTrial(Testbed testbed, StreamSet streams, double rate, Duration duration) {
+    return runTrial(testbed, streams, rate, duration, null);
+  }
+
+  /** A null {@code sender} sends each event in a request of its own. */
+  static RateTrial runTrial(
+      Testbed testbed,
+      StreamSet streams,
+      double rate,
+      Duration duration,
+      @Nullable EventSender sender) {
     long initialOutcomeCount =
         testbed
             .getClient()
@@ -43,8 +56,11 @@ record RateTrial(
             .path("fulfilled_count")
             .asLong();
     var cpu = new CpuMeter(testbed);
+    Workload workload = LatencyScenario.createWorkload(testbed, streams);
     TrackedRun tracked =
-        testbed.startRun(LatencyScenario.createWorkload(testbed, streams), rate, duration);
+        sender == null
+            ? testbed.startRun(workload, rate, duration)
+            : testbed.startRun(workload, rate, duration, sender);
     LoadRun run = tracked.getRun();
     List<Double> backlogSeconds = new ArrayList<>();
     while (backlogSeconds.size() < duration.toSeconds()

@@ -5,6 +5,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.surety.harness.bench.BenchOptions.Keys;
 import dev.surety.harness.check.CheckOptions;
 import dev.surety.harness.load.BalsaWorkload;
+import dev.surety.harness.load.EventSender;
+import dev.surety.harness.load.JavaClientSender;
 import dev.surety.harness.load.StreamSet;
 import java.io.IOException;
 import java.time.Duration;
@@ -28,15 +30,17 @@ final class ThroughputScenario {
 
   private final Testbed testbed;
   private final BenchOptions options;
+  private final @Nullable EventSender sender;
 
-  private ThroughputScenario(Testbed testbed, BenchOptions options) {
+  private ThroughputScenario(Testbed testbed, BenchOptions options, @Nullable EventSender sender) {
+    this.sender = sender;
     this.testbed = testbed;
     this.options = options;
   }
 
   static void run(BenchRunner runner, ObjectNode report) throws IOException {
     runner.runMeasurement(
-        testbed -> new ThroughputScenario(testbed, runner.getOptions()).measure(report));
+        testbed -> new ThroughputScenario(testbed, runner.getOptions(), null).measure(report));
   }
 
   /** Returns the uniform streams that the warm-up used. */
@@ -44,7 +48,7 @@ final class ThroughputScenario {
     int streamCount = options.getStreamCount(BalsaWorkload.STREAM_COUNT);
     StreamSet streams = StreamSet.createUniform(testbed.getStreamPrefix("project"), streamCount);
     testbed.getProgress().printLine("Warming up");
-    new ThroughputScenario(testbed, options)
+    new ThroughputScenario(testbed, options, null)
         .warmUp(streams, Math.min(streamCount, WARM_UP_EVENT_COUNT));
     return streams;
   }
@@ -54,25 +58,37 @@ final class ThroughputScenario {
     int streamCount = options.getStreamCount(BalsaWorkload.STREAM_COUNT);
     int warmUpCount = Math.min(streamCount, WARM_UP_EVENT_COUNT);
     StreamSet uniformStreams = warmUpCluster(testbed, options);
-    if (options.keys != Keys.ZIPF) {
+    if (options.keys != Keys.ZIPF && options.keys != Keys.BATCHED) {
       testbed.getProgress().printLine("Uniform keys");
       RateTrial hold = findSustainedRate(uniformStreams, warmUpCount, report.putObject("uniform"));
-      report.put("events_per_second", getRate(hold));
-      boolean hasCpuTime = hold.sustained() && hold.clusterCpuSeconds() > 0;
-      report.put(
-          "events_per_cpu_second",
-          hasCpuTime
-              ? Long.valueOf(Math.round(hold.eventCount() / hold.clusterCpuSeconds()))
-              : null);
+      writeRates(hold, "", report);
     }
-    if (options.keys != Keys.UNIFORM) {
+    if (options.keys != Keys.UNIFORM && options.keys != Keys.BATCHED) {
       testbed.getProgress().printLine("Zipf keys");
       StreamSet streams = StreamSet.createZipf(prefix, streamCount);
       RateTrial hold =
           findSustainedRate(streams, Math.ceilDiv(warmUpCount, 6), report.putObject("zipf"));
       report.put("zipf_events_per_second", getRate(hold));
     }
+    if (options.keys == Keys.BATCHED || options.keys == Keys.ALL) {
+      testbed.getProgress().printLine("Uniform keys, batched by the Java client");
+      try (var client =
+          new JavaClientSender(testbed.getClient(), testbed.getClient().getCaFile())) {
+        RateTrial hold =
+            new ThroughputScenario(testbed, options, client)
+                .findSustainedRate(uniformStreams, warmUpCount, report.putObject("batched"));
+        writeRates(hold, "batched_", report);
+      }
+    }
     return CheckOptions.DEFAULT;
+  }
+
+  private static void writeRates(RateTrial hold, String fieldPrefix, ObjectNode report) {
+    report.put(fieldPrefix + "events_per_second", getRate(hold));
+    boolean hasCpuTime = hold.sustained() && hold.clusterCpuSeconds() > 0;
+    report.put(
+        fieldPrefix + "events_per_cpu_second",
+        hasCpuTime ? Long.valueOf(Math.round(hold.eventCount() / hold.clusterCpuSeconds())) : null);
   }
 
   /** Returns the last hold, which is sustained unless every one failed. */
@@ -85,7 +101,7 @@ final class ThroughputScenario {
     ArrayNode failedRates = report.putArray("failed_hold_rates");
     while (true) {
       RateTrial hold =
-          RateTrial.runTrial(testbed, streams, Math.ceil(rate), options.getDuration(HOLD));
+          RateTrial.runTrial(testbed, streams, Math.ceil(rate), options.getDuration(HOLD), sender);
       if (hold.sustained() || fixedRate != null || failedRates.size() + 1 == MAX_HOLD_COUNT) {
         report.setAll(hold.report());
         return hold;
@@ -132,10 +148,10 @@ final class ThroughputScenario {
 
   /** Repeats a probe that failed narrowly, so that one stall does not cap the search. */
   private boolean passesProbe(StreamSet streams, double rate) {
-    RateTrial probe = RateTrial.runTrial(testbed, streams, Math.ceil(rate), PROBE);
+    RateTrial probe = RateTrial.runTrial(testbed, streams, Math.ceil(rate), PROBE, sender);
     return probe.sustained()
         || (probe.completedPerSecond() > rate / SEARCH_RESOLUTION
-            && RateTrial.runTrial(testbed, streams, Math.ceil(rate), PROBE).sustained());
+            && RateTrial.runTrial(testbed, streams, Math.ceil(rate), PROBE, sender).sustained());
   }
 
   private double measureBurstRate(StreamSet streams, int eventCount) {

@@ -36,6 +36,7 @@ public final class ClusterClient {
 
   private final List<URI> nodeUrls;
   private final String token;
+  private final @Nullable Path caFile;
   private final @Nullable JdkSslContext tlsContext;
   // HttpsURLConnection reuses a connection only for the same factory instance.
   private final @Nullable SSLSocketFactory socketFactory;
@@ -49,6 +50,7 @@ public final class ClusterClient {
   public ClusterClient(List<URI> nodeUrls, String token, @Nullable Path caFile) {
     this.nodeUrls = List.copyOf(nodeUrls);
     this.token = token;
+    this.caFile = caFile;
     tlsContext =
         nodeUrls.stream().anyMatch(ClusterClient::usesTls) ? createTlsContext(caFile) : null;
     socketFactory = tlsContext == null ? null : tlsContext.context().getSocketFactory();
@@ -61,6 +63,10 @@ public final class ClusterClient {
 
   public List<URI> getNodeUrls() {
     return nodeUrls;
+  }
+
+  public @Nullable Path getCaFile() {
+    return caFile;
   }
 
   public String getToken() {

@@ -1,0 +1,235 @@
+package dev.surety.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.surety.client.Transport.Reply;
+import dev.surety.client.Transport.Response;
+import java.net.http.HttpResponse;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The attempts of one request, on the caller's thread. A retry follows a failure. A hedge is a copy
+ * for another node while every unanswered attempt is on a suspected node or a deposed leader. The
+ * first success wins, and a failure is reported only once no attempt is unanswered.
+ *
+ * <p>Times are in milliseconds since the request's start.
+ */
+final class RequestExecution<T> {
+  private static final long PROBE_DELAY_MS = 150;
+  private static final long CHECK_INTERVAL_MS = 50;
+  private static final long MAX_BACKOFF_MS = 1000;
+  private static final int MAX_UNANSWERED_ATTEMPTS = 3;
+
+  private record Attempt<T>(
+      String url,
+      boolean sentToLeader,
+      long sentMs,
+      CompletableFuture<HttpResponse<Reply<T>>> response) {}
+
+  private final Transport transport;
+  private final NodeDirectory nodes;
+  private final Request request;
+  private final Transport.BodyType<T> bodyType;
+  private final long startNs;
+  private final List<Attempt<T>> unanswered = new ArrayList<>(1);
+  private final Semaphore completions = new Semaphore(0);
+
+  /** By node URL: the end of the Retry-After of its 503. */
+  private final Map<String, Long> retryTimesMs = new HashMap<>();
+
+  private @Nullable AttemptFailure failure;
+  private long nextAttemptMs;
+  private int failureCount;
+  private boolean ambiguous;
+  private boolean refused;
+
+  RequestExecution(
+      Transport transport, Request request, Transport.BodyType<T> bodyType, long startNs) {
+    this.transport = transport;
+    this.nodes = transport.getNodes();
+    this.request = request;
+    this.bodyType = bodyType;
+    this.startNs = startNs;
+  }
+
+  /** Hedges share their request's permit, because a silent node may be holding all the others. */
+  Response<T> runAttempts(Semaphore permits) throws InterruptedException {
+    while (true) {
+      if (transport.isClosed()) {
+        throw new SuretyException(0, "The client is closed", ambiguous, null);
+      }
+      permits.acquire();
+      try {
+        sendAttempt(selectFirstNode());
+        Response<T> response = waitForAttempts();
+        if (response != null) {
+          return response;
+        }
+      } finally {
+        permits.release();
+        unanswered.forEach(this::cancelAttempt);
+      }
+      if (selectNode() == null) {
+        long nowMs = getElapsedMs();
+        long firstRetryMs =
+            retryTimesMs.values().stream().filter(ms -> ms > nowMs).min(Long::compare).orElse(0L);
+        nextAttemptMs = Math.max(nextAttemptMs, firstRetryMs);
+      }
+      if (!canRepeat()) {
+        throw new SuretyException(
+            Objects.requireNonNull(failure), ambiguous && !request.method().equals("GET"));
+      }
+      Thread.sleep(Math.max(0, nextAttemptMs - getElapsedMs()));
+    }
+  }
+
+  /** A request that cannot be hedged goes to a node that has just answered a probe. */
+  private String selectFirstNode() throws InterruptedException {
+    String url;
+    // The only eligible node may have left the cluster during the backoff.
+    while ((url = selectNode()) == null) {
+      Thread.sleep(CHECK_INTERVAL_MS);
+    }
+    if (request.repetition() != Request.Repetition.CONCURRENT) {
+      for (int count = 1; count < MAX_UNANSWERED_ATTEMPTS && !nodes.confirmNode(url); count++) {
+        url = Objects.requireNonNullElse(selectNode(), url);
+      }
+    }
+    return url;
+  }
+
+  private @Nullable String selectNode() {
+    long nowMs = getElapsedMs();
+    return nodes.selectNode(
+        request.stream(),
+        url ->
+            retryTimesMs.getOrDefault(url, 0L) <= nowMs
+                && unanswered.stream().noneMatch(attempt -> attempt.url.equals(url)));
+  }
+
+  private void sendAttempt(String url) {
+    boolean sentToLeader = url.equals(nodes.findLeader(request.stream()));
+    var response = transport.sendRequest(url, request, bodyType);
+    unanswered.add(new Attempt<>(url, sentToLeader, getElapsedMs(), response));
+    response.whenComplete((value, error) -> completions.release());
+  }
+
+  /** Returns null once every attempt has failed. */
+  private @Nullable Response<T> waitForAttempts() throws InterruptedException {
+    while (true) {
+      var unused = completions.tryAcquire(CHECK_INTERVAL_MS, MILLISECONDS);
+      for (Attempt<T> attempt : List.copyOf(unanswered)) {
+        // HttpRequest's own timeout would not cover a stalled body.
+        if (attempt.response.isDone()
+            || getElapsedMs() - attempt.sentMs >= transport.getRequestTimeoutMs()) {
+          unanswered.remove(attempt);
+          Response<T> response = finishAttempt(attempt);
+          if (response != null) {
+            return response;
+          }
+        }
+      }
+      if (unanswered.isEmpty()) {
+        return null;
+      }
+      hedgeRequest();
+    }
+  }
+
+  private void hedgeRequest() {
+    if (request.repetition() == Request.Repetition.CONCURRENT
+        && canRepeat()
+        && getElapsedMs() >= nextAttemptMs
+        && unanswered.stream().allMatch(this::isStalled)) {
+      String url = selectNode();
+      if (url != null && !nodes.getHealth(url).isSuspected()) {
+        sendAttempt(url);
+      }
+    }
+  }
+
+  private boolean isStalled(Attempt<T> attempt) {
+    if (getElapsedMs() - attempt.sentMs < PROBE_DELAY_MS) {
+      return false;
+    }
+    String leader = nodes.findLeader(request.stream());
+    return nodes.detectFailure(attempt.url)
+        || (attempt.sentToLeader && !leader.isEmpty() && !leader.equals(attempt.url));
+  }
+
+  private @Nullable Response<T> finishAttempt(Attempt<T> attempt) throws InterruptedException {
+    String url = attempt.url;
+    try {
+      HttpResponse<Reply<T>> response = attempt.response.get(0, MILLISECONDS);
+      T body = response.body().body();
+      if (body != null) {
+        return new Response<>(url, response.headers(), body, ambiguous || !unanswered.isEmpty());
+      }
+      recordFailure(
+          url,
+          AttemptFailure.fromResponse(
+              url, response.statusCode(), response.headers(), response.body().problem()));
+    } catch (ExecutionException | TimeoutException e) {
+      cancelAttempt(attempt);
+      recordFailure(
+          url, AttemptFailure.fromException(url, e.getCause() == null ? e : e.getCause()));
+    }
+    return null;
+  }
+
+  private void recordFailure(String url, AttemptFailure newFailure) {
+    int status = newFailure.status();
+    if (status == 0 || status >= 500) {
+      nodes.getHealth(url).recordFailure();
+    }
+    if (failure == null || !refused) {
+      failure = newFailure;
+      refused = !SuretyException.isRetryable(status);
+    }
+    ambiguous = (ambiguous || newFailure.ambiguous()) && !failure.appliesToAllCopies();
+    long nowMs = getElapsedMs();
+    long retryMs = nowMs + addJitter(newFailure.retryAfterMs());
+    retryTimesMs.put(url, retryMs);
+    long backoffMs = addJitter(Math.min(MAX_BACKOFF_MS, 10L << Math.min(failureCount++, 16)) / 2);
+    // A 503 concerns one node. A 429 may concern the leader, to which every node would forward.
+    nextAttemptMs =
+        Math.max(nextAttemptMs, Math.max(nowMs + backoffMs, status == 429 ? retryMs : 0));
+  }
+
+  /** Adds up to half of {@code delayMs}, so that refused clients do not return together. */
+  static long addJitter(long delayMs) {
+    return delayMs + ThreadLocalRandom.current().nextLong(delayMs / 2 + 1);
+  }
+
+  private boolean canRepeat() {
+    return !refused
+        && !(ambiguous && request.repetition() == Request.Repetition.NEVER)
+        && Math.max(nextAttemptMs, getElapsedMs()) <= transport.getRetryTimeoutMs();
+  }
+
+  private void cancelAttempt(Attempt<T> attempt) {
+    attempt.response.cancel(true);
+    attempt.response.thenAccept(
+        response -> {
+          T body = response.body().body();
+          if (body != null) {
+            bodyType.discardBody().accept(body);
+          }
+        });
+  }
+
+  private long getElapsedMs() {
+    return NANOSECONDS.toMillis(System.nanoTime() - startNs);
+  }
+}
