@@ -228,3 +228,6 @@ means only that a partition's statistics did not arrive.
 
 So the earlier build is about as slow when starved, and no regression shows. The third row is a control, and does not undo the failure. Nothing was changed: under such overload,
 a cold node gets its leaders back 5 s after it is healthy, whether or not it can serve them.
+
+With [the consensus core](consensus-core.md) and [the controller](cluster-control.md) (`6ec7502`), [the same setting](experiments/recovery-tuning/oversubscribed-chaos.sh) of three runs and 8 busy loops on 8 cores
+passed seeds 1, 2 and 3 in its one run, under the stricter recovery and expiry checks. The harsher setting of 4 cores, in which JRaft failed all three, was not repeated.
