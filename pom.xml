@@ -254,6 +254,10 @@
         <version>3.5.4</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <systemPropertyVariables>
+            <!-- A bare placeholder would resolve to null. -->
+            <test.forkNumber>+${surefire.forkNumber}</test.forkNumber>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
       <plugin>

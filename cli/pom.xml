@@ -92,8 +92,8 @@
         <version>3.5.4</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
-          <!-- One test class at a time for every 10 cores. Each cluster reserves its own ports. -->
-          <forkCount>0.1C</forkCount>
+          <!-- One test class at a time for every 8 cores. Each cluster reserves its own ports. -->
+          <forkCount>0.125C</forkCount>
           <systemPropertyVariables>
             <surety.home>${project.build.directory}/surety</surety.home>
           </systemPropertyVariables>

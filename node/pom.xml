@@ -9,6 +9,11 @@
   <artifactId>surety-node</artifactId>
   <description>The server: storage, partitions, routing and the HTTP API.</description>
 
+  <properties>
+    <!-- These tests mostly wait, so one class runs for every 8 cores. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.surety</groupId>

@@ -9,6 +9,11 @@
   <artifactId>surety-raft</artifactId>
   <description>Replicated logs: consensus, the write-ahead log, snapshots and the peer network.</description>
 
+  <properties>
+    <!-- These tests mostly wait, so one class runs for every 8 cores. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.netty</groupId>

@@ -11,8 +11,12 @@ import java.util.concurrent.atomic.AtomicInteger;
  * which can start at 16384, because an outgoing connection could take one of those meanwhile.
  */
 public final class TestPorts {
-  private static final int FIRST_PORT = 14_000;
-  private static final int PORT_COUNT = 2_000;
+  private static final int PORT_COUNT = 250;
+
+  /** Each test JVM that runs at the same time has its own range. */
+  private static final int FIRST_PORT =
+      14_000 + Integer.getInteger("test.forkNumber", 0) % 8 * PORT_COUNT;
+
   private static final AtomicInteger NEXT_INDEX =
       new AtomicInteger(new Random().nextInt(PORT_COUNT));
 

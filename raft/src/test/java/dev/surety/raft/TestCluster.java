@@ -45,8 +45,12 @@ final class TestCluster implements AutoCloseable {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final int LARGE_ENTRY_BYTES = 20_000;
-  private static final int FIRST_PORT = 12_000;
-  private static final int PORT_COUNT = 2_000;
+  private static final int PORT_COUNT = 250;
+
+  /** Each test JVM that runs at the same time has its own range. */
+  private static final int FIRST_PORT =
+      12_000 + Integer.getInteger("test.forkNumber", 0) % 8 * PORT_COUNT;
+
   private static final AtomicInteger NEXT_PORT_INDEX =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(PORT_COUNT));
 
