@@ -8,17 +8,37 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
+import java.util.Arrays;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A short fault run on real processes, at a rate that suits a small machine. */
 class ChaosIT {
-  @Test
-  void findsNoViolationUnderFaults(@TempDir Path directory) throws IOException {
+  /** A seed shuffles the list of faults, so only a fixed list keeps its sequence. */
+  private static final String REGRESSION_FAULTS =
+      """
+      kill_node kill_two_nodes kill_all_nodes restart_node pause_node pause_two_nodes
+      pause_all_nodes isolate_node isolate_node_one_way cut_link isolate_all_nodes slow_disk
+      full_disk torn_log_tail corrupt_file wiped_disk old_disk old_disk_from_last_run
+      wiped_disk_with_lagging_replica old_disk_with_lagging_replica evict deploy rolling_deploy
+      kill_worker pause_worker pause_all_workers provider_outage provider_throttling
+      ambiguous_calls late_effects
+      """;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsNoViolationUnderFaults(boolean usesRegressionFaults, @TempDir Path directory)
+      throws IOException {
     Path reportFile = directory.resolve("report.json");
     String[] arguments = {
       "chaos", "--seed=1", "--duration=30s", "--rate=100", "--report=" + reportFile
     };
+    if (usesRegressionFaults) {
+      arguments = Arrays.copyOf(arguments, arguments.length + 1);
+      arguments[arguments.length - 1] =
+          "--faults=" + REGRESSION_FAULTS.strip().replaceAll("\\s+", ",");
+    }
     var output = new StringWriter();
     var writer = new PrintWriter(output, true);
 
