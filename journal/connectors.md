@@ -30,7 +30,7 @@ clock at checkout, which also covers a paused process. Vert.x's own keep-alive t
 TLS handshakes for fewer doubts. A call that has waited half its timeout for a connection is not written at all.
 
 Cost (`experiments/gateway-cost`): 17.7 to 20.8 µs of event loop CPU, system calls included, and 9.3 kB allocated per call, in four warm rounds of 200,000 calls on
-a heavily shared machine. That is about 0.8 core at 40,000 calls/s. It has not been profiled or tuned.
+a heavily shared machine. That is about 0.8 core at 40,000 calls/s. That was on Vert.x's client, which [Netty has replaced](network-path.md).
 
 ## Stripe: a key that replays a 500
 Stripe caches a 500 for the key's 24 hours, so the obvious design, one key per call, blocks a lane for a day and ends in `outcome_unknown`.

@@ -1,6 +1,7 @@
 # Where TLS handshakes run
 
-**Decision:** the API server computes handshakes on Vert.x's internal worker pool. Calls to providers keep theirs on the event loop.
+**Decision:** the API server computes handshakes on threads of its own. Calls to providers keep theirs on the event loop. All ports use
+[BoringSSL](#boringssl-and-a-collapse-of-the-provider-pool). The sections before that one describe the JDK's TLS under Vert.x.
 
 ## The symptom
 
@@ -41,3 +42,30 @@ It opens at most 64 connections at once for each origin and event loop, which bo
 
 `deploy-storm --tls` on 12 cores, whose load generator opens at most 16 connections at once from each event loop to each node, shows no change.
 Alternately, its p99 was 4,800, 3,927, 4,133 ms before, and 4,323, 3,869, 4,458 ms after.
+
+## BoringSSL, and a collapse of the provider pool
+
+With TLS to the providers too, activating 50,000 hosts took 113 s on [6 slow vCPUs](network-path.md), and handshakes were 31% of a node's CPU in that phase.
+The profile had `failCall` directly below a completed handshake. A call that has waited half of its timeout is not written, and it reset the new connection that it was given.
+So under a backlog each overdue call cost a handshake, which made the next call overdue.
+
+- An unused connection now goes to the next waiting call, or back to the idle ones.
+- A pool runs 8 handshakes at once instead of 64. With an instant provider, the connections opened for a burst of *n* calls grow with the square root of *n* times that limit.
+  The limit was chosen by this estimate, and not measured apart from the first change.
+- Netty uses BoringSSL, whose code needs no JIT compilation.
+
+`deploy-storm --tls`, one run each, with zero violations. Only the first row ran under a profiler, so it overstates the first gain.
+
+| | Activation, s | Resume p99, ms | CPU seconds of three nodes in the storm |
+|---|---|---|---|
+| `b9087bc` | 113 | 15,002 | 63.0 |
+| The client on Netty with both pool changes, and the JDK's TLS | | 13,603 | 53.1 |
+| + BoringSSL for providers and peers | 28 | 11,768 | 45.0 |
+| + the API on Netty and BoringSSL, on epoll, profiled, while the host was at its slowest | 52 | 31,971 | 90.9 |
+
+The last run refused 270 appends, and the node's largest costs were followers applying entries and reconciling lanes. Handshakes were 1.6%. Minutes later, `b9087bc` failed
+a rate that it had sustained twice, so the host is the likely cause, but the run was not repeated. In a later `deploy-production` on NIO (p99 12,928 ms, no refusal), handshakes were 1.4% of a node.
+
+BoringSSL computes the key exchange on the thread that reads the socket, so an executor for delegated tasks would not keep it off the event loops.
+A connection is therefore registered on a handshake thread, and moves to its event loop with the first bytes of its first request (`Handover`).
+The earlier test found the thread through the JDK's security events, which BoringSSL does not emit. It now blocks every event loop and requires a handshake to complete.
