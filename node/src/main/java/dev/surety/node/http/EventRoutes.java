@@ -27,8 +27,8 @@ import java.util.concurrent.Semaphore;
 final class EventRoutes {
   private static final String PATH = "/v1/streams/{stream}/events";
   private static final int DEFAULT_PAGE_SIZE = 1000;
-  private static final long MAX_OFFSET = 1L << 62;
-  private static final int MAX_BODY_BYTES =
+  static final long MAX_OFFSET = 1L << 62;
+  static final int MAX_BODY_BYTES =
       Math.clamp(
           HeapShare.ONE_APPEND.getBytes(ProcessLimits.HEAP_BYTES),
           2 * Limits.MAX_DATA_BYTES,
@@ -108,7 +108,7 @@ final class EventRoutes {
         });
   }
 
-  private static PartitionRequest createAppend(
+  static PartitionRequest createAppend(
       String stream, AppendRequest.Builder events, long expectedOffset) {
     if (expectedOffset >= 0) {
       events.setExpectedOffset(expectedOffset);
@@ -120,8 +120,12 @@ final class EventRoutes {
     return PartitionRequest.newBuilder().setStream(stream).setAppend(append).build();
   }
 
-  private void sendOffsets(Exchange exchange, AppendResponse response) {
+  void countEvents(AppendResponse response) {
     appendedEvents.increment(response.getOffsetsCount());
+  }
+
+  private void sendOffsets(Exchange exchange, AppendResponse response) {
+    countEvents(response);
     var json = new StringBuilder(32).append("{\"offsets\":[");
     for (int index = 0; index < response.getOffsetsCount(); index++) {
       json.append(index == 0 ? "" : ",").append(response.getOffsets(index));

@@ -23,6 +23,8 @@ record Route(
     PUBLIC(null, true),
     ANY_TOKEN(null, true),
     APPEND(TokenScope.TOKEN_SCOPE_APPEND, false),
+    /** The handler refuses the streams outside the token's prefix. */
+    APPEND_FILTERED(TokenScope.TOKEN_SCOPE_APPEND, true),
     READ(TokenScope.TOKEN_SCOPE_READ, false),
     /** The handler omits the streams outside the token's prefix. */
     READ_FILTERED(TokenScope.TOKEN_SCOPE_READ, true),

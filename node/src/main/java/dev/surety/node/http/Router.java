@@ -169,11 +169,15 @@ final class Router implements RequestHandler {
     }
     String stream = exchange.getStream();
     if (!principal.canAccessStream(stream) && !(stream.isEmpty() && route.access().allowsPrefix)) {
-      throw new ApiException(
-          403,
-          "authorization: token \"%s\" is limited to streams with the prefix \"%s\""
-              .formatted(principal.name(), principal.streamPrefix()));
+      throw createPrefixRefusal(principal);
     }
+  }
+
+  static ApiException createPrefixRefusal(Principal principal) {
+    return new ApiException(
+        403,
+        "authorization: token \"%s\" is limited to streams with the prefix \"%s\""
+            .formatted(principal.name(), principal.streamPrefix()));
   }
 
   private static Map<String, String> parseParameters(

@@ -84,6 +84,13 @@ public final class JsonInput {
     return parser;
   }
 
+  /** Returns the exact text of the current array or object. Checks only its syntax. */
+  byte[] copyContainer() throws IOException {
+    int start = (int) parser.currentTokenLocation().getByteOffset();
+    parser.skipChildren();
+    return Arrays.copyOfRange(bytes, start, (int) parser.currentLocation().getByteOffset());
+  }
+
   /** Validates the current value, and returns its text without whitespace between tokens. */
   public ByteString copyValue(String field) throws IOException {
     int start = (int) parser.currentTokenLocation().getByteOffset();
