@@ -38,10 +38,14 @@ That predicts about 9% less CPU on a saturated node. At fixed rates below satura
 |---|---|---|---|
 | The client alone | 10,000/s for 25 s | 97.3 | 100.2 |
 | Client and server, with the workers of `b925343` | 6,000/s for 20 s | 77.2, 77.0 | 78.7, 79.9 |
+| The same, under an allocation profiler | 6,000/s for 24 s | 85.3 | 95.2 |
 | Client and server on epoll, profiled. Neither build sustained the rate | 10,000/s for 25 s | 82.9 | 82.1 |
 
 The nodes used about 4 cores at both rates. The likely reason is that saved time turns into smaller batches, so a fixed rate on few cores says little about the cost of an event.
 The highest sustained rate was not measured.
+
+In 10 s of that allocation profile, a provider call fell from 9.0 to 6.8 KB, and the event loops' other network work from 8.3 to 5.7 KB for each event.
+One pair of 15 s `latency` runs showed no gain: 2.00 cores in both, a p50 of 3.21 ms against 3.00 before, and a p99 of 10.5 ms against 6.9. The later build also had the new workers.
 
 Two small changes came with the server and were not measured apart. Each was 0.4 to 0.5% of the first profile: looking up SHA-256 for each token, and a JSON generator for `{"offsets":[1]}`.
 
