@@ -3,6 +3,7 @@ package dev.surety.cli;
 import dev.surety.cli.operator.AppendCommand;
 import dev.surety.cli.operator.CertificatesCommand;
 import dev.surety.cli.operator.ClusterCommand;
+import dev.surety.cli.operator.ImportCommand;
 import dev.surety.cli.operator.ObligationsCommand;
 import dev.surety.cli.operator.OutcomesCommand;
 import dev.surety.cli.operator.ProcessorsCommand;
@@ -49,6 +50,7 @@ public final class Main {
   private static Map<String, Supplier<Object>> listCommands() {
     Map<String, Supplier<Object>> commands = new TreeMap<>();
     commands.put("append", AppendCommand::new);
+    commands.put("import", ImportCommand::new);
     commands.put("read", ReadCommand::new);
     commands.put("tail", TailCommand::new);
     commands.put("obligations", ObligationsCommand::new);

@@ -6,7 +6,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,17 @@ public final class AdminClient {
     }
   }
 
+  /** An action on many of a processor's obligations or events. See docs/bad-deploys.md. */
+  public enum BulkAction {
+    CANCEL,
+    RETRY,
+    SKIP,
+    RERUN
+  }
+
+  /** How many items an action was applied to, or in a dry run would be, and how many it refused. */
+  public record BulkResult(long appliedCount, long refusedCount) {}
+
   private final Transport transport;
 
   AdminClient(Transport transport) {
@@ -69,6 +82,80 @@ public final class AdminClient {
   /** Returns the new obligation. */
   public ObligationStatus resubmitObligation(String id, String comment) {
     return decideObligation(id, "resubmit", Map.of("comment", comment));
+  }
+
+  /**
+   * Stores all of {@code events} or none, as history that builds state and causes no effects.
+   * Returns their offsets. Needs only the append scope.
+   */
+  public List<Long> importEvents(String stream, List<NewEvent> events) {
+    String body = "[" + String.join(",", events.stream().map(NewEvent::toString).toList()) + "]";
+    Request request =
+        Request.createForStream("POST", stream, "events")
+            .withQuery("import", true)
+            .withBody("application/json", ClientJson.encodeUtf8("events", body));
+    return transport
+        .fetchJson(request)
+        .path("offsets")
+        .valueStream()
+        .map(JsonNode::asLong)
+        .toList();
+  }
+
+  /** Once a pause has returned, the processor commits nothing until it is resumed. */
+  public JsonNode setProcessorPaused(String processorId, boolean paused) {
+    return transport.fetchJson(
+        Request.create("POST", "processors", processorId, paused ? "pause" : "resume"));
+  }
+
+  /** Retires the id permanently. Its open obligations continue. */
+  public JsonNode removeProcessor(String processorId) {
+    return transport.fetchJson(Request.create("DELETE", "processors", processorId));
+  }
+
+  /** Lists lazily. A null {@code processorId} means all. */
+  public Stream<ObligationStatus> listObligations(
+      @Nullable String processorId, Selection selection, ObligationStatus.Filter filter) {
+    Request request =
+        selection
+            .createListing()
+            .withQuery("processor", processorId)
+            .withQuery("state", filter.name().toLowerCase(Locale.ROOT));
+    return Pages.streamItems(transport, request, "obligations").map(ObligationStatus::new);
+  }
+
+  /** Runs {@code action} to its end, and passes each selected item to {@code onItem}. */
+  public BulkResult runBulkAction(
+      BulkAction action,
+      String processorId,
+      Selection selection,
+      boolean dryRun,
+      String comment,
+      Consumer<JsonNode> onItem) {
+    Request request =
+        selection
+            .addQuery(
+                Request.create(
+                    "POST", "processors", processorId, action.name().toLowerCase(Locale.ROOT)))
+            .withQuery("dry_run", dryRun)
+            .withQuery("limit", Pages.LISTING_PAGE_SIZE)
+            .withJson(Map.of("comment", comment));
+    if (action == BulkAction.SKIP && !dryRun) {
+      request = request.withoutRepeat(); // A repeat could skip a stream's next event too.
+    }
+    long itemCount = 0;
+    long refusedCount = 0;
+    String pageToken = null;
+    do {
+      JsonNode page = transport.fetchJson(request.withQuery("page_token", pageToken));
+      for (JsonNode item : page.path("items")) {
+        itemCount++;
+        refusedCount += item.hasNonNull("refusal") ? 1 : 0;
+        onItem.accept(item);
+      }
+      pageToken = page.path("next_page_token").textValue();
+    } while (pageToken != null);
+    return new BulkResult(itemCount - refusedCount, refusedCount);
   }
 
   /** Lists the processors whose last event failed, parked or not. */

@@ -46,8 +46,8 @@ public interface ProcessorContext {
   void cancelTimer(String name);
 
   /**
-   * Returns whether the event is replayed for a new {@link ProcessorSpec#stateVersion}. Only state
-   * changes are kept then, so a processor needs this only to omit work of its own, such as logging.
+   * Returns whether the event is imported, or replayed to rebuild the state. Only state changes are
+   * kept then, so a processor needs this only to omit work of its own, such as logging.
    */
   boolean isRebuilding();
 }

@@ -11,7 +11,6 @@ class RerunSimulationTest {
   void neverDuplicatesAnEffect() {
     long rerunCount =
         LongStream.range(0, 150)
-            .parallel()
             .mapToObj(index -> SimulatedCluster.runSeed(SimulatedCluster.FIRST_RERUN_SEED + index))
             .mapToLong(result -> result.counts().getOrDefault("rerun/obligation", 0L))
             .sum();

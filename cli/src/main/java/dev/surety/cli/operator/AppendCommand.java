@@ -28,7 +28,7 @@ import picocli.CommandLine.Parameters;
       "Each event has id, type and data. The whole input is checked before any event is sent."
           + " Running the command again stores nothing twice."
     })
-public final class AppendCommand implements Callable<Integer> {
+public class AppendCommand implements Callable<Integer> {
   private record Batch(List<NewEvent> events, IntSummaryStatistics lines) {}
 
   private static final int BATCH_EVENT_COUNT = 2000;
@@ -53,6 +53,11 @@ public final class AppendCommand implements Callable<Integer> {
     InputValidator.validateName("stream", stream);
     connection.runCommand(this::appendInput);
     return 0;
+  }
+
+  CompletableFuture<List<Long>> sendBatch(
+      SuretyClient client, String streamName, List<NewEvent> events) {
+    return client.appendBatchAsync(streamName, events);
   }
 
   private void appendInput(SuretyClient client, Output output) throws IOException {
@@ -81,7 +86,7 @@ public final class AppendCommand implements Callable<Integer> {
     try (var file = new EventFile(path, name)) {
       for (Batch next = readBatch(file); !next.events.isEmpty(); ) {
         Batch batch = next;
-        CompletableFuture<List<Long>> result = client.appendBatchAsync(stream, batch.events);
+        CompletableFuture<List<Long>> result = sendBatch(client, stream, batch.events);
         // The next batch is read meanwhile, but not sent: it must not be stored if this one fails.
         next = readBatch(file);
         waitForBatch(name, batch, result);

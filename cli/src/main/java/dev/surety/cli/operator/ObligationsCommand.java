@@ -90,6 +90,7 @@ public final class ObligationsCommand {
           createColumn("Stream", "stream"),
           createColumn("Source offset", "source_offset"),
           createColumn("Processor", "processor"),
+          createColumn("Processor version", "processor_version"),
           createColumn("Provider", "provider"),
           createColumn("Account", "account"),
           createColumn("Target", "target"),
@@ -105,8 +106,10 @@ public final class ObligationsCommand {
   @Command(name = "list", description = "List obligations, each with the reason why it waits.")
   void listObligations(
       @Mixin Connection connection,
-      @Option(names = "--stream", paramLabel = "STREAM", converter = TextConverter.class)
-          @Nullable String stream,
+      @Mixin SelectionOptions selection,
+      @Option(names = "--processor", paramLabel = "ID", converter = TextConverter.class)
+          @Nullable String processorId,
+      @Option(names = "--processor-version", paramLabel = "VERSION") @Nullable Integer version,
       @Option(names = "--provider", paramLabel = "NAME", converter = TextConverter.class)
           @Nullable String provider,
       @Option(
@@ -127,7 +130,11 @@ public final class ObligationsCommand {
         (client, output) ->
             output.printTable(
                 client
-                    .listObligations(stream, filter, provider)
+                    .getAdmin()
+                    .listObligations(
+                        processorId,
+                        selection.toSelection().withVersion(version).withProvider(provider),
+                        filter)
                     .map(ObligationStatus::json)
                     .limit(limit)
                     .iterator(),

@@ -5,15 +5,19 @@ import static dev.surety.cli.operator.Output.createColumn;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.cli.operator.Converters.TextConverter;
 import dev.surety.cli.operator.Output.Column;
+import dev.surety.client.AdminClient;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Shows processors and their failures, and releases parked events. */
-@Command(name = "processors", description = "Show processors, and retry or skip a parked event.")
+@Command(
+    name = "processors",
+    description = "Show, pause or remove processors, and undo a bad deploy.")
 public final class ProcessorsCommand {
   /** One processor in one stream. */
   static final class Host {
@@ -47,6 +51,7 @@ public final class ProcessorsCommand {
                     createColumn("PROCESSOR", "id"),
                     createColumn("VERSION", "version"),
                     createColumn("WORKERS", "worker_count"),
+                    createColumn("STATE", "state"),
                     createColumn("START", "start_position"),
                     createColumn("EVENT TYPES", "event_types")),
                 "No processors"));
@@ -105,6 +110,78 @@ public final class ProcessorsCommand {
                 client
                     .getAdmin()
                     .skipEvent(host.stream, host.processorId, event.offset, event.comment)));
+  }
+
+  @Command(name = "pause", description = "Hold back a processor's events in every stream.")
+  void pauseProcessor(
+      @Mixin Connection connection,
+      @Parameters(paramLabel = "PROCESSOR", converter = TextConverter.class) String id)
+      throws IOException {
+    connection.runCommand(
+        (client, output) -> printProcessor(output, client.getAdmin().setProcessorPaused(id, true)));
+  }
+
+  @Command(name = "resume", description = "End a pause.")
+  void resumeProcessor(
+      @Mixin Connection connection,
+      @Parameters(paramLabel = "PROCESSOR", converter = TextConverter.class) String id)
+      throws IOException {
+    connection.runCommand(
+        (client, output) ->
+            printProcessor(output, client.getAdmin().setProcessorPaused(id, false)));
+  }
+
+  @Command(name = "remove", description = "Retire a processor's id permanently.")
+  void removeProcessor(
+      @Mixin Connection connection,
+      @Parameters(paramLabel = "PROCESSOR", converter = TextConverter.class) String id)
+      throws IOException {
+    connection.runCommand(
+        (client, output) -> printProcessor(output, client.getAdmin().removeProcessor(id)));
+  }
+
+  @Command(name = "cancel-obligations", description = "Cancel a processor's open obligations.")
+  void cancelObligations(
+      @Mixin BulkOptions options,
+      @Option(names = "--processor-version", paramLabel = "VERSION") @Nullable Integer version,
+      @Option(names = "--provider", paramLabel = "NAME", converter = TextConverter.class)
+          @Nullable String provider)
+      throws IOException {
+    options.runAction(
+        AdminClient.BulkAction.CANCEL,
+        options.selection.toSelection().withVersion(version).withProvider(provider));
+  }
+
+  @Command(name = "retry-parked", description = "Retry a processor's parked events.")
+  void retryParkedEvents(
+      @Mixin BulkOptions options,
+      @Option(names = "--processor-version", paramLabel = "VERSION") @Nullable Integer version)
+      throws IOException {
+    options.runAction(
+        AdminClient.BulkAction.RETRY, options.selection.toSelection().withVersion(version));
+  }
+
+  @Command(name = "skip-parked", description = "Skip a processor's parked events.")
+  void skipParkedEvents(
+      @Mixin BulkOptions options,
+      @Option(names = "--processor-version", paramLabel = "VERSION") @Nullable Integer version)
+      throws IOException {
+    options.runAction(
+        AdminClient.BulkAction.SKIP, options.selection.toSelection().withVersion(version));
+  }
+
+  @Command(name = "rerun", description = "Run events that had no effect again. Requires --since.")
+  void rerunEvents(@Mixin BulkOptions options) throws IOException {
+    options.runAction(AdminClient.BulkAction.RERUN, options.selection.toSelection());
+  }
+
+  private static void printProcessor(Output output, JsonNode processor) {
+    output.printResult(
+        processor,
+        () ->
+            output.printFields(
+                processor,
+                List.of(createColumn("Processor", "id"), createColumn("State", "state"))));
   }
 
   private static void printStream(Output output, JsonNode stream) {

@@ -33,6 +33,7 @@ public final class ApiServer implements AutoCloseable {
     routes.addAll(new EventRoutes(api, registry).listRoutes());
     routes.addAll(new ObligationRoutes(api).listRoutes());
     routes.addAll(new StreamRoutes(api).listRoutes());
+    routes.addAll(new ProcessorRoutes(api).listRoutes());
     routes.addAll(new ProviderRoutes(api).listRoutes());
     routes.addAll(new ClusterRoutes(api).listRoutes());
     routes.addAll(new TokenRoutes(api).listRoutes());

@@ -135,6 +135,8 @@ record ClusterJson(
       throws IOException {
     json.writeStringField("id", processor.getId());
     json.writeNumberField("version", processor.getVersion());
+    json.writeStringField(
+        "state", ProcessorRoutes.describeState(metadata.getConfiguration(), processor.getId()));
     json.writeNumberField("state_version", processor.getStateVersion());
     json.writeStringField("start_position", WireNames.getName(processor.getStartPosition()));
     Json.writeStrings(json, "event_types", processor.getEventTypesList());

@@ -53,7 +53,7 @@ final class EventRoutes {
 
   List<Route> listRoutes() {
     return List.of(
-        Route.post(PATH, Access.APPEND, this::appendEvents, "expected_offset"),
+        Route.post(PATH, Access.APPEND, this::appendEvents, "expected_offset", "import"),
         Route.get(PATH, Access.READ, this::readEvents, "from", "limit"));
   }
 
@@ -73,6 +73,7 @@ final class EventRoutes {
     }
     String stream = exchange.getStream();
     long expectedOffset = exchange.getLong("expected_offset", -1, 0, MAX_OFFSET);
+    boolean imported = QueryParameters.parseFlag(exchange, "import");
     exchange.readBody(
         MAX_BODY_BYTES,
         body ->
@@ -81,7 +82,7 @@ final class EventRoutes {
                 () ->
                     createAppend(
                         stream,
-                        AppendParser.parseAppend(stream, mode, headers, body),
+                        AppendParser.parseAppend(stream, mode, headers, body).setImported(imported),
                         expectedOffset),
                 request -> submitAppend(exchange, request)));
   }

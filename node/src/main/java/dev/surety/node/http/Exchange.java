@@ -93,6 +93,10 @@ final class Exchange {
     return parameters.getOrDefault(name, "");
   }
 
+  boolean hasParameter(String name) {
+    return parameters.containsKey(name);
+  }
+
   long getLong(String name, long defaultValue, long minimum, long maximum) {
     String text = parameters.get(name);
     return text == null ? defaultValue : parseLong(name, text, minimum, maximum);

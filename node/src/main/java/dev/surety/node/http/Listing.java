@@ -20,6 +20,11 @@ final class Listing<T extends Message> {
 
     PartitionRequest.Builder createRequest(ByteString pageToken, int limit);
 
+    /** Returns a text that is the same for all pages of one listing, and for no other listing. */
+    default String describeQuery() {
+      return createRequest(ByteString.EMPTY, 1).toString();
+    }
+
     List<T> getItems(PartitionResponse response);
 
     ByteString getNextPageToken(PartitionResponse response);
@@ -53,10 +58,7 @@ final class Listing<T extends Message> {
     stream = exchange.getStream();
     listingKey =
         String.join(
-            "\n",
-            metadata.getConfiguration().getClusterId(),
-            source.createRequest(ByteString.EMPTY, 1).toString(),
-            stream);
+            "\n", metadata.getConfiguration().getClusterId(), source.describeQuery(), stream);
     limit = (int) exchange.getLong("limit", DEFAULT_PAGE_SIZE, 1, Limits.MAX_PAGE_SIZE);
     int partitionCount = metadata.getPartitionsCount();
     int firstPartition = stream.isEmpty() ? 0 : StreamHash.getPartition(stream, partitionCount);

@@ -68,6 +68,7 @@ final class ObligationJson {
     RecordWriter.writeJsonField(json, "payload", request.getPayloadJson());
     json.writeStringField("idempotency_key", recorded.getIdempotencyKey());
     json.writeStringField("processor", recorded.getProcessorId());
+    RecordEvents.writeOrigin(json, recorded);
     json.writeNumberField("source_offset", recorded.getSourceOffset());
     Json.writeText(json, "tag", request.getTag());
     Json.writeText(json, "supersede_key", request.getSupersedeKey());

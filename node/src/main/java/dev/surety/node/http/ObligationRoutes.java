@@ -16,6 +16,7 @@ import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ResolveDoubt;
+import dev.surety.protocol.Selector;
 import java.io.IOException;
 import java.util.List;
 
@@ -30,7 +31,7 @@ final class ObligationRoutes {
           ObligationFilter.OBLIGATION_FILTER_SETTLED,
           ObligationFilter.OBLIGATION_FILTER_ALL);
 
-  private record ObligationSource(ObligationFilter filter, String provider)
+  private record ObligationSource(ObligationFilter filter, Selector selector)
       implements Listing.Source<ObligationView> {
     @Override
     public String getField() {
@@ -43,7 +44,8 @@ final class ObligationRoutes {
           .setListObligations(
               ListObligationsRequest.newBuilder()
                   .setFilter(filter)
-                  .setProvider(provider)
+                  .setProvider(selector.getProvider())
+                  .setSelector(selector)
                   .setPageToken(pageToken)
                   .setLimit(limit));
     }
@@ -76,7 +78,9 @@ final class ObligationRoutes {
   }
 
   List<Route> listRoutes() {
-    String[] query = {"state", "provider", "limit", "page_token"};
+    String[] query = {
+      "state", "provider", "processor", "version", "since", "until", "prefix", "limit", "page_token"
+    };
     return List.of(
         Route.get("/v1/streams/{stream}/obligations", Access.READ, this::listObligations, query),
         Route.get("/v1/obligations", Access.READ_FILTERED, this::listObligations, query),
@@ -99,7 +103,7 @@ final class ObligationRoutes {
     String state = exchange.getParameter("state");
     ObligationFilter filter =
         EnumNames.parseName("state", state.isEmpty() ? "open" : state, FILTERS);
-    var source = new ObligationSource(filter, exchange.getParameter("provider"));
+    var source = new ObligationSource(filter, QueryParameters.parseSelector(exchange).build());
     new Listing<>(api, exchange, source).fillPage();
   }
 

@@ -14,8 +14,6 @@ import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.ReadOutcomesRequest;
 import dev.surety.protocol.ReadOutcomesResponse;
-import java.time.DateTimeException;
-import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -153,8 +151,8 @@ final class OutcomeFeed {
                     .toList()))
         .addAllCauses(
             parseCauses(exchange.getParameter("outcome"), exchange.getParameter("reason")))
-        .setSinceMs(parseTimeMs("since", 0))
-        .setUntilMs(parseTimeMs("until", Long.MAX_VALUE))
+        .setSinceMs(QueryParameters.parseTimeMs(exchange, "since", 0))
+        .setUntilMs(QueryParameters.parseTimeMs(exchange, "until", Long.MAX_VALUE))
         .build();
   }
 
@@ -175,20 +173,5 @@ final class OutcomeFeed {
                 CAUSES_BY_KIND.get(
                     EnumNames.parseName("outcome", outcome, List.copyOf(CAUSES_BY_KIND.keySet()))));
     return reason.isEmpty() ? causes : List.of(EnumNames.parseName("reason", reason, causes));
-  }
-
-  /** Rounds up, because outcomes are dated in whole milliseconds. */
-  private long parseTimeMs(String parameter, long defaultMs) {
-    String text = exchange.getParameter(parameter);
-    if (text.isEmpty()) {
-      return defaultMs;
-    }
-    try {
-      String timestamp = text.contains(":") ? text : text + "T00:00:00Z";
-      return OffsetDateTime.parse(timestamp).toInstant().plusNanos(999_999).toEpochMilli();
-    } catch (DateTimeException | ArithmeticException e) {
-      throw Refusals.createUnexpected(
-          parameter, "a date or an RFC 3339 timestamp such as 2027-01-31T09:30:00Z", text);
-    }
   }
 }

@@ -1,6 +1,7 @@
 package dev.surety.node.worker;
 
 import dev.surety.core.metadata.RegistrationPolicy;
+import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Declarations;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.ProcessorDefinition;
@@ -13,9 +14,12 @@ import java.util.stream.Collectors;
 final class Registrations {
   private final Map<String, ProcessorDefinition> definitions;
 
-  Registrations(List<ProcessorDefinition> processors) {
+  private final List<String> removedIds;
+
+  Registrations(ClusterConfiguration configuration) {
+    removedIds = configuration.getRemovedProcessorIdsList();
     definitions =
-        processors.stream()
+        configuration.getProcessorsList().stream()
             .collect(Collectors.toUnmodifiableMap(ProcessorDefinition::getId, each -> each));
   }
 
@@ -26,6 +30,10 @@ final class Registrations {
   String findStandbyReason(List<ProcessorDefinition> processors) {
     var reasons = new StringJoiner("; ");
     for (ProcessorDefinition processor : processors) {
+      if (removedIds.contains(processor.getId())) {
+        reasons.add("processor '" + processor.getId() + "' was removed by an operator");
+        continue;
+      }
       ProcessorDefinition registered = definitions.getOrDefault(processor.getId(), processor);
       if (Declarations.areConflicting(registered, processor)) {
         throw new InvalidInputException(

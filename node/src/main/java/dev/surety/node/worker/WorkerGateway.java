@@ -5,6 +5,7 @@ import dev.surety.node.ProcessLimits;
 import dev.surety.node.WorkerRegistry;
 import dev.surety.node.http.transport.HttpConnection;
 import dev.surety.node.http.transport.RequestHandler;
+import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.WorkerProtocol;
@@ -31,7 +32,8 @@ public final class WorkerGateway implements RequestHandler {
   private final WorkerRegistry registry;
   private final Set<WorkerConnection> connections = ConcurrentHashMap.newKeySet();
   private volatile Map<String, String> nodeUrls = Map.of();
-  private volatile Registrations registrations = new Registrations(List.of());
+  private volatile Registrations registrations =
+      new Registrations(ClusterConfiguration.getDefaultInstance());
 
   public WorkerGateway(NodeContext node) {
     this(node.nodeId(), node.workers());
@@ -76,7 +78,7 @@ public final class WorkerGateway implements RequestHandler {
   }
 
   void updateRegistrations(ClusterMetadata metadata) {
-    registrations = new Registrations(metadata.getConfiguration().getProcessorsList());
+    registrations = new Registrations(metadata.getConfiguration());
   }
 
   void updateNodeUrls(ClusterMetadata metadata) {

@@ -18,6 +18,28 @@ components:
         Retry-After: {description: Seconds; sent with 429 and 503, schema: {type: integer}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Health: {description: Healthy, content: {application/json: {schema: {type: object, required: [status], properties: {status: {enum: [live, ready]}}}}}}
+    Processor:
+      description: The processor, once every partition has committed the change
+      content: {application/json: {schema: {type: object, required: [id, state], properties: {id: {type: string}, state: {enum: [active, paused, removed]}}}}}
+    BulkPage:
+      description: The items of one page. Repeat the request with next_page_token until that is null
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [items, next_page_token]
+            properties:
+              items:
+                type: array
+                items:
+                  type: object
+                  required: [stream, offset, obligation_id, refusal]
+                  properties:
+                    stream: {type: string}
+                    offset: {type: integer}
+                    obligation_id: {type: [string, "null"]}
+                    refusal: {enum: [too_late, already_withdrawn, changed, open, fulfilled, unproven, superseded, already_rerun, predates_restore, null]}
+              next_page_token: {type: [string, "null"]}
     Obligation: {description: The obligation, content: {application/json: {schema: {$ref: "#/components/schemas/Obligation"}}}}
     ObligationPage:
       description: One page, which may be short or empty before the end
@@ -58,6 +80,12 @@ components:
     name: {name: name, in: path, required: true, schema: {type: string}}
     state: {name: state, in: query, description: settled and all need a stream, schema: {enum: [open, in_doubt, outcome_unknown, settled, all], default: open}}
     provider_filter: {name: provider, in: query, schema: {type: string}}
+    processor_filter: {name: processor, in: query, schema: {type: string}}
+    stream_filter: {name: stream, in: query, description: Only this stream, schema: {type: string}}
+    version: {name: version, in: query, description: The processor version that recorded the obligation or failed, schema: {type: integer, minimum: 0}}
+    since: {name: since, in: query, description: When the obligation or event or failure was committed. An RFC 3339 timestamp or a date in UTC, schema: {type: string}}
+    until: {name: until, in: query, description: Exclusive, schema: {type: string}}
+    dry_run: {name: dry_run, in: query, description: Lists the items and changes nothing, schema: {type: boolean, default: false}}
     prefix: {name: prefix, in: query, description: Only streams whose name starts with this text, schema: {type: string}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
     page_token: {name: page_token, in: query, description: The previous page's next_page_token, schema: {type: string}}
@@ -162,6 +190,8 @@ components:
         payload: {}
         idempotency_key: {type: string}
         processor: {type: string}
+        processor_version: {type: integer, description: Absent if an older release recorded the obligation}
+        rerun: {const: true, description: A rerun of its event recorded it}
         source_offset: {type: integer}
         tag: {type: [string, "null"]}
         supersede_key: {type: [string, "null"]}
@@ -359,6 +389,7 @@ components:
               state_version: {type: integer}
               start_position: {enum: [earliest, latest]}
               event_types: {$ref: "#/components/schemas/Strings"}
+              state: {enum: [active, paused, removed]}
               worker_count: {type: integer}
               lag_ms: {type: integer, description: The age of an unprocessed event in the streams that have waited longest}
         behind_host_count: {type: integer}
@@ -385,6 +416,7 @@ paths:
       x-scope: append
       parameters:
         - {name: expected_offset, in: query, description: 409 unless this is the stream's next offset, schema: {type: integer, minimum: 0}}
+        - {name: import, in: query, description: The events build state and cause no effects, schema: {type: boolean, default: false}}
         - {name: traceparent, in: header, schema: {type: string}}
         - {name: tracestate, in: header, schema: {type: string}}
       requestBody:
@@ -443,6 +475,95 @@ paths:
   /v1/streams/{stream}/processors/{processor}/skip:
     parameters: *host
     post: {operationId: skipEvent, summary: Continue after a parked event, x-scope: admin, requestBody: *parked, responses: *streamResponses}
+  /v1/processors/{processor}:
+    parameters: [{$ref: "#/components/parameters/processor"}]
+    delete:
+      operationId: removeProcessor
+      summary: Retire the processor's id permanently
+      x-scope: admin
+      responses: {"200": {$ref: "#/components/responses/Processor"}, default: *problem}
+  /v1/processors/{processor}/pause:
+    parameters: [{$ref: "#/components/parameters/processor"}]
+    post:
+      operationId: pauseProcessor
+      summary: Hold back the processor's events
+      x-scope: admin
+      responses: {"200": {$ref: "#/components/responses/Processor"}, default: *problem}
+  /v1/processors/{processor}/resume:
+    parameters: [{$ref: "#/components/parameters/processor"}]
+    post:
+      operationId: resumeProcessor
+      summary: End a pause
+      x-scope: admin
+      responses: {"200": {$ref: "#/components/responses/Processor"}, default: *problem}
+  /v1/processors/{processor}/cancel:
+    parameters: [{$ref: "#/components/parameters/processor"}]
+    post:
+      operationId: cancelObligations
+      summary: Cancel the processor's open obligations
+      x-scope: admin
+      parameters:
+        - {$ref: "#/components/parameters/version"}
+        - {$ref: "#/components/parameters/provider_filter"}
+        - {$ref: "#/components/parameters/since"}
+        - {$ref: "#/components/parameters/until"}
+        - {$ref: "#/components/parameters/prefix"}
+        - {$ref: "#/components/parameters/stream_filter"}
+        - {$ref: "#/components/parameters/dry_run"}
+        - {$ref: "#/components/parameters/limit"}
+        - {$ref: "#/components/parameters/page_token"}
+      requestBody: {$ref: "#/components/requestBodies/Comment"}
+      responses: {"200": {$ref: "#/components/responses/BulkPage"}, default: *problem}
+  /v1/processors/{processor}/retry:
+    parameters: [{$ref: "#/components/parameters/processor"}]
+    post:
+      operationId: retryParkedEvents
+      summary: Retry the processor's parked events
+      x-scope: admin
+      parameters:
+        - {$ref: "#/components/parameters/version"}
+        - {$ref: "#/components/parameters/since"}
+        - {$ref: "#/components/parameters/until"}
+        - {$ref: "#/components/parameters/prefix"}
+        - {$ref: "#/components/parameters/stream_filter"}
+        - {$ref: "#/components/parameters/dry_run"}
+        - {$ref: "#/components/parameters/limit"}
+        - {$ref: "#/components/parameters/page_token"}
+      requestBody: {$ref: "#/components/requestBodies/Comment"}
+      responses: {"200": {$ref: "#/components/responses/BulkPage"}, default: *problem}
+  /v1/processors/{processor}/skip:
+    parameters: [{$ref: "#/components/parameters/processor"}]
+    post:
+      operationId: skipParkedEvents
+      summary: Skip the processor's parked events
+      x-scope: admin
+      parameters:
+        - {$ref: "#/components/parameters/version"}
+        - {$ref: "#/components/parameters/since"}
+        - {$ref: "#/components/parameters/until"}
+        - {$ref: "#/components/parameters/prefix"}
+        - {$ref: "#/components/parameters/stream_filter"}
+        - {$ref: "#/components/parameters/dry_run"}
+        - {$ref: "#/components/parameters/limit"}
+        - {$ref: "#/components/parameters/page_token"}
+      requestBody: {$ref: "#/components/requestBodies/Comment"}
+      responses: {"200": {$ref: "#/components/responses/BulkPage"}, default: *problem}
+  /v1/processors/{processor}/rerun:
+    parameters: [{$ref: "#/components/parameters/processor"}]
+    post:
+      operationId: rerunEvents
+      summary: Run events without an effect again. Requires since
+      x-scope: admin
+      parameters:
+        - {$ref: "#/components/parameters/since"}
+        - {$ref: "#/components/parameters/until"}
+        - {$ref: "#/components/parameters/prefix"}
+        - {$ref: "#/components/parameters/stream_filter"}
+        - {$ref: "#/components/parameters/dry_run"}
+        - {$ref: "#/components/parameters/limit"}
+        - {$ref: "#/components/parameters/page_token"}
+      requestBody: {$ref: "#/components/requestBodies/Comment"}
+      responses: {"200": {$ref: "#/components/responses/BulkPage"}, default: *problem}
   /v1/failures:
     get:
       operationId: listFailures
@@ -467,7 +588,7 @@ paths:
       operationId: listStreamObligations
       summary: One stream's obligations, each with the reason why it waits
       x-scope: read
-      parameters: &listing [{$ref: "#/components/parameters/state"}, {$ref: "#/components/parameters/provider_filter"}, *limit, *pageToken]
+      parameters: &listing [{$ref: "#/components/parameters/state"}, {$ref: "#/components/parameters/provider_filter"}, {$ref: "#/components/parameters/processor_filter"}, {$ref: "#/components/parameters/version"}, {$ref: "#/components/parameters/since"}, {$ref: "#/components/parameters/until"}, {$ref: "#/components/parameters/prefix"}, *limit, *pageToken]
       responses: &pageResponses {"200": {$ref: "#/components/responses/ObligationPage"}, default: *problem}
   /v1/obligations:
     get: {operationId: listObligations, summary: The obligations of every stream that the token may read, x-scope: read, parameters: *listing, responses: *pageResponses}

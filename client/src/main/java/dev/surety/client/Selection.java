@@ -1,0 +1,66 @@
+package dev.surety.client;
+
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Selects one processor's obligations or events. Immutable. A null argument matches all. */
+public final class Selection {
+  public static final Selection ALL = new Selection(Map.of());
+
+  private final Map<String, String> parameters;
+
+  private Selection(Map<String, String> parameters) {
+    this.parameters = parameters;
+  }
+
+  /** Selects what this version of the processor recorded or failed at. */
+  public Selection withVersion(@Nullable Integer version) {
+    return withParameter("version", version);
+  }
+
+  public Selection withProvider(@Nullable String provider) {
+    return withParameter("provider", provider);
+  }
+
+  public Selection withStream(@Nullable String stream) {
+    return withParameter("stream", stream);
+  }
+
+  public Selection withStreamPrefix(@Nullable String prefix) {
+    return withParameter("prefix", prefix);
+  }
+
+  /** Selects what was committed at {@code since} or later, and before {@code until}. */
+  public Selection withTimeRange(@Nullable Instant since, @Nullable Instant until) {
+    return withParameter("since", since).withParameter("until", until);
+  }
+
+  Request addQuery(Request base) {
+    Request request = base;
+    for (var parameter : parameters.entrySet()) {
+      request = request.withQuery(parameter.getKey(), parameter.getValue());
+    }
+    return request;
+  }
+
+  Request createListing() {
+    String stream = parameters.get("stream");
+    return withStream(null)
+        .addQuery(
+            stream == null
+                ? Request.create("GET", "obligations")
+                : Request.createForStream("GET", stream, "obligations"));
+  }
+
+  private Selection withParameter(String name, @Nullable Object value) {
+    Map<String, String> changed = new HashMap<>(parameters);
+    if (value == null) {
+      changed.remove(name);
+    } else {
+      changed.put(name, value.toString());
+    }
+    return new Selection(changed);
+  }
+}
