@@ -132,6 +132,20 @@ class ForgottenAttemptTest {
   }
 
   @Test
+  void laneWhoseLookupsProveNothingWaitsForOneFullWatchInTotal() {
+    PartitionFixture fixture = createFixture(KEYS_ONLY.toBuilder().setLookupLagMs(0).build());
+    fixture.changeProvider(provider -> provider.setDoubtTimeoutMs(600_000));
+    for (int index = 0; index < 5; index++) {
+      fixture.append("s", createEvent("e" + index, "t"));
+    }
+    restoreAfter(fixture, Duration.ofSeconds(61));
+    fixture.advanceTime(Duration.ofMinutes(16));
+    assertThat(fixture.getObligation("s", 9).getSettled().getOutcome().getCause())
+        .isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
+    assertThat(fixture.calls).anyMatch(call -> call.id().offset() == 9);
+  }
+
+  @Test
   void absentProvesNothingWithoutAForgottenHandle() {
     PartitionFixture fixture = createFixture(LOOKUP_ONLY.toBuilder().setPrepare(true).build());
     fixture.append("s", createEvent("a", "t"));

@@ -38,6 +38,31 @@ class SettingsChangeTest extends EffectTestBase {
   }
 
   @Test
+  void restartsAVerifyingLookupWhenTheSecretChangesAgain() {
+    startPartition(LOOKUP, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_UNKNOWN);
+    recordObligation("s");
+    fixture.replyHandle = call -> call.provider().getSettingsOrDefault("token", "");
+    fixture.provider =
+        call ->
+            call.provider().getSettingsCount() == 0
+                ? EVIDENCE_KIND_MISCONFIGURED
+                : call.pageCursor().isEmpty()
+                    ? EvidenceKind.EVIDENCE_KIND_MORE_PAGES
+                    : EvidenceKind.EVIDENCE_KIND_THROTTLED;
+    for (String token : List.of("second", "third")) {
+      fixture.changeProvider(provider -> provider.putSettings("token", token));
+      while (!fixture.replyHandle.apply(fixture.calls.getLast()).equals(token)) {
+        assertThat(fixture.calls).hasSizeLessThan(50);
+        fixture.advanceTime(Duration.ofMillis(5));
+      }
+    }
+    assertThat(fixture.calls)
+        .filteredOn(call -> !call.pageCursor().isEmpty())
+        .isNotEmpty()
+        .allMatch(call -> call.pageCursor().equals(fixture.replyHandle.apply(call)));
+  }
+
+  @Test
   void sendsAPreparedObjectThatTheNewSecretFinds() {
     startPartition(
         KEYS_AND_LOOKUP.toBuilder().setPrepare(true).build(),

@@ -10,6 +10,7 @@ import dev.surety.protocol.ForgottenTime;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.StreamRecord;
+import java.util.List;
 
 /**
  * The doubt that a restore or a forced recovery adds, as pure functions. The provider's retention
@@ -18,6 +19,8 @@ import dev.surety.protocol.StreamRecord;
 public final class ForgottenAttempts {
   /** How far the clocks of the forgotten history may have been ahead of those of the recovery. */
   private static final long MAX_CLOCK_ERROR_MS = 600_000;
+
+  private static final long LOOKUP_WATCH_MS = 30_000;
 
   private ForgottenAttempts() {}
 
@@ -104,7 +107,8 @@ public final class ForgottenAttempts {
 
   /**
    * The doubts of a restore start together, so a lane's next head continues the watch of the last.
-   * A head that can still ask the provider gets a watch of its own.
+   * A head that can still ask the provider gets a watch of its own, which is short if it can only
+   * look up and the provider answers lookups.
    */
   public static void continueDoubtWatch(
       OpenObligation settled,
@@ -112,11 +116,17 @@ public final class ForgottenAttempts {
       ProviderDefinition provider,
       TimeRange now) {
     OpenObligation head = EffectRules.advanceTime(next.build(), provider.getContract(), now, false);
-    if (head.getDoubtStartedAtMs() == settled.getDoubtStartedAtMs()
-        && hasOpenAttempt(head)
-        && EffectRules.decideStepWithoutGivingUp(head, provider, now, /* lookedUp= */ true)
-            == Step.WAIT) {
+    if (head.getDoubtStartedAtMs() != settled.getDoubtStartedAtMs() || !hasOpenAttempt(head)) {
+      return;
+    }
+    Step step = EffectRules.decideStepWithoutGivingUp(head, provider, now, /* lookedUp= */ true);
+    List<Evidence> evidence = settled.getHistory().getEvidenceList();
+    if (step == Step.WAIT) {
       next.setDoubtWatchedMs(settled.getDoubtWatchedMs());
+    } else if (step == Step.LOOKUP
+        && !evidence.isEmpty()
+        && evidence.getLast().getKind() == EvidenceKind.EVIDENCE_KIND_ABSENT) {
+      next.setDoubtWatchedMs(Math.max(0, settled.getDoubtWatchedMs() - LOOKUP_WATCH_MS));
     }
   }
 

@@ -141,22 +141,21 @@ final class CallRunner {
     HeadProgress progress = lane.getProgress(offset);
     long nowNs = context.getMonotonicNs();
     String pageCursor = kind == CallKind.CALL_KIND_PREPARE ? progress.prepareCursor : "";
+    ProviderDefinition current = state.getCurrentProvider(lane.id.provider());
+    long triedVersion = decision.verifiesSettings() ? current.getVersion() : 0;
     if (kind == CallKind.CALL_KIND_LOOKUP) {
-      pageCursor = LookupPages.startPage(progress, obligation, decision, nowNs);
+      pageCursor = LookupPages.startPage(progress, obligation, decision, triedVersion, nowNs);
     } else {
       progress.lookup = null;
     }
     var keys = new StreamKeys(lane.id.stream());
     ProviderDefinition provider = state.getProvider(obligation);
-    long triedVersion = 0;
     long fingerprint =
         EffectRules.isPinned(obligation) && !decision.verifiesSettings()
             ? EffectRules.getPinnedFingerprint(obligation)
             : context.getCurrentFingerprint(obligation);
     if (decision.verifiesSettings()) {
-      ProviderDefinition current = state.getCurrentProvider(lane.id.provider());
       provider = ProviderSettings.replaceSettings(provider, current);
-      triedVersion = current.getVersion();
     }
     try {
       startCall(

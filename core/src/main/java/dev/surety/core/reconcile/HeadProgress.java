@@ -53,8 +53,8 @@ final class HeadProgress {
   /** The provider version whose settings a lookup has tried since the last failed call, or 0. */
   long triedSettingsVersion;
 
-  /** Whether {@link #lookup} tries the current settings instead of the pinned ones. */
-  boolean verifyingSettings;
+  /** The provider version whose settings {@link #lookup} tries, or 0 for the pinned ones. */
+  long lookupSettingsVersion;
 
   /** The next call starts without backoff. */
   boolean retryRequested;

@@ -15,8 +15,12 @@ final class LookupPages {
 
   /** Returns the cursor of the page to request. A term's first lookup continues a committed one. */
   static String startPage(
-      HeadProgress progress, OpenObligation obligation, StepPlanner.Decision decision, long nowNs) {
-    if (progress.lookup == null || progress.verifyingSettings != decision.verifiesSettings()) {
+      HeadProgress progress,
+      OpenObligation obligation,
+      StepPlanner.Decision decision,
+      long triedVersion,
+      long nowNs) {
+    if (progress.lookup == null || progress.lookupSettingsVersion != triedVersion) {
       LookupProgress committed = obligation.getLookup();
       boolean continues =
           obligation.hasLookup()
@@ -33,7 +37,7 @@ final class LookupPages {
                   .addAllLapsedAttemptNumbers(decision.lapsedAttemptNumbers())
                   .build();
     }
-    progress.verifyingSettings = decision.verifiesSettings();
+    progress.lookupSettingsVersion = triedVersion;
     progress.lastLookupStartNs = nowNs;
     return progress.lookup.getPageCursor();
   }

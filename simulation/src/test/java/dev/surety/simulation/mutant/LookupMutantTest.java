@@ -1,0 +1,24 @@
+package dev.surety.simulation.mutant;
+
+import java.util.List;
+
+class LookupMutantTest extends MutantTest {
+  @Override
+  List<Mutant> listMutants() {
+    return List.of(
+        new Mutant(
+            "CURSOR_CROSSES_ACCOUNTS",
+            "core.reconcile.LookupPages",
+            "progress.lookupSettingsVersion != triedVersion",
+            "(progress.lookupSettingsVersion == 0) != (triedVersion == 0)",
+            Detector.runTest(
+                "core.SettingsChangeTest#restartsAVerifyingLookupWhenTheSecretChangesAgain")),
+        new Mutant(
+            "EACH_RESTORED_LOOKUP_HAS_A_FULL_WATCH",
+            "core.effect.ForgottenAttempts",
+            "step == Step.LOOKUP",
+            "false",
+            Detector.runTest(
+                "core.ForgottenAttemptTest#laneWhoseLookupsProveNothingWaitsForOneFullWatchInTotal")));
+  }
+}
