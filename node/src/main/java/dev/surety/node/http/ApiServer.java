@@ -30,7 +30,9 @@ public final class ApiServer implements AutoCloseable {
       throws IOException {
     this.vertx = vertx;
     var api = new ApiContext(backend, options.capacity());
-    routes.addAll(new EventRoutes(api, registry).listRoutes());
+    var eventRoutes = new EventRoutes(api, registry);
+    routes.addAll(eventRoutes.listRoutes());
+    routes.add(new MultiAppendRoute(api, eventRoutes).createRoute());
     routes.addAll(new ObligationRoutes(api).listRoutes());
     routes.addAll(new StreamRoutes(api).listRoutes());
     routes.addAll(new ProcessorRoutes(api).listRoutes());

@@ -408,6 +408,49 @@ components:
         previous_secret_expires_at: {$ref: "#/components/schemas/Time"}
         token: {type: string, description: The secret. Only a creation and a rotation return it}
 paths:
+  /v1/appends:
+    post:
+      operationId: appendToStreams
+      summary: Append to several streams. Each append is atomic, and succeeds or fails independently
+      x-scope: append
+      parameters:
+        - {name: traceparent, in: header, schema: {type: string}}
+        - {name: tracestate, in: header, schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: array
+              maxItems: 1000
+              items:
+                type: object
+                required: [stream, events]
+                properties:
+                  stream: {type: string, description: At most once in a request}
+                  events: {$ref: "#/components/schemas/Events", minItems: 1}
+                  expected_offset: {type: integer, minimum: 0}
+      responses:
+        "200":
+          description: One result for each append, in the request's order
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results, partition_count]
+                properties:
+                  results:
+                    type: array
+                    items:
+                      type: object
+                      required: [status]
+                      properties:
+                        status: {type: integer, description: The HTTP status that the append would have had alone}
+                        offsets: {type: array, items: {type: integer}}
+                        detail: {type: string}
+                        retry_after: {type: integer, description: Seconds; sent with 429 and 503}
+                  partition_count: {type: integer, description: Lets a client group its streams by partition}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/streams/{stream}/events:
     parameters: [&stream {$ref: "#/components/parameters/stream"}]
     post:

@@ -110,6 +110,7 @@ class AuthorizationTest extends NodeTestBase {
             "/health/live",
             "/health/ready",
             "/openapi.json",
+            "/v1/appends",
             "/v1/cluster/leaders",
             "/v1/obligations",
             "/v1/failures",
