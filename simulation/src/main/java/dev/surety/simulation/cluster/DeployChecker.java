@@ -3,6 +3,7 @@ package dev.surety.simulation.cluster;
 import static dev.surety.simulation.cluster.LedgerRelease.declaresType;
 import static dev.surety.simulation.cluster.PromiseChecker.require;
 
+import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Checkpoint;
@@ -48,6 +49,9 @@ final class DeployChecker {
     /** How many registrations preceded its receipt. 0 if it has none. */
     int receiptRegistrationCount;
 
+    /** How many registrations preceded the last applied commit with output for it. */
+    int commitRegistrationCount;
+
     LedgerEvent(String stream, String type) {
       this.stream = stream;
       this.type = type;
@@ -59,6 +63,10 @@ final class DeployChecker {
     final Map<String, LedgerEvent> events = new LinkedHashMap<>();
 
     final List<ProcessorDefinition> registrations = new ArrayList<>();
+
+    /** The size of {@code registrations} before each command of the latest batch. */
+    final List<Integer> registrationCounts = new ArrayList<>();
+
     long configurationVersion;
 
     /** The index of the last registration that changed the state version. */
@@ -96,7 +104,9 @@ final class DeployChecker {
   void recordBatch(int partition, CommandBatch batch) {
     require(violations.isEmpty(), "wrong delivery", violations);
     PartitionHistory history = getHistory(partition);
+    history.registrationCounts.clear();
     for (Command command : batch.getCommandsList()) {
+      history.registrationCounts.add(history.registrations.size());
       if (command.getConfigure().getVersion() > history.configurationVersion) {
         history.configurationVersion = command.getConfigure().getVersion();
         recordRegistration(history, findDefinition(command.getConfigure()));
@@ -111,6 +121,22 @@ final class DeployChecker {
         if (SimulatedDeploys.TYPES.contains(event.getType())) {
           history.events.computeIfAbsent(
               event.getId(), id -> createEvent(history, command.getStream(), event.getType()));
+        }
+      }
+    }
+  }
+
+  /** Orders the commits of {@code batch} among its registrations, before {@link #checkRecord}. */
+  void recordResults(int partition, CommandBatch batch, List<CommandResult> results) {
+    for (int index = 0; index < results.size(); index++) {
+      Command command = batch.getCommands(index);
+      if (results.get(index) instanceof CommandResult.Applied
+          && command.getCommit().getCondition().getProcessorId().equals(LedgerRelease.ID)) {
+        for (LedgerEvent event : listEvents(command.getStream())) {
+          if (command.getCommit().getOutputsList().stream()
+              .anyMatch(output -> output.getSourceOffset() == event.offset)) {
+            event.commitRegistrationCount = getHistory(partition).registrationCounts.get(index);
+          }
         }
       }
     }
@@ -138,7 +164,8 @@ final class DeployChecker {
             record);
         if (event.offset == sourceOffset) {
           require(!event.beforeStart && !event.mustBePassed, "output for a past event", record);
-          event.receiptRegistrationCount = history.registrations.size();
+          require(event.commitRegistrationCount > 0, "output without an applied commit", record);
+          event.receiptRegistrationCount = event.commitRegistrationCount;
           counts.merge(
               event.declaredWhenAppended ? "deploy/event" : "deploy/inherited_event",
               1L,

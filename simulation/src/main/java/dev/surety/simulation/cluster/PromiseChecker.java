@@ -119,16 +119,18 @@ final class PromiseChecker {
     }
     deploys.recordBatch(partition, batch);
     List<String> changedStreams = new ArrayList<>();
-    machine.applyBatch(
-        machine.getState().getAppliedIndex() + 1,
-        batch,
-        new StateObserver() {
-          @Override
-          public void onStreamChanged(String stream, boolean behind) {
-            changedStreams.add(stream);
-            deploys.recordBacklog(stream, machine.getState());
-          }
-        });
+    var results =
+        machine.applyBatch(
+            machine.getState().getAppliedIndex() + 1,
+            batch,
+            new StateObserver() {
+              @Override
+              public void onStreamChanged(String stream, boolean behind) {
+                changedStreams.add(stream);
+                deploys.recordBacklog(stream, machine.getState());
+              }
+            });
+    deploys.recordResults(partition, batch, results);
     for (String stream : changedStreams) {
       var keys = new StreamKeys(stream);
       List<StreamRecord> records = getRecords(stream);

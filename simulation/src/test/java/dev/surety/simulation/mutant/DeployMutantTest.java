@@ -76,6 +76,13 @@ class DeployMutantTest extends MutantTest {
             ">= 0",
             Detector.runTest("core.DeployTest#replacedCodeCommitsNothingAfterTheRegistration")),
         new Mutant(
+            "CHECKER_ORDERS_COMMITS_AFTER_THEIR_BATCH",
+            "simulation.cluster.DeployChecker",
+            "getHistory(partition).registrationCounts.get(index)",
+            "getHistory(partition).registrations.size()",
+            Detector.runTest(
+                "simulation.cluster.DeployCheckerTest#acceptsDiscardedStateOfACommitBeforeTheRegistration")),
+        new Mutant(
             "RECONNECT_ORDER_CAUSES_ROLLBACK",
             "core.metadata.RegistrationPolicy",
             "nowNs - startNs >= ROLLBACK_DELAY.toNanos()",
