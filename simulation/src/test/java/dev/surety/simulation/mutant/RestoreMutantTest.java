@@ -32,8 +32,8 @@ class RestoreMutantTest extends MutantTest {
         new Mutant(
             "EACH_RESTORED_DOUBT_IS_WATCHED_IN_TURN",
             RULES,
-            "settled.getDoubtWatchedMs()",
-            "0",
+            "next.setDoubtWatchedMs(settled.getDoubtWatchedMs());",
+            "",
             Detector.runTest(
                 "core.ForgottenAttemptTest#laneWithoutEvidenceWaitsForOneDoubtTimeoutInTotal")));
   }
