@@ -69,3 +69,7 @@ stalls of 2 to 4 s:
 | `failedTransferEndsTheTerm` | 1 s, just before the transfer |
 | The slow reader in `FlowControlTest` | 2 s, before its second read |
 | `WorkerGatewayTest` | 2.5 to 3 s, while a worker is connected |
+
+## A rollback test that skipped its deploy
+`DeclarationChangeIT.codeGetsTheTypesThatItDeclares` failed once, after 4.1 s, because no worker had logged that version 2 was registered. A rollback takes 5 s, so
+version 2 never was: the readiness check can count the workers that were just killed, and the test had then killed their successors at once. It now waits for the registration.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import dev.surety.harness.cluster.ManagedProcess;
+import dev.surety.harness.cluster.Waits;
 import dev.surety.sdk.StartPosition;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,6 +29,8 @@ class DeclarationChangeIT {
   void codeGetsTheTypesThatItDeclares() throws IOException {
     startCluster(3, UsageProcessor.Earliest1.class);
     deployAndWait(UsageProcessor.Renamed2.class);
+    // The status lists killed workers for a moment, so readiness does not show the registration.
+    assertThat(Waits.waitUntil(Duration.ofMinutes(3), () -> getRegisteredVersion() == 2)).isTrue();
     cluster.deploy(UsageProcessor.Earliest1.class);
     cluster.append("rollback", "e", BOTH_USAGE_TYPES, "");
     cluster.awaitEffects("rollback", List.of("e1:100"));
@@ -73,6 +76,10 @@ class DeclarationChangeIT {
     cluster.awaitEffects("a", List.of("e0:100", "up0:50", "down0:100"));
     cluster.awaitEffects("b", List.of("e1:100", "up0:50", "down0:100"));
     cluster.awaitEffects("c", List.of("up0:50", "down0:100"));
+  }
+
+  private int getRegisteredVersion() {
+    return cluster.processes.getClient().getJson("/v1/cluster").at("/processors/0/version").asInt();
   }
 
   private void startCluster(int nodeCount, Class<?> version) throws IOException {
