@@ -32,7 +32,8 @@ lower seeds keep their runs. `RerunChecker` requires that at most one run of an 
 | 4 | `superseded` without a supersede key | The rerun dropped the key so as not to displace a later event's obligation | The record keeps the key |
 | 3 | `expired` although the key had an effect | An older fault, since resubmits had never been simulated: after a restore, a resubmit reused a forgotten copy's key without doubt | The copy is in doubt. If that ends as `outcome_unknown`, the next resubmit gets an unused key, or no old obligation could ever be resubmitted |
 
-After the fixes, 2,000 seeds had 14,725 obligations from reruns and no violation.
+After the fixes, 2,000 seeds had 14,725 obligations from reruns and no violation. `RerunMutantTest` detects all nine mutants, seven of them by the simulation.
+One at first made its unit test loop without end, because the test processor set a due timer for each fired timer.
 
 The checker exempts one case. A backup has an open obligation, the lost history cancels it and reruns its event, and the restored cluster sends the
 original. The backup has no trace of the rerun, so the manual tells the operator to cancel again while providers are paused.

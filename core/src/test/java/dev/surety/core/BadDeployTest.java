@@ -39,8 +39,7 @@ class BadDeployTest {
         createEvent("old", "a").toBuilder()
             .putAttributes("time", "1970-01-01T01:00:07+01:00")
             .build();
-    fixture.timerChanges =
-        event -> List.of(TimerChange.newBuilder().setName("t").setDueAtMs(0).build());
+    fixture.timerChanges = BadDeployTest::createDueTimer;
     fixture.send(
         PartitionRequest.newBuilder()
             .setStream("s")
@@ -125,8 +124,7 @@ class BadDeployTest {
                             .setKind(OutcomeKind.OUTCOME_KIND_EXPIRED)
                             .setCause(Cause.CAUSE_CANCELLED))));
     fixture.processor = event -> List.of(createObligation("fixed-" + event.getId()).build());
-    fixture.timerChanges =
-        event -> List.of(TimerChange.newBuilder().setName("t").setDueAtMs(0).build());
+    fixture.timerChanges = BadDeployTest::createDueTimer;
     fixture.provider = call -> EvidenceKind.EVIDENCE_KIND_APPLIED;
     deployVersion(1);
     fixture.calls.clear();
@@ -180,6 +178,13 @@ class BadDeployTest {
     assertThat(runAction(BULK_ACTION_RERUN, false)).containsExactly("", "superseded", "open");
     fixture.grantPermits();
     assertThat(listCalledTargets()).containsExactly("new");
+  }
+
+  /** A fired timer sets no other, so that a failing test terminates. */
+  private static List<TimerChange> createDueTimer(Event event) {
+    return event.getType().equals("surety.timer.fired")
+        ? List.of()
+        : List.of(TimerChange.newBuilder().setName("t").setDueAtMs(0).build());
   }
 
   private void deployVersion(int version) {
