@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Converts the state values of one declared type. It stores only what it can read back equal. */
 final class StateCodec {
@@ -21,6 +22,7 @@ final class StateCodec {
   private final ObjectReader reader;
   private final ObjectWriter writer;
   private final boolean isLossless;
+  private final RecordCopier.@Nullable Copier copier;
 
   private StateCodec(Type type) {
     this.type = type;
@@ -28,6 +30,7 @@ final class StateCodec {
     reader = MAPPER.readerFor(javaType);
     writer = MAPPER.writerFor(javaType);
     isLossless = isLossless(javaType);
+    copier = isLossless ? null : RecordCopier.createCopier(type);
   }
 
   static StateCodec forType(Type type) {
@@ -38,7 +41,7 @@ final class StateCodec {
   byte[] encodeValue(String description, Object value) {
     byte[] json = Json.writeValue(description, selectWriter(value.getClass()), value);
     if (!isLossless) {
-      ValueComparison.checkState(description, value, decodeValue(description, json));
+      ValueComparison.checkState(description, value, readBackValue(description, value, json));
     }
     return json;
   }
@@ -48,6 +51,17 @@ final class StateCodec {
       return Json.requireValue(description, reader.readValue(json), type);
     } catch (IOException e) {
       throw Json.createMismatch(description, type, e);
+    }
+  }
+
+  private Object readBackValue(String description, Object value, byte[] json) {
+    if (copier == null) {
+      return decodeValue(description, json);
+    }
+    try {
+      return copier.copyValue(value);
+    } catch (ReflectiveOperationException | ClassCastException | IllegalArgumentException e) {
+      return decodeValue(description, json); // Jackson's error names the field.
     }
   }
 

@@ -22,6 +22,12 @@ public final class TrainingProcessor implements Processor {
   private static final StateKey<String> NOTE = StateKey.of("note", String.class);
   private static final StateKey<Summary> SUMMARY = StateKey.of("summary", Summary.class);
 
+  private static final StateKey<Ledger> LEDGER = StateKey.of("ledger", Ledger.class);
+
+  record Ledger(long revision, List<LedgerEntry> entries) {}
+
+  record LedgerEntry(String id, String type, @JsonProperty("size_bytes") long sizeBytes) {}
+
   enum Status {
     OPEN,
     CLOSED
@@ -48,6 +54,8 @@ public final class TrainingProcessor implements Processor {
     Order order = event.dataAs(Order.class);
     long count = context.get(COUNT).orElse(0L) + 1;
     context.set(COUNT, count);
+    context.set(LEDGER, new Ledger(count, List.of(new LedgerEntry(event.id(), event.type(), 1))));
+    count = context.get(LEDGER).orElseThrow().revision();
     for (Item item : order.items()) {
       Obligation obligation =
           Obligation.of("payments", item.target(), new Payload(event.id(), count, item.details()));
