@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.surety.core.port.WorkerLink;
 import dev.surety.core.state.StreamKeys;
+import dev.surety.core.state.Table;
 import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
@@ -153,6 +154,27 @@ class WorkerChoiceTest {
         .flatMap(Message::deliveries)
         .map(Delivery::getStateCount)
         .containsExactly(0, 20_000);
+  }
+
+  @Test
+  void resetsALargeStateInSmallCommands() {
+    storeManyEntries("large");
+    allWorkers.forEach(fixture.partition::removeWorker);
+
+    fixture.configure(
+        next ->
+            next.setProcessors(
+                0, next.getProcessors(0).toBuilder().setVersion(2).setStateVersion(2)));
+    appendTogether(List.of("large"));
+
+    assertThat(fixture.entries)
+        .flatMap(batch -> batch.getCommandsList())
+        .allMatch(command -> command.getResetState().getSpilledKeysCount() <= 1024);
+    var keys = new StreamKeys("large");
+    var state = fixture.partition.getState();
+    assertThat(state.findCheckpoint(keys, "main").getStateVersion()).isEqualTo(2);
+    var prefix = keys.createKey(Table.SPILLED_STATE, "main", "");
+    assertThat(state.scan(prefix, null, 30_000, StateEntry.parser()).entries()).isEmpty();
   }
 
   /** Runs 100 tasks, and returns the most entries that one of them scanned. */

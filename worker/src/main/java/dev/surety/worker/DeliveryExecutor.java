@@ -174,6 +174,7 @@ final class DeliveryExecutor {
   /** Takes no lock, because a lock can pass to a virtual thread that has no carrier. */
   private void monitorCarriers() {
     var carriers = new CarrierPool();
+    long meanEventCount = 0;
     while (!closed) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(SAMPLE_INTERVAL_MS));
       try {
@@ -183,9 +184,11 @@ final class DeliveryExecutor {
           eventCount += pool.sampleThreads();
           busyCount += pool.busyCount;
         }
+        // The mean bridges a collection, during which no event starts.
+        meanEventCount = (3 * meanEventCount + eventCount) / 4;
         // While events flow, a thread that seems busy has only been preempted, and more carriers
         // would cause more of that. But each processor with a backlog can keep one to itself.
-        boolean isFlowing = eventCount >= (long) MIN_EVENTS_PER_SAMPLE * carriers.getSize();
+        boolean isFlowing = meanEventCount >= (long) MIN_EVENTS_PER_SAMPLE * carriers.getSize();
         carriers.requestSpareCarriers(
             Math.min(2 * busyCount, isFlowing ? pools.size() : MAX_SPARE_CARRIER_COUNT));
       } catch (OutOfMemoryError e) {

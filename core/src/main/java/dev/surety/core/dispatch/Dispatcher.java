@@ -25,7 +25,6 @@ import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProcessorFailure;
 import dev.surety.protocol.RecordFailure;
 import dev.surety.protocol.ResetState;
-import dev.surety.protocol.StateEntry;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -479,17 +478,26 @@ public final class Dispatcher {
       resumeHost(host);
       return RECORD_BUDGET;
     }
-    List<StateEntry> entries = state.getProcessorState(keys, checkpoint);
+    StateLoad load = takeStateLoad(host, checkpoint);
+    load.readPage(state);
     ResetState.Builder reset =
         ResetState.newBuilder()
             .setCondition(createCondition(checkpoint))
             .setNewEpoch(takeEpoch())
             .setStartOffset(host.startSearchOffset);
-    entries
-        .subList(checkpoint.getInlineStateCount(), entries.size())
-        .forEach(entry -> reset.addSpilledKeys(entry.getKey()));
+    load.getEntries().forEach(entry -> reset.addSpilledKeys(entry.getKey()));
+    if (!load.isComplete()) {
+      reset.setPartialBytes(load.getByteCount());
+      load.discardEntries(reset.getNewEpoch());
+      host.stateLoad = load;
+    }
     submitForHost(host, Command.newBuilder().setResetState(reset));
-    return checkpoint.getSpilledEntryCount() + checkpoint.getStartOffset() - host.startSearchOffset;
+    return load.isComplete()
+        ? reset.getSpilledKeysCount()
+            + load.getByteCount() / BYTES_PER_RECORD
+            + checkpoint.getStartOffset()
+            - host.startSearchOffset
+        : RECORD_BUDGET;
   }
 
   private long takeEpoch() {

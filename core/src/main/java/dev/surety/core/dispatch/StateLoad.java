@@ -16,16 +16,21 @@ final class StateLoad {
   private static final int PAGE_ENTRY_COUNT = 1024;
   private static final int PAGE_BYTES = 1 << 20;
 
-  private final Checkpoint checkpoint;
+  private final int pageEntryCount;
   private final List<StateEntry> entries = new ArrayList<>();
   private final Key prefix;
   private @Nullable Key nextKey;
   private long byteCount;
+  private long epoch;
+  private int unreadCount;
 
   StateLoad(StreamKeys keys, Checkpoint checkpoint) {
-    this.checkpoint = checkpoint;
+    epoch = checkpoint.getEpoch();
+    unreadCount = checkpoint.getSpilledEntryCount();
+    long countPerPage = (long) PAGE_BYTES * unreadCount / Math.max(1, checkpoint.getStateBytes());
+    pageEntryCount = Math.clamp(countPerPage, 1, PAGE_ENTRY_COUNT);
     prefix = keys.createKey(Table.SPILLED_STATE, checkpoint.getProcessorId(), "");
-    nextKey = prefix;
+    nextKey = unreadCount == 0 ? null : prefix;
   }
 
   static boolean fitsOnePage(Checkpoint checkpoint) {
@@ -35,7 +40,14 @@ final class StateLoad {
 
   /** Every change of a state gives its checkpoint a new epoch. */
   boolean isValidFor(Checkpoint current) {
-    return current.getEpoch() == checkpoint.getEpoch();
+    return current.getEpoch() == epoch;
+  }
+
+  /** Continues with the checkpoint that results from deleting the entries read so far. */
+  void discardEntries(long newEpoch) {
+    epoch = newEpoch;
+    entries.clear();
+    byteCount = 0;
   }
 
   boolean isComplete() {
@@ -54,15 +66,13 @@ final class StateLoad {
     if (nextKey == null) {
       return;
     }
-    long entryCount = checkpoint.getSpilledEntryCount();
-    int limit =
-        Math.clamp(
-            PAGE_BYTES * entryCount / Math.max(1, checkpoint.getStateBytes()), 1, PAGE_ENTRY_COUNT);
-    BufferedStore.Page<StateEntry> page = state.scan(prefix, nextKey, limit, StateEntry.parser());
+    BufferedStore.Page<StateEntry> page =
+        state.scan(prefix, nextKey, pageEntryCount, StateEntry.parser());
     for (BufferedStore.Entry<StateEntry> entry : page.entries()) {
       entries.add(entry.value());
       byteCount += entry.value().getSerializedSize();
     }
-    nextKey = entries.size() == entryCount ? null : page.nextKey();
+    unreadCount -= page.entries().size();
+    nextKey = unreadCount == 0 ? null : page.nextKey();
   }
 }

@@ -113,6 +113,16 @@ final class CheckpointApplier {
     for (String name : command.getSpilledKeysList()) {
       stream.store.delete(stream.keys.createKey(Table.SPILLED_STATE, processorId, name));
     }
+    if (command.hasPartialBytes()) {
+      stream.setCheckpoint(
+          checkpoint.toBuilder()
+              .setRebuildRequired(true)
+              .setEpoch(command.getNewEpoch())
+              .setSpilledEntryCount(
+                  checkpoint.getSpilledEntryCount() - command.getSpilledKeysCount())
+              .setStateBytes(checkpoint.getStateBytes() - command.getPartialBytes()));
+      return CommandResult.APPLIED;
+    }
     long startOffset =
         command.hasStartOffset() ? command.getStartOffset() : checkpoint.getStartOffset();
     stream.setCheckpoint(
