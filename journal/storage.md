@@ -13,7 +13,7 @@ RocksDB's own log is off: the Raft log is replayed from the applied index, which
 serialized and written on a thread of the store, in order. The Raft thread, not the event loop, waits when three change
 sets are queued.
 
-Records and the queue-like indexes are in two column families, with atomic flush. Records get tiered compaction. Indexes
+Records and the queue-like indexes are in two column families ([later three](storage-layout.md)), with atomic flush. Records get tiered compaction. Indexes
 get leveled compaction, which drops their tombstones sooner; that part is reasoned and was not measured.
 
 ## Compaction and compression
