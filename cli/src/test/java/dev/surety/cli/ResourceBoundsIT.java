@@ -2,12 +2,14 @@ package dev.surety.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.harness.chaos.DiskDamage;
 import dev.surety.harness.chaos.DiskShim;
 import dev.surety.harness.chaos.IdleConnections;
 import dev.surety.harness.cluster.ClusterClient;
+import dev.surety.harness.cluster.ClusterException;
 import dev.surety.harness.cluster.ClusterOptions;
 import dev.surety.harness.cluster.LocalCluster;
 import dev.surety.harness.cluster.ManagedProcess;
@@ -260,6 +262,31 @@ class ResourceBoundsIT {
                   .isEmpty();
               return condition.getAsBoolean();
             });
-    assertThat(reached).as(description).isTrue();
+    if (!reached) {
+      fail("Timed out waiting until %s%n%s", description, describeCluster());
+    }
+  }
+
+  private String describeCluster() {
+    List<String> lines = new ArrayList<>();
+    for (LoadRun run : runs) {
+      lines.add(
+          "Run %s: %d of %d acknowledged, refusals %s, rejections %s"
+              .formatted(
+                  run.getName(),
+                  run.getAcknowledgedCount(),
+                  run.getEventCount(),
+                  run.getRefusalCounts(),
+                  run.getRejections()));
+    }
+    for (String path : List.of("/v1/cluster", "/v1/providers", "/v1/processors")) {
+      try {
+        lines.add(path + ": " + cluster.getClient().getJson(path));
+      } catch (ClusterException e) {
+        lines.add(path + ": " + e);
+      }
+    }
+    cluster.getProcesses().forEach(process -> lines.add(process.describeLog()));
+    return String.join("\n", lines);
   }
 }

@@ -155,16 +155,19 @@ public final class ManagedProcess {
 
   /** Returns the exit status and the end of the log. The process must have ended. */
   public synchronized String describeExit() {
-    String summary =
-        "%s exited with status %d. Its log is %s"
-            .formatted(name, getProcess().exitValue(), logFile);
+    return "%s exited with status %d. Its log is %s"
+        .formatted(name, getProcess().exitValue(), describeLog());
+  }
+
+  /** Returns the path and the end of the log. */
+  public synchronized String describeLog() {
     try (var input = Files.newInputStream(logFile)) {
       input.skipNBytes(Math.max(logStartBytes, Files.size(logFile) - 65_536));
       List<String> lines = new String(input.readAllBytes(), UTF_8).lines().toList();
       int firstIndex = Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT);
-      return summary + "\n" + String.join("\n", lines.subList(firstIndex, lines.size())).indent(2);
+      return logFile + "\n" + String.join("\n", lines.subList(firstIndex, lines.size())).indent(2);
     } catch (IOException e) {
-      return summary + " (unreadable: " + e.getMessage() + ")";
+      return logFile + " (unreadable: " + e.getMessage() + ")";
     }
   }
 

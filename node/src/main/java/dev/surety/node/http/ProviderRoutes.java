@@ -140,7 +140,13 @@ final class ProviderRoutes {
             .setAccount(exchange.getParameter("account"))
             .setPaused(paused)
             .setEndsRetryAfter(!paused);
-    changeProvider(exchange, MetadataCommand.newBuilder().setSetProviderPaused(command));
+    CompletableFuture<ClusterMetadata> change =
+        api.submitCommand(exchange, MetadataCommand.newBuilder().setSetProviderPaused(command));
+    if (paused) {
+      // A partition starts attempts until it has applied the pause.
+      change = change.thenCompose(metadata -> ConfigurationBarrier.awaitPartitions(api, metadata));
+    }
+    sendProvider(exchange, change);
   }
 
   private void setLimits(Exchange exchange) {
@@ -169,8 +175,12 @@ final class ProviderRoutes {
   }
 
   private void changeProvider(Exchange exchange, MetadataCommand.Builder command) {
+    sendProvider(exchange, api.submitCommand(exchange, command));
+  }
+
+  private static void sendProvider(Exchange exchange, CompletableFuture<ClusterMetadata> change) {
     exchange.sendJson(
-        api.submitCommand(exchange, command).thenApply(metadata -> getProvider(exchange, metadata)),
+        change.thenApply(metadata -> getProvider(exchange, metadata)),
         ProviderJson::writeDefinition);
   }
 
