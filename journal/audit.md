@@ -209,6 +209,12 @@ Where a time is ambiguous, it takes the one that is worse for the product.
 As a control, the script got 6,484 obligations of the rehearsal that were fulfilled before their deadlines. It found no evidence for 6,428, so it would
 report about 99% of such obligations if they had expired instead. It has had no second reader.
 
+## Run 21, clock skew
+
+Run 20 was repeated on `2544e91`. An author of the code started it and read the result, so it is
+not an independent audit. The checker exited 0, with 0 violations in 102,238 events, 265,746
+obligations and 17,488 expiries. An operator resolved 2 obligations.
+
 ## Run 20, clock skew with confirmed time
 
 The objections above were a fault of the system, which now uses [the time that a majority confirms](confirmed-time.md). Run 20 repeats the schedule of
