@@ -27,7 +27,9 @@ class FeatureVersionTest {
   @Test
   void stampsTheNewVersionFromTheEntryThatRaisesIt() {
     leader.append("stream", PartitionFixture.createEvent("1", "target"));
-    assertThat(leader.entries).extracting(CommandBatch::getFeatureVersion).containsOnly(1);
+    assertThat(leader.entries)
+        .extracting(CommandBatch::getFeatureVersion)
+        .containsOnly(FeatureVersions.LATEST);
 
     leader.commitsStalled = true;
     leader.configure(configuration -> configuration.setFeatureVersion(NEWER_VERSION));

@@ -30,6 +30,7 @@ import dev.surety.protocol.Event;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.FlushedChanges;
 import dev.surety.protocol.GetObligationRequest;
 import dev.surety.protocol.GetStatisticsRequest;
@@ -134,6 +135,7 @@ final class PartitionFixture
     this.settings = settings;
     configuration =
         ClusterConfiguration.newBuilder()
+            .setFeatureVersion(FeatureVersions.LATEST)
             .setVersion(1)
             .setClusterId("test")
             .addProviders(

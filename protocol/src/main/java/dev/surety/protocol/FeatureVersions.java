@@ -11,6 +11,9 @@ public final class FeatureVersions {
   /** The version of a cluster that has never raised it. */
   public static final int INITIAL = 1;
 
+  /** The rules and commands that release 0.3.0 added. */
+  public static final int SECOND = 2;
+
   /** The newest version that this release can apply. */
   public static final int LATEST = Release.getFeatureVersion();
 

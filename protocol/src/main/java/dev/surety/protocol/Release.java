@@ -5,6 +5,6 @@ final class Release {
   private Release() {}
 
   static int getFeatureVersion() {
-    return 1;
+    return FeatureVersions.SECOND;
   }
 }

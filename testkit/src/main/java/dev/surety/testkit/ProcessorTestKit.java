@@ -10,6 +10,7 @@ import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.DeliveredEvent;
 import dev.surety.protocol.FailurePage;
 import dev.surety.protocol.FailureView;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.GetStreamRequest;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.ListFailuresRequest;
@@ -176,6 +177,7 @@ public final class ProcessorTestKit {
     factories = List.copyOf(newFactories);
     node.deploy(
         ClusterConfiguration.newBuilder()
+            .setFeatureVersion(FeatureVersions.LATEST)
             .setClusterId("test")
             .setVersion(++configurationVersion)
             .addAllProviders(providers.values().stream().map(FakeProvider::getDefinition).toList())

@@ -71,6 +71,11 @@ public final class PartitionState {
     return entryFeatureVersion == FeatureVersions.UNVERSIONED;
   }
 
+  /** Returns whether the entry being applied follows the rules of {@code featureVersion}. */
+  public boolean isApplyingAtLeast(int featureVersion) {
+    return entryFeatureVersion >= featureVersion;
+  }
+
   public ClusterConfiguration getConfiguration() {
     return header.getConfiguration();
   }

@@ -9,6 +9,7 @@ import dev.surety.core.schedule.IssuerLease;
 import dev.surety.core.state.Table;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.MetadataResponse;
 import dev.surety.protocol.ObligationId;
@@ -79,6 +80,7 @@ public final class SimulatedCluster {
     restoresCopies = seed % 5 == 2 && !changesDeclarations;
     configuration =
         ClusterConfiguration.newBuilder()
+            .setFeatureVersion(FeatureVersions.LATEST)
             .setClusterId("cluster-" + seed)
             .addAllProviders(scenario.providers())
             .build();
