@@ -106,6 +106,16 @@ class DeployTest {
   }
 
   @Test
+  void removedProcessorIgnoresARolledBackTypeInANewStream() {
+    deployVersion(1, "b");
+    fixture.configure(each -> each.addRemovedProcessorIds("main"));
+
+    assertThat(fixture.append("new", createEvent("0", "a")).getAppend().getOffsetsList())
+        .containsExactly(0L);
+    assertThat(listDeliveredOffsets("new")).isEmpty();
+  }
+
+  @Test
   void replacedCodeCommitsNothingAfterTheRegistration() {
     fixture.workerResponds = false;
     fixture.append("s", createEvent("0", "a"), createEvent("1", "b"), createEvent("2", "a"));

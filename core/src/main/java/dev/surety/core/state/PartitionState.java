@@ -48,6 +48,10 @@ public final class PartitionState {
   private final HeadCache heads;
   private final OutcomeLog outcomes;
   private PartitionHeader header = PartitionHeader.getDefaultInstance();
+
+  /** The header includes the whole configuration, so it is encoded only once for each flush. */
+  private boolean headerDirty;
+
   private Deployments deployments = Deployments.getDefaultInstance();
   private long appliedIndex;
   private int entryFeatureVersion = FeatureVersions.LATEST;
@@ -309,7 +313,7 @@ public final class PartitionState {
 
   void setHeader(PartitionHeader newHeader) {
     header = newHeader;
-    store.put(Table.HEADER.createKey(), header);
+    headerDirty = true;
     indexConfiguration();
   }
 
@@ -319,7 +323,7 @@ public final class PartitionState {
 
   void addUndeclaredEvents(long count) {
     header = header.toBuilder().setUndeclaredEventCount(getUndeclaredEventCount() + count).build();
-    store.put(Table.HEADER.createKey(), header);
+    headerDirty = true;
   }
 
   ProviderCounts.Builder editCounts(String provider) {
@@ -336,6 +340,10 @@ public final class PartitionState {
 
   /** Must be called between log entries, so that the stored index matches the stored state. */
   void writeCachedValues() {
+    if (headerDirty) {
+      store.put(Table.HEADER.createKey(), header);
+      headerDirty = false;
+    }
     outcomes.writeLastChunk();
     heads.writeDirtyHeads();
     counts.forEach(
@@ -359,6 +367,7 @@ public final class PartitionState {
     if (stored != null && !stored.equals(header)) {
       header = stored;
     }
+    headerDirty = false;
     heads.clear();
     outcomes.loadLastChunk();
     counts.clear();

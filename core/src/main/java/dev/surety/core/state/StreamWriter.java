@@ -87,9 +87,10 @@ final class StreamWriter {
       } else if (record.hasEvent() && hasRolledBackType(processor, record)) {
         // The dispatcher records each such event that it passes over.
         markPending(processor, offset);
-        setCheckpoint(
-            getHead().getCheckpoints(findCheckpointIndex(processor.getId())).toBuilder()
-                .setHandoverEndOffset(offset + 1));
+        Checkpoint checkpoint = findCheckpoint(processor.getId());
+        if (checkpoint != null) { // A removed processor gets no new checkpoint.
+          setCheckpoint(checkpoint.toBuilder().setHandoverEndOffset(offset + 1));
+        }
       }
     }
     return offset;
