@@ -3,6 +3,7 @@ package dev.surety.core;
 import com.google.protobuf.ByteString;
 import dev.surety.core.follower.DeferredEntries;
 import dev.surety.core.leader.CommandBatcher;
+import dev.surety.core.leader.CommandCosts;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.leader.WakeQueue;
 import dev.surety.core.port.LeaderLog;
@@ -148,7 +149,11 @@ public final class Partition {
     log.sendChanges(FlushedChanges.newBuilder().setAppliedIndex(getAppliedIndex()).build());
     var batcher =
         new CommandBatcher(
-            log, ports.clock(), settings.memory().commands, getState().getFeatureVersion());
+            log,
+            ports.clock(),
+            settings.memory().commands,
+            getState().getFeatureVersion(),
+            command -> CommandCosts.estimateWrittenBytes(getState(), command));
     var context =
         new LeaderContext(index, term, getState(), batcher, new WakeQueue(), ports, settings);
     var started = new PartitionLeader(context, log, outbox);

@@ -471,5 +471,8 @@ final class PartitionFixture
     public void write(ChangeSet changes) {
       store.write(changes);
     }
+
+    @Override
+    public void awaitWrites() {}
   }
 }

@@ -21,6 +21,9 @@ public final class DeferredEntries {
   private static final int ENTRY_OVERHEAD_BYTES = 128;
   private static final int MAX_WAITING_CHANGES_COUNT = 2;
 
+  /** While the store has a backlog, the log delivers nothing, which bounds the entries. */
+  private static final long BACKLOG_POLL_INTERVAL_NS = 5_000_000;
+
   /** Applying more in one step would hold up the leaders that share the thread. */
   private static final int STEP_BYTES = 64 << 10;
 
@@ -56,7 +59,8 @@ public final class DeferredEntries {
     EntryVersions.requireSupported(batch);
     entries.addLast(new Entry(index, batch, nowNs + timeoutNs));
     deferredBytes += batch.size() + ENTRY_OVERHEAD_BYTES;
-    while (deferredBytes > machine.getMemory().scaleLimit(MAX_DEFERRED_BYTES)) {
+    while (deferredBytes > machine.getMemory().scaleLimit(MAX_DEFERRED_BYTES)
+        && !machine.hasWriteBacklog()) {
       applyFirstEntry();
     }
   }
@@ -95,6 +99,8 @@ public final class DeferredEntries {
         return Long.MAX_VALUE;
       } else if (deferredBytes <= stopBytes) {
         return nowNs;
+      } else if (machine.hasWriteBacklog()) {
+        return nowNs + BACKLOG_POLL_INTERVAL_NS;
       }
       expectsChanges &= nowNs < entries.getFirst().deadlineNs();
       FlushedChanges changes = waitingChanges.peekFirst();

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /**
  * Collects one leader's commands into few log entries, in order. An entry costs far more than a
@@ -34,15 +35,17 @@ public final class CommandBatcher {
   /** Smaller commands are bounded by their count, and skip the shared counter. */
   private static final int MIN_BUDGETED_BYTES = 4 << 10;
 
-  private record Submission(Command command, Consumer<CommandResult> onResult) {}
+  private record Submission(Command command, long costBytes, Consumer<CommandResult> onResult) {}
 
   private final LeaderLog log;
   private final Clock clock;
   private final ResourceBudget budget;
+  private final ToLongFunction<Command> estimateWrittenBytes;
   private final Deque<Submission> queue = new ArrayDeque<>();
   private final Deque<List<Submission>> inFlight = new ArrayDeque<>();
   private int featureVersion;
   private long queuedBytes;
+  private long queuedCostBytes;
   private long budgetedBytes;
   private double meanCommandCount;
   private boolean expedited;
@@ -51,8 +54,16 @@ public final class CommandBatcher {
   /**
    * @param budget counts the commands other than appends, which the node counts as requests
    * @param featureVersion that of the partition at the start of the term
+   * @param estimateWrittenBytes what applying a command costs beyond its size. An entry is bounded
+   *     by the sum of both
    */
-  public CommandBatcher(LeaderLog log, Clock clock, ResourceBudget budget, int featureVersion) {
+  public CommandBatcher(
+      LeaderLog log,
+      Clock clock,
+      ResourceBudget budget,
+      int featureVersion,
+      ToLongFunction<Command> estimateWrittenBytes) {
+    this.estimateWrittenBytes = estimateWrittenBytes;
     this.featureVersion = featureVersion;
     this.budget = budget;
     this.log = log;
@@ -69,7 +80,9 @@ public final class CommandBatcher {
       return;
     }
     Command command = builder.build();
-    queue.addLast(new Submission(command, onResult));
+    long costBytes = command.getSerializedSize() + estimateWrittenBytes.applyAsLong(command);
+    queue.addLast(new Submission(command, costBytes, onResult));
+    queuedCostBytes += costBytes;
     queuedBytes += command.getSerializedSize();
     if (isBudgeted(command)) {
       addBudgetedBytes(command.getSerializedSize());
@@ -88,7 +101,7 @@ public final class CommandBatcher {
 
   /** Whether a full entry is waiting, so that background work should hold back. */
   public boolean hasFullBatch() {
-    return queuedBytes >= MAX_BATCH_BYTES || queue.size() >= MAX_BATCH_COMMAND_COUNT;
+    return queuedCostBytes >= MAX_BATCH_BYTES || queue.size() >= MAX_BATCH_COMMAND_COUNT;
   }
 
   /** Whether this term has had any command. */
@@ -114,9 +127,10 @@ public final class CommandBatcher {
         // The entry that raises the version is the first one of the new version.
         featureVersion =
             Math.max(featureVersion, submission.command().getConfigure().getFeatureVersion());
-        batchBytes += submission.command().getSerializedSize();
+        batchBytes += submission.costBytes();
+        queuedBytes -= submission.command().getSerializedSize();
       }
-      queuedBytes -= batchBytes;
+      queuedCostBytes -= batchBytes;
       expedited &= !queue.isEmpty();
       meanCommandCount += (submissions.size() - meanCommandCount) / 8;
       inFlight.addLast(submissions);

@@ -13,6 +13,10 @@ import java.util.Arrays;
 /** Fires due timers from the index that is ordered by time. A waiting timer costs no memory. */
 public final class TimerRunner {
   private static final int PAGE_SIZE = 128;
+
+  /** Firing a timer copies its data into a record. */
+  private static final int PAGE_BYTES = 1 << 20;
+
   private static final byte[] NO_KEY = {};
 
   private final LeaderContext context;
@@ -57,6 +61,7 @@ public final class TimerRunner {
       from = page.nextKey();
     } while (page.entries().isEmpty() && from != null);
     earliestDueMs = Long.MAX_VALUE;
+    long byteCount = 0;
     for (BufferedStore.Entry<OffsetValue> entry : page.entries()) {
       byte[] key = entry.key().getBytes();
       long dueAtMs = ByteBuffer.wrap(key).getLong(1);
@@ -66,9 +71,10 @@ public final class TimerRunner {
         earliestDueMs = dueAtMs;
         earliestTimerKey = timerKey.getBytes();
       }
-      if (dueAtMs > nowMs) {
+      if (dueAtMs > nowMs || byteCount >= PAGE_BYTES) {
         return;
       }
+      byteCount += context.state().getTimerBytes(timerKey);
       FireTimer.Builder fire =
           FireTimer.newBuilder()
               .setProcessorId(StreamKeys.parseScope(timerKey))

@@ -6,6 +6,8 @@ import dev.surety.protocol.ResourceBudget;
 public final class PartitionMemory {
   public static final int MAX_BUFFER_BYTES = 8 << 20;
   private static final int MIN_BUFFER_BYTES = 32 << 10;
+  private static final int SPILL_BUFFER_COUNT = 3;
+  private static final int MIN_SPILL_BYTES = 3 << 20;
 
   public final ResourceBudget calls;
   public final ResourceBudget commands;
@@ -32,6 +34,11 @@ public final class PartitionMemory {
   /** Returns the size at which a replica flushes its write buffer. */
   public int getBufferBytes() {
     return bufferBytes;
+  }
+
+  /** Returns the size at which a replica writes changes before the end of their log entry. */
+  public int getSpillBytes() {
+    return Math.max(MIN_SPILL_BYTES, SPILL_BUFFER_COUNT * bufferBytes);
   }
 
   /** Reduces a replica's {@code maxLimit} by the same factor as its write buffer. */

@@ -7,10 +7,12 @@ import com.google.protobuf.ByteString;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.InvalidInputException;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /**
@@ -19,13 +21,15 @@ import java.util.regex.Pattern;
  */
 public final class JsonContent {
   private static final int MAX_PATH_LENGTH = 200;
+
+  /** A longer canonical form of an array or an object is replaced by its digest. */
+  private static final int MAX_CANONICAL_LENGTH = 256;
+
   private static final Pattern MEDIA_TYPE = Pattern.compile("(?is)[^;]*[/+]json\\s*(;.*)?");
 
   /** Has no symbol table, whose overflow would depend on a random seed. */
   private static final JsonFactory FACTORY =
       JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build();
-
-  private record Scalar(JsonToken token, String text) {}
 
   private JsonContent() {}
 
@@ -51,28 +55,38 @@ public final class JsonContent {
     var unused = parseDocument(field, json);
   }
 
-  private static Object parseDocument(String field, ByteString json) throws IOException {
+  private static String parseDocument(String field, ByteString json) throws IOException {
     try (JsonParser parser = FACTORY.createParser(json.toStringUtf8())) {
       return parser.nextToken() == null ? "" : parseValue(field, parser);
     }
   }
 
-  private static Object parseValue(String field, JsonParser parser) throws IOException {
+  /** Returns a canonical form that is no prefix of another. A tree would take 30 times the size. */
+  private static String parseValue(String field, JsonParser parser) throws IOException {
+    var form = new StringBuilder();
     if (parser.isExpectedStartArrayToken()) {
-      List<Object> elements = new ArrayList<>();
+      form.append('[');
       while (parser.nextToken() != JsonToken.END_ARRAY) {
-        elements.add(parseValue(field, parser));
+        abridgeForm(form.append(parseValue(field, parser)));
       }
-      return elements;
+    } else if (parser.isExpectedStartObjectToken()) {
+      form.append('{');
+      parseMembers(field, parser)
+          .forEach((key, value) -> abridgeForm(appendText(form, '"', key).append(value)));
+    } else {
+      char kind = parser.hasToken(JsonToken.VALUE_STRING) ? '"' : '=';
+      return appendText(form, kind, parser.getText()).toString();
     }
-    if (!parser.isExpectedStartObjectToken()) {
-      return new Scalar(parser.currentToken(), parser.getText());
-    }
-    Map<String, Object> members = new HashMap<>();
+    return form.append(';').toString();
+  }
+
+  private static Map<String, String> parseMembers(String field, JsonParser parser)
+      throws IOException {
+    Map<String, String> members = new TreeMap<>();
     for (String key; (key = parser.nextFieldName()) != null; ) {
       parser.nextToken();
-      Object value = parseValue(field, parser);
-      Object previous = members.put(key, value);
+      String value = parseValue(field, parser);
+      String previous = members.put(key, value);
       if (previous != null && !previous.equals(value)) {
         String path = parser.getParsingContext().pathAsPointer().toString().replace('/', '.');
         throw new InvalidInputException(
@@ -82,5 +96,25 @@ public final class JsonContent {
       }
     }
     return members;
+  }
+
+  private static StringBuilder appendText(StringBuilder form, char kind, String text) {
+    return form.append(kind).append(text.length()).append(':').append(text);
+  }
+
+  /** Digests UTF-16 units, because UTF-8 cannot tell unpaired surrogates apart. */
+  private static void abridgeForm(StringBuilder form) {
+    if (form.length() <= MAX_CANONICAL_LENGTH) {
+      return;
+    }
+    ByteBuffer units = ByteBuffer.allocate(Character.BYTES * form.length());
+    units.asCharBuffer().put(form.toString());
+    try {
+      byte[] digest = MessageDigest.getInstance("SHA-256").digest(units.array());
+      form.setLength(0);
+      form.append('#').append(Base64.getEncoder().encodeToString(digest));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
   }
 }

@@ -5,45 +5,72 @@ import dev.surety.core.store.Key;
 import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.Event;
+import dev.surety.protocol.FeatureVersions;
+import dev.surety.protocol.Limits;
 import dev.surety.protocol.OffsetValue;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Appends a client's batch atomically, and deduplicates its events by source and id. */
+/** Applies the appends of one log entry, each atomically, and deduplicates by source and id. */
 final class AppendApplier {
-  private record NewEvent(long offset, Event event) {}
+  /** Each key repeats the stream's name, so only this many are held at a time. */
+  private static final int LOOKUP_KEY_COUNT = 1024;
 
-  private AppendApplier() {}
+  /** Bounds {@link #excessBytes}. A retry has about the size of its original, and adds nothing. */
+  private static final int MAX_EXCESS_BYTES = Limits.MAX_BATCH_BYTES;
 
-  static CommandResult applyAppend(StreamWriter stream, AppendRequest request) {
-    long firstOffset = stream.getNextOffset();
-    Map<Key, NewEvent> newEvents = new LinkedHashMap<>();
-    List<Long> offsets = new ArrayList<>(request.getEventsCount());
-    List<Key> keys = new ArrayList<>(request.getEventsCount());
-    for (Event event : request.getEventsList()) {
-      keys.add(stream.keys.createKey(Table.EVENT_IDS, event.getSource(), event.getId()));
+  /** Is comparable, so that a hash table withstands ids with colliding hash codes. */
+  private record EventId(String source, String id) implements Comparable<EventId> {
+    @Override
+    public int compareTo(EventId other) {
+      int order = id.compareTo(other.id);
+      return order != 0 ? order : source.compareTo(other.source);
     }
-    Map<Key, OffsetValue> storedOffsets =
-        firstOffset == 0 ? Map.of() : stream.store.getAll(keys, OffsetValue.parser());
-    for (int index = 0; index < keys.size(); index++) {
+  }
+
+  /**
+   * @param event the smallest known event with the original's content, so that each comparison
+   *     costs no more than an event that is not compared again
+   */
+  private record Original(long offset, Event event) {}
+
+  /** By how much the stored events that this entry has read were larger than their repeats. */
+  private long excessBytes;
+
+  CommandResult applyAppend(StreamWriter stream, AppendRequest request) {
+    long firstOffset = stream.getNextOffset();
+    long earlierExcessBytes = excessBytes;
+    Map<EventId, Original> originals = new HashMap<>();
+    List<Event> newEvents = new ArrayList<>();
+    List<Long> offsets = new ArrayList<>(request.getEventsCount());
+    long[] storedOffsets = findStoredOffsets(stream, request.getEventsList());
+    for (int index = 0; index < storedOffsets.length; index++) {
       Event event = request.getEvents(index);
-      Key key = keys.get(index);
-      NewEvent original = newEvents.get(key);
-      OffsetValue stored = storedOffsets.get(key);
-      if (stored != null) {
-        long offset = stored.getOffset();
-        original = new NewEvent(offset, stream.state.getRecord(stream.keys, offset).getEvent());
+      var id = new EventId(event.getSource(), event.getId());
+      Original original = originals.get(id);
+      if (original == null && storedOffsets[index] >= 0) {
+        if (excessBytes > MAX_EXCESS_BYTES
+            && stream.state.isApplyingAtLeast(FeatureVersions.SECOND)) {
+          return rejectExcess(excessBytes - earlierExcessBytes);
+        }
+        long offset = storedOffsets[index];
+        original = new Original(offset, stream.state.getRecord(stream.keys, offset).getEvent());
+        excessBytes += Math.max(0, original.event().getData().size() - event.getData().size());
       }
       if (original == null) {
-        original = new NewEvent(firstOffset + newEvents.size(), event);
-        newEvents.put(key, original);
+        original = new Original(firstOffset + newEvents.size(), event);
+        newEvents.add(event);
       } else if (!isRepeat(stream.state, original.event(), event)) {
         return rejectAsConflict(
             "id: \"%s\" is already used, at offset %d, by an event with other content"
                 .formatted(event.getId(), original.offset()));
+      } else if (event.getData().size() <= original.event().getData().size()) {
+        original = new Original(original.offset(), event);
       }
+      originals.put(id, original);
       offsets.add(original.offset());
     }
     // A repeat of a whole append succeeds although its expected_offset is in the past.
@@ -54,18 +81,47 @@ final class AppendApplier {
           "expected_offset: expected %d, but the stream's next offset is %d"
               .formatted(request.getExpectedOffset(), firstOffset));
     }
-    newEvents.forEach(
-        (key, newEvent) -> {
-          long offset =
-              stream.appendRecord(
-                  stream
-                      .createRecord()
-                      .setImported(request.getImported())
-                      .setEvent(newEvent.event())
-                      .build());
-          stream.store.insert(key, OffsetValue.newBuilder().setOffset(offset).build());
-        });
+    for (Event event : newEvents) {
+      long offset =
+          stream.appendRecord(
+              stream.createRecord().setImported(request.getImported()).setEvent(event).build());
+      stream.store.insert(
+          createIdKey(stream, event), OffsetValue.newBuilder().setOffset(offset).build());
+    }
     return new CommandResult.Applied(offsets);
+  }
+
+  /** Returns the offset of the stored event with the id of each of {@code events}, or -1. */
+  private static long[] findStoredOffsets(StreamWriter stream, List<Event> events) {
+    long[] offsets = new long[events.size()];
+    Arrays.fill(offsets, -1);
+    for (int start = 0; start < offsets.length && stream.getNextOffset() > 0; ) {
+      List<Key> keys = new ArrayList<>();
+      for (Event event :
+          events.subList(start, Math.min(offsets.length, start + LOOKUP_KEY_COUNT))) {
+        keys.add(createIdKey(stream, event));
+      }
+      Map<Key, OffsetValue> stored = stream.store.getAll(keys, OffsetValue.parser());
+      for (Key key : keys) {
+        OffsetValue value = stored.get(key);
+        offsets[start++] = value == null ? -1 : value.getOffset();
+      }
+    }
+    return offsets;
+  }
+
+  private static Key createIdKey(StreamWriter stream, Event event) {
+    return stream.keys.createKey(Table.EVENT_IDS, event.getSource(), event.getId());
+  }
+
+  private static CommandResult rejectExcess(long ownExcessBytes) {
+    return ownExcessBytes > MAX_EXCESS_BYTES
+        ? new CommandResult.Rejected(
+            ErrorCode.ERROR_CODE_TOO_LARGE,
+            "events: the stored events with these ids are over %d bytes larger; split the append"
+                .formatted(MAX_EXCESS_BYTES))
+        : new CommandResult.Rejected(
+            ErrorCode.ERROR_CODE_OVERLOADED, "The partition has too many repeats to compare");
   }
 
   private static boolean isRepeat(PartitionState state, Event original, Event event) {

@@ -106,7 +106,7 @@ final class ObligationWriter {
     stream.store.delete(stream.keys.createKey(Table.OPEN_OBLIGATIONS, offset));
     unlinkObligation(stream, obligation);
     stream.addOpenObligationCount(-1);
-    StreamRecord record = stream.state.getRecord(stream.keys, offset);
+    StreamRecord record = stream.state.getStoredRecord(stream.keys, offset);
     ObligationRecorded recorded = record.getObligationRecorded();
     ObligationSettled.Builder settled =
         ObligationSettled.newBuilder()

@@ -21,6 +21,7 @@ import dev.surety.protocol.OffsetValue;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.PartitionHeader;
 import dev.surety.protocol.PendingCleanup;
+import dev.surety.protocol.PendingTimer;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProcessorDeployment;
 import dev.surety.protocol.ProviderCounts;
@@ -156,6 +157,12 @@ public final class PartitionState {
     return store.get(keys.createKey(Table.CLEANUPS, offset), PendingCleanup.parser());
   }
 
+  /** Returns the size of the timer with {@code key} in {@link Table#TIMERS}, or 0. */
+  public int getTimerBytes(Key key) {
+    PendingTimer timer = store.get(key, PendingTimer.parser());
+    return timer == null ? 0 : timer.getSerializedSize();
+  }
+
   public OutcomeLog getOutcomeLog() {
     return outcomes;
   }
@@ -204,7 +211,17 @@ public final class PartitionState {
   }
 
   public @Nullable StreamRecord findRecord(StreamKeys keys, long offset) {
+    StreamRecord stored = findStoredRecord(keys, offset);
+    return stored == null ? null : SeparatePayloads.loadPayload(store, keys, offset, stored);
+  }
+
+  /** Like {@link #findRecord}, but the record may lack a large payload, which is not read. */
+  public @Nullable StreamRecord findStoredRecord(StreamKeys keys, long offset) {
     return store.get(keys.createKey(Table.RECORDS, offset), StreamRecord.parser());
+  }
+
+  public StreamRecord getStoredRecord(StreamKeys keys, long offset) {
+    return requireStored(findStoredRecord(keys, offset), "record at offset", offset);
   }
 
   public StreamRecord getRecord(StreamKeys keys, long offset) {
@@ -224,8 +241,14 @@ public final class PartitionState {
       // No record is ever deleted, and the base store has a prefix of each stream.
       Key from = keys.createKey(Table.RECORDS, offset);
       Key to = keys.createKey(Table.RECORDS, endOffset);
-      records.addAll(store.scanWritten(from, to, count, maxBytes, StreamRecord.parser()));
-      byteCount = records.stream().mapToLong(StreamRecord::getSerializedSize).sum();
+      for (StreamRecord stored :
+          store.scanWritten(from, to, count, maxBytes, StreamRecord.parser())) {
+        records.add(SeparatePayloads.loadPayload(store, keys, offset + records.size(), stored));
+        byteCount += records.getLast().getSerializedSize();
+        if (byteCount >= maxBytes) {
+          break;
+        }
+      }
     }
     while (records.size() < count && byteCount < maxBytes) {
       StreamRecord record = getRecord(keys, offset + records.size());

@@ -65,14 +65,18 @@ public final class StateMachine {
     state.setEntryFeatureVersion(batch.getFeatureVersion());
     var now = new TimeRange(batch.getTimeMs() - batch.getTimeUncertaintyMs(), batch.getTimeMs());
     List<CommandResult> results = new ArrayList<>(batch.getCommandsCount());
+    var appends = new AppendApplier();
+    state.store.enableSpilling(Table.APPLIED_INDEX.createKey());
     for (Command command : batch.getCommandsList()) {
-      results.add(applyCommand(command, observer, now));
+      results.add(applyCommand(command, appends, observer, now));
     }
+    state.store.disableSpilling();
     state.setEntryFeatureVersion(FeatureVersions.LATEST);
     state.setAppliedIndex(index);
     lastBatch = batch;
     state.store.releaseWrittenChanges();
-    if (state.store.getBufferedKeyCount() >= memory.scaleLimit(MAX_BUFFERED_KEY_COUNT)
+    if (state.store.hasSpilled()
+        || state.store.getBufferedKeyCount() >= memory.scaleLimit(MAX_BUFFERED_KEY_COUNT)
         || state.store.getBufferedBytes() >= memory.getBufferBytes()) {
       flushChanges();
     }
@@ -97,6 +101,11 @@ public final class StateMachine {
   /** Frees the changes that the base store has written. */
   public void releaseWrittenChanges() {
     state.store.releaseWrittenChanges();
+  }
+
+  /** Whether the base store is so far behind that entries which can wait should. */
+  public boolean hasWriteBacklog() {
+    return state.store.hasWriteBacklog();
   }
 
   public void shrinkEmptyBuffers() {
@@ -134,7 +143,7 @@ public final class StateMachine {
         Math.min(
             2L * memory.getBufferBytes(),
             (long) MAX_SENT_BYTES_PER_KEY * state.store.getBufferedKeyCount());
-    if (state.store.getBufferedBytes() <= maxBytes) {
+    if (!state.store.hasSpilled() && state.store.getBufferedBytes() <= maxBytes) {
       changes
           .setChanges(state.store.encodeChanges())
           .setEntryChecksum(computeChecksum(lastBatch.toByteString()));
@@ -142,12 +151,13 @@ public final class StateMachine {
     return changes.build();
   }
 
-  private CommandResult applyCommand(Command command, StateObserver observer, TimeRange now) {
+  private CommandResult applyCommand(
+      Command command, AppendApplier appends, StateObserver observer, TimeRange now) {
     long nowMs = now.latestMs();
     var stream = new StreamWriter(state, command.getStream(), observer, now);
     CommandResult result =
         switch (command.getCommandCase()) {
-          case APPEND -> AppendApplier.applyAppend(stream, command.getAppend());
+          case APPEND -> appends.applyAppend(stream, command.getAppend());
           case COMMIT -> CheckpointApplier.applyCommit(stream, command.getCommit());
           case RECORD_FAILURE -> CheckpointApplier.applyFailure(stream, command.getRecordFailure());
           case RESET_STATE -> CheckpointApplier.applyReset(stream, command.getResetState());

@@ -5,6 +5,7 @@ import dev.surety.core.record.EventFilter;
 import dev.surety.core.store.BufferedStore;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.CheckpointCondition;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.OffsetValue;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProcessorOffsets;
@@ -75,7 +76,7 @@ final class StreamWriter {
     long offset = getNextOffset();
     getHead().setNextOffset(offset + 1);
     changed = true;
-    store.insert(keys.createKey(Table.RECORDS, offset), record);
+    store.insert(keys.createKey(Table.RECORDS, offset), separatePayload(offset, record));
     if (record.hasObligationSettled() && !state.isApplyingUnversionedEntry()) {
       state
           .getOutcomeLog()
@@ -98,8 +99,7 @@ final class StreamWriter {
 
   /** Replaces the fields of a record that are not part of its CloudEvent. */
   void replaceRecord(long offset, StreamRecord.Builder builder) {
-    StreamRecord record = builder.build();
-    store.put(keys.createKey(Table.RECORDS, offset), record);
+    store.put(keys.createKey(Table.RECORDS, offset), separatePayload(offset, builder.build()));
   }
 
   @Nullable Checkpoint findCheckpoint(String processorId) {
@@ -177,6 +177,12 @@ final class StreamWriter {
     }
     state.putHead(keys, result.setBehind(behind).build());
     observer.onStreamChanged(keys.getStream(), behind);
+  }
+
+  private StreamRecord separatePayload(long offset, StreamRecord record) {
+    return state.isApplyingAtLeast(FeatureVersions.SECOND)
+        ? SeparatePayloads.storePayload(store, keys, offset, record)
+        : record;
   }
 
   private StreamHead.Builder getHead() {

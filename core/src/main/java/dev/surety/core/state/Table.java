@@ -5,7 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.surety.core.store.Key;
 import java.nio.ByteBuffer;
 
-/** The tables of a partition's store. A tag is the first byte of a key and can never change. */
+/**
+ * The tables of a partition's store. A tag is the first byte of a key and can never change. The
+ * store itself uses 'z' for its undo log.
+ */
 public enum Table {
   /** One OffsetValue: the index of the last log entry that the store includes. */
   APPLIED_INDEX('A'),
@@ -21,6 +24,8 @@ public enum Table {
   STREAMS('S'),
   /** Stream and offset to StreamRecord. */
   RECORDS('R'),
+  /** Stream and offset to the BytesValue with a large payload that its record omits. */
+  PAYLOADS('Y'),
   /** Stream, source and id to OffsetValue. */
   EVENT_IDS('I'),
   /** Stream, provider and target to LaneEnds. */

@@ -39,4 +39,7 @@ public interface BaseStore {
    * once reads see the changes.
    */
   void write(ChangeSet changes);
+
+  /** Blocks until reads see all earlier writes. */
+  void awaitWrites();
 }

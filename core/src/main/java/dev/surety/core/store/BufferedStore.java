@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * A write-back buffer over a base store. The Raft log is the write-ahead log, so changes can wait
  * here: a key that is rewritten is stored once, and an index entry that is inserted and deleted
  * between two flushes is never stored and leaves no tombstone.
+ *
+ * <p>A log entry can change more than the heap holds. Its changes then spill to the base store
+ * before the flush, and an {@link UndoLog} keeps them atomic.
  */
 public final class BufferedStore {
   /** A key and its parsed value. */
@@ -36,6 +39,9 @@ public final class BufferedStore {
   /** A written change set is reused unless its arrays exceed this many write buffers. */
   private static final int MAX_REUSED_BUFFER_COUNT = 3;
 
+  /** A flush blocks while this many times the spill size waits for the base store. */
+  private static final int MAX_UNWRITTEN_SPILL_COUNT = 3;
+
   private final BaseStore base;
   private final PartitionMemory memory;
   private final long hashSeed;
@@ -43,7 +49,12 @@ public final class BufferedStore {
   /** The open change set, then the flushed ones that the base store may lack, newest first. */
   private final Deque<ChangeSet> layers = new ArrayDeque<>();
 
+  private final UndoLog undoLog;
   private ChangeSet current;
+
+  /** Null while changes may not spill. */
+  private @Nullable Key spillGuardKey;
+
   private @Nullable ChangeSet spare;
   private long baseReadCount;
 
@@ -60,6 +71,32 @@ public final class BufferedStore {
     this.hashSeed = hashSeed;
     current = new ChangeSet(hashSeed);
     layers.addFirst(current);
+    undoLog = new UndoLog(base, hashSeed);
+    undoLog.restoreChunks();
+  }
+
+  /**
+   * Lets changes spill until {@link #disableSpilling}.
+   *
+   * @param guardKey has an invalid value from the first spill on, so that a release without undo
+   *     logs refuses the incomplete state. The next flush must include it
+   */
+  public void enableSpilling(Key guardKey) {
+    spillGuardKey = guardKey;
+  }
+
+  public void disableSpilling() {
+    spillGuardKey = null;
+  }
+
+  /** Whether some of the changes since the last flush are in the base store. */
+  public boolean hasSpilled() {
+    return !undoLog.isEmpty();
+  }
+
+  /** Whether the base store is so far behind that work which can wait should. */
+  public boolean hasWriteBacklog() {
+    return getUnwrittenBytes() >= memory.getSpillBytes();
   }
 
   public <T extends MessageLite> @Nullable T get(Key key, Parser<T> parser) {
@@ -75,21 +112,21 @@ public final class BufferedStore {
 
   /** Stores a key that may exist. */
   public void put(Key key, MessageLite value) {
-    current.setChange(key, value, /* keyIsNew= */ false);
+    setChange(key, value, /* keyIsNew= */ false);
   }
 
   /** Like {@link #put}. The caller may change {@code encoded} afterwards. */
   public void putEncoded(Key key, byte[] encoded) {
-    current.setChange(key, key.isInIndexTable() ? encoded.clone() : encoded, /* keyIsNew= */ false);
+    setChange(key, key.isInIndexTable() ? encoded.clone() : encoded, /* keyIsNew= */ false);
   }
 
   /** Stores a key that does not exist. */
   public void insert(Key key, MessageLite value) {
-    current.setChange(key, value, /* keyIsNew= */ true);
+    setChange(key, value, /* keyIsNew= */ true);
   }
 
   public void delete(Key key) {
-    current.setChange(key, null, /* keyIsNew= */ false);
+    setChange(key, null, /* keyIsNew= */ false);
   }
 
   /** Returns at most {@code limit} entries of one table with {@code from <= key < to}, in order. */
@@ -177,13 +214,11 @@ public final class BufferedStore {
 
   /** Hands the buffered changes to the base store as one atomic write. */
   public void flush() {
-    ChangeSet flushed = current;
-    flushed.sortChanges();
-    current = spare == null ? new ChangeSet(hashSeed) : spare;
-    spare = null;
-    layers.addFirst(current);
-    base.write(flushed);
-    releaseWrittenChanges();
+    undoLog.discardChunks(current);
+    writeCurrentChanges();
+    if (getUnwrittenBytes() >= (long) MAX_UNWRITTEN_SPILL_COUNT * memory.getSpillBytes()) {
+      awaitWrites();
+    }
   }
 
   /** Frees the change sets that the base store now has. */
@@ -227,6 +262,47 @@ public final class BufferedStore {
   /** Returns how many keys were read from the base store so far. */
   public long getBaseReadCount() {
     return baseReadCount;
+  }
+
+  private void setChange(Key key, @Nullable Object value, boolean keyIsNew) {
+    current.setChange(key, value, keyIsNew);
+    if (spillGuardKey != null && current.estimateHeapBytes() >= memory.getSpillBytes()) {
+      spillChanges(spillGuardKey);
+    }
+  }
+
+  private void spillChanges(Key guardKey) {
+    awaitWrites();
+    if (!hasSpilled()) {
+      undoLog.invalidateValue(guardKey);
+    }
+    current.sortChanges();
+    undoLog.saveReplacedValues(current);
+    writeCurrentChanges();
+    awaitWrites();
+  }
+
+  private void writeCurrentChanges() {
+    ChangeSet flushed = current;
+    flushed.sortChanges();
+    current = spare == null ? new ChangeSet(hashSeed) : spare;
+    spare = null;
+    layers.addFirst(current);
+    base.write(flushed);
+    releaseWrittenChanges();
+  }
+
+  private void awaitWrites() {
+    base.awaitWrites();
+    releaseWrittenChanges();
+  }
+
+  private long getUnwrittenBytes() {
+    long byteCount = -current.getByteCount();
+    for (ChangeSet layer : layers) {
+      byteCount += layer.isWritten() ? 0 : layer.getByteCount();
+    }
+    return byteCount;
   }
 
   private @Nullable Change findChange(Key key) {

@@ -22,6 +22,8 @@ public final class ChangeSet {
    */
   record Change(@Nullable Object value, boolean inserted) {}
 
+  private static final int INDEX_CHANGE_OVERHEAD_BYTES = 64;
+
   private final EncodedChanges hashedChanges;
 
   /** By {@link Key#getIndexTableNumber}. */
@@ -54,6 +56,11 @@ public final class ChangeSet {
   /** Includes the values that were overwritten. */
   public long getByteCount() {
     return hashedChanges.getByteCount() + unhashedBytes;
+  }
+
+  /** Also counts the objects that hold the changes to index tables. */
+  long estimateHeapBytes() {
+    return getByteCount() + (long) INDEX_CHANGE_OVERHEAD_BYTES * indexKeyCount;
   }
 
   SortedRun sortChanges() {
@@ -100,10 +107,12 @@ public final class ChangeSet {
     run = null;
     if (key.isInIndexTable()) {
       IndexChanges table = getIndexChanges(key);
-      indexKeyCount -= table.getKeyCount();
+      int oldKeyCount = table.getKeyCount();
       table.setChange(key, value, keyIsNew);
-      indexKeyCount += table.getKeyCount();
-      unhashedBytes += ChangeEncoding.computeValueSize(value);
+      int addedKeyCount = table.getKeyCount() - oldKeyCount;
+      indexKeyCount += addedKeyCount;
+      unhashedBytes +=
+          (long) addedKeyCount * key.getBytes().length + ChangeEncoding.computeValueSize(value);
     } else {
       hashedChanges.setChange(key, value, keyIsNew);
     }

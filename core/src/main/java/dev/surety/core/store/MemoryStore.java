@@ -49,4 +49,7 @@ public final class MemoryStore implements BaseStore {
         });
     changes.markWritten();
   }
+
+  @Override
+  public void awaitWrites() {}
 }

@@ -17,7 +17,8 @@ import org.junit.jupiter.api.Test;
 class CommandBatcherTest {
   private final StalledLog log = new StalledLog();
   private final CommandBatcher batcher =
-      new CommandBatcher(log, new FixedClock(0, 0), new ResourceBudget(1), FeatureVersions.INITIAL);
+      new CommandBatcher(
+          log, new FixedClock(0, 0), new ResourceBudget(1), FeatureVersions.INITIAL, command -> 0);
 
   private record FixedClock(long getWallMs, long getMonotonicNs) implements Clock {}
 

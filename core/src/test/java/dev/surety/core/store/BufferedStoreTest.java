@@ -41,6 +41,13 @@ class BufferedStoreTest {
     public void write(ChangeSet changes) {
       pending.addLast(changes);
     }
+
+    @Override
+    public void awaitWrites() {
+      while (!pending.isEmpty()) {
+        contents.write(pending.removeFirst());
+      }
+    }
   }
 
   @Property(tries = 300)

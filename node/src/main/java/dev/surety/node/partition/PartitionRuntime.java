@@ -10,6 +10,7 @@ import dev.surety.core.store.MemoryStore;
 import dev.surety.node.FailureHandler;
 import dev.surety.node.PartitionThread;
 import dev.surety.node.storage.CorruptStateException;
+import dev.surety.node.storage.StoreStoppedException;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
@@ -121,7 +122,8 @@ final class PartitionRuntime {
   private void handleFailure(Throwable cause) {
     PartitionReplica failed = replica;
     detachReplica();
-    if (failed != null && cause instanceof CorruptStateException) {
+    if (failed != null
+        && (cause instanceof CorruptStateException || cause instanceof StoreStoppedException)) {
       failed.onFailure(cause);
     } else {
       failures.failNode("Partition " + index + " cannot continue", cause);

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -185,6 +186,15 @@ public final class RocksStore implements BaseStore, AutoCloseable {
     addQueuedWrites(1, byteCount);
     enqueueTask(() -> writeChanges(changes))
         .whenComplete((result, error) -> addQueuedWrites(-1, -byteCount));
+  }
+
+  @Override
+  public void awaitWrites() {
+    try {
+      enqueueTask(() -> {}).join();
+    } catch (CompletionException e) {
+      throw writeFailure instanceof RuntimeException failure ? failure : e;
+    }
   }
 
   /** False while too many change sets of {@code bufferBytes}, or their size, wait to be written. */

@@ -57,4 +57,9 @@ final class SimulatedDisk implements BaseStore {
           }
         });
   }
+
+  @Override
+  public void awaitWrites() {
+    completeWrites();
+  }
 }
