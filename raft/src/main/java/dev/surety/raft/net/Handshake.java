@@ -17,6 +17,7 @@ import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.crypto.Mac;
@@ -42,7 +43,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
   private @Nullable HandshakeMessage peerGreeting;
 
   /** {@code dialed} is null on the accepting side. */
-  Handshake(String nodeId, List<String> secrets, @Nullable Route dialed) {
+  Handshake(String nodeId, long runId, List<String> secrets, @Nullable Route dialed) {
     this.secrets = secrets;
     dialedId = dialed == null ? null : dialed.peerId();
     byte[] nonce = new byte[NONCE_BYTES];
@@ -51,6 +52,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
         HandshakeMessage.newBuilder()
             .setFormatVersion(FORMAT_VERSION)
             .setNodeId(nodeId)
+            .setRunId(runId)
             .setNonce(ByteString.copyFrom(nonce))
             .setIsControlLane(dialed != null && dialed.lane() == Lane.CONTROL)
             .build();
@@ -59,6 +61,11 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
   /** Completes on the event loop with the authenticated peer, before the next frame is read. */
   CompletableFuture<Route> getRoute() {
     return route;
+  }
+
+  /** Requires that {@link #getRoute} has completed normally. */
+  long getPeerRunId() {
+    return Objects.requireNonNull(peerGreeting).getRunId();
   }
 
   @Override

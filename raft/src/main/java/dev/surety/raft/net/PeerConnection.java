@@ -52,6 +52,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private final Channel channel;
   private final Route route;
   private final String peerId;
+  private final long peerRunId;
   private final PeerTransport transport;
   private final Map<Long, PendingRequest> pendingRequests = new ConcurrentHashMap<>();
   private final AtomicLong lastRequestId = new AtomicLong();
@@ -62,7 +63,8 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private volatile int ticksSinceWrite;
   private int ticksSinceRead;
 
-  PeerConnection(Channel channel, Route route, PeerTransport transport) {
+  PeerConnection(Channel channel, Route route, long peerRunId, PeerTransport transport) {
+    this.peerRunId = peerRunId;
     this.channel = channel;
     this.route = route;
     peerId = route.peerId();
@@ -71,6 +73,10 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         channel
             .eventLoop()
             .scheduleWithFixedDelay(this::runTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  long getPeerRunId() {
+    return peerRunId;
   }
 
   boolean wasHeardWithin(Duration duration) {
@@ -144,7 +150,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     byte kind = payload.readByte();
     long requestId = payload.readLong();
     if (kind == MESSAGES) {
-      transport.receiveMessages(peerId, payload);
+      transport.receiveMessages(peerId, peerRunId, payload);
       return;
     }
     byte[] body = ByteBufUtil.getBytes(payload);

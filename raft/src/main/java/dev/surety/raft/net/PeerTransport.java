@@ -3,6 +3,7 @@ package dev.surety.raft.net;
 import dev.surety.raft.PeerNetwork;
 import dev.surety.raft.PeerTls;
 import dev.surety.raft.RaftNodeOptions;
+import dev.surety.raft.wal.DiskIdentity;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -39,6 +40,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,7 +58,7 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
 
   /** Reads one message of {@link #sendMessage} from {@code input}, on an I/O thread. */
   public interface MessageReader {
-    void readMessage(String senderId, ByteBuf input);
+    void readMessage(String senderId, long senderRunId, ByteBuf input);
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
@@ -81,10 +83,11 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
     }
   }
 
+  private final long runId = DiskIdentity.drawId();
   private final RaftNodeOptions options;
   private final Executor blockingExecutor;
   private final ConnectionListener connectionListener;
-  private volatile MessageReader messageReader = (_, input) -> input.clear();
+  private volatile MessageReader messageReader = (_, _, input) -> input.clear();
   private final Map<Route, Link> links = new ConcurrentHashMap<>();
   private final Set<Integer> controlServiceIds = ConcurrentHashMap.newKeySet();
   private final AtomicReferenceArray<Handler> handlers = new AtomicReferenceArray<>(SERVICE_COUNT);
@@ -218,7 +221,7 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
         if (tls != null) {
           channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
-        var handshake = new Handshake(options.nodeId(), options.secrets().get(), dialed);
+        var handshake = new Handshake(options.nodeId(), runId, options.secrets().get(), dialed);
         channel
             .pipeline()
             .addLast(
@@ -230,7 +233,7 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
             .whenComplete(
                 (route, error) -> {
                   if (error == null) {
-                    addConnection(channel, route, dialed != null);
+                    addConnection(channel, route, handshake.getPeerRunId(), dialed != null);
                   } else {
                     reportFailure(dialed, error);
                   }
@@ -254,10 +257,10 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
     }
   }
 
-  private void addConnection(Channel channel, Route route, boolean isDialer) {
+  private void addConnection(Channel channel, Route route, long peerRunId, boolean isDialer) {
     String peerId = route.peerId();
     ConnectionLimiter.setPhase(channel, ConnectionLimiter.Phase.SESSION);
-    var connection = new PeerConnection(channel, route, this);
+    var connection = new PeerConnection(channel, route, peerRunId, this);
     channel.pipeline().addLast(connection);
     Link link = links.computeIfAbsent(route, _ -> new Link());
     boolean isPreferred = isDialer == (options.nodeId().compareTo(peerId) < 0);
@@ -285,9 +288,9 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
     }
   }
 
-  void receiveMessages(String senderId, ByteBuf input) {
+  void receiveMessages(String senderId, long senderRunId, ByteBuf input) {
     while (input.isReadable()) {
-      messageReader.readMessage(senderId, input);
+      messageReader.readMessage(senderId, senderRunId, input);
     }
   }
 
@@ -358,10 +361,19 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
     messageReader = reader;
   }
 
-  /** Sends {@code message} to another node, or drops it. One thread's messages keep their order. */
-  public void sendMessage(String nodeId, Lane lane, OutboundMessage message) {
+  /** Returns the random id that tells this process from others with its node id. */
+  public long getRunId() {
+    return runId;
+  }
+
+  /**
+   * Sends {@code message} to another node if {@code acceptsRunId} holds for the connected process,
+   * or drops it. One thread's messages keep their order.
+   */
+  public void sendMessage(
+      String nodeId, Lane lane, OutboundMessage message, LongPredicate acceptsRunId) {
     PeerConnection connection = findConnection(new Route(nodeId, lane));
-    if (connection != null) {
+    if (connection != null && acceptsRunId.test(connection.getPeerRunId())) {
       connection.sendMessage(message);
     }
   }

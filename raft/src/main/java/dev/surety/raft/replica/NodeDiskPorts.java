@@ -31,6 +31,11 @@ record NodeDiskPorts(
   }
 
   @Override
+  public long getRunId() {
+    return context.network().getRunId();
+  }
+
+  @Override
   public Set<Long> listCheckedDiskIds() {
     return storage.store().listCheckedDiskIds();
   }

@@ -149,19 +149,25 @@ public final class Replica implements ReplicatedLog {
   private void sendMessage(String recipientId, RaftMessage message) {
     if (!recipientId.equals(context.getNodeId())) {
       var outbound = new GroupMessage(groupId, message);
-      context.network().sendMessage(recipientId, outbound.getLane(), outbound);
+      context
+          .network()
+          .sendMessage(
+              recipientId,
+              outbound.getLane(),
+              outbound,
+              runId -> check.maySendMessage(recipientId, runId, message));
     } else if (message instanceof RaftMessage.AppendAccepted) {
       loop.executeDeferrable(() -> core.handleMessage(recipientId, message, getNowNs()));
     } else {
-      receiveMessage(recipientId, message);
+      receiveMessage(recipientId, context.network().getRunId(), message);
     }
   }
 
-  void receiveMessage(String senderId, RaftMessage message) {
+  void receiveMessage(String senderId, long senderRunId, RaftMessage message) {
     submitInput(
         _ -> {
           if (!exceedsBacklog(message)) {
-            check.handleMessage(senderId, message, getNowNs());
+            check.handleMessage(senderId, senderRunId, message, getNowNs());
           }
         });
   }

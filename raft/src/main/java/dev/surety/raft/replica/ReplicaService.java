@@ -39,11 +39,11 @@ public final class ReplicaService {
         SNAPSHOT_CHUNK, Lane.BULK, (_, bytes) -> callBlocking(() -> serveSnapshot(bytes)));
   }
 
-  private void readMessage(String senderId, ByteBuf input) {
+  private void readMessage(String senderId, long senderRunId, ByteBuf input) {
     GroupMessage received = GroupMessage.decodeFrom(input);
     Replica replica = replicas.get(received.groupId());
     if (replica != null) {
-      replica.receiveMessage(senderId, received.message());
+      replica.receiveMessage(senderId, senderRunId, received.message());
     }
   }
 

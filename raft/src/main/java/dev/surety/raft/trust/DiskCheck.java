@@ -12,6 +12,7 @@ import dev.surety.raft.proto.DiskCondition;
 import dev.surety.raft.proto.DiskReport;
 import dev.surety.raft.proto.DiskReportRequest;
 import dev.surety.raft.proto.HeldToken;
+import dev.surety.raft.proto.KnownRuns;
 import dev.surety.raft.proto.LogPosition;
 import dev.surety.raft.proto.Voters;
 import java.io.IOException;
@@ -37,6 +38,8 @@ public final class DiskCheck {
   private final DiskCheckPorts ports;
   private final String groupId;
   private final String nodeId;
+  private final StartMode mode;
+  private final RunFence fence;
   private final TokenExchange tokens;
   private final Set<String> contactIds = new TreeSet<>();
 
@@ -82,7 +85,9 @@ public final class DiskCheck {
     expectedVoterIds = knownVoters.nodeIds();
     knownCommit = knownVoters.committed();
     contactIds.addAll(expectedVoterIds);
-    tokens = new TokenExchange(nodeId, ports);
+    this.mode = mode;
+    fence = new RunFence(nodeId, ports);
+    tokens = new TokenExchange(nodeId, ports, fence, this::mergeRuns);
     recoveryTerm = mode == StartMode.FORCED ? core.joinForcedRecovery() : 0;
     // The log alone cannot show that there is no other voter, because it may be an old copy.
     isSoleVoter =
@@ -112,7 +117,7 @@ public final class DiskCheck {
   }
 
   /** Passes {@code message} to the core if the check allows it. */
-  public void handleMessage(String senderId, RaftMessage message, long nowNs) {
+  public void handleMessage(String senderId, long runId, RaftMessage message, long nowNs) {
     if (passedVerdict == null) {
       addContact(senderId);
       return;
@@ -124,7 +129,20 @@ public final class DiskCheck {
         return;
       }
     }
-    core.handleMessage(senderId, message, nowNs);
+    if (senderId.equals(nodeId) || fence.acceptsMessages(senderId, runId)) {
+      core.handleMessage(senderId, message, nowNs);
+    } else {
+      tokens.requestReport(senderId, /* hasPassed= */ true, _ -> {});
+    }
+  }
+
+  /**
+   * Returns whether {@code message} may go to the run {@code runId}. An earlier run must not get
+   * the votes and acknowledgements that answer its successor. Thread-safe.
+   */
+  public boolean maySendMessage(String recipientId, long runId, RaftMessage message) {
+    return !(message.isResponse() || message instanceof RaftMessage.VoteGranted)
+        || fence.isNewestRun(recipientId, runId);
   }
 
   public void handleConnect(String peerId) {
@@ -135,6 +153,7 @@ public final class DiskCheck {
   /** Answers once the sender's token, and everything that the report names, is durable. */
   public void answerRequest(
       String senderId, DiskReportRequest request, Consumer<DiskReport> onReport) {
+    mergeRuns(senderId, request.getKnownRuns());
     HeldToken heldToken = tokens.storeToken(senderId, request);
     DiskReport report = createReport().setHeldToken(heldToken).build();
     ports.runAfterWrites(() -> onReport.accept(report));
@@ -184,6 +203,32 @@ public final class DiskCheck {
     ports.runAfterWrites(isTrusted ? () -> tokens.leaveSeal(core.getVoters(), onDone) : onDone);
   }
 
+  /** Throws a {@link SupersededRunException} if a later run has replaced this one. */
+  private void mergeRuns(String senderId, KnownRuns other) {
+    if (passedVerdict == null || mode == StartMode.UNCHECKED) {
+      if (fence.advanceOwnRun(other)) {
+        reports = new TreeMap<>();
+        earlierReporterIds.clear();
+        nextRequestNs = Long.MIN_VALUE;
+      }
+    } else if (fence.isSupersededIn(other) && !(isSoleVoter && isOnlyVoterOf(core.getVoters()))) {
+      throw new SupersededRunException(nodeId, senderId);
+    }
+    for (String peerId : fence.mergeRuns(senderId, other)) {
+      reports.remove(peerId);
+      earlierReporterIds.remove(peerId);
+      tokens.forgetHolder(peerId);
+      fence.resetInformedPeers(Quorums.listMembers(core.getVoters()));
+    }
+  }
+
+  /** A report from after a restore that this disk missed counts, so that the verdict names it. */
+  private boolean isReportCurrent(String peerId, DiskReport report) {
+    return fence.isHeldBy(report.getKnownRuns())
+        && (fence.isFromNewestRun(peerId, report.getKnownRuns())
+            || report.getRecoveryCount() > ports.getRestores().recoveryCount());
+  }
+
   private void addContact(String peerId) {
     contactIds.add(peerId);
     if (!reports.containsKey(peerId) && !foreignClusterIds.containsKey(peerId)) {
@@ -203,7 +248,9 @@ public final class DiskCheck {
             foreignClusterIds.put(peerId, otherId);
           } else {
             foreignClusterIds.remove(peerId);
-            round.put(peerId, report);
+            if (isReportCurrent(peerId, report)) {
+              round.put(peerId, report);
+            }
           }
           hasNewReports = true;
         });
@@ -309,6 +356,7 @@ public final class DiskCheck {
     core.assumeVoters(
         verdict.voters(),
         recoveryTerm == 0 ? logFloor : LogPositions.of(verdict.termFloor() + 1, 0));
+    fence.resetInformedPeers(Quorums.listMembers(verdict.voters()));
     storeVerdict(verdict);
     core.leaveQuarantine(floor, nowNs);
     passedVerdict = verdict;
@@ -340,6 +388,7 @@ public final class DiskCheck {
               .setCheckedDamageId(disk.damageId())
               .setLogFloor(passesFloor ? verdict.logFloor() : state.getLogFloor());
         });
+    fence.storeRuns();
   }
 
   private void trackCatchUp(LogPosition floor) {
@@ -357,6 +406,7 @@ public final class DiskCheck {
     RestoreRecord restores = ports.getRestores();
     return DiskReport.newBuilder()
         .setIsTrusted(isTrusted)
+        .setKnownRuns(fence.describeRuns())
         .setCondition(getCondition())
         .setLastLog(core.getLog().getLastPosition())
         .setTerm(core.getTerm())

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public interface DiskCheckPorts {
   NodeDisk getDisk();
 
+  /** Returns the id of this process, which its peers get with each of its messages. */
+  long getRunId();
+
   /** Returns the disk ids under which any replica of the data directory has passed the check. */
   Set<Long> listCheckedDiskIds();
 

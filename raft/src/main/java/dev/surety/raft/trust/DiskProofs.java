@@ -5,6 +5,7 @@ import dev.surety.raft.consensus.Quorums;
 import dev.surety.raft.proto.DiskCondition;
 import dev.surety.raft.proto.DiskMarker;
 import dev.surety.raft.proto.DiskReport;
+import dev.surety.raft.proto.DiskReportRequest;
 import dev.surety.raft.proto.HeldToken;
 import dev.surety.raft.proto.LogPosition;
 import dev.surety.raft.proto.ReplicaState;
@@ -30,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>A seal replaces the witnessed token. Otherwise two disks could each prove themselves, with
- * different peers.
+ * different peers. A replica that misses the reply to its seal keeps the witnessed token, so the
+ * peer confirms either of the two, to the next run only.
  */
 public final class DiskProofs {
   private static final int MAX_CHECKED_DISK_ID_COUNT = 16;
@@ -72,13 +74,18 @@ public final class DiskProofs {
   }
 
   static ReplicaState.Builder replaceHeldToken(
-      ReplicaState.Builder state, String nodeId, long token) {
-    long heldToken =
-        state.getHeldTokensOrDefault(nodeId, HeldToken.getDefaultInstance()).getToken();
-    return heldToken == token
+      ReplicaState.Builder state, String nodeId, DiskReportRequest request) {
+    HeldToken held = state.getHeldTokensOrDefault(nodeId, HeldToken.getDefaultInstance());
+    return held.getToken() == request.getToken()
         ? state
         : state.putHeldTokens(
-            nodeId, HeldToken.newBuilder().setToken(token).setReplacedToken(heldToken).build());
+            nodeId,
+            HeldToken.newBuilder()
+                .setToken(request.getToken())
+                .setIsSeal(request.getIsSeal())
+                .setReplacedToken(held.getToken())
+                .setTokenBeforeSeal(held.getIsSeal() ? held.getReplacedToken() : 0)
+                .build());
   }
 
   /** Records a passed check, after which the replica has to catch up to {@code logFloor}. */
@@ -123,7 +130,9 @@ public final class DiskProofs {
     Set<String> confirmingIds = new HashSet<>(Set.of(nodeId));
     reports.forEach(
         (id, report) -> {
-          if (report.getIsTrusted() && report.getHeldToken().getReplacedToken() == token) {
+          HeldToken held = report.getHeldToken();
+          if (report.getIsTrusted()
+              && (held.getReplacedToken() == token || held.getTokenBeforeSeal() == token)) {
             confirmingIds.add(id);
           }
         });

@@ -5,25 +5,39 @@ import dev.surety.raft.proto.DiskMarker;
 import dev.surety.raft.proto.DiskReport;
 import dev.surety.raft.proto.DiskReportRequest;
 import dev.surety.raft.proto.HeldToken;
+import dev.surety.raft.proto.KnownRuns;
 import dev.surety.raft.proto.ReplicaState;
 import dev.surety.raft.proto.Voters;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Sends one replica's tokens and stores those of its peers, for {@link DiskProofs}. */
 final class TokenExchange {
   private final String nodeId;
   private final DiskCheckPorts ports;
   private final long token;
+  private final RunFence fence;
+
+  /** Gets the known runs of every reply, before the caller that asked gets the report. */
+  private final BiConsumer<String, KnownRuns> onKnownRuns;
+
   private final Set<String> pendingIds = new HashSet<>();
 
   /** The peers that hold {@link #token}. */
   private final Set<String> holderIds = new HashSet<>();
 
-  TokenExchange(String nodeId, DiskCheckPorts ports) {
+  TokenExchange(
+      String nodeId,
+      DiskCheckPorts ports,
+      RunFence fence,
+      BiConsumer<String, KnownRuns> onKnownRuns) {
+    this.fence = fence;
+    this.onKnownRuns = onKnownRuns;
     this.nodeId = nodeId;
     this.ports = ports;
     DiskMarker marker = ports.getDisk().marker();
@@ -44,18 +58,30 @@ final class TokenExchange {
     if (peerId.equals(nodeId) || !pendingIds.add(peerId)) {
       return;
     }
-    ports.requestReport(
-        peerId,
-        DiskReportRequest.newBuilder().setToken(token).setHasPassed(hasPassed),
+    DiskReportRequest.Builder request = createRequest(token).setHasPassed(hasPassed);
+    Consumer<@Nullable DiskReport> onReply =
         report -> {
           pendingIds.remove(peerId);
           if (report != null) {
-            if (report.getHeldToken().getToken() == token) {
+            onKnownRuns.accept(peerId, report.getKnownRuns());
+            fence.recordInformedPeer(peerId, report.getKnownRuns());
+            if (report.getHeldToken().getToken() == token
+                && fence.isFromNewestRun(peerId, report.getKnownRuns())) {
               holderIds.add(peerId);
             }
             onReport.accept(report);
           }
-        });
+        };
+    if (hasPassed) {
+      ports.requestReport(peerId, request, onReply);
+    } else {
+      // The generation is durable first, so that the next run on this disk has a higher one.
+      ports.runAfterWrites(() -> ports.requestReport(peerId, request, onReply));
+    }
+  }
+
+  private DiskReportRequest.Builder createRequest(long sentToken) {
+    return DiskReportRequest.newBuilder().setToken(sentToken).setKnownRuns(fence.describeRuns());
   }
 
   /** Leaves the token with the voters that are new, were down or have restarted. */
@@ -72,7 +98,9 @@ final class TokenExchange {
     if (!request.getHasPassed()) {
       holderIds.remove(senderId);
     }
-    updateExistingState(state -> DiskProofs.replaceHeldToken(state, senderId, request.getToken()));
+    if (fence.isFromNewestRun(senderId, request.getKnownRuns())) {
+      updateExistingState(state -> DiskProofs.replaceHeldToken(state, senderId, request));
+    }
     return getStateOrDefault().getHeldTokensOrDefault(senderId, HeldToken.getDefaultInstance());
   }
 
@@ -93,7 +121,7 @@ final class TokenExchange {
     long seal = ports.drawId();
     ports.requestReport(
         holderId,
-        DiskReportRequest.newBuilder().setToken(seal).setHasPassed(true),
+        createRequest(seal).setHasPassed(true).setIsSeal(true),
         report -> {
           if (report != null && report.getHeldToken().getToken() == seal) {
             updateExistingState(state -> DiskProofs.recordSeal(state, seal));

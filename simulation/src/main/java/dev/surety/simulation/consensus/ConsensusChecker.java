@@ -75,7 +75,8 @@ final class ConsensusChecker {
       }
     }
     recordCommits(process);
-    if (process.getQuarantineReason() == null) {
+    if (process.getQuarantineReason() == null
+        && getMachine.apply(core.getNodeId()) == process.machine) {
       readyIds.add(core.getNodeId());
       faultyDiskId = core.getNodeId().equals(faultyDiskId) ? null : faultyDiskId;
     }

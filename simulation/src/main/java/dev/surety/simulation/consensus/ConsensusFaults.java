@@ -37,6 +37,7 @@ final class ConsensusFaults {
             this::isolateMachine,
             _ -> cutRandomLinks(),
             this::damageDisk,
+            this::replaceRunningMachine,
             this::transferLeadership,
             this::takeLeadership,
             _ -> owner.startRandomMove());
@@ -53,6 +54,9 @@ final class ConsensusFaults {
     oldCopies.put(copied.nodeId, copied.disk.copy());
     owner.deleteIfMovedAway(timeline.drawItem(group.listMachines()));
     owner.startReplica(timeline.drawItem(group.listMachines()));
+    group.listMachines().stream()
+        .filter(machine -> machine.predecessor != null && timeline.drawChance(0.5))
+        .forEach(this::reconnectPredecessor);
     timeline.drawItem(kinds).accept(drawVictim());
   }
 
@@ -60,11 +64,17 @@ final class ConsensusFaults {
     group.network.restoreLinks();
     group.network.faultProbability = 0;
     group.listMachines().forEach(machine -> machine.maxSyncMs = 2);
+    group.listMachines().forEach(group::stopPredecessor);
   }
 
   private Machine drawVictim() {
     List<ReplicaProcess> leaders =
-        group.listProcesses().stream().filter(each -> each.getCore().isLeader()).toList();
+        group.listProcesses().stream()
+            .filter(
+                each ->
+                    each.getCore().isLeader()
+                        && group.getMachine(each.machine.nodeId) == each.machine)
+            .toList();
     return leaders.isEmpty() || timeline.drawChance(0.6)
         ? timeline.drawItem(group.listMachines().stream().filter(owner::isPlaced).toList())
         : timeline.drawItem(leaders).machine;
@@ -111,14 +121,52 @@ final class ConsensusFaults {
   }
 
   /** The promises cover one faulty disk at a time, once a group with several replicas is ready. */
-  private void damageDisk(Machine machine) {
-    if (group.checker.faultyDiskId != null
-        || !group.checker.readyIds.containsAll(initialIds)
-        || owner.getReplicaIds().size() == 1) {
-      return;
-    }
+  private boolean mayLoseDisk() {
+    return group.checker.faultyDiskId == null
+        && group.checker.readyIds.containsAll(initialIds)
+        && owner.getReplicaIds().size() > 1;
+  }
+
+  /**
+   * A new disk cannot tell a replaced process from its successor if it reaches only replaced ones.
+   */
+  private void startDiskFault(Machine machine) {
     diskFaultCount++;
     group.checker.faultyDiskId = machine.nodeId;
+    List<Machine> peers =
+        owner.getReplicaIds().stream()
+            .filter(id -> !id.equals(machine.nodeId))
+            .map(group::getMachine)
+            .toList();
+    if (peers.stream().allMatch(peer -> peer.predecessor != null)) {
+      peers.forEach(group::stopPredecessor);
+    }
+  }
+
+  /** An operator replaces a machine that only hangs, and whose process later resumes. */
+  private void replaceRunningMachine(Machine machine) {
+    ReplicaProcess process = machine.process;
+    if (mayLoseDisk() && process != null && process.getQuarantineReason() == null) {
+      startDiskFault(machine);
+      process.pause(timeline.drawNs(3_000));
+      owner.startReplica(group.replaceMachine(machine));
+    }
+  }
+
+  private void reconnectPredecessor(Machine machine) {
+    group.connectPredecessor(
+        machine,
+        group.listMachines().stream()
+            .map(each -> each.nodeId)
+            .filter(_ -> timeline.drawChance(0.4))
+            .toList());
+  }
+
+  private void damageDisk(Machine machine) {
+    if (!mayLoseDisk()) {
+      return;
+    }
+    startDiskFault(machine);
     restartLater(machine, timeline.drawChance(0.5) ? group::killProcess : group::cutPower);
     LogDisk oldCopy = oldCopies.get(machine.nodeId);
     if (oldCopy == null || timeline.drawChance(0.25)) {

@@ -44,7 +44,9 @@ final class GroupOwner {
   /** Does nothing if the replica runs, or is neither placed nor stored on {@code machine}. */
   void startReplica(Machine machine) {
     boolean isStored = machine.disk.state != null;
-    if (machine.process != null || !(isStored || isPlaced(machine))) {
+    if (machine.process != null
+        || group.getMachine(machine.nodeId) != machine
+        || !(isStored || isPlaced(machine))) {
       return;
     }
     if (!isStored && moveCount == 0 && group.checker.getCommitIndex() > 0) {

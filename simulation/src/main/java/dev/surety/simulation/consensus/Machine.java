@@ -1,6 +1,8 @@
 package dev.surety.simulation.consensus;
 
 import dev.surety.raft.trust.MarkerRules.WitnessReading;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What outlives a replica's process. */
@@ -16,6 +18,12 @@ final class Machine {
 
   long maxSyncMs = 2;
   @Nullable ReplicaProcess process;
+
+  /** The replaced machine of the same node id, whose process may still run. */
+  @Nullable Machine predecessor;
+
+  /** The peers whose connections go to {@link #predecessor}. */
+  final Set<String> predecessorPeerIds = new HashSet<>();
 
   Machine(String nodeId) {
     this.nodeId = nodeId;

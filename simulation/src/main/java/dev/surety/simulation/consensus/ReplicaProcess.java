@@ -14,6 +14,7 @@ import dev.surety.raft.trust.DiskCheckPorts;
 import dev.surety.raft.trust.MarkerRules;
 import dev.surety.raft.trust.MarkerRules.WitnessReading;
 import dev.surety.raft.trust.NodeDisk;
+import dev.surety.raft.trust.SupersededRunException;
 import dev.surety.simulation.cluster.Timeline;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +39,8 @@ final class ReplicaProcess implements DiskCheckPorts {
   /** Monotonic clocks have unrelated origins. */
   private final long clockOffsetNs;
 
+  private final long runId;
+
   private long wakeNs = Long.MAX_VALUE;
   private long resumeNs;
   private boolean isStopping;
@@ -48,6 +51,7 @@ final class ReplicaProcess implements DiskCheckPorts {
     listener = new CheckedListener(group.checker);
     timeline = group.timeline;
     clockOffsetNs = timeline.drawNs(1_000_000);
+    runId = drawId();
     disk = openDisk();
     storage = new SimulatedStorage(this, machine);
     snapshots = new SimulatedSnapshots(this, machine, listener);
@@ -134,17 +138,22 @@ final class ReplicaProcess implements DiskCheckPorts {
 
   void sendMessage(String recipientId, RaftMessage message) {
     if (recipientId.equals(machine.nodeId)) {
-      timeline.schedule(0, () -> receiveMessage(recipientId, message));
+      timeline.schedule(0, () -> receiveMessage(recipientId, runId, message));
       return;
     }
     group.network.sendMessage(
         machine.nodeId,
         recipientId,
-        () -> group.ifRunning(recipientId, other -> other.receiveMessage(machine.nodeId, message)));
+        () -> {
+          ReplicaProcess recipient = group.findConnectedProcess(machine, recipientId);
+          if (recipient != null && check.maySendMessage(recipientId, recipient.runId, message)) {
+            recipient.receiveMessage(machine.nodeId, runId, message);
+          }
+        });
   }
 
-  private void receiveMessage(String senderId, RaftMessage message) {
-    submitInput(() -> check.handleMessage(senderId, message, getNowNs()));
+  private void receiveMessage(String senderId, long senderRunId, RaftMessage message) {
+    submitInput(() -> check.handleMessage(senderId, senderRunId, message, getNowNs()));
   }
 
   private void runStep(Runnable task) {
@@ -155,7 +164,12 @@ final class ReplicaProcess implements DiskCheckPorts {
       schedule(resumeNs - timeline.getNowNs(), task);
       return;
     }
-    task.run();
+    try {
+      task.run();
+    } catch (SupersededRunException e) {
+      group.killProcess(machine);
+      return;
+    }
     group.checker.checkReplica(this);
     if (!isStopping) {
       // Sometimes the next input joins the same burst.
@@ -184,6 +198,11 @@ final class ReplicaProcess implements DiskCheckPorts {
   @Override
   public NodeDisk getDisk() {
     return disk;
+  }
+
+  @Override
+  public long getRunId() {
+    return runId;
   }
 
   @Override
@@ -219,7 +238,8 @@ final class ReplicaProcess implements DiskCheckPorts {
 
   @Override
   public boolean isReachable(String nodeId) {
-    return group.getMachine(nodeId).process != null && !group.network.isCut(nodeId, machine.nodeId);
+    return group.findConnectedProcess(machine, nodeId) != null
+        && !group.network.isCut(nodeId, machine.nodeId);
   }
 
   @Override
@@ -227,7 +247,7 @@ final class ReplicaProcess implements DiskCheckPorts {
       String nodeId, DiskReportRequest.Builder request, Consumer<@Nullable DiskReport> onReport) {
     var reply = new CompletableFuture<@Nullable DiskReport>();
     reply.thenAccept(report -> schedule(0, () -> onReport.accept(report)));
-    ReplicaProcess peer = group.getMachine(nodeId).process;
+    ReplicaProcess peer = group.findConnectedProcess(machine, nodeId);
     timeline.schedule(peer == null ? 0 : REQUEST_TIMEOUT_NS, () -> reply.complete(null));
     if (peer != null) {
       group.network.sendInOrder(

@@ -4,11 +4,14 @@ import dev.surety.raft.KnownVoters;
 import dev.surety.raft.RaftNodeOptions;
 import dev.surety.raft.consensus.Timeouts;
 import dev.surety.simulation.cluster.Timeline;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The machines of one Raft group. Its invariants are checked after every step of a replica. */
 final class SimulatedGroup {
@@ -37,7 +40,50 @@ final class SimulatedGroup {
   }
 
   List<ReplicaProcess> listProcesses() {
-    return machines.values().stream().map(each -> each.process).filter(Objects::nonNull).toList();
+    return machines.values().stream()
+        .flatMap(each -> Stream.of(each, each.predecessor))
+        .filter(Objects::nonNull)
+        .map(each -> each.process)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** Returns the process that the connection from {@code sender} to {@code nodeId} leads to. */
+  @Nullable ReplicaProcess findConnectedProcess(Machine sender, String nodeId) {
+    Machine recipient = findConnectedMachine(sender.nodeId, nodeId);
+    return findConnectedMachine(nodeId, sender.nodeId) == sender ? recipient.process : null;
+  }
+
+  private Machine findConnectedMachine(String senderId, String nodeId) {
+    Machine machine = getMachine(nodeId);
+    return machine.predecessor != null
+            && machine.predecessor.process != null
+            && machine.predecessorPeerIds.contains(senderId)
+        ? machine.predecessor
+        : machine;
+  }
+
+  /** Gives the node id to a new machine with an empty disk. The old one's process is cut off. */
+  Machine replaceMachine(Machine replaced) {
+    var machine = new Machine(replaced.nodeId);
+    stopPredecessor(replaced);
+    machine.predecessor = replaced;
+    machines.put(machine.nodeId, machine);
+    return machine;
+  }
+
+  /** Connects {@code peerIds} to the replaced machine, and all other peers to {@code machine}. */
+  void connectPredecessor(Machine machine, Collection<String> peerIds) {
+    machine.predecessorPeerIds.clear();
+    machine.predecessorPeerIds.addAll(peerIds);
+    announceConnection(machine.nodeId, true);
+  }
+
+  void stopPredecessor(Machine machine) {
+    if (machine.predecessor != null) {
+      killProcess(machine.predecessor);
+      machine.predecessor = null;
+    }
   }
 
   void ifRunning(String nodeId, Consumer<ReplicaProcess> action) {

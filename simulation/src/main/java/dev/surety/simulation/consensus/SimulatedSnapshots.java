@@ -59,7 +59,7 @@ final class SimulatedSnapshots implements ConsensusPorts.Snapshots {
 
   @Override
   public void downloadSnapshot(String leaderId, long index) {
-    ReplicaProcess sender = process.group.getMachine(leaderId).process;
+    ReplicaProcess sender = process.group.findConnectedProcess(machine, leaderId);
     if (isDownloading || sender == null) {
       return;
     }

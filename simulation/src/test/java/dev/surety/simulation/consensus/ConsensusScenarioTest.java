@@ -136,6 +136,71 @@ class ConsensusScenarioTest {
   }
 
   @Test
+  void replacedProcessThatResumesFormsNoSecondQuorum() {
+    Machine replaced = replaceLeaderAndCommitWithoutC();
+
+    resumeBeside(replaced, "c");
+
+    assertThat(replaced.process).isNull();
+    assertThat(getCore("c").isLeader()).isFalse();
+    verifyRecovery();
+  }
+
+  @Test
+  void replacedProcessIsRefusedByAPeerThatHasSinceLostItsDisk() {
+    Machine replaced = replaceLeaderAndCommitWithoutC();
+    replaceDisk("c", new LogDisk());
+    verifyRecovery();
+    cutLinks("c", "ab");
+    commitEntry();
+
+    resumeBeside(replaced, "c");
+
+    assertThat(replaced.process).isNull();
+    verifyRecovery();
+  }
+
+  @Test
+  void replicaThatMissesTheReplyToItsSealRestartsBesideADeadVoter() {
+    group.killProcess(group.getMachine("c"));
+    group.getMachine("a").process.pause(2_500 * Timeline.NS_PER_MS);
+    group.ifRunning("b", ReplicaProcess::stopCleanly);
+    waitUntil(() -> group.getMachine("b").process == null);
+    waitUntil(() -> group.getMachine("a").disk.state.getHeldTokensOrThrow("b").getIsSeal());
+
+    owner.startReplica(group.getMachine("b"));
+
+    waitUntil(() -> getQuarantineReason("b").isEmpty() && getCore("b").getLeaderId() != null);
+  }
+
+  /** Returns the old machine of a, whose process is paused. */
+  private Machine replaceLeaderAndCommitWithoutC() {
+    Machine replaced = group.getMachine("a");
+    replaced.process.pause(20_000 * Timeline.NS_PER_MS);
+    group.checker.faultyDiskId = "a";
+    group.replaceMachine(replaced);
+    verifyRecovery();
+    cutLinks("c", "ab");
+    commitEntry();
+    return replaced;
+  }
+
+  private void commitEntry() {
+    timeline.runFor(3_000);
+    long index = group.checker.getCommitIndex();
+    proposeEntry(getCore("a").isLeader() ? "a" : "b");
+    assertThat(group.checker.getCommitIndex()).isGreaterThan(index);
+  }
+
+  /** Lets only the replaced process and {@code peerId} reach each other. */
+  private void resumeBeside(Machine replaced, String peerId) {
+    group.network.restoreLinks();
+    cutLinks(peerId, "b");
+    group.connectPredecessor(group.getMachine(replaced.nodeId), List.of(peerId));
+    timeline.runFor(30_000);
+  }
+
+  @Test
   void leaderWhoseDiskHangsCommitsAndThenHandsOver() {
     group.getMachine("a").maxSyncMs = HUNG_SYNC_MS;
     proposeEntry("a");

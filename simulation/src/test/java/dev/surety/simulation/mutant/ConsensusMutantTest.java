@@ -125,6 +125,18 @@ class ConsensusMutantTest extends MutantTest {
             "",
             runScenario("groupRecoversFromLosingTheUncommittedEntryThatItsVotersWaitFor")),
         new Mutant(
+            "ACCEPTS_A_REPLACED_RUN",
+            "raft.trust.DiskCheck",
+            "senderId.equals(nodeId) || fence.acceptsMessages(senderId, runId)",
+            "true",
+            simulate(LOSS + "|" + TWO_LEADERS + "|stale read")),
+        new Mutant(
+            "FORGETS_THE_TOKEN_BEFORE_A_SEAL",
+            "raft.trust.DiskProofs",
+            "|| held.getTokenBeforeSeal() == token",
+            "",
+            runScenario("replicaThatMissesTheReplyToItsSealRestartsBesideADeadVoter")),
+        new Mutant(
             "CHECKS_IN_ONE_ROUND",
             "raft.trust.DiskCheck",
             "else if (earlierReporterIds.containsAll(reports.keySet()))",
