@@ -22,7 +22,7 @@ dropped time zones.
 | Read back only the first values of a class | The result would depend on which worker gets the event |
 | **Read back, and compare field by field** | Chosen. One mechanism finds every cause, also those that nobody listed |
 
-Only the last was built. The list of a class's fields is computed once. State of JDK scalars, and lists, sets and arrays of them, is not read back. Records
+Only the last was built. The list of a class's fields is computed once. State of JDK scalars, and lists and arrays of them, is not read back. Records
 were first going to be exempt too, but reflection cannot tell whether a record has its own constructor or accessor.
 
 State has a declared type, so it is strict. Event and timer data has none and other programs read it, so there a class may be write-only or choose

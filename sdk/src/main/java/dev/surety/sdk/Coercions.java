@@ -3,16 +3,22 @@ package dev.surety.sdk;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.ZoneId;
 import java.time.temporal.ChronoField;
 import java.time.temporal.Temporal;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalAmount;
+import java.util.Currency;
 import java.util.Date;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 
@@ -25,7 +31,9 @@ final class Coercions {
           Character.class,
           OptionalInt.class,
           OptionalLong.class,
-          OptionalDouble.class);
+          OptionalDouble.class,
+          UUID.class,
+          Currency.class);
 
   /** The start of the year 10000. A larger number is a count of milliseconds or a smaller unit. */
   private static final long MAX_EPOCH_SECONDS = 253_402_300_800L;
@@ -47,7 +55,9 @@ final class Coercions {
         && (type.isPrimitive()
             || SCALARS.contains(type)
             || Number.class.isAssignableFrom(type)
-            || Temporal.class.isAssignableFrom(type)
+            || TemporalAccessor.class.isAssignableFrom(type)
+            || TemporalAmount.class.isAssignableFrom(type)
+            || ZoneId.class.isAssignableFrom(type)
             || Date.class.isAssignableFrom(type));
   }
 
@@ -64,6 +74,8 @@ final class Coercions {
       case LocalTime time -> !text.contains("T");
       case Temporal time when time.isSupported(ChronoField.INSTANT_SECONDS) ->
           text.indexOf(':') >= 0 || isExactEpochTime(text, time);
+      case Duration duration ->
+          !isDecimal(text) || isExactSeconds(text, duration.getSeconds(), duration.getNano());
       case Date date -> !SUB_MILLISECOND.matcher(text).find();
       case Boolean flag -> isBoolean(text);
       case AtomicBoolean flag -> isBoolean(text);
@@ -92,9 +104,12 @@ final class Coercions {
 
   private static boolean isExactEpochTime(String text, Temporal time) {
     long seconds = time.getLong(ChronoField.INSTANT_SECONDS);
-    BigDecimal fraction = BigDecimal.valueOf(time.getLong(ChronoField.NANO_OF_SECOND), 9);
     return Math.abs(seconds) < MAX_EPOCH_SECONDS
-        && isExactNumber(text, BigDecimal.valueOf(seconds).add(fraction));
+        && isExactSeconds(text, seconds, time.getLong(ChronoField.NANO_OF_SECOND));
+  }
+
+  private static boolean isExactSeconds(String text, long seconds, long nanos) {
+    return isExactNumber(text, BigDecimal.valueOf(seconds).add(BigDecimal.valueOf(nanos, 9)));
   }
 
   private static boolean isExactNumber(String text, Number number) {

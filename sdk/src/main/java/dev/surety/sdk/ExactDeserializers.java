@@ -21,6 +21,7 @@ import com.fasterxml.jackson.databind.type.ReferenceType;
 import java.io.IOException;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,8 +38,7 @@ final class ExactDeserializers extends BeanDeserializerModifier {
   @Override
   public JsonDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription bean, JsonDeserializer<?> deserializer) {
-    if (deserializer instanceof BeanDeserializerBase
-        || deserializer.getDelegatee() instanceof BeanDeserializerBase) {
+    if (unwrapDeserializer(deserializer) instanceof BeanDeserializerBase) {
       return AliasDeserializer.wrapDeserializer(bean, deserializer);
     }
     return Coercions.canBeLossy(bean.getBeanClass())
@@ -100,6 +100,13 @@ final class ExactDeserializers extends BeanDeserializerModifier {
     };
   }
 
+  /** Returns Jackson's own deserializer, which the binding's checks may have wrapped. */
+  static JsonDeserializer<?> unwrapDeserializer(JsonDeserializer<?> deserializer) {
+    return deserializer instanceof DelegatingDeserializer
+        ? unwrapDeserializer(deserializer.getDelegatee())
+        : deserializer;
+  }
+
   /** Returns false if the current object had {@code key} before, in a spelling other than text. */
   private static boolean addKey(JsonParser parser, String text, Object key) {
     // If the input is buffered, the context's parser is elsewhere and identifies no object.
@@ -133,7 +140,8 @@ final class ExactDeserializers extends BeanDeserializerModifier {
         DeserializationContext context, BeanProperty property) throws JsonMappingException {
       JsonDeserializer<?> checked = super.createContextual(context, property);
       if (!Enum.class.isAssignableFrom(handledType())
-          && !Temporal.class.isAssignableFrom(handledType())) {
+          && !Temporal.class.isAssignableFrom(handledType())
+          && handledType() != Duration.class) {
         return checked;
       }
       JsonFormat.Value format = findFormatOverrides(context, property, handledType());

@@ -1,11 +1,10 @@
 package dev.surety.sdk;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -39,16 +38,15 @@ public final class Json {
 
   /** Encodes a value that is not read back, such as a payload: only its Jackson properties. */
   public static byte[] encode(String description, @Nullable Object value) {
-    return writeValue(description, PAYLOAD_WRITER, value);
+    byte[] json = writeValue(description, PAYLOAD_WRITER, value);
+    checkSyntax(description, json);
+    return json;
   }
 
   /** Encodes the data of an event or timer, and checks that its own class reads it back equal. */
   public static byte[] encodeData(String description, @Nullable Object value) {
     byte[] json = writeValue(description, DATA_WRITER, value);
-    if (hasEscapedSurrogate(json)) {
-      // Jackson writes an unpaired surrogate anywhere, but does not read one in a key.
-      var unused = decodeTree(description, json);
-    }
+    checkSyntax(description, json);
     ValueComparison.checkData(description, value, Json::copyValue);
     return json;
   }
@@ -113,8 +111,31 @@ public final class Json {
         cause);
   }
 
-  private static boolean hasEscapedSurrogate(byte[] json) {
-    return new String(json, ISO_8859_1).contains("\\uD");
+  /**
+   * Requires one unambiguous JSON value. A custom serializer can write anything, and Jackson writes
+   * an unpaired surrogate in a key but does not read it.
+   */
+  static void checkSyntax(String description, byte[] json) {
+    try (JsonParser parser = UNIQUE_KEY_READER.createParser(json)) {
+      if (parser.nextToken() != null && parser.skipChildren().nextToken() == null) {
+        return;
+      }
+    } catch (IOException e) {
+      // The tree accepts a repeated key with the same value, and names the field of any other
+      // error.
+      var unused = decodeTree(description, json);
+      return;
+    }
+    throw new IllegalArgumentException(description + ": expected exactly one JSON value");
+  }
+
+  /** Returns whether the JSON of {@code value} is {@code tree}, however its numbers are spelled. */
+  static boolean isWrittenAs(@Nullable Object value, JsonNode tree) {
+    return decodeTree("field", encode("field", value)).equals(ValueComparison::compareLeaves, tree);
+  }
+
+  static BeanDescription describeWrittenClass(Class<?> type) {
+    return MAPPER.getSerializationConfig().introspect(MAPPER.constructType(type));
   }
 
   /** Returns null if the class is write-only. Its data is then read as a tree or another class. */

@@ -23,10 +23,10 @@ final class JsonMappers {
   private JsonMappers() {}
 
   static ObjectMapper createDataMapper() {
-    return createBuilder(new JsonFactory())
+    return createBuilder(
+            JsonFactory.builder().addDecorator((factory, json) -> new RawValueCheck(json)).build())
         .addModule(
-            new SimpleModule("required-primitives")
-                .setDeserializerModifier(new RequiredPrimitives()))
+            new SimpleModule("unsettable-fields").setDeserializerModifier(new UnsettableFields()))
         .build();
   }
 
@@ -55,6 +55,9 @@ final class JsonMappers {
         .addModule(new Jdk8Module())
         .addModule(
             new SimpleModule("exact-input").setDeserializerModifier(new ExactDeserializers()))
+        .addModule(
+            new SimpleModule("required-primitives")
+                .setDeserializerModifier(new RequiredPrimitives()))
         .withConfigOverride(Date.class, it -> it.setFormat(JsonFormat.Value.forLeniency(false)))
         .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
         .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)

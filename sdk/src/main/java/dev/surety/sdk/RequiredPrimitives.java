@@ -7,14 +7,16 @@ import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
-import com.fasterxml.jackson.databind.deser.BeanDeserializer;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerBuilder;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import dev.surety.sdk.ValueFields.ValueField;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -34,7 +36,9 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
     for (BeanPropertyDefinition definition : bean.findProperties()) {
       SettableBeanProperty property = builder.findProperty(definition.getFullName());
       if (property != null && property.getType().isPrimitive() && isRequired(bean, definition)) {
-        definition.getAccessor().fixAccess(false);
+        if (definition.couldSerialize()) {
+          definition.getAccessor().fixAccess(false);
+        }
         builder.addOrReplaceProperty(new TrackedProperty(property, definition), true);
       }
     }
@@ -45,7 +49,8 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
   public JsonDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription bean, JsonDeserializer<?> deserializer) {
     List<BeanPropertyDefinition> required = new ArrayList<>();
-    if (deserializer instanceof BeanDeserializer beanDeserializer) {
+    if (ExactDeserializers.unwrapDeserializer(deserializer)
+        instanceof BeanDeserializerBase beanDeserializer) {
       beanDeserializer
           .properties()
           .forEachRemaining(
@@ -58,22 +63,39 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
     return required.isEmpty() ? deserializer : new CheckingDeserializer(deserializer, required);
   }
 
+  /** Returns whether an annotation of {@code field} or of its class lets JSON omit a zero. */
+  static boolean isOptional(Field field) {
+    JsonInclude inclusion =
+        field.isAnnotationPresent(JsonInclude.class)
+            ? field.getAnnotation(JsonInclude.class)
+            : field.getDeclaringClass().getAnnotation(JsonInclude.class);
+    return inclusion != null && inclusion.value() == JsonInclude.Include.NON_DEFAULT;
+  }
+
   private static boolean isRequired(BeanDescription bean, BeanPropertyDefinition property) {
-    JsonInclude.Value inclusion =
-        bean.findPropertyInclusion(JsonInclude.Value.empty())
-            .withOverrides(property.findInclusion());
+    JsonInclude.Value inclusion = bean.findPropertyInclusion(JsonInclude.Value.empty());
+    if (property.couldSerialize()) {
+      inclusion = inclusion.withOverrides(property.findInclusion());
+    }
     return !property.hasConstructorParameter()
-        && property.getAccessor() != null
         && inclusion.getValueInclusion() != JsonInclude.Include.NON_DEFAULT;
   }
 
-  private static boolean isZero(AnnotatedMember accessor, Object bean) {
-    Object value = accessor.getValue(bean);
-    return value instanceof Number number
-        ? number.doubleValue() == 0
-        : value instanceof Boolean flag
-            ? !flag
-            : value instanceof Character character && character == 0;
+  /**
+   * Returns whether {@code bean} has a value for an omitted property that its class has chosen. The
+   * property may be a builder's or have no getter, and is then found by the name of its field.
+   */
+  private static boolean hasDefault(BeanPropertyDefinition property, Object bean) {
+    AnnotatedMember accessor = property.getAccessor();
+    if (accessor != null && accessor.getDeclaringClass().isInstance(bean)) {
+      return !ValueFields.isZero(accessor.getValue(bean));
+    }
+    for (ValueField field : ValueFields.getFields(bean.getClass())) {
+      if (ValueFields.isNameOf(property.getInternalName(), field.field())) {
+        return isOptional(field.field()) || !ValueFields.isZero(field.readValue(bean));
+      }
+    }
+    return false;
   }
 
   private static final class TrackedProperty extends SettableBeanProperty.Delegating {
@@ -147,8 +169,7 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
       Object bean = _delegatee.deserialize(parser, context);
       context.setAttribute(Missing.class, outer);
       for (BeanPropertyDefinition property : missing.properties()) {
-        // Any other value is a default that the class has chosen.
-        if (isZero(property.getAccessor(), bean)) {
+        if (!hasDefault(property, bean)) {
           var error =
               JsonMappingException.from(
                   parser,

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.lang.reflect.Type;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -76,9 +75,12 @@ final class StateCodec {
             MAPPER.getTypeFactory().constructSpecializedType(javaType, valueClass, true));
   }
 
-  /** No class of the user's qualifies: a constructor or accessor can change any single value. */
+  /**
+   * No class of the user's qualifies: a constructor or accessor can change any single value. Nor
+   * does a set, which can have a comparator.
+   */
   private static boolean isLossless(JavaType type) {
-    return (type.isArrayType() || type.hasRawClass(List.class) || type.hasRawClass(Set.class))
+    return (type.isArrayType() || type.hasRawClass(List.class))
         ? isLossless(type.getContentType())
         : ValueComparison.isLosslessScalar(type.getRawClass());
   }

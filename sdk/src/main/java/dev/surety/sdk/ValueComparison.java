@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -22,7 +23,9 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.Spliterator;
 import java.util.UUID;
+import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
@@ -121,9 +124,47 @@ final class ValueComparison {
       }
     } else {
       Object copy = copier.apply(value);
-      difference = value.getClass().isInstance(copy) ? compareValues(value, copy) : null;
+      difference =
+          value.getClass().isInstance(copy)
+              ? compareValues(value, copy)
+              : checkWrittenFields(value, copier);
     }
     return difference;
+  }
+
+  /** Checks an object that has no copy: each of its fields must be written, or hold nothing. */
+  private @Nullable Difference checkWrittenFields(
+      Object value, Function<Object, @Nullable Object> copier) {
+    List<ValueField> fields = ValueFields.getFields(value.getClass());
+    if (fields.isEmpty()
+        || WrittenFields.forType(value.getClass()).choosesFormat()
+        || !getAncestors().add(value)) {
+      return null;
+    }
+    Difference difference = null;
+    for (int index = 0; difference == null && index < fields.size(); index++) {
+      ValueField field = fields.get(index);
+      Object fieldValue = field.readValue(value);
+      if (!field.hasCustomFormat() && !holdsNothing(fieldValue)) {
+        boolean isWritten = WrittenFields.forType(value.getClass()).isWritten(value, field);
+        difference =
+            prependPath(
+                field.field().getName(),
+                isWritten ? compareUntyped(fieldValue, copier) : NO_PROPERTY);
+      }
+    }
+    getAncestors().remove(value);
+    return difference;
+  }
+
+  private boolean holdsNothing(@Nullable Object value) {
+    return value == null
+        || ValueFields.isZero(value)
+        || isLock(value)
+        || getAncestors().contains(value)
+        || value.equals(Optional.empty())
+        || (value instanceof Collection<?> collection && collection.isEmpty())
+        || (value instanceof Map<?, ?> map && map.isEmpty());
   }
 
   @SuppressWarnings("ReferenceEquality") // Also true for two nulls and for shared constants.
@@ -150,7 +191,7 @@ final class ValueComparison {
 
   /** Compares everything but the fields that the user's classes declare. */
   private @Nullable Difference compareContent(Object value, Object copy) {
-    if (hasComparator(value, false) && !hasComparator(copy, true)) {
+    if (hasComparator(value) && !hasComparator(copy)) {
       return new Difference("", "it is read back without its comparator");
     }
     if (value instanceof Map<?, ?> map && copy instanceof Map<?, ?> mapCopy) {
@@ -283,24 +324,41 @@ final class ValueComparison {
   }
 
   /** Returns whether {@code value} is sorted by other than its natural order. */
-  private static boolean hasComparator(Object value, boolean resultIfUnsorted) {
-    Comparator<?> comparator;
-    if (value instanceof SortedSet<?> set) {
-      comparator = set.comparator();
-    } else if (value instanceof SortedMap<?, ?> map) {
-      comparator = map.comparator();
-    } else if (value instanceof PriorityQueue<?> queue) {
-      comparator = queue.comparator();
-    } else {
-      return resultIfUnsorted;
-    }
+  private static boolean hasComparator(Object value) {
+    Comparator<?> comparator =
+        switch (value) {
+          case SortedSet<?> set -> set.comparator();
+          case SortedMap<?, ?> map -> map.comparator();
+          case PriorityQueue<?> queue -> queue.comparator();
+          case PriorityBlockingQueue<?> queue -> queue.comparator();
+          case Map<?, ?> map -> findComparator(map.keySet().spliterator());
+          case Set<?> set -> findComparator(set.spliterator());
+          default -> null;
+        };
     return comparator != null && !comparator.equals(Comparator.naturalOrder());
   }
 
-  /** A set that is read back as a list would start to accept duplicates. */
+  /** An unmodifiable or synchronized view shows its comparator only in its spliterator. */
+  private static @Nullable Comparator<?> findComparator(Spliterator<?> elements) {
+    return elements.hasCharacteristics(Spliterator.SORTED) ? elements.getComparator() : null;
+  }
+
+  private static boolean isHeap(Object container) {
+    return container instanceof PriorityQueue || container instanceof PriorityBlockingQueue;
+  }
+
+  private static boolean isLock(Object value) {
+    return value.getClass() == Object.class
+        || value instanceof Lock
+        || value instanceof ReadWriteLock;
+  }
+
+  /** As a list, a set would start to accept duplicates, and a heap would poll in another order. */
   private static boolean haveSameBehavior(Object container, Object copy) {
     return container instanceof Collection
-        ? copy instanceof Collection && container instanceof Set == copy instanceof Set
+        ? copy instanceof Collection
+            && container instanceof Set == copy instanceof Set
+            && isHeap(container) == isHeap(copy)
         : (container instanceof Map.Entry && copy instanceof Map.Entry)
             || (container instanceof Object[] && copy instanceof Object[]);
   }
@@ -314,22 +372,20 @@ final class ValueComparison {
   }
 
   private static boolean areOpaqueValuesEqual(Object value, Object copy) {
-    boolean isLock =
-        value.getClass() == Object.class || value instanceof Lock || value instanceof ReadWriteLock;
     boolean isComparedAsText =
         value instanceof Number
             || value instanceof AtomicBoolean
             || value instanceof CharSequence
             || value instanceof Pattern
             || value instanceof URL; // Its equals resolves the host name.
-    return isLock
+    return isLock(value)
         || (isComparedAsText
             ? value.toString().equals(copy.toString())
             : Objects.deepEquals(value, copy));
   }
 
   /** A tree is a JSON value, in which a number has no class. Returns 0 for equal leaves. */
-  private static int compareLeaves(JsonNode leaf, JsonNode copy) {
+  static int compareLeaves(JsonNode leaf, JsonNode copy) {
     if (leaf.isNumber() && copy.isNumber()) {
       return new BigDecimal(leaf.asText()).compareTo(copy.decimalValue());
     }

@@ -23,9 +23,16 @@ final class ValueFields extends ClassValue<List<ValueFields.ValueField>> {
    * An instance field that is neither transient nor ignored by an annotation.
    *
    * @param isExposed whether it is public, annotated as a property or has an accessor
+   * @param hasAccessor whether a method has its name, even one that Jackson does not use
    * @param hasCustomFormat whether an annotation chooses its JSON
+   * @param isReadOnly whether an annotation says that input does not set it
    */
-  record ValueField(Field field, boolean isExposed, boolean hasCustomFormat) {
+  record ValueField(
+      Field field,
+      boolean isExposed,
+      boolean hasAccessor,
+      boolean hasCustomFormat,
+      boolean isReadOnly) {
     @Nullable Object readValue(Object owner) {
       try {
         return field.get(owner);
@@ -51,6 +58,20 @@ final class ValueFields extends ClassValue<List<ValueFields.ValueField>> {
             || !module.isOpen(type.getPackageName(), ValueFields.class.getModule()));
   }
 
+  /** Returns whether {@code value} is the initial value of a primitive field. */
+  static boolean isZero(@Nullable Object value) {
+    return value instanceof Number number
+        ? number.doubleValue() == 0
+        : value instanceof Boolean flag
+            ? !flag
+            : value instanceof Character character && character == 0;
+  }
+
+  /** Returns whether {@code key} names {@code field}, or the property of a getter of its name. */
+  static boolean isNameOf(String key, Field field) {
+    return containsName(new String[] {key, "is" + key}, field.getName());
+  }
+
   @Override
   protected List<ValueField> computeValue(Class<?> type) {
     List<Field> fields = new ArrayList<>();
@@ -67,8 +88,10 @@ final class ValueFields extends ClassValue<List<ValueFields.ValueField>> {
           Modifier.isPublic(field.getModifiers()) || field.isAnnotationPresent(JsonProperty.class);
       List<Annotation> annotations = new ArrayList<>(classAnnotations);
       Collections.addAll(annotations, field.getAnnotations());
+      boolean hasAccessor = false;
       for (Method method : methods) {
         if (isAccessor(method, field.getName())) {
+          hasAccessor = true;
           isExposed |=
               Modifier.isPublic(method.getModifiers())
                   && (type.isRecord() || method.getName().matches("(get|is).+"));
@@ -77,13 +100,17 @@ final class ValueFields extends ClassValue<List<ValueFields.ValueField>> {
       }
       boolean isIgnored = field.getType().isAnnotationPresent(JsonIgnoreType.class);
       boolean hasCustomFormat = false;
+      boolean isReadOnly = false;
       for (Annotation annotation : annotations) {
         isIgnored |= ignoresField(annotation, field.getName());
         hasCustomFormat |= choosesFormat(annotation);
+        isReadOnly |=
+            annotation instanceof JsonProperty property
+                && property.access() == JsonProperty.Access.READ_ONLY;
       }
       if (!isIgnored) {
         field.setAccessible(true);
-        result.add(new ValueField(field, isExposed, hasCustomFormat));
+        result.add(new ValueField(field, isExposed, hasAccessor, hasCustomFormat, isReadOnly));
       }
     }
     return List.copyOf(result);

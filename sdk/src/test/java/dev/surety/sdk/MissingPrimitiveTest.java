@@ -104,9 +104,13 @@ class MissingPrimitiveTest {
   }
 
   @Test
-  void readsStateThatWasStoredBeforeItsClassHadTheField() {
-    assertThat(StateKey.of("price", WithField.class).decodeValue("{}".getBytes(UTF_8)).cents)
-        .isZero();
+  void refusesStateThatWasStoredBeforeItsClassHadThePrimitive() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> StateKey.of("price", WithField.class).decodeValue("{}".getBytes(UTF_8)))
+        .withMessageContainingAll("state key \"price\", field \"cents\"", "missing");
+    Order order = StateKey.of("order", Order.class).decodeValue("{\"cents\":0}".getBytes(UTF_8));
+    assertThat(order.quantity).isOne();
+    assertThat(order.gift).isFalse();
   }
 
   private static <T> T decodeData(String json, Class<T> type) {

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Values and times that pass through a processor's context come back equal, or fail the event. */
@@ -64,10 +65,12 @@ class ValueFidelityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"{\"cents\":500,\"cents\":900}", "{\"cents\":\"٥٠٠\"}"})
-  void anAmbiguousAmountInAStoredEventFailsTheEvent(String dataJson) {
+  @CsvSource(
+      delimiter = '|',
+      value = {"{\"cents\":500,\"cents\":900} | raw value", "{\"cents\":\"٥٠٠\"} | event data"})
+  void anAmbiguousAmountIsRefusedOrFailsTheEvent(String dataJson, String description) {
     assertThatThrownBy(() -> kit.append("s", "request", new RawValue(dataJson)))
-        .hasMessageContaining("event data, field \"cents\"");
+        .hasMessageContaining(description + ", field \"cents\"");
     assertThat(payments.getEffects()).isEmpty();
   }
 

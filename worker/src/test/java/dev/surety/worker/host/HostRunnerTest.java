@@ -4,6 +4,7 @@ import static dev.surety.worker.host.Deliveries.createDelivery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.EventOutput;
@@ -144,6 +145,26 @@ class HostRunnerTest {
         .extracting(EventOutput::getSourceOffset)
         .containsExactly(1L);
     assertThat(getChanges(result)).containsExactly("count=2");
+  }
+
+  @Test
+  void failsAStoredEventWithAnAmbiguousAmount() {
+    record Charge(long cents) {}
+    Delivery.Builder delivery = createDelivery("s", 1, "charge");
+    delivery
+        .getEventsBuilder(0)
+        .getEventBuilder()
+        .setData(ByteString.copyFromUtf8("{\"cents\":500,\"cents\":900}"));
+
+    DeliveryResult result =
+        Deliveries.createRunner(
+                (event, context) ->
+                    context.recordObligation(Obligation.of("p", "t", event.dataAs(Charge.class))),
+                cache)
+            .runDelivery(delivery.build());
+
+    assertThat(result.getError()).contains("event data, field \"cents\"");
+    assertThat(result.getOutputsList()).isEmpty();
   }
 
   @Test

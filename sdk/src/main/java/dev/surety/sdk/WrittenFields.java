@@ -1,0 +1,66 @@
+package dev.surety.sdk;
+
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.JsonSerializable;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import dev.surety.sdk.ValueFields.ValueField;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** Says which fields of a class reach its JSON. It serves classes that cannot be read back. */
+final class WrittenFields {
+  private static final ClassValue<WrittenFields> INSTANCES =
+      new ClassValue<>() {
+        @Override
+        protected WrittenFields computeValue(Class<?> type) {
+          return new WrittenFields(type);
+        }
+      };
+
+  private final boolean choosesFormat;
+  private final Set<String> fieldNames = new HashSet<>();
+
+  /** The accessors that have no field of their own name. */
+  private final List<AnnotatedMember> otherAccessors = new ArrayList<>();
+
+  private WrittenFields(Class<?> type) {
+    BeanDescription bean = Json.describeWrittenClass(type);
+    choosesFormat =
+        bean.findJsonValueAccessor() != null || JsonSerializable.class.isAssignableFrom(type);
+    List<String> declaredNames =
+        ValueFields.getFields(type).stream().map(field -> field.field().getName()).toList();
+    for (BeanPropertyDefinition property : bean.findProperties()) {
+      if (property.couldSerialize() && declaredNames.contains(property.getInternalName())) {
+        fieldNames.add(property.getInternalName());
+      } else if (property.couldSerialize()) {
+        otherAccessors.add(property.getAccessor());
+      }
+    }
+    if (bean.findAnyGetter() != null) {
+      otherAccessors.add(bean.findAnyGetter());
+    }
+    otherAccessors.forEach(accessor -> accessor.fixAccess(false));
+  }
+
+  static WrittenFields forType(Class<?> type) {
+    return INSTANCES.get(type);
+  }
+
+  /** Returns whether the class writes itself, so that its fields say nothing of its JSON. */
+  boolean choosesFormat() {
+    return choosesFormat;
+  }
+
+  /** Returns whether {@code field} is a property, or an accessor returns its value. */
+  boolean isWritten(Object owner, ValueField field) {
+    return field.isExposed()
+        || fieldNames.contains(field.field().getName())
+        || otherAccessors.stream()
+            .anyMatch(
+                accessor -> Objects.deepEquals(accessor.getValue(owner), field.readValue(owner)));
+  }
+}
