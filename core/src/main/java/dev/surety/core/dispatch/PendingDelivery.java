@@ -92,6 +92,7 @@ final class PendingDelivery {
           return "source_offset: " + output.getSourceOffset() + " is not a processed event";
         }
       }
+      ResultContent.validateResult(result);
       return null;
     } catch (InvalidInputException e) {
       return e.getMessage();

@@ -23,6 +23,9 @@ public final class RecordEvents {
   /** The source of the runtime's own records. */
   public static final String RUNTIME_SOURCE = "surety.runtime";
 
+  /** The source of the events that processors emit. */
+  public static final String PROCESSOR_SOURCE = "surety.processor";
+
   private static final JsonFactory JSON = new JsonFactory();
 
   private RecordEvents() {}
@@ -124,7 +127,7 @@ public final class RecordEvents {
     writeOrigin(json, recorded);
     json.writeStringField("provider", request.getProvider());
     json.writeStringField("target", request.getTarget());
-    writeJson(json, "payload", request.getPayloadJson());
+    StoredJson.writeField(json, "payload", request.getPayloadJson());
     if (recorded.hasExpiresAtMs()) {
       writeTime(json, "expires_at", recorded.getExpiresAtMs());
     } else {
@@ -168,7 +171,7 @@ public final class RecordEvents {
     json.writeStringField("outcome", WireNames.getName(outcome.getKind()));
     switch (outcome.getKind()) {
       case OUTCOME_KIND_FULFILLED -> {
-        writeJson(json, "result", outcome.getResultJson());
+        StoredJson.writeField(json, "result", outcome.getResultJson());
         json.writeBooleanField("late", outcome.getLate());
       }
       case OUTCOME_KIND_EXPIRED ->
@@ -185,7 +188,7 @@ public final class RecordEvents {
   private static void writeTimer(JsonGenerator json, TimerFired timer) throws IOException {
     json.writeStringField("processor", timer.getProcessorId());
     json.writeStringField("name", timer.getName());
-    writeJson(json, "data", timer.getDataJson());
+    StoredJson.writeField(json, "data", timer.getDataJson());
     var dueAt = new RoundedTime(timer.getDueAtMs(), timer.getDueAtRoundingNs());
     json.writeStringField("due_at", dueAt.toInstant().toString());
   }
@@ -211,12 +214,6 @@ public final class RecordEvents {
 
   private static void writeTime(JsonGenerator json, String field, long timeMs) throws IOException {
     json.writeStringField(field, Instant.ofEpochMilli(timeMs).toString());
-  }
-
-  private static void writeJson(JsonGenerator json, String field, ByteString value)
-      throws IOException {
-    json.writeFieldName(field);
-    json.writeRawValue(value.isEmpty() ? "null" : value.toStringUtf8());
   }
 
   private static void writeUnlessEmpty(JsonGenerator json, String field, String value)

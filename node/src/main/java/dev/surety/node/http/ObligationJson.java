@@ -2,8 +2,8 @@ package dev.surety.node.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.surety.core.record.RecordEvents;
+import dev.surety.core.record.StoredJson;
 import dev.surety.core.record.WireNames;
-import dev.surety.node.http.event.RecordWriter;
 import dev.surety.protocol.Attempt;
 import dev.surety.protocol.AttemptHistory;
 import dev.surety.protocol.Cause;
@@ -65,7 +65,7 @@ final class ObligationJson {
     json.writeStringField("provider", request.getProvider());
     json.writeStringField("target", request.getTarget());
     Json.writeText(json, "account", request.getAccount());
-    RecordWriter.writeJsonField(json, "payload", request.getPayloadJson());
+    StoredJson.writeField(json, "payload", request.getPayloadJson());
     json.writeStringField("idempotency_key", recorded.getIdempotencyKey());
     json.writeStringField("processor", recorded.getProcessorId());
     RecordEvents.writeOrigin(json, recorded);

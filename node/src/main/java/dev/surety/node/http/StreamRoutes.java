@@ -2,8 +2,8 @@ package dev.surety.node.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
+import dev.surety.core.record.StoredJson;
 import dev.surety.node.http.Route.Access;
-import dev.surety.node.http.event.RecordWriter;
 import dev.surety.node.http.event.Refusals;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.FailureView;
@@ -159,7 +159,7 @@ final class StreamRoutes {
                 json -> {
                   json.writeObjectFieldStart("state");
                   for (StateEntry entry : entries) {
-                    RecordWriter.writeJsonField(json, entry.getKey(), entry.getValueJson());
+                    StoredJson.writeField(json, entry.getKey(), entry.getValueJson());
                   }
                   json.writeEndObject();
                 }));

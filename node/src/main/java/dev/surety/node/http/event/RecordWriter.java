@@ -3,6 +3,7 @@ package dev.surety.node.http.event;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
 import dev.surety.core.record.RecordEvents;
+import dev.surety.core.record.StoredJson;
 import dev.surety.protocol.Event;
 import dev.surety.protocol.ReadResponse;
 import dev.surety.protocol.StreamRecord;
@@ -48,22 +49,14 @@ public final class RecordWriter {
     for (Map.Entry<String, String> attribute : event.getAttributesMap().entrySet()) {
       json.writeStringField(attribute.getKey(), attribute.getValue());
     }
-    writeData(json, event.getDataContentType(), event.getData());
+    writeData(json, event);
     json.writeEndObject();
     json.writeEndObject();
   }
 
-  /** Writes stored JSON text as the value of {@code field}. Empty text is null. */
-  public static void writeJsonField(JsonGenerator json, String field, ByteString value)
-      throws IOException {
-    json.writeFieldName(field);
-    // In JSON a line break can only be whitespace, and it would end a server-sent event's data.
-    json.writeRawValue(
-        value.isEmpty() ? "null" : value.toStringUtf8().replace('\n', ' ').replace('\r', ' '));
-  }
-
-  private static void writeData(JsonGenerator json, String contentType, ByteString data)
-      throws IOException {
+  private static void writeData(JsonGenerator json, Event event) throws IOException {
+    String contentType = event.getDataContentType();
+    ByteString data = event.getData();
     if (!contentType.isEmpty() || !data.isEmpty()) {
       json.writeStringField(
           "datacontenttype", contentType.isEmpty() ? MediaTypes.JSON : contentType);
@@ -71,8 +64,10 @@ public final class RecordWriter {
     if (data.isEmpty()) {
       return;
     }
-    if (MediaTypes.isJson(contentType)) {
-      writeJsonField(json, "data", data);
+    if (MediaTypes.isJson(contentType) && event.getSource().equals(RecordEvents.PROCESSOR_SOURCE)) {
+      StoredJson.writeField(json, "data", data);
+    } else if (MediaTypes.isJson(contentType)) {
+      StoredJson.writeValidField(json, "data", data);
     } else if (MediaTypes.isText(contentType) && data.isValidUtf8()) {
       json.writeStringField("data", data.toStringUtf8());
     } else {
