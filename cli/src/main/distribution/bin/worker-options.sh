@@ -4,7 +4,7 @@
 worker_jars=()
 class_path=
 for library in surety-worker surety-sdk surety-protocol protobuf-java jackson-core jackson-databind \
-  jackson-annotations jackson-datatype-jsr310 jackson-datatype-jdk8 \
+  jackson-annotations jackson-datatype-jsr310 jackson-datatype-jdk8 asm \
   netty-{common,buffer,transport,codec-base,handler,tcnative-classes} \
   netty-tcnative-boringssl-static-{linux,osx}-{x86_64,aarch_64}; do
   worker_jars+=("$surety_home/lib/$library.jar")

@@ -6,15 +6,22 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
+import org.objectweb.asm.ClassReader;
 
 /** Reads the class files of a user's jars and directories, without loading any. */
 final class ClassScanner {
@@ -27,50 +34,76 @@ final class ClassScanner {
   private static final String CLASS_SUFFIX = ".class";
   private static final int MIN_PARALLEL_CLASS_COUNT = 200;
 
+  private record ScannedClass(String name, boolean mentionsSdk, List<String> supertypeNames) {}
+
   private ClassScanner() {}
 
-  /** Returns the sorted names of the classes that mention the SDK's processor types. */
+  /**
+   * Returns the sorted names of the classes that mention the SDK's processor types or inherit
+   * {@code Processor}.
+   */
   static List<String> findCandidates(List<Path> paths) {
-    return scanPaths(paths, ClassScanner::mentionsSdk);
+    SortedSet<String> candidates = new TreeSet<>();
+    Map<String, List<String>> subtypesByName = new HashMap<>();
+    for (ScannedClass scanned : scanPaths(paths, ClassScanner::readClass)) {
+      if (scanned.mentionsSdk()) {
+        candidates.add(scanned.name());
+      }
+      for (String supertype : scanned.supertypeNames()) {
+        subtypesByName.computeIfAbsent(supertype, name -> new ArrayList<>()).add(scanned.name());
+      }
+    }
+    Deque<String> supertypes = new ArrayDeque<>(List.of(toClassName(MARKER + CLASS_SUFFIX)));
+    while (!supertypes.isEmpty()) {
+      List<String> subtypes = subtypesByName.remove(supertypes.removeFirst());
+      if (subtypes != null) {
+        candidates.addAll(subtypes);
+        supertypes.addAll(subtypes);
+      }
+    }
+    return List.copyOf(candidates);
   }
 
   static List<String> listClasses(List<Path> paths) {
-    return scanPaths(paths, classFile -> true);
+    return List.copyOf(new TreeSet<>(scanPaths(paths, (name, classFile) -> name)));
   }
 
-  private static List<String> scanPaths(List<Path> paths, Predicate<ClassFile> filter) {
-    SortedSet<String> classFiles = new TreeSet<>();
+  private static <T> List<T> scanPaths(List<Path> paths, BiFunction<String, ClassFile, T> reader) {
+    List<T> classes = new ArrayList<>();
     for (Path path : paths) {
       try {
-        classFiles.addAll(
-            Files.isDirectory(path) ? scanDirectory(path, filter) : scanJar(path, filter));
+        classes.addAll(
+            Files.isDirectory(path) ? scanDirectory(path, reader) : scanJar(path, reader));
       } catch (IOException | UncheckedIOException e) {
         throw new IllegalArgumentException(
             "--processors: cannot read " + path + " as a jar or class directory: " + e, e);
       }
     }
-    return classFiles.stream().map(ClassScanner::toClassName).toList();
+    return classes;
   }
 
-  private static List<String> scanJar(Path path, Predicate<ClassFile> filter) throws IOException {
+  private static <T> List<T> scanJar(Path path, BiFunction<String, ClassFile, T> reader)
+      throws IOException {
     try (var jar = new ZipFile(path.toFile())) {
       Stream<? extends ZipEntry> entries =
           jar.size() < MIN_PARALLEL_CLASS_COUNT ? jar.stream() : jar.stream().parallel();
       return entries
           .filter(entry -> isCandidate(entry.getName()))
-          .filter(entry -> filter.test(() -> jar.getInputStream(entry)))
-          .map(ZipEntry::getName)
+          .map(entry -> reader.apply(toClassName(entry.getName()), () -> jar.getInputStream(entry)))
           .toList();
     }
   }
 
-  private static List<String> scanDirectory(Path directory, Predicate<ClassFile> filter)
+  private static <T> List<T> scanDirectory(Path directory, BiFunction<String, ClassFile, T> reader)
       throws IOException {
-    try (Stream<Path> files = Files.walk(directory)) {
+    try (Stream<Path> files = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
       return files
           .map(file -> directory.relativize(file).toString().replace(File.separatorChar, '/'))
           .filter(ClassScanner::isCandidate)
-          .filter(name -> filter.test(() -> Files.newInputStream(directory.resolve(name))))
+          .map(
+              name ->
+                  reader.apply(
+                      toClassName(name), () -> Files.newInputStream(directory.resolve(name))))
           .toList();
     }
   }
@@ -82,11 +115,25 @@ final class ClassScanner {
         && !ProcessorClassLoader.isShared(toClassName(fileName));
   }
 
-  private static boolean mentionsSdk(ClassFile classFile) {
+  private static ScannedClass readClass(String name, ClassFile classFile) {
     try (InputStream input = classFile.openStream()) {
-      return new String(input.readAllBytes(), ISO_8859_1).contains(MARKER);
+      byte[] bytes = input.readAllBytes();
+      return new ScannedClass(
+          name, new String(bytes, ISO_8859_1).contains(MARKER), readSupertypeNames(bytes));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private static List<String> readSupertypeNames(byte[] bytes) {
+    try {
+      var reader = new ClassReader(bytes);
+      return Stream.concat(
+              Stream.ofNullable(reader.getSuperName()), Stream.of(reader.getInterfaces()))
+          .map(name -> name.replace('/', '.'))
+          .toList();
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      return List.of(); // No class file, such as macOS's ._A.class.
     }
   }
 

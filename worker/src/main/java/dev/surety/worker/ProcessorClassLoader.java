@@ -1,7 +1,14 @@
 package dev.surety.worker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.net.URLConnection;
+import java.util.Collections;
+import java.util.Enumeration;
 import java.util.List;
 
 /**
@@ -19,6 +26,8 @@ final class ProcessorClassLoader extends URLClassLoader {
           "com.fasterxml.jackson.datatype.jdk8.",
           "com.fasterxml.jackson.datatype.jsr310.");
 
+  private static final String JACKSON_SERVICES = "META-INF/services/com.fasterxml.jackson.";
+
   static {
     registerAsParallelCapable();
   }
@@ -34,6 +43,38 @@ final class ProcessorClassLoader extends URLClassLoader {
       }
     }
     return false;
+  }
+
+  static byte[] readResource(URL url) throws IOException {
+    URLConnection connection = url.openConnection();
+    connection.setUseCaches(false); // A cached jar stays open, also after it was replaced.
+    try (InputStream input = connection.getInputStream()) {
+      return input.readAllBytes();
+    }
+  }
+
+  /** Returns the class names in a file of META-INF/services. */
+  static List<String> readServiceFile(URL url) throws IOException {
+    return new String(readResource(url), UTF_8)
+        .lines()
+        .map(line -> line.replace("\uFEFF", "").split("#", -1)[0].strip())
+        .filter(name -> !name.isEmpty())
+        .toList();
+  }
+
+  /** Adds the service files that name only shared classes, such as Jackson's modules. */
+  @Override
+  public Enumeration<URL> findResources(String name) throws IOException {
+    List<URL> urls = Collections.list(super.findResources(name));
+    if (name.startsWith(JACKSON_SERVICES)) {
+      for (URL url :
+          Collections.list(ProcessorClassLoader.class.getClassLoader().getResources(name))) {
+        if (readServiceFile(url).stream().allMatch(ProcessorClassLoader::isShared)) {
+          urls.add(url);
+        }
+      }
+    }
+    return Collections.enumeration(urls);
   }
 
   @Override

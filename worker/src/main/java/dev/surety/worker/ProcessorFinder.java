@@ -1,18 +1,17 @@
 package dev.surety.worker;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.surety.sdk.Processor;
 import dev.surety.sdk.ProcessorSpec;
 import dev.surety.worker.host.LoadedProcessor;
 import java.io.IOException;
-import java.io.InputStream;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Modifier;
 import java.net.URL;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,10 +30,20 @@ final class ProcessorFinder {
 
   private ProcessorFinder() {}
 
+  /** Returns the targets of the links in {@code paths}, which the next release may switch. */
+  static List<Path> resolveLinks(List<Path> paths) throws IOException {
+    List<Path> targets = new ArrayList<>();
+    for (Path path : paths) {
+      targets.add(Files.exists(path) ? path.toRealPath() : path); // The scan names a missing one.
+    }
+    return targets;
+  }
+
   static ClassLoader createClassLoader(List<Path> paths) throws IOException {
-    URL[] urls = new URL[paths.size()];
+    List<Path> targets = resolveLinks(paths);
+    URL[] urls = new URL[targets.size()];
     for (int index = 0; index < urls.length; index++) {
-      urls[index] = paths.get(index).toUri().toURL();
+      urls[index] = targets.get(index).toUri().toURL();
     }
     return new ProcessorClassLoader(urls);
   }
@@ -65,9 +74,10 @@ final class ProcessorFinder {
       try {
         Class<?> type = Class.forName(className, false, loader);
         if (isProcessor(type)) {
+          requireOneBuild(className, loader);
           processors.add(LoadedProcessor.of(createProcessor(type)));
         }
-      } catch (ClassNotFoundException | LinkageError e) {
+      } catch (ClassNotFoundException | IOException | LinkageError e) {
         throw new IllegalArgumentException(
             className + ": cannot be loaded. Is every library in --processors? " + describeError(e),
             e);
@@ -96,15 +106,25 @@ final class ProcessorFinder {
   private static List<String> readIndex(ClassLoader loader) throws IOException {
     List<String> classNames = new ArrayList<>();
     for (URL url : Collections.list(loader.getResources(INDEX_FILE))) {
-      try (InputStream input = url.openStream()) {
-        new String(input.readAllBytes(), UTF_8)
-            .lines()
-            .map(line -> line.replace("\uFEFF", "").split("#", -1)[0].strip())
-            .filter(name -> !name.isEmpty() && !classNames.contains(name))
-            .forEach(classNames::add);
-      }
+      ProcessorClassLoader.readServiceFile(url).stream()
+          .filter(name -> !classNames.contains(name))
+          .forEach(classNames::add);
     }
     return classNames;
+  }
+
+  /** Of two class files with one name, the first would silently win, even a leftover old one. */
+  private static void requireOneBuild(String className, ClassLoader loader) throws IOException {
+    List<URL> urls = Collections.list(loader.getResources(className.replace('.', '/') + ".class"));
+    for (int index = 1; index < urls.size(); index++) {
+      if (!Arrays.equals(
+          ProcessorClassLoader.readResource(urls.getFirst()),
+          ProcessorClassLoader.readResource(urls.get(index)))) {
+        throw new IllegalArgumentException(
+            "%s: --processors has two different builds of it, %s and %s"
+                .formatted(className, urls.getFirst(), urls.get(index)));
+      }
+    }
   }
 
   /** A public implementation that a worker could create counts even without its annotation. */

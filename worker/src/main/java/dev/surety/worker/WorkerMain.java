@@ -2,6 +2,7 @@ package dev.surety.worker;
 
 import dev.surety.worker.host.LoadedProcessor;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -32,11 +33,10 @@ public final class WorkerMain {
     try {
       WarmUp.startTls(options);
       CompletableFuture<Void> warmUp = WarmUp.start();
-      ClassLoader loader = ProcessorFinder.createClassLoader(options.processorPaths());
+      List<Path> paths = ProcessorFinder.resolveLinks(options.processorPaths());
+      ClassLoader loader = ProcessorFinder.createClassLoader(paths);
       Thread.currentThread().setContextClassLoader(loader);
-      Worker worker =
-          startWorker(
-              options, ProcessorFinder.findProcessors(options.processorPaths(), loader), warmUp);
+      Worker worker = startWorker(options, ProcessorFinder.findProcessors(paths, loader), warmUp);
       if (options.healthAddress() != null) {
         HealthServer.start(options.healthAddress(), worker);
       }

@@ -3,6 +3,7 @@ package dev.surety.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.surety.protocol.WorkerHello;
 import dev.surety.worker.host.HostRunner;
 import dev.surety.worker.host.StateCache;
@@ -89,6 +90,64 @@ class ProcessorFinderTest {
     Path jar = buildJar();
 
     assertThatThrownBy(() -> loadHello(jar)).hasMessageContaining(expectedError);
+  }
+
+  @Test
+  void followsLinkedClassAndPackageDirectories() throws IOException {
+    addClass("user", "A", SPEC + " public class A implements Processor {" + METHOD + "}");
+    buildJar();
+    Path release = Files.createDirectory(directory.resolve("release"));
+    Files.createSymbolicLink(release.resolve("user"), directory.resolve("classes/user"));
+    Path current = Files.createSymbolicLink(directory.resolve("current"), release);
+
+    assertThat(loadHello(current).getProcessorsCount()).isEqualTo(1);
+  }
+
+  @Test
+  void keepsLoadingFromTheFirstTargetOfALink() throws Exception {
+    addClass("user", "A", "public class A {}");
+    buildJar();
+    Path link =
+        Files.createSymbolicLink(directory.resolve("current"), directory.resolve("classes"));
+    ClassLoader loader = ProcessorFinder.createClassLoader(List.of(link));
+
+    Files.delete(link);
+
+    assertThat(loader.loadClass("user.A").getName()).isEqualTo("user.A");
+  }
+
+  @Test
+  void namesASubclassThatInheritsTheInterfaceAndLacksTheAnnotation() throws IOException {
+    addClass("user", "Base", "public abstract class Base implements Processor {" + METHOD + "}");
+    addClass("user", "Middle", "public abstract class Middle extends Base {}");
+    addClass("user", "A", SPEC + " public class A extends Base {}");
+    addClass("user", "B", "public class B extends Middle {}");
+    Path jar = buildJar();
+
+    assertThatThrownBy(() -> loadHello(jar)).hasMessageContaining("user.B: has no id");
+  }
+
+  @Test
+  void refusesTwoBuildsOfOneProcessor() throws IOException {
+    addClass("user", "A", SPEC + " public class A implements Processor {" + METHOD + "}");
+    Path oldJar = Files.copy(buildJar(), directory.resolve("old.jar"));
+    List<Path> paths = List.of(oldJar, directory.resolve("user.jar"));
+    assertThat(ProcessorFinder.findProcessors(paths, ProcessorFinder.createClassLoader(paths)))
+        .hasSize(1);
+    addClass("user", "A", SPEC + " public class A implements Processor { int x;" + METHOD + "}");
+    Files.delete(directory.resolve("user.jar"));
+    buildJar();
+
+    assertThatThrownBy(
+            () -> ProcessorFinder.findProcessors(paths, ProcessorFinder.createClassLoader(paths)))
+        .hasMessageContainingAll("user.A", "old.jar", "user.jar");
+  }
+
+  @Test
+  void showsTheSharedJacksonModulesToTheServiceLoader() throws IOException {
+    assertThat(ObjectMapper.findModules(ProcessorFinder.createClassLoader(List.of(directory))))
+        .extracting(module -> module.getClass().getSimpleName())
+        .containsExactlyInAnyOrder("JavaTimeModule", "Jdk8Module");
   }
 
   @Test
