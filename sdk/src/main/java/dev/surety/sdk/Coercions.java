@@ -12,12 +12,14 @@ import java.time.temporal.ChronoField;
 import java.time.temporal.Temporal;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalAmount;
+import java.util.Calendar;
 import java.util.Currency;
 import java.util.Date;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TimeZone;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
@@ -48,6 +50,9 @@ final class Coercions {
   private static final Pattern DATE_OR_MIDNIGHT = Pattern.compile("[^T]++(T[0:.]++Z?)?");
   private static final Pattern SUB_MILLISECOND = Pattern.compile(":\\d\\d\\.\\d{3}0*+[1-9]");
 
+  private static final Pattern TEXT_AFTER_RFC_1123_DATE =
+      Pattern.compile("\\w{3}, \\d++ \\w{3} \\d++ [\\d:]++ \\S++\\s.*");
+
   private Coercions() {}
 
   static boolean canBeLossy(Class<?> type) {
@@ -58,6 +63,8 @@ final class Coercions {
             || TemporalAccessor.class.isAssignableFrom(type)
             || TemporalAmount.class.isAssignableFrom(type)
             || ZoneId.class.isAssignableFrom(type)
+            || TimeZone.class.isAssignableFrom(type)
+            || Calendar.class.isAssignableFrom(type)
             || Date.class.isAssignableFrom(type));
   }
 
@@ -76,7 +83,9 @@ final class Coercions {
           text.indexOf(':') >= 0 || isExactEpochTime(text, time);
       case Duration duration ->
           !isDecimal(text) || isExactSeconds(text, duration.getSeconds(), duration.getNano());
-      case Date date -> !SUB_MILLISECOND.matcher(text).find();
+      case Date date -> isExactDate(text);
+      case Calendar calendar -> isExactDate(text);
+      case TimeZone zone -> !zone.getID().equals("GMT") || text.equals("GMT");
       case Boolean flag -> isBoolean(text);
       case AtomicBoolean flag -> isBoolean(text);
       case OptionalInt number -> number.isPresent() && isExactNumber(text, number.getAsInt());
@@ -91,6 +100,11 @@ final class Coercions {
     return !text.isEmpty()
         && !Character.isLetter(text.charAt(0))
         && DECIMAL.matcher(text).matches();
+  }
+
+  private static boolean isExactDate(String text) {
+    return !SUB_MILLISECOND.matcher(text).find()
+        && !TEXT_AFTER_RFC_1123_DATE.matcher(text).matches();
   }
 
   private static boolean isBoolean(String text) {

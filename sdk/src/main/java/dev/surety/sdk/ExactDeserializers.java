@@ -158,7 +158,8 @@ final class ExactDeserializers extends BeanDeserializerModifier {
       boolean isCheckedByParser =
           token.isNumeric()
               ? value instanceof Long || value instanceof Integer || value instanceof BigDecimal
-              : token != JsonToken.VALUE_STRING;
+              : token != JsonToken.VALUE_STRING
+                  && (value != null || token != JsonToken.START_ARRAY);
       if (!isCheckedByParser
           && (value == null
               ? !handledType().isEnum()

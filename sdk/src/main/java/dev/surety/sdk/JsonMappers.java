@@ -13,8 +13,12 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
+import java.sql.Timestamp;
+import java.util.Calendar;
 import java.util.Date;
+import java.util.GregorianCalendar;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
@@ -50,7 +54,17 @@ final class JsonMappers {
   }
 
   private static JsonMapper.Builder createBuilder(JsonFactory factory) {
-    return JsonMapper.builder(factory)
+    JsonMapper.Builder builder = JsonMapper.builder(factory);
+    for (Class<?> type :
+        List.of(
+            Date.class,
+            java.sql.Date.class,
+            Timestamp.class,
+            Calendar.class,
+            GregorianCalendar.class)) {
+      builder.withConfigOverride(type, it -> it.setFormat(JsonFormat.Value.forLeniency(false)));
+    }
+    return builder
         .addModule(new JavaTimeModule())
         .addModule(new Jdk8Module())
         .addModule(
@@ -58,7 +72,6 @@ final class JsonMappers {
         .addModule(
             new SimpleModule("required-primitives")
                 .setDeserializerModifier(new RequiredPrimitives()))
-        .withConfigOverride(Date.class, it -> it.setFormat(JsonFormat.Value.forLeniency(false)))
         .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
         .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
         .disable(DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)

@@ -18,20 +18,26 @@ import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import java.io.IOException;
+import java.sql.Timestamp;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.time.Period;
 import java.time.ZoneId;
+import java.util.Calendar;
 import java.util.Collections;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TimeZone;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Class shapes that Jackson binds only in part are refused, or bound exactly. */
@@ -192,6 +198,14 @@ class SilentChangeTest {
     }
   }
 
+  record Times(
+      Timestamp timestamp,
+      java.sql.Date day,
+      Calendar calendar,
+      TimeZone zone,
+      Date date,
+      LocalDate localDate) {}
+
   record Scalars(Duration duration, Period period, ZoneId zone, UUID id) {}
 
   @Test
@@ -297,6 +311,27 @@ class SilentChangeTest {
     for (String json : List.of("{'duration':90.5}", "{'duration':'PT90.5S'}")) {
       assertThat(decodeData(json, Scalars.class).duration()).isEqualTo(Duration.ofMillis(90_500));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          timestamp | '2027-13-02T00:00:00Z'                | '2027-12-02T00:00:00Z'
+          day       | '2027-02-30'                          | '2027-02-28'
+          calendar  | '2027-02-30T00:00:00Z'                | '2027-02-28T00:00:00Z'
+          calendar  | '2027-02-01T00:00:00.000001Z'         | '2027-02-01T00:00:00.001Z'
+          calendar  | ''                                    | null
+          zone      | 'America/New York'                    | 'America/New_York'
+          zone      | 'Mars'                                | 'GMT'
+          date      | 'Sun, 31 Jan 2027 09:30:00 GMT or so' | 'Sun, 31 Jan 2027 09:30:00 GMT'
+          localDate | []                                    | [2027,1,31]
+          """)
+  void refusesATimeThatALenientParserWouldChange(String field, String inexact, String exact) {
+    assertInputIsRefused("{'" + field + "':" + inexact + "}", Times.class, field);
+    assertThat(decodeData("{'" + field + "':" + exact + "}", Times.class)).isNotNull();
   }
 
   private static <T> T decodeData(String json, Class<T> type) {
