@@ -16,7 +16,7 @@ groups:
         expr: max(surety_undeclared_events) > max(max_over_time(surety_undeclared_events[1h] offset 1h))
         labels: {severity: page}
         annotations:
-          summary: "A deploy or rollback passed over events. Their streams have skip_undeclared actions"
+          summary: "A deploy passed over events. Their streams have skip_undeclared actions"
       - alert: SuretyPartitionUnavailable
         expr: min(surety_unavailable_partitions) > 0
         for: 1m

@@ -96,10 +96,12 @@ class DeployTest {
   }
 
   @Test
-  void countsTheEventsThatARollbackPassesOver() {
+  void countsTheEventsThatAConfirmedRollbackPassesOver() {
     deployVersion(1, "b");
     fixture.append("s", createEvent("0", "a"), createEvent("1", "b"), createEvent("2", "a"));
     fixture.append("t", createEvent("0", "a"), createEvent("1", "never declared"));
+    assertThat(fixture.getStatistics().getUndeclaredEventCount()).isZero();
+    deployVersion(3, "b");
     fixture.restart();
 
     assertThat(fixture.getStatistics().getUndeclaredEventCount()).isEqualTo(3);

@@ -96,8 +96,11 @@ class KitDeployTest {
     kit.append("s", ESTIMATED, 1);
 
     kit.deploy(Earliest1::new);
+    kit.allowFailures();
     kit.append("s", ESTIMATED, 2);
     kit.append("s", RECORDED, 3);
+    assertThat(listCharges()).containsExactly(1);
+    kit.skipEvent(kit.getFailures().getFirst());
 
     assertThat(listCharges()).containsExactly(1, 3);
   }
@@ -160,7 +163,7 @@ class KitDeployTest {
     kit.append("s", RECORDED, 2);
     kit.append("s", ESTIMATED, 3);
 
-    kit.deploy(Earliest1::new);
+    kit.deploy(Reverted3::new);
 
     assertThat(listCharges()).containsExactly(2);
     assertThat(kit.getEvents("s"))
@@ -172,7 +175,8 @@ class KitDeployTest {
   }
 
   @Test
-  void recordsEachEventThatOnlyARolledBackVersionDeclares() {
+  void waitsAtAnEventThatOnlyARolledBackVersionDeclares() {
+    kit.allowFailures();
     kit.deploy(Widened2::new);
     kit.deploy(Earliest1::new);
 
@@ -180,9 +184,8 @@ class KitDeployTest {
     kit.append("s", RECORDED, 2);
     kit.deploy(Widened2::new);
 
-    assertThat(listCharges()).containsExactly(2);
-    assertThat(kit.getEvents("s").get(1).data().toString())
-        .contains("skip_undeclared", "1, at offsets 0 to 0");
+    assertThat(listCharges()).containsExactly(1, 2);
+    assertThat(kit.getFailures()).isEmpty();
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +34,7 @@ class DeclarationChangeIT {
     assertThat(Waits.waitUntil(Duration.ofMinutes(3), () -> getRegisteredVersion() == 2)).isTrue();
     cluster.deploy(UsageProcessor.Earliest1.class);
     cluster.append("rollback", "e", BOTH_USAGE_TYPES, "");
+    skipFirstEvent("rollback");
     cluster.awaitEffects("rollback", List.of("e1:100"));
     assertThat(cluster.processes.getWorkers())
         .anyMatch(
@@ -46,6 +48,7 @@ class DeclarationChangeIT {
     canary.kill();
     cluster.processes.waitUntilReady();
     cluster.append("aborted", "e", BOTH_USAGE_TYPES, "");
+    skipFirstEvent("aborted");
     cluster.awaitEffects("aborted", List.of("e1:100"));
 
     ManagedProcess conflicting = cluster.startWorker(UsageProcessor.Conflicting1.class);
@@ -76,6 +79,13 @@ class DeclarationChangeIT {
     cluster.awaitEffects("a", List.of("e0:100", "up0:50", "down0:100"));
     cluster.awaitEffects("b", List.of("e1:100", "up0:50", "down0:100"));
     cluster.awaitEffects("c", List.of("up0:50", "down0:100"));
+  }
+
+  /** The stream waits at that event, because only the rolled-back version declares it. */
+  private void skipFirstEvent(String stream) {
+    cluster.waitUntil(stream, () -> cluster.getFailure(stream).path("parked").asBoolean());
+    String id = cluster.getJson(stream, "").at("/processors/0/id").asText();
+    cluster.postJson(stream, "/processors/" + id + "/skip", Map.of("event_offset", 0));
   }
 
   private int getRegisteredVersion() {

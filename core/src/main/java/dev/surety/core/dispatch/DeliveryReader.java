@@ -3,7 +3,7 @@ package dev.surety.core.dispatch;
 import dev.surety.core.record.EventFilter;
 import dev.surety.core.record.RecordEvents;
 import dev.surety.core.state.PartitionState;
-import dev.surety.core.state.RerunRules;
+import dev.surety.core.state.RerunSelection;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Commit;
@@ -20,25 +20,27 @@ final class DeliveryReader {
   private static final int MAX_RECORD_COUNT = 1024;
   private static final int MAX_READ_BYTES = 512 << 10;
 
+  /** An event that a deploy left unprocessed, of a type that it removed. */
+  record UndeclaredEvent(long offset, boolean imported) {}
+
   /**
    * @param endOffset the offset after the last record that was read
-   * @param undeclaredOffsets the events that a deploy left unprocessed, of types that it removed
    */
-  record Range(long endOffset, List<Long> undeclaredOffsets) {
+  record Range(long endOffset, List<UndeclaredEvent> undeclaredEvents) {
     /** Returns a commit that moves the cursor to {@code newCursor}, which is in this range. */
     Commit.Builder createCommit(long newCursor) {
       Commit.Builder commit = Commit.newBuilder().setNewCursor(newCursor);
-      int count = 0;
-      while (count < undeclaredOffsets.size() && undeclaredOffsets.get(count) < newCursor) {
-        count++;
+      for (UndeclaredEvent event : undeclaredEvents) {
+        if (event.offset() < newCursor) {
+          UndeclaredEvents.Builder events = commit.getUndeclaredEventsBuilder();
+          events
+              .setCount(events.getCount() + 1)
+              .setImportedCount(events.getImportedCount() + (event.imported() ? 1 : 0))
+              .setFirstOffset(undeclaredEvents.getFirst().offset())
+              .setLastOffset(event.offset());
+        }
       }
-      return count == 0
-          ? commit
-          : commit.setUndeclaredEvents(
-              UndeclaredEvents.newBuilder()
-                  .setCount(count)
-                  .setFirstOffset(undeclaredOffsets.getFirst())
-                  .setLastOffset(undeclaredOffsets.get(count - 1)));
+      return commit;
     }
   }
 
@@ -72,18 +74,23 @@ final class DeliveryReader {
     return true;
   }
 
-  /** Adds the next events to {@code delivery}. */
+  /**
+   * Adds the next events to {@code delivery}. The range is empty only if the stream has to wait at
+   * its cursor for a rolled-back version.
+   */
   static Range readEvents(
       PartitionState state,
       StreamKeys keys,
       Checkpoint checkpoint,
+      int workerVersion,
       int maxEventCount,
       Delivery.Builder delivery) {
     ProcessorDefinition processor = state.getProcessor(checkpoint.getProcessorId());
+    var rerun = new RerunSelection(state, keys, checkpoint, workerVersion);
     long offset = checkpoint.getCursor();
     long endOffset =
-        Math.min(checkpoint.getPendingEnd(), offset + Math.max(maxEventCount, MAX_RECORD_COUNT));
-    List<Long> undeclaredOffsets = new ArrayList<>();
+        Math.min(rerun.getEndOffset(), offset + Math.max(maxEventCount, MAX_RECORD_COUNT));
+    List<UndeclaredEvent> undeclaredEvents = new ArrayList<>();
     long readBytes = 0;
     while (offset < endOffset
         && delivery.getEventsCount() < maxEventCount
@@ -92,22 +99,46 @@ final class DeliveryReader {
       for (StreamRecord record :
           state.getRecords(keys, offset, pageEndOffset, MAX_READ_BYTES - readBytes)) {
         readBytes += record.getSerializedSize();
-        if (EventFilter.matches(processor, record)
-            && !checkpoint.getSkippedOffsetsList().contains(offset)) {
-          delivery.addEvents(
-              DeliveredEvent.newBuilder()
-                  .setOffset(offset)
-                  .setTimeMs(RecordEvents.getTimeMs(record))
-                  .setImported(record.getImported())
-                  .setRerun(RerunRules.isPending(state, keys, checkpoint, offset))
-                  .setEvent(RecordEvents.toEvent(keys.getStream(), offset, record)));
+        if (EventFilter.matches(processor, record)) {
+          if (rerun.dependsOnCommit(record)) {
+            return new Range(offset, undeclaredEvents);
+          }
+          if (!rerun.isOmitted(offset, record)) {
+            delivery.addEvents(
+                DeliveredEvent.newBuilder()
+                    .setOffset(offset)
+                    .setTimeMs(RecordEvents.getTimeMs(record))
+                    .setImported(record.getImported())
+                    .setRerun(rerun.requiresOutput(offset))
+                    .setEvent(RecordEvents.toEvent(keys.getStream(), offset, record)));
+          }
+        } else if (requiresRolledBackVersion(state, checkpoint, offset, record)) {
+          return new Range(offset, undeclaredEvents);
         } else if (isUndeclaredSinceDeploy(state, checkpoint, offset, record)) {
-          undeclaredOffsets.add(offset);
+          undeclaredEvents.add(new UndeclaredEvent(offset, record.getImported()));
         }
         offset++;
       }
     }
-    return new Range(offset, undeclaredOffsets);
+    return new Range(offset, undeclaredEvents);
+  }
+
+  /** Whether the registered or a rolled-back version still declares the event that has failed. */
+  static boolean isFailedEventDeclared(
+      PartitionState state, StreamKeys keys, Checkpoint checkpoint) {
+    long offset = checkpoint.getFailure().getEventOffset();
+    StreamRecord record = state.getRecord(keys, offset);
+    return EventFilter.matches(state.getProcessor(checkpoint.getProcessorId()), record)
+        || requiresRolledBackVersion(state, checkpoint, offset, record);
+  }
+
+  /** A rollback may be a crash of the newer workers, so it must not use up their event's turn. */
+  private static boolean requiresRolledBackVersion(
+      PartitionState state, Checkpoint checkpoint, long offset, StreamRecord record) {
+    return offset >= checkpoint.getRebuildUntilOffset()
+        && EventFilter.matchesRolledBackType(
+            state.getDeployment(checkpoint.getProcessorId()), record)
+        && !checkpoint.getSkippedOffsetsList().contains(offset);
   }
 
   private static boolean isUndeclaredSinceDeploy(

@@ -16,6 +16,7 @@ import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.EventOutput;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.Isolation;
 import dev.surety.protocol.Limits;
@@ -56,6 +57,10 @@ public final class Dispatcher {
 
   private static final long FIRST_BACKOFF_MS = 250;
   private static final long EMPTY_RESULT_BACKOFF_MS = 10;
+
+  private static final String ROLLED_BACK_ERROR =
+      "Only a higher version, which has no worker, declares the type of this event. Start that"
+          + " version, skip the event, or deploy the running code under a still higher version";
 
   private final LeaderContext context;
   private final PartitionState state;
@@ -328,7 +333,9 @@ public final class Dispatcher {
       return startRebuild(host, keys, checkpoint);
     }
     ProcessorFailure failure = checkpoint.getFailure();
-    if (failure.getParked() && slot.processor.getVersion() == failure.getProcessorVersion()) {
+    if (failure.getParked()
+        && slot.processor.getVersion() == failure.getProcessorVersion()
+        && DeliveryReader.isFailedEventDeclared(state, keys, checkpoint)) {
       parkHost(host);
       return 0;
     }
@@ -345,14 +352,20 @@ public final class Dispatcher {
     host.stateLoad = null;
     int eventLimit = single ? 1 : host.eventLimit;
     DeliveryReader.Range range =
-        DeliveryReader.readEvents(state, keys, checkpoint, eventLimit, builder);
+        DeliveryReader.readEvents(
+            state, keys, checkpoint, slot.processor.getVersion(), eventLimit, builder);
     CheckpointCondition condition = createCondition(checkpoint);
+    if (range.endOffset() == cursor) {
+      submitRolledBackFailure(host, condition, slot.processor.getVersion());
+      return 1;
+    }
     if (builder.getEventsCount() == 0) {
       Commit.Builder commit =
           range
               .createCommit(range.endOffset())
               .setCondition(condition)
-              .setNewEpoch(checkpoint.getEpoch());
+              .setNewEpoch(checkpoint.getEpoch())
+              .setProcessorVersion(slot.processor.getVersion());
       submitForHost(host, Command.newBuilder().setCommit(commit));
       return range.endOffset() - cursor;
     }
@@ -434,7 +447,10 @@ public final class Dispatcher {
             handleInvalidResult(delivery, result, message);
           } else if (outcome instanceof CommandResult.Applied && !result.getError().isEmpty()) {
             CheckpointCondition.Builder condition =
-                delivery.condition.toBuilder().setCursor(newCursor).setEpoch(result.getEpoch());
+                delivery.condition.toBuilder()
+                    .setCursor(newCursor)
+                    .setEpoch(result.getEpoch())
+                    .clearSkippedCount();
             submitFailure(delivery, condition.build(), newCursor, result.getError());
           } else {
             resumeHost(delivery.host);
@@ -467,6 +483,20 @@ public final class Dispatcher {
             .setEventOffset(eventOffset)
             .setError(InputValidator.truncateMessage(error, Limits.MAX_MESSAGE_LENGTH))
             .setProcessorVersion(delivery.slot.processor.getVersion());
+    submitCommand(
+        Command.newBuilder().setStream(host.id.stream()).setRecordFailure(failure),
+        result -> backOffHost(host));
+  }
+
+  /** Before feature version 2, this takes as many tries to park the host as any other failure. */
+  private void submitRolledBackFailure(Host host, CheckpointCondition condition, int version) {
+    RecordFailure.Builder failure =
+        RecordFailure.newBuilder()
+            .setCondition(condition)
+            .setEventOffset(condition.getCursor())
+            .setError(ROLLED_BACK_ERROR)
+            .setProcessorVersion(version)
+            .setPermanent(state.getFeatureVersion() >= FeatureVersions.SECOND);
     submitCommand(
         Command.newBuilder().setStream(host.id.stream()).setRecordFailure(failure),
         result -> backOffHost(host));
@@ -563,7 +593,11 @@ public final class Dispatcher {
   }
 
   private CheckpointCondition createCondition(Checkpoint checkpoint) {
-    return CheckpointCondition.newBuilder()
+    CheckpointCondition.Builder condition = CheckpointCondition.newBuilder();
+    if (state.getFeatureVersion() >= FeatureVersions.SECOND) {
+      condition.setSkippedCount(checkpoint.getSkippedOffsetsCount());
+    }
+    return condition
         .setProcessorId(checkpoint.getProcessorId())
         .setCursor(checkpoint.getCursor())
         .setEpoch(checkpoint.getEpoch())

@@ -23,6 +23,7 @@ final class ProcessorQueue {
 
   private List<WorkerSlot> activeSlots = List.of();
   private @Nullable ProcessorDefinition lastActiveDefinition;
+  private int lastRegisteredVersion;
   private @Nullable ProcessorDefinition successor;
 
   ProcessorQueue(String processorId) {
@@ -31,8 +32,8 @@ final class ProcessorQueue {
 
   /**
    * Selects the workers that get events: those of the highest connected version, if they declare
-   * the event types and state version of {@code registered}. Returns whether their definition
-   * differs from that of the workers that last got events.
+   * the event types and state version of {@code registered}. Returns whether their definition, or
+   * the registered version, differs from that under which workers last got events.
    */
   boolean selectActiveSlots(ProcessorDefinition registered) {
     List<WorkerSlot> connected = slots.stream().filter(slot -> !slot.draining).toList();
@@ -49,8 +50,12 @@ final class ProcessorQueue {
     }
     successor = null;
     ProcessorDefinition previous = lastActiveDefinition;
+    int previousVersion = lastRegisteredVersion;
     lastActiveDefinition = activeSlots.getFirst().processor;
-    return previous == null || !previous.equals(lastActiveDefinition);
+    lastRegisteredVersion = registered.getVersion();
+    return previous == null
+        || !previous.equals(lastActiveDefinition)
+        || lastRegisteredVersion != previousVersion;
   }
 
   boolean hasResponsiveSlot() {

@@ -15,6 +15,7 @@ import dev.surety.protocol.BulkRequest;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.OffsetValue;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.OperatorRequest;
@@ -78,10 +79,17 @@ final class BulkOperation {
       case BULK_ACTION_CANCEL -> cancelObligations(keys);
       case BULK_ACTION_RETRY, BULK_ACTION_SKIP -> releaseParkedEvents(keys);
       case BULK_ACTION_RERUN ->
-          new RerunScanner(state, request, limit, page, this::submitRerun).scanStreams(keys);
+          new RerunScanner(state, request, limit, page, createRerunId(), this::submitRerun)
+              .scanStreams(keys);
       case BULK_ACTION_NONE, UNRECOGNIZED -> {}
     }
     finishStep();
+  }
+
+  private long createRerunId() {
+    return state.getFeatureVersion() >= FeatureVersions.SECOND
+        ? context.ports().random().nextLong(1, Long.MAX_VALUE)
+        : 0;
   }
 
   private void cancelObligations(StreamKeys scope) {

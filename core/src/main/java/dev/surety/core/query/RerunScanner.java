@@ -44,6 +44,10 @@ final class RerunScanner {
   private final int limit;
   private final BulkPage.Builder page;
   private final Submitter submitter;
+
+  /** Identifies the request in each stream in which this page marks its first event. */
+  private final long requestId;
+
   private final RerunPosition.Builder position;
   private int recordCount;
   private long readBytes;
@@ -53,7 +57,9 @@ final class RerunScanner {
       BulkRequest request,
       int limit,
       BulkPage.Builder page,
+      long requestId,
       Submitter submitter) {
+    this.requestId = requestId;
     this.state = state;
     this.limit = limit;
     this.page = page;
@@ -105,8 +111,12 @@ final class RerunScanner {
     var rules = new RerunRules(state, keys.getStream(), processor.getId());
     long endOffset = rules.getEndOffset();
     long nextOffset = state.getHead(keys).getNextOffset();
+    if (!position.getHasMarks()) {
+      position.setRequestId(requestId);
+    }
     RequestRerun.Builder rerun =
         RequestRerun.newBuilder()
+            .setRequestId(position.getRequestId())
             .setProcessorId(processor.getId())
             .setProcessorVersion(processor.getVersion());
     List<BulkItem.Builder> items = new ArrayList<>();

@@ -2,6 +2,7 @@ package dev.surety.core.record;
 
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.ProcessorDeployment;
 import dev.surety.protocol.StreamRecord;
 import java.util.List;
 
@@ -17,6 +18,17 @@ public final class EventFilter {
     return processor.getEventTypesCount() == 0
         ? record.hasEvent()
         : matchesAnyPattern(processor.getEventTypesList(), record);
+  }
+
+  /**
+   * Whether a rolled-back version declares {@code record}. That excludes the records which parking
+   * and skipping append, because each skip would otherwise park the stream again.
+   */
+  public static boolean matchesRolledBackType(ProcessorDeployment deployment, StreamRecord record) {
+    return deployment.getRolledBackEventTypesCount() > 0
+        && !record.hasProcessorParked()
+        && !record.hasOperatorAction()
+        && matchesAnyPattern(deployment.getRolledBackEventTypesList(), record);
   }
 
   /** No pattern matches a timer. */

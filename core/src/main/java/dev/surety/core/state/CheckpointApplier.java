@@ -6,6 +6,7 @@ import dev.surety.protocol.Commit;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.Event;
 import dev.surety.protocol.EventOutput;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ObligationRequest;
@@ -13,6 +14,7 @@ import dev.surety.protocol.OperatorAction;
 import dev.surety.protocol.ProcessorFailure;
 import dev.surety.protocol.ProcessorParked;
 import dev.surety.protocol.RecordFailure;
+import dev.surety.protocol.RerunPhase;
 import dev.surety.protocol.ResetState;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.UndeclaredEvents;
@@ -41,6 +43,7 @@ final class CheckpointApplier {
       previousOffset = offset;
       for (ObligationRequest request : output.getObligationsList()) {
         if ((offset >= checkpoint.getRebuildUntilOffset() || checkpoint.hasRerunVersion())
+            && checkpoint.getRerunPhase() != RerunPhase.RERUN_PHASE_KEY_SCAN
             && !ObligationWriter.isProviderAvailable(stream, request.getProvider())) {
           return rejectAsInvalid(ObligationWriter.describeUnknownProvider(stream, request));
         }
@@ -91,9 +94,9 @@ final class CheckpointApplier {
                     .setFailureCount(failureCount)
                     .setError(command.getError())
                     .setTimeMs(stream.nowMs)
-                    .setParked(failureCount >= MAX_FAILURE_COUNT)
+                    .setParked(failureCount >= MAX_FAILURE_COUNT || command.getPermanent())
                     .setProcessorVersion(command.getProcessorVersion())));
-    if (failureCount == MAX_FAILURE_COUNT) {
+    if (failureCount == MAX_FAILURE_COUNT || command.getPermanent()) {
       ProcessorParked.Builder parked =
           ProcessorParked.newBuilder()
               .setProcessorId(checkpoint.getProcessorId())
@@ -153,6 +156,11 @@ final class CheckpointApplier {
             .setComment(
                 "Unprocessed events of types that only earlier deploys declared: %d, at offsets %d to %d"
                     .formatted(events.getCount(), events.getFirstOffset(), events.getLastOffset()));
+    if (events.getImportedCount() > 0 && stream.state.isApplyingAtLeast(FeatureVersions.SECOND)) {
+      action.setComment(
+          "%s. %d of them were imported, and must not be appended again"
+              .formatted(action.getComment(), events.getImportedCount()));
+    }
     stream.appendRecord(stream.createRecord().setOperatorAction(action).build());
   }
 
@@ -166,6 +174,7 @@ final class CheckpointApplier {
     long sourceTimeMs = RecordEvents.getTimeMs(source);
     String traceparent = source.getEvent().getAttributesOrDefault("traceparent", "");
 
+    ReplacedOutcomes.recordFollowUp(stream, processorId, source, output);
     for (String key : output.getCancelledSupersedeKeysList()) {
       ObligationWriter.cancelByKey(stream, processorId, key);
     }
@@ -180,6 +189,10 @@ final class CheckpointApplier {
               .setSource("surety.processor");
       if (!traceparent.isEmpty()) {
         event.putAttributes("traceparent", traceparent);
+        String tracestate = source.getEvent().getAttributesOrDefault("tracestate", "");
+        if (!tracestate.isEmpty() && stream.state.isApplyingAtLeast(FeatureVersions.SECOND)) {
+          event.putAttributes("tracestate", tracestate);
+        }
       }
       StreamRecord.Builder emitted = stream.createRecord(source.getRecoveryCount());
       if (source.hasForgottenTime()) {

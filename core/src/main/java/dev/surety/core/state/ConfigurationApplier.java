@@ -4,6 +4,7 @@ import dev.surety.protocol.AdvanceBackfill;
 import dev.surety.protocol.Backfill;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Deployments;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.PartitionHeader;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProviderDefinition;
@@ -25,7 +26,10 @@ final class ConfigurationApplier {
     ClusterConfiguration configuration = mergeConfigurations(old, offered);
     Deployments deployments =
         DeploymentRules.applyDefinitions(
-            state.getDeployments(), old.getProcessorsList(), configuration.getProcessorsList());
+            state.getDeployments(),
+            old.getProcessorsList(),
+            configuration.getProcessorsList(),
+            state.isApplyingAtLeast(FeatureVersions.SECOND));
     PartitionHeader.Builder header = editHeader(state, deployments).setConfiguration(configuration);
     if (needsBackfill(state, configuration.getProcessorsList(), deployments)
         || configuration.getRemovedProcessorIdsCount() > old.getRemovedProcessorIdsCount()) {

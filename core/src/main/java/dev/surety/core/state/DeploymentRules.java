@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Records what a deploy changes for a whole partition, without touching a stream. Each change
@@ -35,7 +36,8 @@ final class DeploymentRules {
   static Deployments applyDefinitions(
       Deployments old,
       List<ProcessorDefinition> oldProcessors,
-      List<ProcessorDefinition> processors) {
+      List<ProcessorDefinition> processors,
+      boolean tracksRolledBackVersions) {
     long generation = old.getGeneration() + 1;
     Deployments.Builder result = old.toBuilder();
     for (int index = 0; index < processors.size(); index++) {
@@ -46,7 +48,10 @@ final class DeploymentRules {
         recordHandover(
             result.getProcessorsBuilder(index), oldProcessors.get(index), processor, generation);
       }
-      if (index < oldProcessors.size()) {
+      if (index < oldProcessors.size() && tracksRolledBackVersions) {
+        recordRolledBackVersions(
+            result.getProcessorsBuilder(index), oldProcessors.get(index), processor);
+      } else if (index < oldProcessors.size()) {
         recordVersion(result.getProcessorsBuilder(index), oldProcessors.get(index), processor);
       }
     }
@@ -123,6 +128,27 @@ final class DeploymentRules {
         && !Declarations.haveSameTypes(previous, next)) {
       deployment.addAllRolledBackEventTypes(Declarations.getPatterns(previous));
     }
+  }
+
+  /** A version stays rolled back until the registration reaches it, not only until that rises. */
+  private static void recordRolledBackVersions(
+      ProcessorDeployment.Builder deployment,
+      ProcessorDefinition previous,
+      ProcessorDefinition next) {
+    Set<String> patterns = new LinkedHashSet<>();
+    if (next.getVersion() <= previous.getVersion()) {
+      patterns.addAll(deployment.getRolledBackEventTypesList());
+    }
+    List<ProcessorDefinition> rolledBack =
+        Stream.concat(deployment.getRolledBackDefinitionsList().stream(), Stream.of(previous))
+            .filter(definition -> definition.getVersion() > next.getVersion())
+            .toList();
+    rolledBack.forEach(definition -> patterns.addAll(Declarations.getPatterns(definition)));
+    deployment
+        .clearRolledBackDefinitions()
+        .addAllRolledBackDefinitions(rolledBack)
+        .clearRolledBackEventTypes()
+        .addAllRolledBackEventTypes(patterns);
   }
 
   private static Deployments finishChange(Deployments old, Deployments.Builder result) {

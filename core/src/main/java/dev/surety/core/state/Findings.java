@@ -1,5 +1,6 @@
 package dev.surety.core.state;
 
+import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.EvidenceRules;
 import dev.surety.core.effect.ForgottenAttempts;
 import dev.surety.core.store.Key;
@@ -7,6 +8,7 @@ import dev.surety.protocol.Cause;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.ObligationNote;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ObligationSettled;
@@ -117,6 +119,29 @@ public final class Findings {
     StreamRecord.Builder record = stream.state.getRecord(stream.keys, offset).toBuilder();
     record.getObligationRecordedBuilder().addNoteOffsets(noteOffset);
     stream.replaceRecord(offset, record);
+    if (stream.state.isApplyingAtLeast(FeatureVersions.SECOND)
+        && isKnownToBeFulfilled(stream, record.getObligationRecorded())) {
+      withdrawOpenCopy(stream, offset);
+    }
+  }
+
+  /** The last resubmitted copy of an obligation that took effect would duplicate it. */
+  private static void withdrawOpenCopy(StreamWriter stream, long originalOffset) {
+    long offset = originalOffset;
+    ObligationRecorded recorded =
+        stream.state.getRecord(stream.keys, offset).getObligationRecorded();
+    while (recorded.hasResubmittedAsOffset()) {
+      offset = recorded.getResubmittedAsOffset();
+      recorded = stream.state.getRecord(stream.keys, offset).getObligationRecorded();
+    }
+    OpenObligation copy = stream.state.findOpenObligation(stream.keys, offset);
+    if (copy != null && EffectRules.canCancel(copy, stream.state.getProvider(copy).getContract())) {
+      String message = "The obligation at offset %d, which this one repeats, took effect";
+      ObligationWriter.updateObligation(
+          stream,
+          offset,
+          EffectRules.withdraw(copy, Cause.CAUSE_CANCELLED, message.formatted(originalOffset)));
+    }
   }
 
   private static @Nullable Outcome deriveNewProof(
@@ -157,7 +182,7 @@ public final class Findings {
     return findings;
   }
 
-  private static ObligationSettled getSettled(StreamWriter stream, ObligationRecorded recorded) {
+  static ObligationSettled getSettled(StreamWriter stream, ObligationRecorded recorded) {
     return stream.state.getRecord(stream.keys, recorded.getSettledOffset()).getObligationSettled();
   }
 

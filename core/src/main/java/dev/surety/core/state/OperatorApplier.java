@@ -10,6 +10,7 @@ import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.OperatorAction;
@@ -146,8 +147,21 @@ final class OperatorApplier {
     if (new RerunRules(stream, original.getProcessorId()).isReplaced(original, offset)) {
       return rejectAsConflict("A rerun of its event has replaced the obligation");
     }
-    if (Findings.isKnownToBeFulfilled(stream, original)) {
+    boolean followsOriginals = stream.state.isApplyingAtLeast(FeatureVersions.SECOND);
+    ObligationRecorded first = original;
+    boolean fulfilled = Findings.isKnownToBeFulfilled(stream, original);
+    while (followsOriginals && first.hasResubmittedFromOffset()) {
+      first = getRecorded(first.getResubmittedFromOffset());
+      fulfilled |= Findings.isKnownToBeFulfilled(stream, first);
+    }
+    if (fulfilled) {
       return rejectAsConflict("The obligation took effect, so resubmitting it would duplicate it");
+    }
+    String supersedeKey = followsOriginals ? first.getRequest().getSupersedeKey() : "";
+    // An old intent must not supersede a newer one, not even one of its own event.
+    if (RerunApplier.isHeldByLaterEvent(
+        stream, original.getProcessorId(), supersedeKey, original.getSourceOffset() - 1)) {
+      return rejectAsConflict("A newer obligation with the same supersede key is open");
     }
     if (!ObligationWriter.isProviderAvailable(stream, original.getRequest().getProvider())) {
       return rejectAsConflict(
@@ -163,10 +177,9 @@ final class OperatorApplier {
       mayRepeatCopy = false;
       keyScope = "\0" + stream.state.getConfiguration().getRecoveryCount();
     }
-    // An old intent must not supersede a newer one, so the copy has no supersede key.
     ObligationRecorded.Builder copy =
         ObligationRecorded.newBuilder()
-            .setRequest(original.getRequest().toBuilder().clearSupersedeKey())
+            .setRequest(original.getRequest().toBuilder().setSupersedeKey(supersedeKey))
             .setIdempotencyKey(
                 new DerivedIds(stream, keyScope, offset, record).deriveIdempotencyKey(0))
             .setProcessorId(original.getProcessorId())
@@ -174,6 +187,9 @@ final class OperatorApplier {
             .setResubmittedFromOffset(offset);
     if (original.hasProcessorVersion()) {
       copy.setProcessorVersion(original.getProcessorVersion());
+    }
+    if (followsOriginals) {
+      copy.setTraceparent(first.getTraceparent()).setTracestate(first.getTracestate());
     }
 
     long newOffset =
@@ -200,8 +216,11 @@ final class OperatorApplier {
     Checkpoint.Builder result = checkpoint.toBuilder().clearFailure();
     if (skip) {
       result.addSkippedOffsets(offset);
-      // After a deploy, the records before the failed event can be of newly declared types.
-      if (checkpoint.getCursor() >= Math.min(offset, checkpoint.getHandoverEndOffset())) {
+      if (checkpoint.hasRerunVersion() && stream.state.isApplyingAtLeast(FeatureVersions.SECOND)) {
+        // The cursor stays, because only a commit ends a phase of the rerun.
+        RerunApplier.unmarkEvent(stream, event.getProcessorId(), offset);
+      } else if (checkpoint.getCursor() >= Math.min(offset, checkpoint.getHandoverEndOffset())) {
+        // Otherwise, the records before the failed event can be of types that a deploy has added.
         result.setCursor(offset + 1);
       }
     }

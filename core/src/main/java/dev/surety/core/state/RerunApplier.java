@@ -6,12 +6,14 @@ import dev.surety.protocol.Cause;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Commit;
 import dev.surety.protocol.EventOutput;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.OffsetValue;
 import dev.surety.protocol.OperatorAction;
 import dev.surety.protocol.RequestRerun;
 import dev.surety.protocol.RerunEvent;
 import dev.surety.protocol.RerunMark;
+import dev.surety.protocol.RerunPhase;
 import dev.surety.protocol.StreamRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,22 +34,21 @@ final class RerunApplier {
       return CommandResult.STALE;
     }
     var rules = new RerunRules(stream, processorId);
+    boolean hasId = request.getRequestId() != RerunRules.NO_REQUEST_ID;
     List<Long> markedOffsets = new ArrayList<>();
     for (RerunEvent event : request.getEventsList()) {
       RerunMark mark = rules.loadMark(event);
       if (rules.findRefusal(event.getOffset(), mark, version) == null) {
         stream.store.put(
             RerunRules.createKey(stream.keys, processorId, event.getOffset()),
-            mark.toBuilder().setPendingVersion(version).build());
+            hasId
+                ? mark.toBuilder().addRequestIds(request.getRequestId()).build()
+                : mark.toBuilder().setPendingVersion(version).build());
         markedOffsets.add(event.getOffset());
       }
     }
-    Checkpoint checkpoint = stream.findCheckpoint(processorId);
-    if (checkpoint != null && checkpoint.getSkippedOffsetsCount() > 0) {
-      List<Long> skippedOffsets = new ArrayList<>(checkpoint.getSkippedOffsetsList());
-      skippedOffsets.removeAll(Set.copyOf(markedOffsets));
-      stream.setCheckpoint(
-          checkpoint.toBuilder().clearSkippedOffsets().addAllSkippedOffsets(skippedOffsets));
+    if (!hasId) {
+      removeSkippedOffsets(stream, processorId, markedOffsets);
     }
     if (request.getStartsRebuild()) {
       startRebuild(stream, rules, request);
@@ -57,6 +58,10 @@ final class RerunApplier {
 
   /** Completes the marked events that {@code commit} moves the cursor of {@code previous} over. */
   static void applyCommit(StreamWriter stream, Checkpoint previous, Commit commit) {
+    if (previous.getRerunPhase() == RerunPhase.RERUN_PHASE_KEY_SCAN) {
+      continueKeyScan(stream, previous, commit);
+      return;
+    }
     Map<Long, EventOutput> outputs = new HashMap<>();
     commit.getOutputsList().forEach(output -> outputs.put(output.getSourceOffset(), output));
     long endOffset = Math.min(commit.getNewCursor(), previous.getRebuildUntilOffset());
@@ -68,25 +73,83 @@ final class RerunApplier {
         continue;
       }
       if (commit.getProcessorVersion() != previous.getRerunVersion()) {
-        recordRefusal(
-            stream,
-            commit,
-            offset,
-            "Version %d replaced version %d, so the rerun ends before this event"
-                .formatted(commit.getProcessorVersion(), previous.getRerunVersion()));
+        recordReplacedVersion(stream, previous, commit.getProcessorVersion(), offset);
         finished = true;
         break;
       }
-      completeEvent(
-          stream,
-          commit,
-          outputs.getOrDefault(offset, EventOutput.newBuilder().setSourceOffset(offset).build()));
+      EventOutput output =
+          outputs.getOrDefault(offset, EventOutput.newBuilder().setSourceOffset(offset).build());
+      if (previous.getRerunPhase() == RerunPhase.RERUN_PHASE_INITIAL
+          && stream.state.isApplyingAtLeast(FeatureVersions.SECOND)
+          && SupersedeKeyScan.hasSupersedeKey(output)) {
+        stream.setCheckpoint(
+            editCheckpoint(stream, previous)
+                .setRebuildRequired(true)
+                .setRerunPhase(RerunPhase.RERUN_PHASE_KEY_SCAN)
+                .setKeyScanNumber(previous.getKeyScanNumber() + 1));
+        return;
+      }
+      completeEvent(stream, previous, commit, output);
     }
     if (finished) {
-      stream.setCheckpoint(
-          Objects.requireNonNull(stream.findCheckpoint(previous.getProcessorId())).toBuilder()
-              .clearRerunVersion());
+      stream.setCheckpoint(clearRerun(editCheckpoint(stream, previous)));
     }
+  }
+
+  /** Withdraws the event at {@code offset} from every request that has marked it. */
+  static void unmarkEvent(StreamWriter stream, String processorId, long offset) {
+    RerunMark mark = new RerunRules(stream, processorId).findMark(offset);
+    if (mark != null) {
+      stream.store.put(
+          RerunRules.createKey(stream.keys, processorId, offset),
+          mark.toBuilder().clearPendingVersion().clearRequestIds().build());
+    }
+  }
+
+  /** A scan omits outcomes that may not be replaced after all, so its state is always discarded. */
+  private static void continueKeyScan(StreamWriter stream, Checkpoint previous, Commit commit) {
+    if (commit.getProcessorVersion() != previous.getRerunVersion()) {
+      recordReplacedVersion(stream, previous, commit.getProcessorVersion(), -1);
+      stream.setCheckpoint(clearRerun(editCheckpoint(stream, previous)).setRebuildRequired(true));
+      return;
+    }
+    commit.getOutputsList().forEach(new SupersedeKeyScan(stream, previous)::addOutput);
+    if (commit.getNewCursor() >= previous.getRebuildUntilOffset()) {
+      stream.setCheckpoint(
+          editCheckpoint(stream, previous)
+              .setRebuildRequired(true)
+              .setRerunPhase(RerunPhase.RERUN_PHASE_FINAL));
+    }
+  }
+
+  private static Checkpoint.Builder editCheckpoint(StreamWriter stream, Checkpoint previous) {
+    return Objects.requireNonNull(stream.findCheckpoint(previous.getProcessorId())).toBuilder();
+  }
+
+  private static Checkpoint.Builder clearRerun(Checkpoint.Builder checkpoint) {
+    return checkpoint.clearRerunVersion().clearRerunRequestIds().clearRerunPhase();
+  }
+
+  private static void removeSkippedOffsets(
+      StreamWriter stream, String processorId, List<Long> offsets) {
+    Checkpoint checkpoint = stream.findCheckpoint(processorId);
+    if (checkpoint != null && checkpoint.getSkippedOffsetsCount() > 0) {
+      List<Long> skippedOffsets = new ArrayList<>(checkpoint.getSkippedOffsetsList());
+      skippedOffsets.removeAll(Set.copyOf(offsets));
+      stream.setCheckpoint(
+          checkpoint.toBuilder().clearSkippedOffsets().addAllSkippedOffsets(skippedOffsets));
+    }
+  }
+
+  /** Lets {@code request} join the rerun of its version, or replace that of another version. */
+  private static void addRequestId(Checkpoint.Builder checkpoint, RequestRerun request) {
+    if (checkpoint.hasRerunVersion()
+        && checkpoint.getRerunVersion() != request.getProcessorVersion()) {
+      clearRerun(checkpoint);
+    } else if (checkpoint.hasRerunVersion() && checkpoint.getRerunRequestIdsCount() == 0) {
+      checkpoint.addRerunRequestIds(RerunRules.NO_REQUEST_ID);
+    }
+    checkpoint.addRerunRequestIds(request.getRequestId()).clearRerunPhase();
   }
 
   private static void startRebuild(StreamWriter stream, RerunRules rules, RequestRerun request) {
@@ -102,8 +165,18 @@ final class RerunApplier {
       long endOffset = Math.max(checkpoint.getCursor(), rules.getEndOffset());
       checkpoint.setCursor(endOffset).setPendingEnd(endOffset);
     }
-    stream.setCheckpoint(
-        checkpoint.setRebuildRequired(true).setRerunVersion(request.getProcessorVersion()));
+    int version = request.getProcessorVersion();
+    boolean hasIds = stream.state.isApplyingAtLeast(FeatureVersions.SECOND);
+    if (hasIds) {
+      addRequestId(checkpoint, request);
+    }
+    stream.setCheckpoint(checkpoint.setRebuildRequired(true).setRerunVersion(version));
+    if (hasIds
+        && stored != null
+        && stored.hasRerunVersion()
+        && stored.getRerunVersion() != version) {
+      recordReplacedVersion(stream, stored, version, -1);
+    }
     appendAction(
         stream,
         OperatorAction.newBuilder()
@@ -113,34 +186,48 @@ final class RerunApplier {
             .setProcessorId(processorId));
   }
 
-  private static void completeEvent(StreamWriter stream, Commit commit, EventOutput output) {
+  private static void completeEvent(
+      StreamWriter stream, Checkpoint previous, Commit commit, EventOutput output) {
     String processorId = commit.getCondition().getProcessorId();
     long offset = output.getSourceOffset();
     var rules = new RerunRules(stream, processorId);
     RerunMark mark = Objects.requireNonNull(rules.findMark(offset));
-    RerunMark.Builder result = mark.toBuilder().clearPendingVersion();
+    RerunMark.Builder result = mark.toBuilder().clearPendingVersion().clearRequestIds();
+    if (mark.getRequestIdsCount() > 0) {
+      removeSkippedOffsets(stream, processorId, List.of(offset));
+    }
     // A resubmit, late evidence or a restore may have followed the request.
     RerunRules.Refusal refusal = rules.findRefusal(offset, mark, commit.getProcessorVersion());
     if (refusal != null) {
-      recordRefusal(stream, commit, offset, refusal.reason());
+      recordRefusal(stream, processorId, offset, refusal.reason());
     } else {
       result.addCompletedVersions(commit.getProcessorVersion());
       if (output.getObligationsCount() > 0) {
         result.setReplacedUntilOffset(stream.getNextOffset());
+        if (stream.state.isApplyingAtLeast(FeatureVersions.SECOND)) {
+          mark.getObligationOffsetsList()
+              .forEach(replaced -> ReplacedOutcomes.replaceOutcomes(stream, replaced));
+        }
       }
-      result.addAllObligationOffsets(recordObligations(stream, commit, output));
+      result.addAllObligationOffsets(
+          recordObligations(stream, new SupersedeKeyScan(stream, previous), commit, output));
     }
     stream.store.put(RerunRules.createKey(stream.keys, processorId, offset), result.build());
   }
 
   /** Returns their offsets. The emitted events and timers of {@code output} are discarded. */
   private static List<Long> recordObligations(
-      StreamWriter stream, Commit commit, EventOutput output) {
+      StreamWriter stream, SupersedeKeyScan scan, Commit commit, EventOutput output) {
     String processorId = commit.getCondition().getProcessorId();
     long sourceOffset = output.getSourceOffset();
     StreamRecord source = stream.state.getRecord(stream.keys, sourceOffset);
     String keyScope = processorId + "\0rerun\0" + commit.getProcessorVersion();
     var ids = new DerivedIds(stream, keyScope, sourceOffset, source);
+    ReplacedOutcomes.recordFollowUp(
+        stream,
+        processorId,
+        source,
+        output.toBuilder().clearEmittedEvents().clearTimerChanges().build());
     for (String key : output.getCancelledSupersedeKeysList()) {
       if (!isHeldByLaterEvent(stream, processorId, key, sourceOffset)) {
         ObligationWriter.cancelByKey(stream, processorId, key);
@@ -150,9 +237,8 @@ final class RerunApplier {
     for (int index = 0; index < output.getObligationsCount(); index++) {
       ObligationRecorded.Builder recorded =
           CheckpointApplier.createObligation(commit, output, index, source, ids).setRerun(true);
-      boolean superseded =
-          isHeldByLaterEvent(
-              stream, processorId, recorded.getRequest().getSupersedeKey(), sourceOffset);
+      String key = recorded.getRequest().getSupersedeKey();
+      boolean superseded = isHeldByLaterEvent(stream, processorId, key, sourceOffset);
       if (superseded) {
         recorded.getRequestBuilder().clearSupersedeKey();
       }
@@ -164,18 +250,22 @@ final class RerunApplier {
         StreamRecord.Builder record = stream.state.getRecord(stream.keys, offset).toBuilder();
         record.getObligationRecordedBuilder().setRequest(output.getObligations(index));
         stream.replaceRecord(offset, record);
+      }
+      Cause cause =
+          superseded ? Cause.CAUSE_SUPERSEDED : scan.findLaterWithdrawal(key, sourceOffset);
+      if (cause != null) {
         ObligationWriter.updateObligation(
             stream,
             offset,
-            EffectRules.withdraw(
-                stream.state.getOpenObligation(stream.keys, offset), Cause.CAUSE_SUPERSEDED, ""));
+            EffectRules.withdraw(stream.state.getOpenObligation(stream.keys, offset), cause, ""));
       }
       offsets.add(offset);
     }
     return offsets;
   }
 
-  private static boolean isHeldByLaterEvent(
+  /** Whether an open obligation of an event after {@code sourceOffset} has the key. */
+  static boolean isHeldByLaterEvent(
       StreamWriter stream, String processorId, String supersedeKey, long sourceOffset) {
     OffsetValue holder =
         supersedeKey.isEmpty()
@@ -192,16 +282,29 @@ final class RerunApplier {
             > sourceOffset;
   }
 
-  private static void recordRefusal(
-      StreamWriter stream, Commit commit, long offset, String reason) {
-    appendAction(
+  /**
+   * @param offset of the first event that is not run again, or -1 if that is unknown
+   */
+  private static void recordReplacedVersion(
+      StreamWriter stream, Checkpoint checkpoint, int version, long offset) {
+    recordRefusal(
         stream,
+        checkpoint.getProcessorId(),
+        offset,
+        "Version %d replaced version %d, so the rerun ends%s"
+            .formatted(
+                version, checkpoint.getRerunVersion(), offset < 0 ? "" : " before this event"));
+  }
+
+  private static void recordRefusal(
+      StreamWriter stream, String processorId, long offset, String reason) {
+    OperatorAction.Builder action =
         OperatorAction.newBuilder()
             .setAction("skip_rerun")
             .setOperator("rerun")
             .setComment(reason)
-            .setProcessorId(commit.getCondition().getProcessorId())
-            .setEventOffset(offset));
+            .setProcessorId(processorId);
+    appendAction(stream, offset < 0 ? action : action.setEventOffset(offset));
   }
 
   private static void appendAction(StreamWriter stream, OperatorAction.Builder action) {

@@ -3,10 +3,14 @@ package dev.surety.core.state;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.RerunEvent;
 import dev.surety.protocol.RerunMark;
 import dev.surety.protocol.StreamRecord;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which of a stream's events one processor may run again. It changes nothing. */
@@ -17,6 +21,9 @@ public final class RerunRules {
    * @param obligationOffset of the obligation that may have had an effect, or -1
    */
   public record Refusal(String reason, long obligationOffset) {}
+
+  /** The id of every request that began before feature version 2. */
+  static final long NO_REQUEST_ID = 0;
 
   private final StreamWriter stream;
   private final String processorId;
@@ -31,16 +38,34 @@ public final class RerunRules {
   }
 
   /** Whether the checkpoint's current rebuild runs the event at {@code offset} again. */
-  public static boolean isPending(
+  static boolean isPending(
       PartitionState state, StreamKeys keys, Checkpoint checkpoint, long offset) {
     if (!checkpoint.hasRerunVersion()) {
       return false;
     }
-    RerunMark mark =
-        state.store.get(createKey(keys, checkpoint.getProcessorId(), offset), RerunMark.parser());
-    return mark != null
-        && mark.hasPendingVersion()
-        && mark.getPendingVersion() == checkpoint.getRerunVersion();
+    RerunMark mark = getMark(state, keys, checkpoint, offset);
+    List<Long> requestIds = checkpoint.getRerunRequestIdsList();
+    return hasRequestId(mark, checkpoint)
+        || ((requestIds.isEmpty() || requestIds.contains(NO_REQUEST_ID))
+            && mark.hasPendingVersion()
+            && mark.getPendingVersion() == checkpoint.getRerunVersion());
+  }
+
+  /** Whether a request with an id has made the event pending. Only that overrides a skip. */
+  static boolean isRequested(
+      PartitionState state, StreamKeys keys, Checkpoint checkpoint, long offset) {
+    return hasRequestId(getMark(state, keys, checkpoint, offset), checkpoint);
+  }
+
+  private static boolean hasRequestId(RerunMark mark, Checkpoint checkpoint) {
+    return !Collections.disjoint(mark.getRequestIdsList(), checkpoint.getRerunRequestIdsList());
+  }
+
+  private static RerunMark getMark(
+      PartitionState state, StreamKeys keys, Checkpoint checkpoint, long offset) {
+    return Objects.requireNonNullElse(
+        state.store.get(createKey(keys, checkpoint.getProcessorId(), offset), RerunMark.parser()),
+        RerunMark.getDefaultInstance());
   }
 
   /** Returns the first offset that a rebuild delivers. */
@@ -75,6 +100,10 @@ public final class RerunRules {
     StreamRecord event = stream.state.getRecord(stream.keys, eventOffset);
     if (stream.state.mayRepeatForgottenWork(event.getRecoveryCount())) {
       return new Refusal("predates_restore", -1);
+    }
+    if (ReplacedOutcomes.isOutcomeOf(processorId, event)
+        && event.getObligationSettled().getReplaced()) {
+      return new Refusal("replaced", -1);
     }
     for (long offset : mark.getObligationOffsetsList()) {
       Refusal refusal = findPossibleEffect(offset);
@@ -117,6 +146,9 @@ public final class RerunRules {
         return new Refusal(
             Findings.isKnownToBeFulfilled(stream, recorded) ? "fulfilled" : "unproven", offset);
       }
+      if (Findings.getSettled(stream, recorded).getFollowedUp()) {
+        return new Refusal("followed_up", offset);
+      }
       if (!recorded.hasResubmittedAsOffset()) {
         return isWithdrawnByProcessor(recorded) ? new Refusal("superseded", offset) : null;
       }
@@ -129,14 +161,17 @@ public final class RerunRules {
     if (recorded.getRequest().getSupersedeKey().isEmpty()) {
       return false;
     }
-    Cause cause =
-        stream
-            .state
-            .getRecord(stream.keys, recorded.getSettledOffset())
-            .getObligationSettled()
-            .getOutcome()
-            .getCause();
+    Cause cause = Findings.getSettled(stream, recorded).getOutcome().getCause();
     return cause == Cause.CAUSE_SUPERSEDED
-        || (cause == Cause.CAUSE_CANCELLED && recorded.getDecisionOffsetsCount() == 0);
+        || (cause == Cause.CAUSE_CANCELLED && !isCancelledByOperator(recorded));
+  }
+
+  private boolean isCancelledByOperator(ObligationRecorded recorded) {
+    if (!stream.state.isApplyingAtLeast(FeatureVersions.SECOND)) {
+      return recorded.getDecisionOffsetsCount() > 0;
+    }
+    return recorded.getDecisionOffsetsList().stream()
+        .map(offset -> stream.state.getRecord(stream.keys, offset).getOperatorAction().getAction())
+        .anyMatch("cancel"::equals);
   }
 }

@@ -11,7 +11,6 @@ import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProcessorOffsets;
 import dev.surety.protocol.StreamHead;
 import dev.surety.protocol.StreamRecord;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,8 +84,8 @@ final class StreamWriter {
     for (ProcessorDefinition processor : state.getConfiguration().getProcessorsList()) {
       if (EventFilter.matches(processor, record)) {
         markPending(processor, offset);
-      } else if (record.hasEvent() && hasRolledBackType(processor, record)) {
-        // The dispatcher records each such event that it passes over.
+      } else if (hasRolledBackType(processor, record)) {
+        // The dispatcher parks the stream at each such record.
         markPending(processor, offset);
         Checkpoint checkpoint = findCheckpoint(processor.getId());
         if (checkpoint != null) { // A removed processor gets no new checkpoint.
@@ -115,6 +114,8 @@ final class StreamWriter {
             && !state.isStopped(condition.getProcessorId())
             && checkpoint.getCursor() == condition.getCursor()
             && checkpoint.getEpoch() == condition.getEpoch()
+            && (!condition.hasSkippedCount()
+                || checkpoint.getSkippedOffsetsCount() == condition.getSkippedCount())
             && state.getDeployment(condition.getProcessorId()).getHandoverGeneration()
                 == condition.getHandoverGeneration();
     return matches ? checkpoint : null;
@@ -194,8 +195,8 @@ final class StreamWriter {
 
   /** A rollback may be a crash of the newer workers, whose producers still expect processing. */
   private boolean hasRolledBackType(ProcessorDefinition processor, StreamRecord record) {
-    List<String> patterns = state.getDeployment(processor.getId()).getRolledBackEventTypesList();
-    return !patterns.isEmpty() && EventFilter.matchesAnyPattern(patterns, record);
+    return (record.hasEvent() || state.isApplyingAtLeast(FeatureVersions.SECOND))
+        && EventFilter.matchesRolledBackType(state.getDeployment(processor.getId()), record);
   }
 
   private void markPending(ProcessorDefinition processor, long offset) {

@@ -36,6 +36,8 @@ public enum Table {
   TIMERS('T'),
   /** Stream, processor and event offset in decimal to RerunMark. */
   RERUNS('X'),
+  /** Stream, processor and supersede key to ScannedKey. */
+  SCANNED_KEYS('V'),
   /**
    * Provider, account and configuration version to the account's definition before that version.
    */

@@ -38,7 +38,7 @@ final class DeployChecker {
 
     boolean declaredWhenAppended;
 
-    /** Code that does not declare it has run since its append. */
+    /** Code has run since its append while neither it nor a rolled-back version declared it. */
     boolean mayBePassed;
 
     /** Such code was running at its append, and had no backlog on the stream. */
@@ -63,6 +63,9 @@ final class DeployChecker {
     final Map<String, LedgerEvent> events = new LinkedHashMap<>();
 
     final List<ProcessorDefinition> registrations = new ArrayList<>();
+
+    /** The earlier registrations whose version no later one has reached. */
+    final List<ProcessorDefinition> rolledBack = new ArrayList<>();
 
     /** The size of {@code registrations} before each command of the latest batch. */
     final List<Integer> registrationCounts = new ArrayList<>();
@@ -137,6 +140,14 @@ final class DeployChecker {
               .anyMatch(output -> output.getSourceOffset() == event.offset)) {
             event.commitRegistrationCount = getHistory(partition).registrationCounts.get(index);
           }
+          require(
+              event.offset < command.getCommit().getCondition().getCursor()
+                  || event.offset >= command.getCommit().getNewCursor()
+                  || event.commitRegistrationCount > 0
+                  || event.mayBePassed
+                  || event.beforeStart,
+              "event is lost by a commit",
+              command);
         }
       }
     }
@@ -234,7 +245,12 @@ final class DeployChecker {
         counts.merge("deploy/rollback", 1L, Long::sum);
       }
     }
+    if (!history.registrations.isEmpty()) {
+      history.rolledBack.add(history.registrations.getLast());
+    }
+    history.rolledBack.removeIf(code -> code.getVersion() <= next.getVersion());
     history.registrations.add(next);
+    history.events.values().forEach(event -> event.mayBePassed |= isPassing(history, event));
   }
 
   private static LedgerEvent createEvent(PartitionHistory history, String stream, String type) {
@@ -247,7 +263,9 @@ final class DeployChecker {
   }
 
   private static boolean isPassing(PartitionHistory history, LedgerEvent event) {
-    return history.running && !declaresType(history.registrations.getLast(), event.type);
+    return history.running
+        && !declaresType(history.registrations.getLast(), event.type)
+        && history.rolledBack.stream().noneMatch(code -> declaresType(code, event.type));
   }
 
   private static boolean haveSameDeclaration(

@@ -19,6 +19,10 @@ final class SimulatedDeploys {
   static final List<String> TYPES = List.of("usage.recorded", "usage.estimated", "discount");
 
   private static final int MAX_VERSION = 4;
+
+  /** Above every version that is drawn, faulty ones included. */
+  private static final int CONFIRMING_VERSION = 2 * MAX_VERSION;
+
   private static final int MAX_FINAL_UPDATE_COUNT = 500;
   private static final List<List<String>> PATTERN_LISTS =
       List.of(
@@ -42,6 +46,7 @@ final class SimulatedDeploys {
   /** Shortens the rollback delay, so that a short run has several rollbacks. */
   private final long policyClockRate;
 
+  private int highestVersion;
   private int eventCount;
   private int finalUpdateCount;
   private boolean finished;
@@ -96,8 +101,12 @@ final class SimulatedDeploys {
               .addAllEventTypes(timeline.drawItem(PATTERN_LISTS))
               .build());
     }
-    ProcessorDefinition definition = timeline.drawItem(releases);
+    startRelease(timeline.drawItem(releases));
+  }
+
+  private void startRelease(ProcessorDefinition definition) {
     if (cluster.tryRegister(RegistrationPolicy.createRegistration(List.of(definition)))) {
+      highestVersion = Math.max(highestVersion, definition.getVersion());
       var code =
           new LedgerRelease(
               definition,
@@ -136,6 +145,11 @@ final class SimulatedDeploys {
       int version =
           workers.stream().mapToInt(worker -> worker.definition().getVersion()).max().orElse(0);
       finished = registered != null && registered.getVersion() == version;
+      if (registered != null && finished && version < highestVersion) {
+        // The operator confirms the rollback, so that no stream waits for the higher version.
+        startRelease(registered.toBuilder().setVersion(CONFIRMING_VERSION).build());
+        finished = false;
+      }
       PromiseChecker.require(
           ++finalUpdateCount < MAX_FINAL_UPDATE_COUNT,
           "registered version has no worker",

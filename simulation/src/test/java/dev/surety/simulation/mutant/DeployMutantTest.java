@@ -70,6 +70,12 @@ class DeployMutantTest extends MutantTest {
             "false",
             Detector.simulate("skipped silently")),
         new Mutant(
+            "ROLLBACK_PASSES_NEWER_TYPES",
+            "core.record.EventFilter",
+            "deployment.getRolledBackEventTypesCount() > 0",
+            "false",
+            Detector.simulate("event is lost")),
+        new Mutant(
             "REPLACED_CODE_COMMITS",
             "core.state.StreamWriter",
             "== condition.getHandoverGeneration()",

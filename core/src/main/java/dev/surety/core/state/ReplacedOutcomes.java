@@ -1,0 +1,52 @@
+package dev.surety.core.state;
+
+import dev.surety.protocol.EventOutput;
+import dev.surety.protocol.FeatureVersions;
+import dev.surety.protocol.ObligationRecorded;
+import dev.surety.protocol.OutcomeKind;
+import dev.surety.protocol.StreamRecord;
+
+/**
+ * Keeps a rerun apart from a processor's own retry or compensation. Either the processor follows up
+ * an obligation's outcome, or a rerun replaces the obligation, and the first excludes the other.
+ */
+final class ReplacedOutcomes {
+  private ReplacedOutcomes() {}
+
+  static boolean isOutcomeOf(String processorId, StreamRecord record) {
+    return record.hasObligationSettled()
+        && record.getObligationSettled().getProcessorId().equals(processorId);
+  }
+
+  /** Marks {@code source} if it is an outcome that a rerun could replace, and has consequences. */
+  static void recordFollowUp(
+      StreamWriter stream, String processorId, StreamRecord source, EventOutput output) {
+    if (isOutcomeOf(processorId, source)
+        && source.getObligationSettled().getOutcome().getKind()
+            != OutcomeKind.OUTCOME_KIND_FULFILLED
+        && stream.state.isApplyingAtLeast(FeatureVersions.SECOND)
+        && (output.getObligationsCount() > 0
+            || output.getEmittedEventsCount() > 0
+            || output.getTimerChangesList().stream().anyMatch(timer -> timer.hasDueAtMs()))) {
+      StreamRecord.Builder record = source.toBuilder();
+      record.getObligationSettledBuilder().setFollowedUp(true);
+      stream.replaceRecord(output.getSourceOffset(), record);
+    }
+  }
+
+  /** Marks the outcomes of the obligation at {@code firstOffset} and of its resubmitted copies. */
+  static void replaceOutcomes(StreamWriter stream, long firstOffset) {
+    for (long offset = firstOffset; ; ) {
+      ObligationRecorded recorded =
+          stream.state.getRecord(stream.keys, offset).getObligationRecorded();
+      StreamRecord.Builder outcome =
+          stream.state.getRecord(stream.keys, recorded.getSettledOffset()).toBuilder();
+      outcome.getObligationSettledBuilder().setReplaced(true);
+      stream.replaceRecord(recorded.getSettledOffset(), outcome);
+      if (!recorded.hasResubmittedAsOffset()) {
+        return;
+      }
+      offset = recorded.getResubmittedAsOffset();
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package dev.surety.core.state;
+
+import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.RerunPhase;
+import dev.surety.protocol.StreamRecord;
+
+/** Decides how skips and reruns change one delivery to a worker. It changes nothing. */
+public final class RerunSelection {
+  private final PartitionState state;
+  private final StreamKeys keys;
+  private final Checkpoint checkpoint;
+
+  /** Whether the worker has the version for which a rerun is in progress. */
+  private final boolean running;
+
+  private final boolean scanning;
+
+  public RerunSelection(
+      PartitionState state, StreamKeys keys, Checkpoint checkpoint, int workerVersion) {
+    this.state = state;
+    this.keys = keys;
+    this.checkpoint = checkpoint;
+    running = checkpoint.hasRerunVersion() && checkpoint.getRerunVersion() == workerVersion;
+    scanning = running && checkpoint.getRerunPhase() == RerunPhase.RERUN_PHASE_KEY_SCAN;
+  }
+
+  /** Returns the offset that the delivery must not pass. New events wait for a whole rerun. */
+  public long getEndOffset() {
+    return checkpoint.hasRerunVersion()
+            && checkpoint.getCursor() < checkpoint.getRebuildUntilOffset()
+        ? Math.min(checkpoint.getPendingEnd(), checkpoint.getRebuildUntilOffset())
+        : checkpoint.getPendingEnd();
+  }
+
+  /** Whether the output of the event is needed although it has had its turn. */
+  public boolean requiresOutput(long offset) {
+    return scanning || isPending(offset);
+  }
+
+  /** Whether {@code record} is an outcome that an earlier event of this delivery can replace. */
+  public boolean dependsOnCommit(StreamRecord record) {
+    if (!running || scanning || !isOwnOutcome(record)) {
+      return false;
+    }
+    long sourceOffset = getSourceOffset(record);
+    return sourceOffset >= checkpoint.getCursor() && isPending(sourceOffset);
+  }
+
+  /** Whether the processor does not get {@code record}, although it declares its type. */
+  public boolean isOmitted(long offset, StreamRecord record) {
+    if (isOwnOutcome(record)
+        && (record.getObligationSettled().getReplaced()
+            || (scanning && isPending(getSourceOffset(record))))) {
+      return true;
+    }
+    return checkpoint.getSkippedOffsetsList().contains(offset)
+        && !(running && RerunRules.isRequested(state, keys, checkpoint, offset));
+  }
+
+  private boolean isPending(long offset) {
+    return running && RerunRules.isPending(state, keys, checkpoint, offset);
+  }
+
+  private boolean isOwnOutcome(StreamRecord record) {
+    return ReplacedOutcomes.isOutcomeOf(checkpoint.getProcessorId(), record);
+  }
+
+  private long getSourceOffset(StreamRecord outcome) {
+    return state
+        .getRecord(keys, outcome.getObligationSettled().getObligationOffset())
+        .getObligationRecorded()
+        .getSourceOffset();
+  }
+}

@@ -1,0 +1,258 @@
+package dev.surety.core;
+
+import static dev.surety.core.PartitionFixture.createObligation;
+import static dev.surety.protocol.BulkAction.BULK_ACTION_CANCEL;
+import static dev.surety.protocol.BulkAction.BULK_ACTION_RERUN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.surety.protocol.BulkRequest;
+import dev.surety.protocol.CallKind;
+import dev.surety.protocol.Cause;
+import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.Event;
+import dev.surety.protocol.EventOutput;
+import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.OperatorRequest;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Reruns that meet other reruns, skips, supersede keys and a processor's own follow-ups. */
+class RerunTest extends OperatorTestBase {
+  @Test
+  void secondRequestDuringARebuildLosesNoEvent() {
+    appendWithoutOutput("a1", "a2", "a3");
+    selector.setSinceMs(fixture.getWallMs());
+    appendWithoutOutput("a4");
+    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("");
+    selector.clearSinceMs();
+    BulkRequest.Builder request = createBulkRequest(BULK_ACTION_RERUN).setLimit(2);
+
+    sendPage(request);
+    runWorker();
+    sendPages(request);
+    runWorker();
+
+    assertThat(listCalledTargets()).containsExactlyInAnyOrder("a1", "a2", "a3", "a4");
+  }
+
+  @Test
+  void interruptedRequestNeitherRunsItsEventsNorDropsThoseOfAnother() {
+    appendWithoutOutput("a1");
+    selector.setSinceMs(fixture.getWallMs());
+    appendWithoutOutput("a2", "a3");
+    BulkRequest.Builder narrow = createBulkRequest(BULK_ACTION_RERUN).setLimit(1);
+    selector.clearSinceMs();
+
+    sendPage(narrow);
+    sendPage(createBulkRequest(BULK_ACTION_RERUN).setLimit(2));
+    sendPages(narrow);
+    runWorker();
+
+    assertThat(listCalledTargets()).containsExactly("a2", "a3");
+  }
+
+  @Test
+  void runsNoEventOfAnEndedRerun() {
+    appendWithoutOutput("a1", "a2");
+    long sinceMs = fixture.getWallMs();
+    appendWithoutOutput("a3");
+    runAction(BULK_ACTION_RERUN);
+    deployVersion(1);
+    runWorker();
+    deployVersion(0);
+    selector.setSinceMs(sinceMs);
+
+    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("");
+    runWorker();
+
+    assertThat(listCalledTargets()).containsExactly("a3");
+  }
+
+  @Test
+  void eventStaysSkippedIfItsRerunEnds() {
+    failsEvent = event -> true;
+    appendEvents("a1");
+    runWorker();
+    skipEvent(0);
+    runAction(BULK_ACTION_RERUN);
+
+    deployVersion(1);
+    runWorker();
+
+    assertThat(getFailure().getFailureCount()).isZero();
+    assertThat(listActions("skip_rerun")).hasSize(1);
+  }
+
+  @Test
+  void eventThatIsSkippedDuringItsRerunCanRunAgain() {
+    appendWithoutOutput("a1");
+    long sinceMs = fixture.getWallMs();
+    appendWithoutOutput("a2");
+    failsEvent = event -> event.getId().equals("a1");
+    runAction(BULK_ACTION_RERUN);
+    runWorker();
+    skipEvent(0);
+    runWorker();
+    failsEvent = event -> false;
+    selector.setSinceMs(fixture.getWallMs());
+    appendWithoutOutput("a3");
+    runAction(BULK_ACTION_RERUN);
+    runWorker();
+    selector.clearSinceMs().setUntilMs(sinceMs);
+
+    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("");
+    runWorker();
+
+    assertThat(listCalledTargets()).containsExactly("a2", "a3", "a1");
+  }
+
+  @Test
+  void withdrawsAnObligationThatAMuchLaterEventCancels() {
+    appendWithoutOutput("placed1", "placed2");
+    selector.setUntilMs(fixture.getWallMs());
+    appendWithoutOutput(
+        IntStream.range(0, 600).mapToObj(index -> "other" + index).toArray(String[]::new));
+    appendWithoutOutput("cancelled1");
+    code = RerunTest::processOrder;
+
+    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("", "");
+    runWorker();
+
+    assertThat(listCalledTargets()).containsExactly("placed2");
+    assertThat(fixture.getObligation(STREAM, 604).getSettled().getOutcome().getCause())
+        .isEqualTo(Cause.CAUSE_CANCELLED);
+  }
+
+  @Test
+  void appliesNoOlderValueAfterTheNewerOneHasSettled() {
+    appendWithoutOutput("limit1");
+    code =
+        (event, output) ->
+            output.addObligations(createObligation(event.getId()).setSupersedeKey("k"));
+    appendEvents("limit2");
+    runWorker();
+
+    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("", "fulfilled");
+    runWorker();
+
+    assertThat(listCalledTargets()).containsExactly("limit2");
+  }
+
+  @Test
+  void skipOfTheLastEventDoesNotEndTheKeyScan() {
+    appendWithoutOutput("placed1");
+    selector.setUntilMs(fixture.getWallMs());
+    appendWithoutOutput("other1");
+    code = RerunTest::processOrder;
+    failsEvent = event -> event.getId().equals("other1");
+    runAction(BULK_ACTION_RERUN);
+    runWorker();
+
+    skipEvent(1);
+    runWorker();
+
+    assertThat(listCalledTargets()).containsExactly("placed1");
+  }
+
+  @Test
+  void refusesAnEventWhoseRepinnedObligationTheProcessorCancelled() {
+    fixture = new PartitionFixture(EffectTestBase.LOOKUP);
+    fixture.workerResponds = false;
+    fixture.stallsCall = call -> call.kind() != CallKind.CALL_KIND_SEND;
+    fixture.provider = call -> EvidenceKind.EVIDENCE_KIND_UNKNOWN;
+    code = RerunTest::processOrder;
+    appendEvents("placed1");
+    selector.setUntilMs(fixture.getWallMs());
+    runWorker();
+    fixture.changeProvider(provider -> provider.putSettings("url", "other"));
+    assertThat(fixture.operate(STREAM, OperatorRequest.newBuilder().setRepinOffset(1)).hasError())
+        .isFalse();
+    appendEvents("cancelled1");
+    runWorker();
+    fixture.stallsCall = call -> false;
+    fixture.provider = call -> EvidenceKind.EVIDENCE_KIND_ABSENT;
+    fixture.finishStalledCalls();
+    fixture.advanceTime(Duration.ofSeconds(40));
+
+    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("superseded");
+  }
+
+  @Test
+  void processorDoesNotCompensateForAReplacedObligation() {
+    recordCompensatedObligation();
+    fixture.configure(next -> next.addPausedProcessorIds("main"));
+    runAction(BULK_ACTION_CANCEL);
+
+    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("");
+    fixture.configure(ClusterConfiguration.Builder::clearPausedProcessorIds);
+    runWorker();
+    fixture.grantPermits();
+
+    assertThat(listCalledTargets()).containsExactly("placed1");
+  }
+
+  @Test
+  void refusesAnEventForWhichTheProcessorHasCompensated() {
+    recordCompensatedObligation();
+    runAction(BULK_ACTION_CANCEL);
+    runWorker();
+
+    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("followed_up", "open");
+    runWorker();
+    fixture.grantPermits();
+
+    assertThat(listCalledTargets()).containsExactly("refund");
+  }
+
+  @Test
+  void runsEitherAnEventOrTheOutcomeOfItsObligation() {
+    recordCompensatedObligation();
+    var compensatingCode = code;
+    code = (event, output) -> {};
+    runAction(BULK_ACTION_CANCEL);
+    runWorker();
+    code = compensatingCode;
+
+    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("", "");
+    runWorker();
+    fixture.grantPermits();
+
+    assertThat(listCalledTargets()).containsExactly("placed1");
+    assertThat(listActions("skip_rerun"))
+        .singleElement()
+        .returns("replaced", each -> each.getComment());
+  }
+
+  private void recordCompensatedObligation() {
+    deployVersion(1, "placed", OUTCOME_TYPE);
+    fixture.permitsAvailable = false;
+    code =
+        (event, output) -> {
+          if (event.getType().equals("placed")) {
+            recordCharge(event, output);
+          } else if (event.getData().toStringUtf8().contains("expired")) {
+            output.addObligations(createObligation("refund"));
+          }
+        };
+    appendEvents("placed1");
+    runWorker();
+  }
+
+  private static void processOrder(Event event, EventOutput.Builder output) {
+    String key = event.getId().replaceAll("[a-z]", "");
+    if (event.getType().equals("placed")) {
+      output.addObligations(createObligation(event.getId()).setSupersedeKey(key));
+    } else if (event.getType().equals("cancelled")) {
+      output.addCancelledSupersedeKeys(key);
+    }
+  }
+
+  private void appendWithoutOutput(String... ids) {
+    var correctCode = code;
+    code = (event, output) -> {};
+    appendEvents(ids);
+    runWorker();
+    code = correctCode;
+  }
+}
