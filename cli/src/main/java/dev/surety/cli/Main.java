@@ -21,6 +21,7 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -43,6 +44,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    // Numbers in JSON, in error texts that clients parse, and in records must have ASCII digits.
+    Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
     System.exit(createCommandLine(arguments).execute(arguments));
   }
 

@@ -12,4 +12,14 @@ public final class CorruptLogException extends IOException {
   public CorruptLogException(String message) {
     super(message);
   }
+
+  /** For a read that failed, and may succeed later. */
+  public CorruptLogException(String message, IOException readFailure) {
+    super(message + ": " + readFailure.getMessage(), readFailure);
+  }
+
+  /** Returns whether the stored bytes may be intact. */
+  public boolean isReadFailure() {
+    return getCause() != null;
+  }
 }

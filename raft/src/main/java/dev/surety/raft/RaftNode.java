@@ -29,8 +29,10 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +43,8 @@ public final class RaftNode implements AutoCloseable {
 
   private static final long COMPACTION_MILLIS = 1000;
   private static final long MARKER_RENEWAL_MILLIS = 10_000;
+  private static final long FIRST_SCRUB_MILLIS = 60_000;
+  private static final long SEGMENT_SCRUB_MILLIS = 10_000;
   private static final int MIN_SEGMENT_BYTES = 16 << 10;
   private static final int MAX_SEGMENT_BYTES = 16 << 20;
   private static final int MIN_RETAINED_SEGMENT_COUNT = 4;
@@ -69,6 +73,12 @@ public final class RaftNode implements AutoCloseable {
 
   /** The groups that are open, or whose data is being changed. */
   private final Set<String> claimedGroupIds = ConcurrentHashMap.newKeySet();
+
+  /** The closed groups that need no new disk check in this process. */
+  private final Set<String> suspendedGroupIds = ConcurrentHashMap.newKeySet();
+
+  /** Belongs to the timer's task. */
+  private long scrubbedSequence;
 
   private final ScheduledExecutorService timer =
       new ScheduledThreadPoolExecutor(
@@ -111,7 +121,8 @@ public final class RaftNode implements AutoCloseable {
             store,
             replicas,
             snapshotsDirectory,
-            Math.max(MIN_RETAINED_SEGMENT_COUNT, policy.retainedLogBytes() / segmentBytes));
+            Math.max(MIN_RETAINED_SEGMENT_COUNT, policy.retainedLogBytes() / segmentBytes),
+            segmentBytes);
   }
 
   /** Locks and recovers the data directory, and starts to listen for peers. */
@@ -131,6 +142,8 @@ public final class RaftNode implements AutoCloseable {
         node::compactLog, COMPACTION_MILLIS, COMPACTION_MILLIS, TimeUnit.MILLISECONDS);
     node.timer.scheduleWithFixedDelay(
         node::renewMarker, MARKER_RENEWAL_MILLIS, MARKER_RENEWAL_MILLIS, TimeUnit.MILLISECONDS);
+    node.timer.scheduleWithFixedDelay(
+        node::scrubNextSegment, FIRST_SCRUB_MILLIS, SEGMENT_SCRUB_MILLIS, TimeUnit.MILLISECONDS);
     return node;
   }
 
@@ -191,7 +204,26 @@ public final class RaftNode implements AutoCloseable {
    */
   public ReplicatedLog openLog(String groupId, KnownVoters voters, LogListener listener)
       throws IOException {
-    return openReplica(groupId, voters, listener, StartMode.CHECKED);
+    StartMode mode = suspendedGroupIds.remove(groupId) ? StartMode.RESUMED : StartMode.CHECKED;
+    return openReplica(groupId, voters, listener, mode);
+  }
+
+  /**
+   * Closes a replica that this process will open again. Unless its log is discarded meanwhile, it
+   * keeps the result of its disk check, so it then waits for no other voter.
+   */
+  public void suspendLog(String groupId) {
+    Replica replica = replicas.get(groupId);
+    if (replica != null && replica.suspend()) {
+      suspendedGroupIds.add(groupId);
+    }
+  }
+
+  /**
+   * Returns whether the write-ahead log still has a damaged segment, at which a start would cut it.
+   */
+  public boolean hasDamagedSegment() {
+    return store.getDamagedSequence() > 0;
   }
 
   /**
@@ -218,9 +250,11 @@ public final class RaftNode implements AutoCloseable {
       String groupId, KnownVoters voters, LogListener listener, StartMode mode) throws IOException {
     claimGroup(groupId);
     try {
+      boolean isSoleVoter = voters.nodeIds().equals(List.of(context.options().nodeId()));
+      ReplicaStorage storage =
+          mode == StartMode.FORCED ? openStorage(groupId) : openStorage(groupId, _ -> !isSoleVoter);
       var replica =
-          new Replica(
-              context, openStorage(groupId), voters, mode, listener, () -> releaseGroup(groupId));
+          new Replica(context, storage, voters, mode, listener, () -> releaseGroup(groupId));
       replicas.put(groupId, replica);
       replica.awaitPendingWork();
       return replica;
@@ -302,8 +336,54 @@ public final class RaftNode implements AutoCloseable {
     }
   }
 
+  /** Returns why a closed replica's snapshot and log lack entries, or null. Discards nothing. */
+  public @Nullable String findDamage(String groupId) throws IOException {
+    try (var _ = claimClosedGroup(groupId)) {
+      ReplicaStorage.open(store, groupId, snapshotsDirectory.resolve(groupId), _ -> false);
+      return null;
+    } catch (CorruptLogException e) {
+      return e.getMessage();
+    }
+  }
+
+  /**
+   * Replaces the snapshots of a closed sole voter with the state of {@code listener}, which
+   * includes the entries up to {@code index}. Returns false, and changes nothing, unless the log
+   * continues it.
+   */
+  public boolean replaceSnapshots(String groupId, long index, LogListener listener)
+      throws IOException {
+    try (var _ = claimClosedGroup(groupId)) {
+      return ReplicaStorage.replaceSnapshots(
+          store,
+          groupId,
+          snapshotsDirectory.resolve(groupId),
+          context.options().nodeId(),
+          index,
+          listener);
+    }
+  }
+
+  /** Discards nothing for a read error, since no other replica may have the entries. */
   private ReplicaStorage openStorage(String groupId) throws IOException {
-    return ReplicaStorage.open(store, groupId, snapshotsDirectory.resolve(groupId));
+    return openStorage(groupId, damage -> !damage.isReadFailure());
+  }
+
+  /** Throws no {@link CorruptLogException}, which would tell the owner to discard the log. */
+  private ReplicaStorage openStorage(String groupId, Predicate<CorruptLogException> mayDiscard)
+      throws IOException {
+    try {
+      return ReplicaStorage.open(store, groupId, snapshotsDirectory.resolve(groupId), mayDiscard);
+    } catch (CorruptLogException e) {
+      throw new IOException(
+          "the data of group %s may be its only copy, and is left unchanged: %s; %s"
+              .formatted(
+                  groupId,
+                  e.getMessage(),
+                  e.isReadFailure()
+                      ? "start the node again, and if the file stays unreadable, delete it"
+                      : "restore the data, or force a recovery"));
+    }
   }
 
   /** Claims a group until the result is closed. */
@@ -320,6 +400,16 @@ public final class RaftNode implements AutoCloseable {
       store.getIdentity().renewMarker();
     } catch (IOException e) {
       LOG.warn("Cannot renew the marker of the data directory: {}", e.toString());
+    }
+  }
+
+  private void scrubNextSegment() {
+    long sequence = Math.max(scrubbedSequence + 1, store.getFirstSequence());
+    scrubbedSequence = sequence > store.getLastSequence() ? store.getFirstSequence() : sequence;
+    try {
+      store.verifySegment(scrubbedSequence);
+    } catch (IOException e) {
+      LOG.debug("Cannot verify log segment {}, which may have been deleted", scrubbedSequence, e);
     }
   }
 

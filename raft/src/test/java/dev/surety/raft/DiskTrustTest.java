@@ -7,6 +7,8 @@ import static dev.surety.raft.TestCluster.holdsWithin;
 import static dev.surety.raft.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.raft.wal.DurableFiles;
+import dev.surety.raft.wal.LogStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -378,6 +380,12 @@ class DiskTrustTest extends ClusterTestBase {
     cluster.unpinLeader();
     cluster.discardAndReopen("a");
     cluster.verifyReplicas("a", "b", "c");
+
+    waitUntil("the damaged segment is gone", () -> !cluster.getNode("a").hasDamagedSegment());
+    cluster.stopNodes("a");
+    try (var store = new LogStore(cluster.getDirectory("a"), 1 << 20)) {
+      assertThat(store.describeDisk().hasEverBeenDamaged()).isFalse();
+    }
   }
 
   @Test
@@ -438,5 +446,54 @@ class DiskTrustTest extends ClusterTestBase {
     Files.move(wal.resolveSibling("moved"), wal);
     cluster.startNodes("b", "c");
     cluster.verifyReplicas("a", "b", "c");
+  }
+
+  @Test
+  void replicaWithoutItsOldestSegmentsHasNoProof() throws Exception {
+    startAll();
+    cluster.crashNode("b");
+    cluster.crashNode("a");
+    List<Path> segments = DurableFiles.listDirectory(cluster.getDirectory("b").resolve("wal"));
+    // Begins a segment that has the replica's state and none of its entries.
+    new LogStore(
+            cluster.getDirectory("b"),
+            1 << 20,
+            new DiskOptions(cluster.getWitnessDirectory("b"), false))
+        .close();
+    for (Path segment : segments) {
+      Files.deleteIfExists(segment);
+    }
+
+    verifyRestartWaitsForDeadVoter();
+  }
+
+  @Test
+  void suspendedReplicasResumeBesideADeadVoter() throws Exception {
+    startAll();
+    cluster.crashNode("a");
+    cluster.verifyReplicas("b", "c");
+
+    cluster.getNode("b").suspendLog(TestCluster.GROUP_ID);
+    cluster.getNode("c").suspendLog(TestCluster.GROUP_ID);
+    cluster.reopenLog("b");
+    cluster.reopenLog("c");
+
+    cluster.verifyReplicas("b", "c");
+    // The witnessed token is still the one that c holds.
+    cluster.crashNode("b");
+    cluster.startNodes("b");
+    cluster.verifyReplicas("b", "c");
+  }
+
+  @Test
+  void suspendedReplicaWhoseLogIsDiscardedIsCheckedAgain() throws Exception {
+    startAll();
+    cluster.crashNode("a");
+    cluster.getNode("b").suspendLog(TestCluster.GROUP_ID);
+    cluster.getNode("b").discardLog(TestCluster.GROUP_ID);
+
+    cluster.reopenLog("b");
+
+    waitUntil("b waits for a", () -> cluster.getQuarantineReason("b").contains("waiting for a to"));
   }
 }

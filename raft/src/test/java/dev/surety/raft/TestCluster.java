@@ -142,6 +142,12 @@ final class TestCluster implements AutoCloseable {
     listeners.put(nodeId, listener);
   }
 
+  void reopenLog(String nodeId) throws IOException {
+    var listener = new RecordingListener();
+    listener.log = nodes.get(nodeId).openLog(GROUP_ID, KnownVoters.of(VOTER_IDS), listener);
+    listeners.put(nodeId, listener);
+  }
+
   void stopNodes(String... nodeIds) {
     for (String nodeId : nodeIds) {
       listeners.remove(nodeId);

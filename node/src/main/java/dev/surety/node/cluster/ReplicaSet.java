@@ -15,7 +15,7 @@ import dev.surety.raft.ReplicatedLog;
 import dev.surety.raft.consensus.LogPositions;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +37,9 @@ final class ReplicaSet implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaSet.class);
   private static final int MAX_PARALLEL_OPEN_COUNT = 16;
 
+  /** {@code appliedIndex} is what the replica had applied when it met the error {@code cause}. */
+  private record Rebuild(long appliedIndex, String cause) {}
+
   private final String nodeId;
   private final RaftNode raft;
   private final BiFunction<Integer, Replica.Observer, Replica> createReplica;
@@ -44,8 +47,8 @@ final class ReplicaSet implements AutoCloseable {
   private final FailureHandler failures;
   private final Map<Integer, Entry> entries = new ConcurrentSkipListMap<>();
 
-  /** The groups whose state was rebuilt from the log that they have now. */
-  private final Set<Integer> rebuiltGroups = new HashSet<>();
+  /** By group, the last rebuild of its state from the log that it has now. */
+  private final Map<Integer, Rebuild> lastRebuilds = new HashMap<>();
 
   private final AtomicLong rebuildCount = new AtomicLong();
 
@@ -114,7 +117,7 @@ final class ReplicaSet implements AutoCloseable {
         discardReplica(entry, entry.corruption, placement);
       } else if (entry.needsReopening) {
         LOG.atWarn().addKeyValue("group", entry.name).log("Reopening a replica after a full disk");
-        entry.closeReplica();
+        entry.suspendReplica();
       } else if (entry.damage != null && mayRebuild(group, placement, view)) {
         discardReplica(entry, entry.damage, placement);
       } else if (isOutdatedSoleVoter(entry, placement)) {
@@ -149,6 +152,9 @@ final class ReplicaSet implements AutoCloseable {
     }
     var entry = new Entry(group);
     try {
+      if (voterIds.equals(List.of(nodeId)) && !raft.isUncheckedCopy(entry.name)) {
+        repairSnapshot(group);
+      }
       if (forced || raft.isUncheckedCopy(entry.name)) {
         removeStateForRecovery(new Entry(group), voterIds.equals(List.of(nodeId)));
       }
@@ -260,6 +266,34 @@ final class ReplicaSet implements AutoCloseable {
     entry.replica.removeState(/* corrupt= */ !coveredByLog);
   }
 
+  /** A sole replica has no other source for a lost snapshot than its own state. */
+  private void repairSnapshot(int group) throws IOException {
+    String damage = raft.findDamage(Groups.getName(group));
+    if (damage == null) {
+      return;
+    }
+    var entry = new Entry(group);
+    try {
+      if (entry.replica.openState()) {
+        entry.replica.verifyState();
+        long appliedIndex = entry.replica.getStatus().getAppliedIndex();
+        if (raft.replaceSnapshots(entry.name, appliedIndex, entry.replica)) {
+          LOG.atWarn()
+              .addKeyValue("group", entry.name)
+              .addKeyValue("cause", damage)
+              .log("Replaced a damaged snapshot with the replica's state");
+        }
+      }
+    } catch (CorruptStateException e) {
+      LOG.atError()
+          .addKeyValue("group", entry.name)
+          .addKeyValue("cause", e.getMessage())
+          .log("The replica's state cannot replace its damaged snapshot");
+    } finally {
+      entry.replica.closeState();
+    }
+  }
+
   /** The local metadata may be old, so the group's leader has to agree. */
   private boolean hasLeftGroup(int group, Placement placement, ClusterView view) {
     ClusterView.Leader leader = view.getLeader(group);
@@ -277,16 +311,26 @@ final class ReplicaSet implements AutoCloseable {
   }
 
   /**
-   * The next reconciliation opens the replica again with an empty state. The first time, its own
-   * snapshot and log rebuild that. If they fail too, it catches up from the others before it votes.
+   * The next reconciliation opens the replica again with an empty state. Its own snapshot and log
+   * rebuild that. If such a rebuild does not get as far as the state before it, or meets the same
+   * error, the replica catches up from the others before it votes.
    */
   private void discardReplica(Entry entry, Throwable corruption, Placement placement)
       throws IOException {
-    boolean keepsLog =
-        corruption instanceof CorruptStateException && rebuiltGroups.add(entry.group);
+    var rebuild =
+        new Rebuild(
+            entry.replica.getStatus().getAppliedIndex(), String.valueOf(corruption.getMessage()));
+    Rebuild previous = lastRebuilds.put(entry.group, rebuild);
+    boolean hasRebuildFailed =
+        previous != null
+            && (entry.log == null
+                || rebuild.appliedIndex() < previous.appliedIndex()
+                || rebuild.cause().equals(previous.cause()));
+    boolean keepsLog = corruption instanceof CorruptStateException && !hasRebuildFailed;
     if (!keepsLog && placement.getReplicaIdsList().equals(List.of(nodeId))) {
       throw new IOException(
-          "The only replica of %s is corrupt; restore the data directory from a backup: %s"
+          ("The only replica of %s is corrupt; start the node again, and if that fails too,"
+                  + " restore the data directory from a backup: %s")
               .formatted(entry.name, corruption.getMessage()),
           corruption);
     }
@@ -295,10 +339,10 @@ final class ReplicaSet implements AutoCloseable {
         .addKeyValue("cause", corruption.getMessage())
         .log("Rebuilding a corrupt replica from {}", keepsLog ? "its log" : "the other nodes");
     rebuildCount.incrementAndGet();
-    entry.closeReplica();
+    entry.suspendReplica();
     entry.replica.removeState(/* corrupt= */ true);
     if (!keepsLog) {
-      rebuiltGroups.remove(entry.group);
+      lastRebuilds.remove(entry.group);
       raft.discardLog(entry.name);
     }
   }
@@ -363,6 +407,13 @@ final class ReplicaSet implements AutoCloseable {
           .setQuarantineReason(Objects.requireNonNullElse(current.getQuarantineReason(), ""))
           .addAllVoterIds(current.getVoterIds())
           .build();
+    }
+
+    /** Closes the replica until the next reconciliation. */
+    void suspendReplica() {
+      entries.remove(group);
+      raft.suspendLog(name);
+      closeReplica();
     }
 
     void closeReplica() {

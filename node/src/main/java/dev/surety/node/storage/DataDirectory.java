@@ -12,14 +12,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's data directory, locked, and checked for its format and its owner. */
 public final class DataDirectory implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
+
   private static final String FORMAT_VERSION = "2";
 
   /** Version 2 only adds to version 1, so the migration changes nothing but the identity files. */
@@ -58,6 +65,7 @@ public final class DataDirectory implements AutoCloseable {
       try {
         acquireLock(root, channel);
         checkIdentity(root, nodeId);
+        denyOtherUsers(root);
         Files.createDirectories(root.resolve("state"));
         return new DataDirectory(root, channel);
       } catch (IOException e) {
@@ -119,6 +127,23 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
+  /** The files hold every event. The group keeps its access, which volumes and backups rely on. */
+  private static void denyOtherUsers(Path root) throws IOException {
+    Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(root);
+    if (permissions.removeAll(
+        EnumSet.of(
+            PosixFilePermission.OTHERS_READ,
+            PosixFilePermission.OTHERS_WRITE,
+            PosixFilePermission.OTHERS_EXECUTE))) {
+      try {
+        Files.setPosixFilePermissions(root, permissions);
+      } catch (FileSystemException e) {
+        LOG.warn(
+            "Every user can read {}, and only its owner can change that: {}", root, e.toString());
+      }
+    }
+  }
+
   private static void acquireLock(Path root, FileChannel channel) throws IOException {
     String message = "The data directory " + root + " is in use by another node";
     try {
@@ -138,8 +163,7 @@ public final class DataDirectory implements AutoCloseable {
     for (String version : READABLE_VERSIONS) {
       hasIntactCopy |= hasContent(copy, formatIdentity(version, nodeId));
     }
-    if (Files.exists(file)
-        && (!hasIntactCopy || OTHER_FORMAT.matcher(Files.readString(file, ISO_8859_1)).find())) {
+    if (Files.exists(file) && (!hasIntactCopy || OTHER_FORMAT.matcher(readIdentity(file)).find())) {
       requireIdentity(root, file, nodeId);
     }
     // Creates or migrates both files, or repairs a corrupt one now that the other has shown the
@@ -156,12 +180,21 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   private static boolean hasContent(Path file, String content) throws IOException {
-    return Files.exists(file) && Files.readString(file, ISO_8859_1).equals(content);
+    return Files.exists(file) && readIdentity(file).equals(content);
+  }
+
+  /** An unreadable file is empty, and thereby corrupt. */
+  private static String readIdentity(Path file) throws IOException {
+    return new String(
+        Objects.requireNonNullElse(DurableFiles.tryReadFile(file), new byte[0]), ISO_8859_1);
   }
 
   private static void requireIdentity(Path root, Path file, String nodeId) throws IOException {
     var identity = new Properties();
-    identity.load(new StringReader(Files.readString(file, ISO_8859_1)));
+    identity.load(new StringReader(readIdentity(file)));
+    if (identity.isEmpty()) {
+      throw new IOException(file + " is empty or unreadable, and has no intact copy");
+    }
     if (!READABLE_VERSIONS.contains(identity.getProperty("format_version", ""))) {
       throw new IOException(
           "%s has format_version %s, but this release reads only versions up to %s"

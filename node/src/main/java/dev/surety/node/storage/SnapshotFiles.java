@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.raft.wal.DurableFiles;
+import dev.surety.raft.wal.FullDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,6 +35,12 @@ public final class SnapshotFiles {
   public static void installSnapshot(Path snapshotDirectory, Path storeDirectory)
       throws IOException {
     Path staging = StorageFiles.addSuffix(storeDirectory, ".new");
+    FullDisk.retryWrite(() -> stageSnapshot(snapshotDirectory, staging));
+    StorageFiles.deleteDirectory(storeDirectory);
+    DurableFiles.movePath(staging, storeDirectory);
+  }
+
+  private static void stageSnapshot(Path snapshotDirectory, Path staging) throws IOException {
     StorageFiles.deleteDirectory(staging);
     Files.createDirectories(staging);
     for (Path file : DurableFiles.listDirectory(snapshotDirectory)) {
@@ -48,8 +55,6 @@ public final class SnapshotFiles {
       throw new CorruptStateException(snapshotDirectory + " has no CURRENT file", null);
     }
     DurableFiles.syncPath(staging);
-    StorageFiles.deleteDirectory(storeDirectory);
-    DurableFiles.movePath(staging, storeDirectory);
   }
 
   /** Moves a checkpoint's files, which RocksDB has synced, into {@code snapshotDirectory}. */
@@ -57,6 +62,10 @@ public final class SnapshotFiles {
       Path checkpointDirectory, Path snapshotDirectory, long appliedIndex, int featureVersion)
       throws IOException {
     Files.createDirectories(snapshotDirectory);
+    // An attempt that ran out of space has left some of its files.
+    for (Path file : DurableFiles.listDirectory(snapshotDirectory)) {
+      Files.delete(file);
+    }
     for (Path file : DurableFiles.listDirectory(checkpointDirectory)) {
       if (file.toString().endsWith(".log")) {
         Files.delete(file); // RocksDB's write-ahead log is empty.

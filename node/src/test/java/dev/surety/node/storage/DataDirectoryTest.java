@@ -8,6 +8,7 @@ import dev.surety.raft.wal.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,5 +92,40 @@ class DataDirectoryTest {
     Files.write(file, content);
     assertThatThrownBy(() -> StorageFiles.readMessage(file, OffsetValue.parser()))
         .isInstanceOf(CorruptStateException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"node.properties", "node.properties.copy"})
+  void repairsAnUnreadableIdentityFile(String name) throws IOException {
+    DataDirectory.open(root, "a").close();
+    Files.delete(root.resolve(name));
+    // A directory can be opened, and every read of it fails.
+    Files.createSymbolicLink(root.resolve(name), root.resolve("state"));
+
+    DataDirectory.open(root, "a").close();
+
+    assertThat(root.resolve(name)).hasContent("format_version=2\nnode_id=a\n");
+  }
+
+  @Test
+  void deniesAccessToOtherUsers() throws IOException {
+    Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwxr-xr-x"));
+
+    DataDirectory.open(root, "a").close();
+
+    assertThat(Files.getPosixFilePermissions(root))
+        .isEqualTo(PosixFilePermissions.fromString("rwxr-x---"));
+  }
+
+  @Test
+  void publishesACheckpointOverTheFilesOfAFailedAttempt() throws IOException {
+    Path checkpoint = Files.createDirectory(root.resolve("checkpoint"));
+    Path snapshot = Files.createDirectory(root.resolve("snapshot"));
+    Files.writeString(checkpoint.resolve("CURRENT"), "new");
+    Files.writeString(snapshot.resolve("CURRENT"), "old");
+
+    SnapshotFiles.publishCheckpoint(checkpoint, snapshot, 7, 1);
+
+    assertThat(snapshot.resolve("CURRENT")).hasContent("new");
   }
 }

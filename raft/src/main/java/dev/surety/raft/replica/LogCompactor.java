@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a node's write-ahead log at its retained size. Entries in older segments are released if a
- * snapshot covers them, and are otherwise copied forward, so an idle group pins nothing.
+ * snapshot covers them, and are otherwise copied forward, so an idle group pins nothing. A damaged
+ * segment expires at once.
  */
 public final class LogCompactor {
   /**
@@ -23,20 +24,30 @@ public final class LogCompactor {
   /** Passes for which the log is still kept after a transfer, while the follower reads it. */
   private static final int CATCH_UP_PASS_COUNT = 30;
 
+  /** Passes for which a replica with an unreadable entry may try to cover it with a snapshot. */
+  private static final int REPAIR_PASS_COUNT = 30;
+
   private record Hold(long index, int remainingPassCount) {}
 
   private final LogStore store;
   private final Map<String, Replica> replicas;
   private final Path snapshotsDirectory;
   private final long retainedSegmentCount;
+  private final long retainedBytes;
   private final Map<String, Hold> holds = new HashMap<>();
+
+  /** By group id, the consecutive passes in which its entries could not be read. */
+  private final Map<String, Integer> failedPassCounts = new HashMap<>();
+
   private long releasedSequence;
 
   public LogCompactor(
       LogStore store,
       Map<String, Replica> replicas,
       Path snapshotsDirectory,
-      long retainedSegmentCount) {
+      long retainedSegmentCount,
+      long segmentBytes) {
+    retainedBytes = retainedSegmentCount * segmentBytes;
     this.store = store;
     this.replicas = replicas;
     this.snapshotsDirectory = snapshotsDirectory;
@@ -51,7 +62,11 @@ public final class LogCompactor {
       isDeleted = store.tryDeleteFirstSegment();
     }
     updateHolds();
-    long sequence = findLastExpiredSequence();
+    store.leaveDamagedSegment();
+    long sequence =
+        Math.max(
+            findLastExpiredSequence(),
+            Math.min(store.getDamagedSequence(), store.getLastSequence() - 1));
     for (GroupLog log : store.listGroups()) {
       releaseSegments(log, sequence);
     }
@@ -63,7 +78,7 @@ public final class LogCompactor {
     holds.values().removeIf(hold -> hold.remainingPassCount() <= 0);
     for (Map.Entry<String, Replica> entry : replicas.entrySet()) {
       SnapshotStore snapshots = entry.getValue().getStorage().snapshots();
-      long index = snapshots.getOldestIndexInUse();
+      long index = snapshots.takeOldestServedIndex();
       if (index != Long.MAX_VALUE) {
         holds.put(entry.getKey(), new Hold(index, CATCH_UP_PASS_COUNT));
       }
@@ -87,6 +102,7 @@ public final class LogCompactor {
   private void releaseSegments(GroupLog log, long sequence) throws IOException {
     long pinningIndex = log.findPinningIndex(sequence);
     if (pinningIndex == 0) {
+      failedPassCounts.remove(log.getGroupId());
       return;
     }
     Replica replica = replicas.get(log.getGroupId());
@@ -104,16 +120,21 @@ public final class LogCompactor {
     }
   }
 
-  /** Gives up a group whose entries cannot be read, because they would pin the log for ever. */
   private void relocateEntries(GroupLog log, @Nullable Replica replica) throws IOException {
+    // Copies that fill the retained log would expire each other without end.
+    long maxBytes = retainedBytes / (4L * store.listGroups().size());
+    if (replica != null && log.sumBytesAfter(log.getFirstIndex() - 1) > maxBytes) {
+      replica.requestSnapshot();
+    }
     try {
       log.relocateEntries();
     } catch (CorruptLogException e) {
+      // A closed replica's entries stay until its owner opens or deletes it.
       if (replica != null) {
-        replica.failReplica(e);
-      } else {
-        ReplicaStorage.discardData(
-            store, log.getGroupId(), snapshotsDirectory.resolve(log.getGroupId()));
+        replica.requestSnapshot();
+        if (failedPassCounts.merge(log.getGroupId(), 1, Integer::sum) > REPAIR_PASS_COUNT) {
+          replica.failReplica(e);
+        }
       }
     }
   }

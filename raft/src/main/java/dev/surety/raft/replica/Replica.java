@@ -65,8 +65,8 @@ public final class Replica implements ReplicatedLog {
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
-  /** Completes once the replica has submitted its last write. */
-  private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+  /** Completes once the replica has submitted its last write, with whether it may resume. */
+  private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
 
   private volatile @Nullable String leaderId;
   private volatile Voters voters = Voters.getDefaultInstance();
@@ -190,6 +190,10 @@ public final class Replica implements ReplicatedLog {
             : _ -> core.handleDisconnect(nodeId, getNowNs()));
   }
 
+  void requestSnapshot() {
+    submitInput(_ -> snapshotTaker.requestSnapshot());
+  }
+
   /** Releases the delivered entries up to {@code index}, which the newest snapshot must cover. */
   void releaseEntries(long index) {
     submitInput(
@@ -278,7 +282,7 @@ public final class Replica implements ReplicatedLog {
               listener.onFailure(cause);
             }
           });
-      loop.execute(() -> stopped.complete(null));
+      loop.execute(() -> stopped.complete(false));
     }
   }
 
@@ -331,6 +335,16 @@ public final class Replica implements ReplicatedLog {
 
   @Override
   public void close() {
+    stopReplica(() -> check.stopCheck(() -> stopped.complete(false)));
+  }
+
+  /** Closes the replica, and returns whether it may be opened as {@link StartMode#RESUMED}. */
+  public boolean suspend() {
+    stopReplica(() -> check.suspendCheck(stopped::complete));
+    return stopped.getNow(false) && !hasFailed();
+  }
+
+  private void stopReplica(Runnable stopCheck) {
     if (isClosed.getAndSet(true)) {
       return;
     }
@@ -339,7 +353,7 @@ public final class Replica implements ReplicatedLog {
         () -> {
           if (!hasFailed()) {
             core.close(getNowNs());
-            check.stopCheck(() -> stopped.complete(null));
+            stopCheck.run();
           }
         });
     stopped.join();

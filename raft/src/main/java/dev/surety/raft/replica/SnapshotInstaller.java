@@ -7,10 +7,12 @@ import dev.surety.raft.proto.SnapshotManifest;
 import dev.surety.raft.proto.SnapshotRequest;
 import dev.surety.raft.snapshot.SnapshotDownload;
 import dev.surety.raft.snapshot.SnapshotStore;
+import dev.surety.raft.wal.FullDisk;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +21,7 @@ import org.slf4j.LoggerFactory;
 final class SnapshotInstaller implements ConsensusPorts.Snapshots {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotInstaller.class);
   private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(60);
+  private static final long FULL_DISK_RETRY_SECONDS = 5;
 
   private record Transfer(String senderId, long index, SnapshotDownload download) {}
 
@@ -118,6 +121,19 @@ final class SnapshotInstaller implements ConsensusPorts.Snapshots {
       replica.submitInput(core -> core.addSnapshot(newest.getPosition(), newest.getVoters()));
     } catch (RuntimeException e) {
       LOG.warn("Cannot copy snapshot {} of group {}: {}", started.index(), groupId, e.getMessage());
+    } catch (IOException e) {
+      if (!FullDisk.isCauseOf(e)) {
+        throw e;
+      }
+      LOG.warn(
+          "Snapshot {} of group {} waits for disk space: {}",
+          started.index(),
+          groupId,
+          e.getMessage());
+      // The leader repeats its offer, which is ignored until the transfer is cleared.
+      CompletableFuture.delayedExecutor(FULL_DISK_RETRY_SECONDS, TimeUnit.SECONDS)
+          .execute(() -> replica.submitInput(_ -> transfer = null));
+      return;
     }
     replica.submitInput(_ -> transfer = null);
   }

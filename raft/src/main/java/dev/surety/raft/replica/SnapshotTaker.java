@@ -53,6 +53,11 @@ final class SnapshotTaker {
     dueNanos = System.nanoTime() + (long) (share * policy.maxAge().toNanos());
   }
 
+  /** Makes a snapshot due. Thread-safe. */
+  void requestSnapshot() {
+    dueBytes = 0;
+  }
+
   /** Called on the replica's thread. */
   synchronized void takeSnapshotIfDue(long deliveredIndex) {
     long nowNanos = System.nanoTime();

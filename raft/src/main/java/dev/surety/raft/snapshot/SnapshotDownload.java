@@ -4,21 +4,25 @@ import dev.surety.raft.proto.SnapshotFile;
 import dev.surety.raft.proto.SnapshotManifest;
 import dev.surety.raft.proto.SnapshotRequest;
 import dev.surety.raft.wal.DurableFiles;
+import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 
 /** Copies a leader's snapshot. Keeps the files that an interrupted attempt has completed. */
 public final class SnapshotDownload {
   private static final int WINDOW_CHUNK_COUNT = 4;
+
+  // A download leaves this many bytes free, or this fraction of a smaller disk.
+  private static final long MAX_SPARE_BYTES = 64L << 20;
+  private static final int SPARE_SHARE = 16;
 
   /** Flushing in steps keeps one large flush from delaying the log's commits. */
   private static final int SYNC_CHUNK_COUNT = 16;
@@ -53,13 +57,8 @@ public final class SnapshotDownload {
         SnapshotManifest.parseFrom(awaitReply(sender.apply(manifestRequest)));
     Path snapshot = store.getDownloadPath();
     Path filesDirectory = DurableFiles.createDirectories(SnapshotFiles.getFilesDirectory(snapshot));
-    Set<String> names =
-        manifest.getFilesList().stream().map(SnapshotFile::getName).collect(Collectors.toSet());
-    for (Path file : DurableFiles.listDirectory(filesDirectory)) {
-      if (!names.contains(file.getFileName().toString())) {
-        Files.delete(file);
-      }
-    }
+    SnapshotFiles.deleteUnlistedFiles(snapshot, manifest);
+    requireSpace(filesDirectory, manifest);
     for (SnapshotFile expected : manifest.getFilesList()) {
       Path file = filesDirectory.resolve(expected.getName()).normalize();
       if (!filesDirectory.normalize().equals(file.getParent())) {
@@ -72,6 +71,22 @@ public final class SnapshotDownload {
       DurableFiles.syncPath(file);
     }
     store.publishSnapshot(snapshot, manifest);
+  }
+
+  /** Leaves room for the log, which the node's other replicas need. */
+  private static void requireSpace(Path filesDirectory, SnapshotManifest manifest)
+      throws IOException {
+    FileStore fileSystem = Files.getFileStore(filesDirectory);
+    long requiredBytes = Math.min(MAX_SPARE_BYTES, fileSystem.getTotalSpace() / SPARE_SHARE);
+    for (SnapshotFile file : manifest.getFilesList()) {
+      requiredBytes += file.getSize() - new File(filesDirectory.toFile(), file.getName()).length();
+    }
+    long usableBytes = fileSystem.getUsableSpace();
+    if (usableBytes < requiredBytes) {
+      throw new IOException(
+          "No space left on device: the snapshot needs %d free bytes, but there are %d"
+              .formatted(requiredBytes, usableBytes));
+    }
   }
 
   private void downloadFile(SnapshotFile expected, Path file) throws IOException {

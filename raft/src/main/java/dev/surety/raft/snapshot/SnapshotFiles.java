@@ -8,11 +8,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.ClosedByInterruptException;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 
@@ -42,14 +43,38 @@ final class SnapshotFiles {
   }
 
   static boolean isValidFile(Path snapshot, SnapshotFile expected) throws IOException {
-    Path file = getFilesDirectory(snapshot).resolve(expected.getName());
     try {
-      return Files.isRegularFile(file) && describeFile(file).equals(expected);
-    } catch (FileSystemException | ClosedByInterruptException e) {
-      throw e;
-    } catch (IOException e) {
-      return false; // The file was opened, and a read failed.
+      verifyFile(snapshot, expected, /* readsContent= */ true);
+      return true;
+    } catch (CorruptLogException e) {
+      return false;
     }
+  }
+
+  private static void verifyFile(Path snapshot, SnapshotFile expected, boolean readsContent)
+      throws IOException {
+    Path file = getFilesDirectory(snapshot).resolve(expected.getName());
+    boolean isValid;
+    try {
+      isValid =
+          readsContent
+              ? describeFile(file).equals(expected)
+              : Files.size(file) == expected.getSize();
+    } catch (IOException e) {
+      throw translateFailure(file, e);
+    }
+    if (!isValid) {
+      throw new CorruptLogException(file + " has a wrong size or checksum");
+    }
+  }
+
+  private static IOException translateFailure(Path file, IOException failure) {
+    if (failure instanceof NoSuchFileException) {
+      return new CorruptLogException(file + " is missing");
+    }
+    return DurableFiles.isReadFailure(failure)
+        ? new CorruptLogException("cannot read " + file, failure)
+        : failure;
   }
 
   static void writeManifest(Path snapshot, SnapshotManifest manifest) throws IOException {
@@ -58,30 +83,42 @@ final class SnapshotFiles {
     DurableFiles.writeChecksummedFile(snapshot.resolve(MANIFEST), manifest.toByteArray());
   }
 
+  static SnapshotManifest parseManifest(Path snapshot) throws IOException {
+    Path manifestFile = snapshot.resolve(MANIFEST);
+    ByteBuffer content;
+    try {
+      content = DurableFiles.verifyChecksum(Files.readAllBytes(manifestFile));
+    } catch (IOException e) {
+      throw translateFailure(manifestFile, e);
+    }
+    if (content == null) {
+      throw new CorruptLogException(manifestFile + " has a wrong checksum");
+    }
+    return SnapshotManifest.parseFrom(content);
+  }
+
   /** Reads the manifest, and verifies every file's size and the checksums of the small files. */
   static SnapshotManifest readManifest(Path snapshot) throws IOException {
-    Path manifestFile = snapshot.resolve(MANIFEST);
-    ByteBuffer content =
-        Files.exists(manifestFile) ? DurableFiles.readChecksummedFile(manifestFile) : null;
-    if (content == null) {
-      throw new CorruptLogException(manifestFile + " is missing or has a wrong checksum");
-    }
-    SnapshotManifest manifest = SnapshotManifest.parseFrom(content);
+    SnapshotManifest manifest = parseManifest(snapshot);
     long totalBytes = 0;
     for (SnapshotFile expected :
         manifest.getFilesList().stream()
             .sorted(Comparator.comparingLong(SnapshotFile::getSize))
             .toList()) {
-      Path file = getFilesDirectory(snapshot).resolve(expected.getName());
       totalBytes += expected.getSize();
-      boolean isValid =
-          totalBytes <= STARTUP_VERIFICATION_BYTES
-              ? isValidFile(snapshot, expected)
-              : Files.exists(file) && Files.size(file) == expected.getSize();
-      if (!isValid) {
-        throw new CorruptLogException(file + " is missing or has a wrong size or checksum");
-      }
+      verifyFile(snapshot, expected, totalBytes <= STARTUP_VERIFICATION_BYTES);
     }
     return manifest;
+  }
+
+  /** Deletes what an earlier download, or the directory that a copy overwrote, has left. */
+  static void deleteUnlistedFiles(Path snapshot, SnapshotManifest manifest) throws IOException {
+    Set<String> names =
+        manifest.getFilesList().stream().map(SnapshotFile::getName).collect(Collectors.toSet());
+    for (Path file : DurableFiles.listDirectory(getFilesDirectory(snapshot))) {
+      if (!names.contains(file.getFileName().toString())) {
+        Files.delete(file);
+      }
+    }
   }
 }

@@ -13,6 +13,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ public final class SnapshotStore {
   private final NavigableMap<Long, SnapshotManifest> manifests = new TreeMap<>();
   private final Map<Long, Integer> useCounts = new HashMap<>();
   private volatile @Nullable SnapshotManifest newest;
+  private long oldestServedIndex = Long.MAX_VALUE;
 
   /**
    * Opens {@code directory}.
@@ -40,6 +42,7 @@ public final class SnapshotStore {
     long newestIndex = findNewestIndex(directory);
     if (newestIndex > 0) {
       SnapshotManifest manifest = SnapshotFiles.readManifest(getPath(newestIndex));
+      SnapshotFiles.deleteUnlistedFiles(getPath(newestIndex), manifest);
       manifests.put(newestIndex, manifest);
       newest = manifest;
     }
@@ -52,12 +55,26 @@ public final class SnapshotStore {
 
   /** Returns the index of the newest snapshot in {@code directory}, or 0. */
   public static long findNewestIndex(Path directory) throws IOException {
+    return listIndexes(directory).stream().findFirst().orElse(0L);
+  }
+
+  /** Returns the indexes of the snapshots in {@code directory}, newest first. */
+  public static List<Long> listIndexes(Path directory) throws IOException {
     return DurableFiles.listDirectory(directory).stream()
         .map(child -> child.getFileName().toString())
         .filter(name -> name.matches("[0-9]{1,18}"))
-        .mapToLong(Long::parseLong)
-        .max()
-        .orElse(0);
+        .map(Long::parseLong)
+        .sorted(Comparator.reverseOrder())
+        .toList();
+  }
+
+  /** Reads the term of the snapshot at {@code index} in {@code directory}. */
+  public static long readTerm(Path directory, long index) throws IOException {
+    return SnapshotFiles.parseManifest(getPath(directory, index)).getPosition().getTerm();
+  }
+
+  public static Path getPath(Path directory, long index) {
+    return directory.resolve(Long.toString(index));
   }
 
   public @Nullable SnapshotManifest getNewest() {
@@ -82,9 +99,14 @@ public final class SnapshotStore {
     useCounts.computeIfPresent(index, (_, count) -> count == 1 ? null : count - 1);
   }
 
-  /** Returns the lowest index of a snapshot in use, or {@link Long#MAX_VALUE}. */
-  public synchronized long getOldestIndexInUse() {
-    return useCounts.keySet().stream().mapToLong(Long::longValue).min().orElse(Long.MAX_VALUE);
+  /**
+   * Returns the lowest index of a snapshot that a follower has read since the last call, or {@link
+   * Long#MAX_VALUE}. A snapshot that is only offered does not count, since that follower may hang.
+   */
+  public synchronized long takeOldestServedIndex() {
+    long index = oldestServedIndex;
+    oldestServedIndex = Long.MAX_VALUE;
+    return index;
   }
 
   public Path getFilesDirectory(long index) {
@@ -92,7 +114,7 @@ public final class SnapshotStore {
   }
 
   Path getPath(long index) {
-    return directory.resolve(Long.toString(index));
+    return getPath(directory, index);
   }
 
   Path getDownloadPath() {
@@ -119,9 +141,8 @@ public final class SnapshotStore {
     for (Path file : DurableFiles.listDirectory(SnapshotFiles.getFilesDirectory(snapshot))) {
       SnapshotFile known = previousFiles.get(file.getFileName().toString());
       // A hard link to a file of the previous snapshot keeps its checksum and is not read again.
-      boolean isUnchanged =
-          known != null
-              && Files.isSameFile(file, getFilesDirectory(previousIndex).resolve(known.getName()));
+      Path previousFile = getFilesDirectory(previousIndex).resolve(file.getFileName());
+      boolean isUnchanged = Files.exists(previousFile) && Files.isSameFile(file, previousFile);
       manifest.addFiles(known != null && isUnchanged ? known : SnapshotFiles.describeFile(file));
     }
     publishSnapshot(snapshot, manifest.build());
@@ -170,6 +191,9 @@ public final class SnapshotStore {
         throw new IOException("snapshot " + request.getIndex() + " no longer exists");
       }
       useCounts.merge(request.getIndex(), 1, Integer::sum);
+      if (!request.getFileName().isEmpty()) {
+        oldestServedIndex = Math.min(oldestServedIndex, request.getIndex());
+      }
     }
     try {
       return request.getFileName().isEmpty()

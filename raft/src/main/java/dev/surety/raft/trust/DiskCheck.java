@@ -87,14 +87,16 @@ public final class DiskCheck {
     contactIds.addAll(expectedVoterIds);
     this.mode = mode;
     fence = new RunFence(nodeId, ports);
-    tokens = new TokenExchange(nodeId, ports, fence, this::mergeRuns);
+    boolean isResumed = mode == StartMode.RESUMED && getCondition() == DiskCondition.INTACT;
+    tokens = new TokenExchange(nodeId, ports, isResumed, fence, this::mergeRuns);
     recoveryTerm = mode == StartMode.FORCED ? core.joinForcedRecovery() : 0;
     // The log alone cannot show that there is no other voter, because it may be an old copy.
     isSoleVoter =
         isOnlyVoterOf(core.getVoters())
             && expectedVoterIds.stream().allMatch(nodeId::equals)
             && !LogPositions.isOlder(core.getLog().getLastPosition(), knownCommit);
-    boolean hasNobodyToAsk = isSoleVoter && mode == StartMode.CHECKED;
+    boolean hasNobodyToAsk =
+        isSoleVoter && (mode == StartMode.CHECKED || mode == StartMode.RESUMED);
     if (hasNobodyToAsk && getCondition() == DiskCondition.DAMAGED) {
       throw new UncheckedIOException(
           new IOException(
@@ -103,6 +105,8 @@ public final class DiskCheck {
     }
     if ((hasNobodyToAsk && getCondition() != DiskCondition.COPIED) || mode == StartMode.UNCHECKED) {
       passCheck(DiskVerdict.UNCHECKED, nowNs);
+    } else if (isResumed) {
+      passCheck(DiskVerdict.resumeInTerm(core.getTerm()), nowNs);
     }
   }
 
@@ -227,6 +231,22 @@ public final class DiskCheck {
     return fence.isHeldBy(report.getKnownRuns())
         && (fence.isFromNewestRun(peerId, report.getKnownRuns())
             || report.getRecoveryCount() > ports.getRestores().recoveryCount());
+  }
+
+  /**
+   * Like {@link #stopCheck}, but leaves no seal. Passes to {@code onDone} whether this process may
+   * open the replica again as {@link StartMode#RESUMED}.
+   */
+  public void suspendCheck(Consumer<Boolean> onDone) {
+    // The voters of a forced recovery are in the log only from its first entry on.
+    boolean mayResume =
+        isTrusted && hasReachedFloor && core.getLog().getLastPosition().getTerm() > recoveryTerm;
+    if (mayResume) {
+      isStopped = true;
+      ports.runAfterWrites(() -> onDone.accept(true));
+    } else {
+      stopCheck(() -> onDone.accept(false));
+    }
   }
 
   private void addContact(String peerId) {
@@ -356,7 +376,7 @@ public final class DiskCheck {
     core.assumeVoters(
         verdict.voters(),
         recoveryTerm == 0 ? logFloor : LogPositions.of(verdict.termFloor() + 1, 0));
-    fence.resetInformedPeers(Quorums.listMembers(verdict.voters()));
+    fence.resetInformedPeers(Quorums.listMembers(core.getVoters()));
     storeVerdict(verdict);
     core.leaveQuarantine(floor, nowNs);
     passedVerdict = verdict;

@@ -44,6 +44,14 @@ record DiskVerdict(
           Voters.getDefaultInstance(), null, 0, LogPosition.getDefaultInstance(), false, Map.of());
 
   /**
+   * The earlier verdict's term floor is at most {@code term}, and the log has reached its floor.
+   */
+  static DiskVerdict resumeInTerm(long term) {
+    return new DiskVerdict(
+        Voters.getDefaultInstance(), null, term, LogPosition.getDefaultInstance(), true, Map.of());
+  }
+
+  /**
    * {@code reports} has the report of {@code nodeId} itself, and those received since it started.
    */
   static DiskVerdict decideOnRestart(String nodeId, Map<String, DiskReport> reports) {

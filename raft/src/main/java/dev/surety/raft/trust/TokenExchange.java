@@ -34,6 +34,7 @@ final class TokenExchange {
   TokenExchange(
       String nodeId,
       DiskCheckPorts ports,
+      boolean isResumed,
       RunFence fence,
       BiConsumer<String, KnownRuns> onKnownRuns) {
     this.fence = fence;
@@ -41,7 +42,10 @@ final class TokenExchange {
     this.nodeId = nodeId;
     this.ports = ports;
     DiskMarker marker = ports.getDisk().marker();
-    token = DiskProofs.deriveNextToken(getStateOrDefault(), marker);
+    token =
+        isResumed
+            ? getStateOrDefault().getToken()
+            : DiskProofs.deriveNextToken(getStateOrDefault(), marker);
     updateExistingState(state -> DiskProofs.recordStart(state, marker));
   }
 

@@ -2,8 +2,12 @@ package dev.surety.raft.wal;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -11,9 +15,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** File operations that survive a power loss. Those that need space wait for it. */
 public final class DurableFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(DurableFiles.class);
+
   private DurableFiles() {}
 
   /** Flushes a file's content, or a directory's list of names. */
@@ -54,9 +62,36 @@ public final class DurableFiles {
     return content.putInt(LogRecord.computeChecksum(ByteBuffer.wrap(body))).put(body).array();
   }
 
-  /** Returns the body of such a file, or null if it is empty or does not match its checksum. */
+  /** Returns whether a file was opened and could not be read, which counts as damage. */
+  public static boolean isReadFailure(IOException failure) {
+    return !(failure instanceof FileSystemException
+        || failure instanceof ClosedByInterruptException);
+  }
+
+  /**
+   * Returns the content of {@code file}, or null after a {@linkplain #isReadFailure read failure}.
+   */
+  public static byte @Nullable [] tryReadFile(Path file) throws IOException {
+    try {
+      return Files.readAllBytes(file);
+    } catch (IOException e) {
+      if (!isReadFailure(e)) {
+        throw e;
+      }
+      LOG.error("Cannot read {}: {}", file, e.getMessage());
+      return null;
+    }
+  }
+
+  /** Returns the body of a checksummed file, or null if it is empty, unreadable or invalid. */
   public static @Nullable ByteBuffer readChecksummedFile(Path file) throws IOException {
-    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
+    byte[] bytes = tryReadFile(file);
+    return bytes == null ? null : verifyChecksum(bytes);
+  }
+
+  /** Returns the body in the {@code bytes} of a checksummed file, or null if they are invalid. */
+  public static @Nullable ByteBuffer verifyChecksum(byte[] bytes) {
+    ByteBuffer content = ByteBuffer.wrap(bytes);
     boolean valid =
         content.remaining() > Integer.BYTES
             && content.getInt() == LogRecord.computeChecksum(content.duplicate());
@@ -65,17 +100,18 @@ public final class DurableFiles {
 
   /** Returns the sorted children of {@code directory}, or none if it does not exist. */
   public static List<Path> listDirectory(Path directory) throws IOException {
-    if (!Files.isDirectory(directory)) {
-      return List.of();
-    }
     try (Stream<Path> children = Files.list(directory)) {
       return children.sorted().toList();
+    } catch (NoSuchFileException | NotDirectoryException e) {
+      return List.of();
     }
   }
 
   public static void deleteRecursively(Path path) throws IOException {
-    for (Path child : listDirectory(path)) {
-      deleteRecursively(child);
+    if (Files.isDirectory(path)) {
+      for (Path child : listDirectory(path)) {
+        deleteRecursively(child);
+      }
     }
     Files.deleteIfExists(path);
   }

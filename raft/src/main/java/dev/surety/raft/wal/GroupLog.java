@@ -57,11 +57,12 @@ public final class GroupLog {
     ReplicaState newState =
         update.apply(oldState == null ? ReplicaState.newBuilder() : oldState.toBuilder()).build();
     state = newState;
-    return Objects.equals(newState, oldState) ? List.of() : List.of(createStateRecord(newState));
+    return Objects.equals(newState, oldState) ? List.of() : List.of(createStateRecord(newState, 0));
   }
 
-  LogRecord createStateRecord(ReplicaState value) {
-    return new LogRecord(LogRecord.Type.STATE, groupId, 0, 0, ByteBuffer.wrap(value.toByteArray()));
+  LogRecord createStateRecord(ReplicaState value, long lastIndex) {
+    return new LogRecord(
+        LogRecord.Type.STATE, groupId, lastIndex, 0, ByteBuffer.wrap(value.toByteArray()));
   }
 
   public synchronized long getFirstIndex() {
@@ -146,7 +147,7 @@ public final class GroupLog {
     List<LogRecord> records = new ArrayList<>();
     records.add(LogRecord.createMarker(LogRecord.Type.DELETE, groupId, 1));
     if (newState != null) {
-      records.add(createStateRecord(newState));
+      records.add(createStateRecord(newState, 0));
     }
     state = newState;
     appendRecords(records);
@@ -201,6 +202,10 @@ public final class GroupLog {
     applyEntryRecord(record, position);
     if (record.type() == LogRecord.Type.STATE) {
       state = ReplicaState.parseFrom(record.payload().duplicate());
+      if (record.index() > entries.getLastIndex()) {
+        // The entries were in deleted segments, so a snapshot has to cover them.
+        clearEntries(record.index() + 1);
+      }
     } else if (record.type() == LogRecord.Type.DELETE) {
       state = null;
     }

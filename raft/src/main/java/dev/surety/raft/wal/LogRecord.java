@@ -17,7 +17,10 @@ public record LogRecord(Type type, String groupId, long index, long term, ByteBu
     DATA,
     /** An entry whose payload is a {@code Voters} message. */
     VOTERS,
-    /** The payload is the group's new {@code ReplicaState}. */
+    /**
+     * The payload is the group's new {@code ReplicaState}. At the start of a segment, the index is
+     * that of the group's last entry, so that the loss of its segment or snapshot is detected.
+     */
     STATE,
     /** The group's log is empty and continues at the index. */
     RESET,

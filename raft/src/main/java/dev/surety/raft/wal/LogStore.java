@@ -52,7 +52,8 @@ public final class LogStore implements AutoCloseable {
     lockFile = lockDirectory(directory);
     try {
       if (Files.exists(directory.resolve(DAMAGE_ID_FILE))) {
-        damageId = Files.readString(directory.resolve(DAMAGE_ID_FILE), ISO_8859_1);
+        byte[] content = DurableFiles.tryReadFile(directory.resolve(DAMAGE_ID_FILE));
+        damageId = content == null ? writeNewDamageId() : new String(content, ISO_8859_1);
       }
       identity = new DiskIdentity(directory, options);
       wal =
@@ -96,6 +97,12 @@ public final class LogStore implements AutoCloseable {
     throw new IOException(directory + " is in use by another node");
   }
 
+  private String writeNewDamageId() throws IOException {
+    String id = UUID.randomUUID().toString();
+    DurableFiles.writeFile(directory.resolve(DAMAGE_ID_FILE), id.getBytes(UTF_8));
+    return id;
+  }
+
   private final class RecoveryVisitor implements WalRecovery.Visitor {
     @Override
     public void visitRecord(LogRecord record, long position) throws IOException {
@@ -104,8 +111,7 @@ public final class LogStore implements AutoCloseable {
 
     @Override
     public Path recordDamage(String description) throws IOException {
-      damageId = UUID.randomUUID().toString();
-      DurableFiles.writeFile(directory.resolve(DAMAGE_ID_FILE), damageId.getBytes(UTF_8));
+      damageId = writeNewDamageId();
       Path target = prepareDamagedPath("wal");
       LOG.error(
           "The write-ahead log is damaged: {}. The rest of it moves to {}", description, target);
@@ -137,7 +143,7 @@ public final class LogStore implements AutoCloseable {
     for (GroupLog group : groups.values()) {
       ReplicaState state = group.getState();
       if (state != null) {
-        records.add(group.createStateRecord(state));
+        records.add(group.createStateRecord(state, group.getLastIndex()));
       }
     }
     return records;
@@ -180,6 +186,26 @@ public final class LogStore implements AutoCloseable {
 
   public long getLastSequence() {
     return wal.getLastSequence();
+  }
+
+  /**
+   * Returns the newest segment that is known to be damaged, or 0. The next start would cut the log
+   * there, so it has to be deleted, together with all earlier ones.
+   */
+  public long getDamagedSequence() {
+    return wal.getDamagedSequence();
+  }
+
+  /** Reads an existing segment, for {@link #getDamagedSequence}. */
+  public void verifySegment(long sequence) throws IOException {
+    wal.verifySegment(sequence);
+  }
+
+  /** Starts a new segment if the newest is damaged. Any write does that. */
+  public void leaveDamagedSegment() throws IOException {
+    if (getDamagedSequence() == getLastSequence()) {
+      writer.runTask(wal::startSegmentIfDue);
+    }
   }
 
   /** Deletes the oldest segment if it is not the newest and no group pins it. */

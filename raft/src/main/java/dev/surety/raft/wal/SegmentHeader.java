@@ -2,6 +2,9 @@ package dev.surety.raft.wal;
 
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,11 +20,35 @@ record SegmentHeader(long sequence, int previousSize, long salt) {
   static final String FILE_SUFFIX = ".wal";
 
   static Path getPath(Path directory, long sequence) {
-    return directory.resolve("%010d".formatted(sequence) + FILE_SUFFIX);
+    return directory.resolve(String.format(Locale.ROOT, "%010d", sequence) + FILE_SUFFIX);
   }
 
   long computeBatchMarker(int offset, int size) {
     return salt ^ ((long) offset << Integer.SIZE | Integer.toUnsignedLong(size));
+  }
+
+  boolean hasBatchMarker(ByteBuffer segment, int offset) {
+    return offset <= segment.limit() - BATCH_HEADER_BYTES
+        && segment.getLong(offset + Integer.BYTES)
+            == computeBatchMarker(offset, segment.getInt(offset));
+  }
+
+  /** Returns the records of the batch at {@code offset}, or null if any is invalid. */
+  @Nullable List<LogRecord> decodeBatch(ByteBuffer segment, int offset) {
+    int start = offset + BATCH_HEADER_BYTES;
+    if (!hasBatchMarker(segment, offset) || segment.getInt(offset) > segment.limit() - start) {
+      return null;
+    }
+    ByteBuffer batch = segment.slice(start, segment.getInt(offset));
+    List<LogRecord> records = new ArrayList<>();
+    while (batch.hasRemaining()) {
+      LogRecord record = LogRecord.decodeFrom(batch);
+      if (record == null) {
+        return null;
+      }
+      records.add(record);
+    }
+    return records;
   }
 
   void encodeTo(ByteBuffer output) {

@@ -6,8 +6,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,10 +46,7 @@ final class WalRecovery {
   WalRecovery(Path directory, Visitor visitor, boolean isCopy) throws IOException {
     this.isCopy = isCopy;
     this.visitor = visitor;
-    files =
-        DurableFiles.listDirectory(directory).stream()
-            .filter(file -> file.toString().endsWith(SegmentHeader.FILE_SUFFIX))
-            .toList();
+    files = SegmentFiles.listSegments(directory);
   }
 
   /** Returns the header of the segment that continues the log. */
@@ -73,7 +70,8 @@ final class WalRecovery {
       }
       if (validFileCount > 0) {
         Path file = files.get(validFileCount - 1);
-        Files.copy(file, damagedDirectory.resolve(file.getFileName()));
+        Path copy = damagedDirectory.resolve(file.getFileName());
+        FullDisk.retryWrite(() -> Files.copy(file, copy, StandardCopyOption.REPLACE_EXISTING));
       }
     }
     if (validFileCount > 0) {
@@ -138,21 +136,12 @@ final class WalRecovery {
   /** Replays all records of the batch at {@code offset}, or none if any is invalid. */
   private boolean replayBatch(SegmentHeader header, ByteBuffer segment, int offset)
       throws IOException {
-    int start = offset + SegmentHeader.BATCH_HEADER_BYTES;
-    if (!hasBatchMarker(header, segment, offset)
-        || segment.getInt(offset) > segment.limit() - start) {
+    List<LogRecord> records = header.decodeBatch(segment, offset);
+    if (records == null) {
       return false;
     }
-    ByteBuffer batch = segment.slice(start, segment.getInt(offset));
-    List<LogRecord> records = new ArrayList<>();
-    while (batch.hasRemaining()) {
-      LogRecord record = LogRecord.decodeFrom(batch);
-      if (record == null) {
-        return false;
-      }
-      records.add(record);
-    }
-    long position = WriteAheadLog.createPosition(header.sequence(), start);
+    long position =
+        WriteAheadLog.createPosition(header.sequence(), offset + SegmentHeader.BATCH_HEADER_BYTES);
     for (LogRecord record : records) {
       visitor.visitRecord(record, position);
       position += record.getEncodedSize();
@@ -162,16 +151,10 @@ final class WalRecovery {
 
   private boolean hasLaterBatch(SegmentHeader header, ByteBuffer segment) {
     for (int offset = lastSize + 1; offset < segment.limit(); offset++) {
-      if (hasBatchMarker(header, segment, offset)) {
+      if (header.hasBatchMarker(segment, offset)) {
         return true;
       }
     }
     return false;
-  }
-
-  private static boolean hasBatchMarker(SegmentHeader header, ByteBuffer segment, int offset) {
-    return offset <= segment.limit() - SegmentHeader.BATCH_HEADER_BYTES
-        && segment.getLong(offset + Integer.BYTES)
-            == header.computeBatchMarker(offset, segment.getInt(offset));
   }
 }

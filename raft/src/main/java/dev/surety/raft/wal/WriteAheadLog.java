@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +35,12 @@ final class WriteAheadLog implements AutoCloseable {
   private final NavigableMap<Long, RandomAccessFile> readers = new ConcurrentSkipListMap<>();
 
   private volatile @Nullable IOException failure;
+
+  /** The position after the last durable batch of a segment that has its name. */
+  private volatile long logEnd;
+
+  /** The newest segment in which a read has found damage, or 0. */
+  private final AtomicLong damagedSequence = new AtomicLong();
 
   // Used only by the writer.
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
@@ -94,11 +101,21 @@ final class WriteAheadLog implements AutoCloseable {
     if (failure != null) {
       throw failure;
     }
-    if (records.isEmpty()) {
-      return 0;
+    return records.isEmpty() ? 0 : writeRecords(records);
+  }
+
+  void startSegmentIfDue() throws IOException {
+    if (failure != null) {
+      throw failure;
     }
+    writeRecords(List.of());
+  }
+
+  private long writeRecords(List<LogRecord> records) throws IOException {
     try {
-      if (usedBytes >= segmentBytes || (!isPreallocated && spare.getNow(false))) {
+      if (usedBytes >= segmentBytes
+          || (!isPreallocated && spare.getNow(false))
+          || damagedSequence.get() == header.sequence()) {
         channel.close();
         header =
             new SegmentHeader(
@@ -108,6 +125,7 @@ final class WriteAheadLog implements AutoCloseable {
       long position =
           createPosition(header.sequence(), usedBytes + SegmentHeader.BATCH_HEADER_BYTES);
       writeBatch(records);
+      recordLogEnd();
       return position;
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
       failure = new IOException("cannot write the log in " + directory + ": " + e, e);
@@ -144,7 +162,12 @@ final class WriteAheadLog implements AutoCloseable {
       usedBytes += writtenBytes;
     }
     channel.force(false);
-    identity.recordLogEnd(createPosition(header.sequence(), usedBytes));
+  }
+
+  /** Requires that the segment has its name, since recovery ignores it until then. */
+  private void recordLogEnd() {
+    logEnd = createPosition(header.sequence(), usedBytes);
+    identity.recordLogEnd(logEnd);
   }
 
   /** Starts the segment of {@code header}, in the preallocated spare file if that is ready. */
@@ -158,6 +181,7 @@ final class WriteAheadLog implements AutoCloseable {
     usedBytes = 0;
     writeBatch(stateRecords.get());
     DurableFiles.movePath(file, SegmentHeader.getPath(directory, header.sequence()));
+    recordLogEnd();
     openReader(header.sequence());
     if (isPreallocated || (spare.isDone() && !spare.join())) {
       spare =
@@ -199,15 +223,51 @@ final class WriteAheadLog implements AutoCloseable {
         reader.readFully(bytes);
       }
     } catch (IOException e) {
+      recordDamage(getSequence(position));
       throw new CorruptLogException(
           "cannot read the record at " + describePosition(position) + ": " + e);
     }
     LogRecord record = LogRecord.decodeFrom(ByteBuffer.wrap(bytes));
     if (record == null) {
+      recordDamage(getSequence(position));
       throw new CorruptLogException(
           "the record at " + describePosition(position) + " has a wrong checksum");
     }
     return record;
+  }
+
+  /** Reads the segment {@code sequence} again, and records it if it is damaged. */
+  void verifySegment(long sequence) throws IOException {
+    if (Files.notExists(SegmentHeader.getPath(directory, sequence))
+        && readers.containsKey(sequence)) {
+      recordDamage(sequence);
+      return;
+    }
+    long end = logEnd;
+    int size = (int) end;
+    if (sequence < getSequence(end)) {
+      SegmentHeader next = SegmentFiles.readHeader(SegmentHeader.getPath(directory, sequence + 1));
+      if (next == null) {
+        recordDamage(sequence + 1);
+        return;
+      }
+      size = next.previousSize();
+    }
+    if (!SegmentFiles.isIntact(SegmentHeader.getPath(directory, sequence), size)) {
+      recordDamage(sequence);
+    }
+  }
+
+  private void recordDamage(long sequence) {
+    if (damagedSequence.getAndAccumulate(sequence, Math::max) < sequence) {
+      LOG.error("{} is damaged, and is being replaced", SegmentHeader.getPath(directory, sequence));
+    }
+  }
+
+  /** Returns the newest existing segment that is known to be damaged, or 0. */
+  long getDamagedSequence() {
+    long sequence = damagedSequence.get();
+    return sequence >= getFirstSequence() ? sequence : 0;
   }
 
   private String describePosition(long position) {
@@ -229,7 +289,7 @@ final class WriteAheadLog implements AutoCloseable {
   void deleteFirstSegment() throws IOException {
     long sequence = getFirstSequence();
     Objects.requireNonNull(readers.remove(sequence)).close();
-    Files.delete(SegmentHeader.getPath(directory, sequence));
+    Files.deleteIfExists(SegmentHeader.getPath(directory, sequence));
     // Otherwise a power loss could restore this segment without its successor, which is damage.
     DurableFiles.syncPath(directory);
   }

@@ -1,15 +1,21 @@
 package dev.surety.raft.wal;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.surety.raft.DiskOptions;
+import dev.surety.raft.trust.NodeDisk;
 import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
@@ -238,5 +244,108 @@ class LogStoreTest {
     Files.move(directory.resolve("format-1"), directory.resolve("format-2"));
     assertThatThrownBy(() -> new LogStore(directory, SEGMENT_BYTES))
         .hasMessageContaining("unknown format version 2");
+  }
+
+  @Test
+  void groupContinuesBehindTheEntriesOfMissingOldestSegments() throws IOException {
+    try (var store = new LogStore(directory, SEGMENT_BYTES)) {
+      store.getGroup("idle").updateState(state -> state.setTerm(1));
+      store.getGroup("idle").appendRecords(List.of(createEntry("idle", 1, 1)));
+    }
+    List<Path> files = List.copyOf(writeLog(40).keySet());
+    Files.delete(files.getFirst());
+    Files.delete(files.get(1));
+
+    try (var store = new LogStore(directory, SEGMENT_BYTES)) {
+      assertThat(store.getGroup("idle").getFirstIndex()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void opensTheSameLogInEveryLocale() throws IOException {
+    for (Path file : writeLog(40).keySet()) {
+      long sequence = Long.parseLong(file.getFileName().toString().substring(0, 10));
+      // Bytes instead of characters, which the file system encoding of this JVM may lack.
+      String name = String.format(Locale.forLanguageTag("fa-IR"), "%010d.wal", sequence);
+      if (sequence % 2 == 1) {
+        Files.move(
+            file, Path.of(URI.create(file.getParent().toUri() + URLEncoder.encode(name, UTF_8))));
+      }
+    }
+    Files.writeString(directory.resolve("wal/._0000000001.wal"), "the attributes of a file");
+
+    Locale original = Locale.getDefault(Locale.Category.FORMAT);
+    try {
+      for (Locale locale : List.of(Locale.forLanguageTag("fa-IR"), Locale.ROOT)) {
+        Locale.setDefault(Locale.Category.FORMAT, locale);
+        try (var store = new LogStore(directory, SEGMENT_BYTES)) {
+          assertThat(store.describeDisk().hasEverBeenDamaged()).isFalse();
+          assertThat(store.getGroup("g").getLastIndex()).isEqualTo(40);
+          assertPrefixIsCorrect(store.getGroup("g"));
+        }
+      }
+    } finally {
+      Locale.setDefault(Locale.Category.FORMAT, original);
+    }
+  }
+
+  @Test
+  void segmentThatNeverGotItsNameDoesNotMakeTheDirectoryACopy(@TempDir Path witnessDirectory)
+      throws IOException {
+    var options = new DiskOptions(witnessDirectory, false);
+    Path obstacle;
+    try (var store = new LogStore(directory, SEGMENT_BYTES, options)) {
+      obstacle = SegmentHeader.getPath(directory.resolve("wal"), store.getLastSequence() + 1);
+      Files.createDirectory(obstacle);
+      assertThatThrownBy(
+              () -> {
+                for (int index = 1; index <= SEGMENT_BYTES; index++) {
+                  store.getGroup("g").appendRecords(List.of(createEntry("g", index, 1)));
+                }
+              })
+          .hasMessageContaining("cannot write the log");
+    }
+    Files.delete(obstacle);
+
+    try (var store = new LogStore(directory, SEGMENT_BYTES, options)) {
+      assertThat(store.getIdentity().getMarker().getIsCopy()).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"marker", "damage-id"})
+  void unreadableSmallFileCountsAsDamaged(String name) throws IOException {
+    writeLog(3);
+    Files.deleteIfExists(directory.resolve(name));
+    // This file can be opened, and a read at its start fails with EIO.
+    Files.createSymbolicLink(directory.resolve(name), Path.of("/proc/self/mem"));
+
+    try (var store = new LogStore(directory, SEGMENT_BYTES)) {
+      NodeDisk disk = store.describeDisk();
+      assertThat(name.equals("marker") ? disk.marker().getIsCopy() : disk.hasEverBeenDamaged())
+          .isTrue();
+      assertThat(store.getGroup("g").getLastIndex()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void verificationFindsADamagedOrMissingSegment() throws IOException {
+    List<Path> files = List.copyOf(writeLog(40).keySet());
+    try (var store = new LogStore(directory, SEGMENT_BYTES)) {
+      for (long sequence = 1; sequence <= store.getLastSequence(); sequence++) {
+        store.verifySegment(sequence);
+      }
+      assertThat(store.getDamagedSequence()).isZero();
+
+      byte[] bytes = Files.readAllBytes(files.get(1));
+      bytes[SegmentHeader.BYTES] ^= 1;
+      Files.write(files.get(1), bytes);
+      store.verifySegment(2);
+      assertThat(store.getDamagedSequence()).isEqualTo(2);
+
+      Files.delete(files.get(2));
+      store.verifySegment(3);
+      assertThat(store.getDamagedSequence()).isEqualTo(3);
+    }
   }
 }
