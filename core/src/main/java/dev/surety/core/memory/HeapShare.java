@@ -10,7 +10,10 @@ public enum HeapShare {
   /** The body of one append, of which a node holds several copies. */
   ONE_APPEND(1),
   HTTP_REQUESTS(3),
+  /** Applies to pages, and again to what sockets have not taken of all other output. */
   HTTP_RESPONSES(6),
+  /** The objects of the headers beyond a request's usual number. */
+  HTTP_HEADERS(2),
   /** The buffers of the connections that have shown no token yet. */
   ANONYMOUS_CONNECTIONS(16),
   /** Requests on their way to a leader, and the ones that other nodes forwarded here. */

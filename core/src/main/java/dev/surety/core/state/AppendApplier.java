@@ -78,8 +78,7 @@ final class AppendApplier {
         && request.hasExpectedOffset()
         && request.getExpectedOffset() != firstOffset) {
       return rejectAsConflict(
-          "expected_offset: expected %d, but the stream's next offset is %d"
-              .formatted(request.getExpectedOffset(), firstOffset));
+          OffsetConflicts.formatMessage(request.getExpectedOffset(), firstOffset));
     }
     for (Event event : newEvents) {
       long offset =

@@ -30,6 +30,10 @@ public final class Authenticator {
     return findByDigest(Secrets.computeDigest(token));
   }
 
+  public boolean isValid(Principal principal) {
+    return findByDigest(principal.secretDigest()) != null;
+  }
+
   public synchronized void setRootTokens(List<String> tokens) {
     if (!tokens.equals(rootTokens)) {
       rootTokens = tokens;
@@ -57,8 +61,7 @@ public final class Authenticator {
   public void terminateInvalidSessions() {
     sessions.forEach(
         (terminate, principal) -> {
-          if (findByDigest(principal.secretDigest()) == null
-              && sessions.remove(terminate) != null) {
+          if (!isValid(principal) && sessions.remove(terminate) != null) {
             terminate.run();
           }
         });

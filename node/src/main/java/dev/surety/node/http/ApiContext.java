@@ -18,7 +18,9 @@ record ApiContext(
     ApiOptions.Capacity capacity,
     Authenticator authenticator,
     ResourceBudget requestBudget,
+    TenantShares requestShares,
     ResourceBudget responseBudget,
+    ResourceBudget unsentBudget,
     PageReader pages) {
   private static final Logger AUDIT = LoggerFactory.getLogger("dev.surety.audit");
 
@@ -28,6 +30,8 @@ record ApiContext(
         capacity,
         new Authenticator(() -> backend.clock().getTimeRange().latestMs()),
         new ResourceBudget(capacity.requestBytes()),
+        new TenantShares("request bytes in flight", capacity.requestBytes()),
+        new ResourceBudget(capacity.responseBytes()),
         new ResourceBudget(capacity.responseBytes()),
         new PageReader(backend.router()));
   }

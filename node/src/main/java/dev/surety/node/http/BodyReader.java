@@ -77,7 +77,11 @@ final class BodyReader implements HttpConnection.BodyListener {
     }
     exchange.reserveBytes(capacity - body.length);
     body = Arrays.copyOf(body, (int) capacity);
-    if (capacity >= Exchange.LARGE_BODY_BYTES && timer == null) {
+  }
+
+  @Override
+  public void onPause() {
+    if (timer == null && !stopped) {
       timer =
           exchange
               .getEventLoop()
@@ -95,7 +99,11 @@ final class BodyReader implements HttpConnection.BodyListener {
     if (!stopped) {
       byte[] content = length == body.length ? body : Arrays.copyOf(body, length);
       stopReading();
-      exchange.runGuarded(() -> onBody.accept(content));
+      exchange.runGuarded(
+          () -> {
+            exchange.requireValidToken();
+            onBody.accept(content);
+          });
     }
   }
 

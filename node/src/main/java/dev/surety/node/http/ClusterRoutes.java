@@ -7,6 +7,7 @@ import dev.surety.protocol.MemberState;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.ReplicaStatus;
 import dev.surety.protocol.SetMemberState;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 
 /** Health, the cluster's status and membership, and the workers' entry point. */
@@ -52,8 +53,13 @@ final class ClusterRoutes {
   }
 
   private void connectWorker(Exchange exchange) {
-    exchange.startSession();
     backend.workerEndpoint().handleRequest(exchange.getConnection(), exchange.getRequest());
+    int status = exchange.getConnection().getLastStatus();
+    if (status == HttpResponseStatus.SWITCHING_PROTOCOLS.code()) {
+      exchange.startSession();
+    } else {
+      exchange.finishRequest(status);
+    }
   }
 
   private void getCluster(Exchange exchange) {

@@ -1,6 +1,7 @@
 package dev.surety.node.http;
 
 import dev.surety.core.memory.HeapShare;
+import dev.surety.core.state.OffsetConflicts;
 import dev.surety.node.ProcessLimits;
 import dev.surety.node.http.Route.Access;
 import dev.surety.node.http.event.AppendParser;
@@ -36,12 +37,14 @@ final class EventRoutes {
 
   private final ApiContext api;
   private final Semaphore tailPermits;
+  private final TenantShares tailShares;
   private final Counter appendedEvents;
 
   EventRoutes(ApiContext api, MeterRegistry registry) {
     this.api = api;
     int tailCount = api.capacity().tailCount();
     tailPermits = new Semaphore(tailCount);
+    tailShares = new TenantShares("live tails", tailCount);
     appendedEvents =
         Counter.builder("surety.appended.events")
             .description("Events that this node acknowledged to clients, repeats included")
@@ -101,9 +104,7 @@ final class EventRoutes {
           long endOffset = response.getRead().getEndOffset();
           if (append.hasExpectedOffset() && append.getExpectedOffset() != endOffset) {
             throw new ApiException(
-                409,
-                "expected_offset: expected %d, but the stream's next offset is %d"
-                    .formatted(append.getExpectedOffset(), endOffset));
+                409, OffsetConflicts.formatMessage(append.getExpectedOffset(), endOffset));
           }
           sendOffsets(exchange, AppendResponse.getDefaultInstance());
         });
@@ -184,11 +185,14 @@ final class EventRoutes {
                 "last-event-id: expected an offset below %d, actual %s. The stream may have been restored from a backup"
                     .formatted(endOffset, lastEventId));
           }
+          tailShares.reserveAmount(exchange.getPrincipal(), 1);
           if (!tailPermits.tryAcquire()) {
+            tailShares.releaseAmount(exchange.getPrincipal(), 1);
             throw new ApiException(
                 429, "live tails: the limit is " + api.capacity().tailCount() + " for one node");
           }
           exchange.whenClosed(tailPermits::release);
+          exchange.whenClosed(() -> tailShares.releaseAmount(exchange.getPrincipal(), 1));
           new LiveTail(api, exchange, limit).startStreaming(response.getRead());
         });
   }

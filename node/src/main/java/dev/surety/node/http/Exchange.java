@@ -12,6 +12,8 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMessageDecoderResult;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.vertx.core.buffer.Buffer;
 import java.util.Map;
@@ -28,13 +30,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One request and its response. Every method runs on the connection's event loop. */
 final class Exchange {
-  /** Larger bodies are processed off the event loop, and their transfer has a timeout. */
+  /** Larger bodies are processed off the event loop. */
   static final int LARGE_BODY_BYTES = 128 << 10;
 
   static final Executor BACKGROUND = ForkJoinPool.commonPool();
 
   /** What a request costs apart from its body. It bounds the number of requests in flight. */
   private static final int OVERHEAD_BYTES = 2048;
+
+  /** Each connection's own allowance covers this much unsent output. */
+  private static final int UNBUDGETED_OUTPUT_BYTES = 8 << 10;
 
   private final ApiContext api;
   private final HttpConnection connection;
@@ -44,6 +49,7 @@ final class Exchange {
   private Map<String, String> parameters = Map.of();
   private @Nullable Principal principal;
   private long reservedBytes;
+  private int itemStatus;
   private boolean finished;
 
   Exchange(
@@ -82,6 +88,18 @@ final class Exchange {
 
   Principal getPrincipal() {
     return Objects.requireNonNull(principal, "a public route has no principal");
+  }
+
+  /** A token can be revoked or expire while its request's body arrives. */
+  void requireValidToken() {
+    if (!api.authenticator().isValid(getPrincipal())) {
+      throw Router.createTokenRefusal();
+    }
+  }
+
+  /** The metrics count a request with several results by the highest {@code status}. */
+  void recordItemStatus(int status) {
+    itemStatus = Math.max(itemStatus, status);
   }
 
   void setParameters(Map<String, String> parameters) {
@@ -144,13 +162,18 @@ final class Exchange {
   /** Health checks are exempt, so that overload does not get a node restarted. */
   void reserveOverhead() {
     if (principal != null) {
-      reserveBytes(OVERHEAD_BYTES);
+      // The head is held as bytes and as text.
+      int headBytes =
+          request.decoderResult() instanceof HttpMessageDecoderResult head ? head.totalSize() : 0;
+      reserveBytes(Math.max(OVERHEAD_BYTES, 2 * headBytes));
     }
   }
 
   /** Holds {@code byteCount} of the node's request budget until the response is sent. */
   void reserveBytes(long byteCount) {
+    api.requestShares().reserveAmount(getPrincipal(), byteCount);
     if (!api.requestBudget().tryReserve(byteCount)) {
+      api.requestShares().releaseAmount(getPrincipal(), byteCount);
       throw new ApiException(
           429,
           "requests in flight: the limit is %d bytes for one node"
@@ -190,27 +213,23 @@ final class Exchange {
   }
 
   void sendJson(Json.Content fields) {
-    sendBody(MediaTypes.JSON, Json.renderObject(fields));
+    sendBody(MediaTypes.JSON, Json.renderObject(fields), 0);
   }
 
   /** Sends the answer to a read, whose size is about {@code byteCount}. */
   void sendPage(long byteCount, Json.Content fields) {
     if (byteCount < LARGE_BODY_BYTES) {
-      sendJson(fields);
+      sendRenderedPage(Json.renderObject(fields), 0);
       return;
     }
     if (!api.responseBudget().tryReserve(byteCount)) {
-      throw new ApiException(
-          429,
-          "responses in flight: the limit is %d bytes for one node"
-              .formatted(api.responseBudget().getLimit()));
+      throw createResponseRefusal();
     }
     CompletableFuture.supplyAsync(() -> Json.renderObject(fields), BACKGROUND)
         .whenCompleteAsync(
             (body, failure) -> {
               if (failure == null) {
-                limitTransferTime(sendBody(MediaTypes.JSON, body))
-                    .addListener(_ -> api.responseBudget().release(byteCount));
+                sendRenderedPage(body, byteCount);
               } else {
                 api.responseBudget().release(byteCount);
                 sendProblem(failure);
@@ -220,17 +239,58 @@ final class Exchange {
   }
 
   void sendBody(String contentType, byte[] body) {
-    sendBody(contentType, Unpooled.wrappedBuffer(body));
+    sendBody(contentType, Unpooled.wrappedBuffer(body), 0);
   }
 
   void sendBody(String contentType, Buffer body) {
     sendBody(contentType, body.getBytes());
   }
 
-  private ChannelFuture sendBody(String contentType, ByteBuf body) {
+  /** Escapes can make {@code body} six times as large as the {@code pageBytes} reserved for it. */
+  private void sendRenderedPage(ByteBuf body, long pageBytes) {
+    long excessBytes = body.readableBytes() - pageBytes;
+    if (request.method().equals(HttpMethod.GET)
+        && excessBytes > UNBUDGETED_OUTPUT_BYTES
+        && !api.unsentBudget().hasCapacity(excessBytes)) {
+      body.release();
+      api.responseBudget().release(pageBytes);
+      sendProblem(createResponseRefusal());
+    } else {
+      sendBody(MediaTypes.JSON, body, pageBytes);
+    }
+  }
+
+  private ApiException createResponseRefusal() {
+    return new ApiException(
+        429,
+        "responses in flight: the limit is %d bytes for one node"
+            .formatted(api.responseBudget().getLimit()));
+  }
+
+  /** Releases {@code pageBytes} of the response budget after the transfer. */
+  private void sendBody(String contentType, ByteBuf body, long pageBytes) {
+    long excessBytes = body.readableBytes() - pageBytes;
     ChannelFuture written = connection.sendResponse(200, contentType, body);
     finishRequest(200);
-    return written;
+    limitUnsentBytes(limitTransferTime(written), excessBytes);
+    if (pageBytes > 0) {
+      written.addListener(_ -> api.responseBudget().release(pageBytes));
+    }
+  }
+
+  /**
+   * Counts {@code byteCount} until the socket has taken {@code write}. Past the budget, closes the
+   * connection, because a 429 would deny that the request took effect.
+   */
+  void limitUnsentBytes(ChannelFuture write, long byteCount) {
+    if (write.isDone() || byteCount <= UNBUDGETED_OUTPUT_BYTES) {
+      return;
+    }
+    if (api.unsentBudget().tryReserve(byteCount)) {
+      write.addListener(_ -> api.unsentBudget().release(byteCount));
+    } else {
+      connection.abort();
+    }
   }
 
   void sendProblem(Throwable failure) {
@@ -260,6 +320,7 @@ final class Exchange {
   /** Ends the request's accounting. The connection lives on until its token is invalid. */
   void startSession() {
     finishRequest(200);
+    request.setUri("/").headers().clear(); // No budget counts them any longer.
     connection.setPhase(Phase.SESSION);
     Runnable terminate = connection::abort;
     api.authenticator().addSession(getPrincipal(), terminate);
@@ -270,15 +331,16 @@ final class Exchange {
     connection.getChannel().closeFuture().addListener(ignored -> onClose.run());
   }
 
-  private void finishRequest(int status) {
+  void finishRequest(int status) {
     if (!finished) {
       finished = true;
       api.requestBudget().release(reservedBytes);
       if (principal != null) {
+        api.requestShares().releaseAmount(principal, reservedBytes);
         // A large response may still be in transfer.
         connection.setPhase(connection.getChannel().isWritable() ? Phase.IDLE : Phase.REQUEST);
       }
-      recorder.recordRequest(status, System.nanoTime() - startNs);
+      recorder.recordRequest(Math.max(status, itemStatus), System.nanoTime() - startNs);
     }
   }
 

@@ -78,7 +78,7 @@ final class MultiAppendRoute {
   private void submitAppends(
       Exchange exchange, List<CompletableFuture<PartitionRequest>> requests) {
     List<CompletableFuture<Json.Content>> results =
-        requests.stream().map(this::submitAppend).toList();
+        requests.stream().map(request -> submitAppend(exchange, request)).toList();
     exchange.sendJson(
         CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)),
         (json, ignored) -> {
@@ -89,7 +89,7 @@ final class MultiAppendRoute {
   }
 
   private CompletableFuture<Json.Content> submitAppend(
-      CompletableFuture<PartitionRequest> request) {
+      Exchange exchange, CompletableFuture<PartitionRequest> request) {
     return request
         .thenCompose(api::runRequest)
         .handle(
@@ -98,7 +98,9 @@ final class MultiAppendRoute {
                   if (failure == null) {
                     writeOffsets(json, response.getAppend());
                   } else {
-                    writeFailure(json, Problems.toApiException(failure));
+                    ApiException problem = Problems.toApiException(failure);
+                    exchange.recordItemStatus(problem.getStatus());
+                    writeFailure(json, problem);
                   }
                 });
   }

@@ -82,6 +82,7 @@ final class PageReader {
 
   private CompletableFuture<List<StateEntry>> readCheckpointState(
       String stream, Checkpoint checkpoint) {
+    requireWholeState(checkpoint);
     if (checkpoint.getSpilledEntryCount() == 0) {
       return CompletableFuture.completedFuture(checkpoint.getInlineStateList());
     }
@@ -89,7 +90,22 @@ final class PageReader {
     long heapBytes =
         checkpoint.getStateBytes() + STATE_ENTRY_OVERHEAD_BYTES * checkpoint.getSpilledEntryCount();
     return runRead(largeReads, getPartition(stream), request, heapBytes)
-        .thenApply(response -> response.getStream().getStateList());
+        .thenApply(
+            response -> {
+              response.getStream().getHead().getCheckpointsList().stream()
+                  .filter(current -> current.getProcessorId().equals(checkpoint.getProcessorId()))
+                  .forEach(PageReader::requireWholeState);
+              return response.getStream().getStateList();
+            });
+  }
+
+  /** A rebuild first deletes the spilled entries in pages, and then folds the stream again. */
+  private static void requireWholeState(Checkpoint checkpoint) {
+    if (checkpoint.getCursor() < checkpoint.getRebuildUntilOffset()
+        || (checkpoint.getRebuildRequired() && checkpoint.getSpilledEntryCount() > 0)) {
+      throw new ApiException(
+          503, "state: it is being rebuilt, and is incomplete until the processor has caught up");
+    }
   }
 
   private CompletableFuture<PartitionResponse> runRead(

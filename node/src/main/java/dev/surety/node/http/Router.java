@@ -7,6 +7,7 @@ import dev.surety.node.http.event.Refusals;
 import dev.surety.node.http.transport.HttpConnection;
 import dev.surety.node.http.transport.HttpPort;
 import dev.surety.node.http.transport.RequestHandler;
+import dev.surety.node.http.transport.TooManyHeadersException;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.TokenScope;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -98,6 +99,8 @@ final class Router implements RequestHandler {
           case TooLongHttpHeaderException _ ->
               new ApiException(
                   431, "headers: the limit is " + HttpPort.MAX_HEADER_BYTES + " bytes");
+          case TooManyHeadersException _ ->
+              new ApiException(429, String.valueOf(cause.getMessage()));
           default -> new ApiException(400, "request: expected valid HTTP/1.1");
         });
   }
@@ -152,7 +155,11 @@ final class Router implements RequestHandler {
     if (header.contains("surety_") && api.backend().status().getNotReadyReason() != null) {
       throw new ApiException(503, "This node is not ready, and cannot verify the token yet");
     }
-    throw new ApiException(401, "authorization: the token is unknown, revoked or expired");
+    throw createTokenRefusal();
+  }
+
+  static ApiException createTokenRefusal() {
+    return new ApiException(401, "authorization: the token is unknown, revoked or expired");
   }
 
   private static void authorizeRequest(Route route, Exchange exchange) {

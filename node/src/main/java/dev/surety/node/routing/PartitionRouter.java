@@ -3,6 +3,7 @@ package dev.surety.node.routing;
 import dev.surety.core.memory.HeapShare;
 import dev.surety.core.port.Clock;
 import dev.surety.core.query.Responses;
+import dev.surety.core.state.OffsetConflicts;
 import dev.surety.node.Messages;
 import dev.surety.node.PeerServices;
 import dev.surety.node.ProcessLimits;
@@ -12,6 +13,7 @@ import dev.surety.protocol.ForwardedRequests;
 import dev.surety.protocol.ForwardedResponses;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.RequestError;
 import dev.surety.protocol.ResourceBudget;
 import dev.surety.protocol.StreamHash;
 import dev.surety.raft.PeerNetwork;
@@ -152,6 +154,12 @@ public final class PartitionRouter implements RequestRouter {
     return reply;
   }
 
+  /** Whether another copy of the refused append can succeed, earlier or later. */
+  private static boolean isTemporaryRefusal(RequestError error) {
+    return error.getCode() == ErrorCode.ERROR_CODE_OVERLOADED
+        || OffsetConflicts.isAheadOfStream(error);
+  }
+
   private static byte[] encodeResponses(List<PartitionResponse> responses) {
     return ForwardedResponses.newBuilder().addAllResponses(responses).build().toByteArray();
   }
@@ -189,6 +197,13 @@ public final class PartitionRouter implements RequestRouter {
       if (partition == BY_STREAM) {
         partition = StreamHash.getPartition(request.getStream(), partitionCount);
       }
+      if (partition < 0 || partition >= partitionCount) {
+        finishRequest(
+            Responses.createError(
+                ErrorCode.ERROR_CODE_INVALID,
+                "partition: expected 0 to %d, actual %d".formatted(partitionCount - 1, partition)));
+        return;
+      }
       String refusal = request.hasAppend() ? appendRefusals.get(partition) : null;
       if (refusal != null) {
         finishRequest(Responses.createError(ErrorCode.ERROR_CODE_UNAVAILABLE, refusal));
@@ -207,12 +222,13 @@ public final class PartitionRouter implements RequestRouter {
           code == ErrorCode.ERROR_CODE_NOT_LEADER
               || (code == ErrorCode.ERROR_CODE_UNAVAILABLE && !request.hasOperator());
       mayBeStored |= code == ErrorCode.ERROR_CODE_UNAVAILABLE && request.hasAppend();
-      if (code == ErrorCode.ERROR_CODE_OVERLOADED && mayBeStored) {
-        // OVERLOADED would promise the client that nothing was stored.
+      if (mayBeStored && isTemporaryRefusal(response.getError())) {
+        // The refusal would promise the client that nothing is stored.
         finishRequest(
             Responses.createError(
                 ErrorCode.ERROR_CODE_UNAVAILABLE,
-                "The leader is overloaded, and an earlier attempt may or may not have been stored"));
+                "An earlier attempt may or may not be stored, and the leader refused its repeat: "
+                    + response.getError().getMessage()));
       } else if (!retriable) {
         finishRequest(response);
       } else if (clock.getMonotonicNs() < deadlineNs) {

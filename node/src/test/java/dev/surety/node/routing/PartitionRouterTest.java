@@ -24,6 +24,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Three routers for one partition, whose leader answers only when the test says so. */
 class PartitionRouterTest {
@@ -73,6 +75,24 @@ class PartitionRouterTest {
     second.answerAll();
     assertThat(result.getNow(null).getError().getCode())
         .isEqualTo(ErrorCode.ERROR_CODE_UNAVAILABLE);
+  }
+
+  /** The unanswered copy can arrive once the stream has reached offset 7, but never at 9. */
+  @ParameterizedTest
+  @CsvSource({"5, ERROR_CODE_UNAVAILABLE", "9, ERROR_CODE_CONFLICT"})
+  void passesOnAConflictOfARepeatOnlyIfItIsFinal(long nextOffset, ErrorCode expectedCode) {
+    CompletableFuture<PartitionResponse> result = local.router.routeRequest(createAppend(7, 0));
+    leaderId = "second";
+    second.conflict = "expected_offset: expected 7, but the stream's next offset is " + nextOffset;
+    advanceTime(Duration.ofSeconds(1));
+    second.answerAll();
+    assertThat(result.getNow(null).getError().getCode()).isEqualTo(expectedCode);
+  }
+
+  @Test
+  void refusesAnUnknownPartition() {
+    assertThat(local.router.routeRequest(-2, CANCEL).getNow(null).getError().getCode())
+        .isEqualTo(ErrorCode.ERROR_CODE_INVALID);
   }
 
   @Test
@@ -151,6 +171,7 @@ class PartitionRouterTest {
     private final PartitionRouter router;
     private Handler handler;
     private boolean isOverloaded;
+    private String conflict;
 
     FakeNode(String id) {
       this.id = id;
@@ -180,11 +201,13 @@ class PartitionRouterTest {
       PartitionResponse response =
           isOverloaded
               ? Responses.createError(ErrorCode.ERROR_CODE_OVERLOADED, "queue is full")
-              : PartitionResponse.newBuilder()
-                  .setAppend(
-                      AppendResponse.newBuilder()
-                          .addOffsets(request.getAppend().getExpectedOffset()))
-                  .build();
+              : conflict != null
+                  ? Responses.createError(ErrorCode.ERROR_CODE_CONFLICT, conflict)
+                  : PartitionResponse.newBuilder()
+                      .setAppend(
+                          AppendResponse.newBuilder()
+                              .addOffsets(request.getAppend().getExpectedOffset()))
+                      .build();
       pending.add(() -> onResponse.accept(isLeading(partition) ? response : Responses.NOT_LEADER));
     }
 

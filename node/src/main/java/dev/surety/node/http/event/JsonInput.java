@@ -54,7 +54,8 @@ public final class JsonInput {
     if (!UnsafeByteOperations.unsafeWrap(bytes).isValidUtf8()) {
       throw Refusals.createInvalid(field, "expected UTF-8, actual an invalid byte sequence");
     }
-    try (JsonParser parser = FACTORY.createParser(bytes)) {
+    // A shared factory would retain the keys of every document in its symbol table.
+    try (JsonParser parser = FACTORY.copy().createParser(bytes)) {
       if (parser.nextToken() == null) {
         throw Refusals.createInvalid(field, "expected JSON, actual no content");
       }
@@ -108,7 +109,8 @@ public final class JsonInput {
       if (depth == 0) {
         parser.finishToken();
         ByteString json = removeWhitespace(start, (int) parser.currentLocation().getByteOffset());
-        if (keys.hasCollision()) {
+        // Each caller refuses a larger value.
+        if (json.size() <= Limits.MAX_DATA_BYTES && keys.hasCollision()) {
           JsonContent.checkKeys(field, json);
         }
         return json;

@@ -28,7 +28,7 @@ final class Handover extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.eventLoop = eventLoop;
     this.handler = handler;
-    // The end of the input must not close the connection before its first request is decoded.
+    // The end of the input must not close the connection before its requests are answered.
     channel.config().setAllowHalfClosure(true);
   }
 
@@ -65,12 +65,12 @@ final class Handover extends ChannelInboundHandlerAdapter {
       return;
     }
     var _ = new HttpConnection(channel, handler);
-    channel.config().setAllowHalfClosure(false).setAutoRead(true);
+    channel.config().setAutoRead(true);
     receivedBuffers.forEach(context::fireChannelRead);
     context.fireChannelReadComplete();
     channel.pipeline().remove(this);
     if (inputEnded) {
-      channel.close();
+      channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
     }
   }
 }

@@ -11,6 +11,8 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValidationUtil;
@@ -39,6 +41,9 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** {@code chunk} is valid only during the call. */
     void onContent(ByteBuf chunk);
 
+    /** The body is incomplete after all bytes that have arrived. */
+    void onPause();
+
     void onEnd();
 
     /** The connection closed, or the body's framing is invalid. */
@@ -62,6 +67,9 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean isHttp10;
   private boolean isHeadRequest;
   private boolean authenticated;
+  private boolean inputEnded;
+  private boolean streaming;
+  private int lastStatus;
 
   HttpConnection(Channel channel, RequestHandler handler) {
     this.channel = channel;
@@ -75,6 +83,11 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   public Channel getChannel() {
     return channel;
+  }
+
+  /** Returns the status of the latest response. */
+  public int getLastStatus() {
+    return lastStatus;
   }
 
   /** Tells the port's {@link ConnectionLimiter} what this authenticated connection is doing. */
@@ -128,6 +141,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
       addHeader(HttpHeaderNames.TRANSFER_ENCODING, "chunked");
     }
     writeHead(200);
+    streaming = true;
+    scheduleInputCheck();
   }
 
   /** Releases {@code chunk}, which must not be empty. */
@@ -138,6 +153,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   public ChannelFuture endStream() {
+    streaming = false;
     return endResponse(writeText(isHttp10 ? "" : "0\r\n\r\n", Unpooled.EMPTY_BUFFER, ""));
   }
 
@@ -148,6 +164,10 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     writeHead(101);
     owner.accept(channel);
     channel.pipeline().remove(this).remove(decoder);
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
+    if (inputEnded) {
+      channel.close();
+    }
   }
 
   /** Closes the connection without waiting for unsent data. Also works after a protocol switch. */
@@ -170,6 +190,22 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (bodyListener != null) {
+      bodyListener.onPause();
+    }
+    scheduleInputCheck();
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      inputEnded = true;
+      scheduleInputCheck();
+    }
+  }
+
+  @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     decoder.resumeDecoding();
   }
@@ -184,6 +220,24 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     LOG.debug("Connection failed", cause);
     abort();
+  }
+
+  /** The check follows any task that decodes waiting bytes. */
+  private void scheduleInputCheck() {
+    if (inputEnded) {
+      channel.eventLoop().execute(this::closeIfAnswered);
+    }
+  }
+
+  /** A client that has closed its output still gets the responses to its complete requests. */
+  private void closeIfAnswered() {
+    if (streaming) {
+      channel.close();
+    } else if (!requestEnded) {
+      interruptBody();
+    } else if (responseEnded && !decoder.isPaused()) {
+      lastWrite.addListener(ChannelFutureListener.CLOSE);
+    }
   }
 
   private void checkIdleTime() {
@@ -252,6 +306,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private StringBuilder startHead(int status) {
+    lastStatus = status;
     var head = new StringBuilder(128).append("HTTP/1.1 ").append(status).append(' ');
     head.append(HttpResponseStatus.valueOf(status).reasonPhrase()).append("\r\n");
     head.append(responseHeaders);
@@ -290,7 +345,9 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void continueConnection() {
     if (requestEnded && responseEnded) {
       if (keepAlive) {
+        decoder.releaseHeaders();
         decoder.resumeDecoding();
+        scheduleInputCheck();
       } else {
         lastWrite.addListener(ChannelFutureListener.CLOSE);
       }

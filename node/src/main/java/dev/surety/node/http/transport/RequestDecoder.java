@@ -1,10 +1,15 @@
 package dev.surety.node.http.transport;
 
+import dev.surety.core.memory.HeapShare;
+import dev.surety.node.ProcessLimits;
+import dev.surety.protocol.ResourceBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +25,17 @@ final class RequestDecoder extends HttpRequestDecoder {
           .setMaxHeaderSize(HttpPort.MAX_HEADER_BYTES)
           .setMaxChunkSize(128 << 10);
 
+  /** Each connection's own allowance covers this many headers and trailers. */
+  private static final int UNBUDGETED_HEADER_COUNT = 100;
+
+  /** The objects of one header, apart from its text. */
+  private static final int HEADER_OVERHEAD_BYTES = 160;
+
+  private static final ResourceBudget HEADER_BUDGET =
+      HeapShare.HTTP_HEADERS.createBudget(ProcessLimits.HEAP_BYTES);
+
   private final BooleanSupplier canDecode;
+  private int headerCount;
   private @Nullable ChannelHandlerContext pausedContext;
 
   RequestDecoder(BooleanSupplier canDecode) {
@@ -37,11 +52,51 @@ final class RequestDecoder extends HttpRequestDecoder {
     }
   }
 
+  /** Whether received bytes wait for {@link #resumeDecoding}. */
+  boolean isPaused() {
+    return pausedContext != null;
+  }
+
+  /** Is called once nothing refers to the last request's headers. */
+  void releaseHeaders() {
+    if (headerCount > UNBUDGETED_HEADER_COUNT) {
+      HEADER_BUDGET.release((long) HEADER_OVERHEAD_BYTES * (headerCount - UNBUDGETED_HEADER_COUNT));
+    }
+    headerCount = 0;
+  }
+
+  @Override
+  protected AsciiString splitHeaderName(byte[] line, int start, int length) {
+    if (headerCount >= UNBUDGETED_HEADER_COUNT
+        && !HEADER_BUDGET.tryReserve(HEADER_OVERHEAD_BYTES)) {
+      throw new TooManyHeadersException(UNBUDGETED_HEADER_COUNT);
+    }
+    headerCount++;
+    return super.splitHeaderName(line, start, length);
+  }
+
+  @Override
+  protected void handlerRemoved0(ChannelHandlerContext context) throws Exception {
+    releaseHeaders();
+    super.handlerRemoved0(context);
+  }
+
+  /** At the end of the input, the superclass would discard the pipelined requests. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
+    if (event instanceof ChannelInputShutdownEvent) {
+      context.fireUserEventTriggered(event);
+    } else {
+      super.userEventTriggered(context, event);
+    }
+  }
+
   private void decodeWaitingBytes(ChannelHandlerContext context) {
     context.channel().config().setAutoRead(true);
     if (!context.isRemoved()) {
       try {
         channelRead(context, Unpooled.EMPTY_BUFFER);
+        context.fireChannelReadComplete();
       } catch (Exception e) {
         context.fireExceptionCaught(e);
       }

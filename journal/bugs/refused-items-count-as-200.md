@@ -1,0 +1,8 @@
+# Refused items of /v1/appends counted as 200
+
+- **Source:** a lead from reading `RequestMetrics` (a model), without a script.
+- **Symptom:** overload and outages of clients that use `/v1/appends` did not show in `surety_http_requests`.
+- **Cause:** only the response's status was recorded.
+- **Fix:** such a request counts under the highest status of its items.
+- **Test:** `RequestLimitsTest.countsARefusedWorkerAndARefusedItemByTheirStatus`.
+- **Cost:** none.
