@@ -1,6 +1,8 @@
 package dev.surety.connectors;
 
+import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.ProviderDefinition;
+import dev.surety.sdk.connector.Connector;
 import dev.surety.sdk.connector.InvalidSettingException;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -14,12 +16,15 @@ import java.util.Map;
 final class EndpointCache {
   private static final int MAX_RETAINED_COUNT = 1_024;
 
+  /** A retained secret is used only for the URL and the references that it was read for. */
+  private record SecretsKey(long fingerprint, String url, Map<String, String> references) {}
+
   private final ConnectorRegistry registry;
   private final IdentityHashMap<ProviderDefinition, Map<String, Endpoint>> endpointsByAccount =
       new IdentityHashMap<>();
 
   /** In the order of their last use. */
-  private final LinkedHashMap<Long, Map<String, String>> secretsByFingerprint =
+  private final LinkedHashMap<SecretsKey, Map<String, String>> secretsByFingerprint =
       new LinkedHashMap<>();
 
   EndpointCache(ConnectorRegistry registry) {
@@ -39,7 +44,8 @@ final class EndpointCache {
     if (fingerprint == 0 || fingerprint == current.credentialFingerprint()) {
       return current;
     }
-    Map<String, String> formerSecrets = secretsByFingerprint.get(fingerprint);
+    Map<String, String> formerSecrets =
+        secretsByFingerprint.get(createKey(provider, account, current.connector(), fingerprint));
     if (formerSecrets == null) {
       throw new InvalidSettingException(
           "the secret that the obligation is pinned to was replaced, and this node does not have it");
@@ -56,11 +62,24 @@ final class EndpointCache {
       ProviderDefinition provider, String account, Map<String, String> formerSecrets) {
     Endpoint endpoint = Endpoint.resolve(provider, account, registry, formerSecrets);
     secretsByFingerprint.putLast(
-        endpoint.credentialFingerprint(),
+        createKey(provider, account, endpoint.connector(), endpoint.credentialFingerprint()),
         Endpoint.selectCredentials(endpoint.connector(), endpoint.settings()));
     if (secretsByFingerprint.size() > MAX_RETAINED_COUNT) {
       secretsByFingerprint.pollFirstEntry();
     }
     return endpoint;
+  }
+
+  private static SecretsKey createKey(
+      ProviderDefinition provider, String account, Connector connector, long fingerprint) {
+    Map<String, String> settings = new HashMap<>(provider.getSettingsMap());
+    settings.putAll(
+        provider
+            .getAccountsOrDefault(account, AccountDefinition.getDefaultInstance())
+            .getSettingsMap());
+    return new SecretsKey(
+        fingerprint,
+        settings.getOrDefault("url", ""),
+        Endpoint.selectCredentials(connector, settings));
   }
 }

@@ -67,6 +67,20 @@ class CredentialsTest {
   }
 
   @Test
+  void sendsNoRetainedSecretToAnotherUrlOrForAnotherReference() throws Exception {
+    String token = "token: " + createReference("token", "first");
+    fixture.configure(PROVIDER + token);
+    fixture.credentialFingerprint = fixture.readCredentialFingerprint();
+    createReference("token", "second");
+
+    fixture.configure(PROVIDER.replace("$URL", "$URL/other") + token);
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 200, ""))).isEqualTo("MISCONFIGURED");
+    fixture.configure(PROVIDER + "token: " + createReference("other", "third"));
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 200, ""))).isEqualTo("MISCONFIGURED");
+    assertThat(fixture.server.requests).isEmpty();
+  }
+
+  @Test
   void namesAnUnsetEnvironmentVariable() {
     fixture.configure(PROVIDER + "token: 'env:SURETY_TEST_UNSET_VARIABLE'");
 

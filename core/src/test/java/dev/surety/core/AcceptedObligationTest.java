@@ -15,6 +15,7 @@ import dev.surety.protocol.ReviewObligation;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AcceptedObligationTest extends EffectTestBase {
@@ -55,6 +56,23 @@ class AcceptedObligationTest extends EffectTestBase {
     advanceSeconds(21);
 
     assertThat(getState("s")).isEqualTo(UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, failed/outcome_unknown", "false, misconfigured"})
+  void rejectedPollsStartADoubtOnlyIfOtherWorkSucceeds(boolean hasOtherWork, String expectedState) {
+    startPartition(KEYS_AND_LOOKUP, EVIDENCE_KIND_PENDING, EVIDENCE_KIND_MISCONFIGURED);
+    recordObligation("s");
+    setReplies(EVIDENCE_KIND_APPLIED, EVIDENCE_KIND_MISCONFIGURED);
+
+    for (int index = 0; index < 60; index++) {
+      if (hasOtherWork) {
+        recordObligation("other-" + index);
+      }
+      advanceSeconds(10);
+    }
+
+    assertThat(getState("s")).isEqualTo(expectedState);
   }
 
   @Test

@@ -75,6 +75,21 @@ class CleanupTest {
   }
 
   @Test
+  void triesAReplacedSecretAlthoughEachTermAllowsOneCall() {
+    fixture.provider =
+        call -> call.kind() == CALL_KIND_SEND ? EVIDENCE_KIND_APPLIED : EVIDENCE_KIND_UNKNOWN;
+    fixture.append("stream", createEvent("1", "target"));
+    fixture.credentialFingerprint = 2;
+
+    for (int term = 0; term < 20; term++) {
+      fixture.restart();
+      fixture.advanceTime(Duration.ofMillis(500));
+    }
+
+    assertThat(fixture.calls).extracting(ProviderCall::credentialFingerprint).contains(0L);
+  }
+
+  @Test
   void delaysTheCleanupWhileAnUnansweredSendCanStillArrive() {
     fixture.configure(
         configuration ->

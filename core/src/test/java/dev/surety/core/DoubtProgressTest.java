@@ -14,6 +14,7 @@ import dev.surety.protocol.Evidence;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.RecordEvidence;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,7 +38,7 @@ class DoubtProgressTest extends EffectTestBase {
   void waitsForMaxSenderPauseOnceAcrossLeadersAndClockSteps() {
     startPartition(LOOKUP, EVIDENCE_KIND_APPLIED, EVIDENCE_KIND_ABSENT);
     fixture.changeProvider(
-        provider -> provider.setMaxSenderPauseMs(60_000).setDoubtTimeoutMs(600_000));
+        provider -> provider.setMaxSenderPauseMs(60_000).setDoubtTimeoutMs(7_200_000));
     fixture.peersReachable = false;
     fixture.stallsCall = call -> true;
     recordObligation("s");
@@ -61,6 +62,58 @@ class DoubtProgressTest extends EffectTestBase {
     changeLeaders(400, Duration.ofMillis(500));
 
     assertThat(getState("s")).isEqualTo(UNKNOWN);
+  }
+
+  @Test
+  void resendsAfterTheLookupOfAnEarlierLeader() {
+    startPartition(
+        KEYS_AND_LOOKUP.toBuilder().setCachesErrors(true).build(),
+        EVIDENCE_KIND_UNKNOWN,
+        EVIDENCE_KIND_ABSENT);
+    recordObligation("s");
+    setReplies(EVIDENCE_KIND_APPLIED, EVIDENCE_KIND_ABSENT);
+    fixture.stallsCall = call -> true;
+
+    for (int term = 0; term < 2; term++) {
+      fixture.restart();
+      fixture.finishStalledCalls();
+    }
+
+    assertThat(getState("s")).isEqualTo(FULFILLED);
+  }
+
+  @Test
+  void resendsNoOverdueDoubtBeforeItsNotBeforeTime() {
+    startPartition(KEYS, EVIDENCE_KIND_APPLIED, EVIDENCE_KIND_APPLIED);
+    long notBeforeMs = fixture.getWallMs() + 20_000;
+    fixture.processor =
+        event ->
+            List.of(
+                PartitionFixture.createObligation("s")
+                    .setNotBeforeMs(notBeforeMs)
+                    .setTtlMs(5_000)
+                    .build());
+    recordObligation("s");
+    fixture.configure(configuration -> configuration.setRecoveryCount(1));
+
+    advanceSeconds(19);
+
+    assertThat(fixture.calls).isEmpty();
+  }
+
+  @Test
+  void anOverdueDoubtRequestsPermitsWithoutADeadline() {
+    startPartition(KEYS, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_UNKNOWN);
+    fixture.processor =
+        event -> List.of(PartitionFixture.createObligation("s").setTtlMs(1_000).build());
+    recordObligation("s");
+    advanceSeconds(2);
+    fixture.permitsAvailable = false;
+    advanceSeconds(10);
+
+    assertThat(fixture.queuedRequests.values())
+        .extracting(queued -> queued.request().expiresAtMs())
+        .containsExactly(Long.MAX_VALUE);
   }
 
   @Test

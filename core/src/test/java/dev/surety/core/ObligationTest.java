@@ -287,7 +287,7 @@ class ObligationTest {
     fixture.stallsCall = call -> false;
     fixture.provider = call -> EVIDENCE_KIND_UNKNOWN;
     fixture.changeLeader();
-    fixture.advanceTime(Duration.ofSeconds(5)); // The former leader is paused past call_timeout.
+    fixture.advanceTime(Duration.ofSeconds(15)); // The former leader is paused past the lapse.
     var declined =
         Outcome.newBuilder()
             .setKind(OutcomeKind.OUTCOME_KIND_FAILED)

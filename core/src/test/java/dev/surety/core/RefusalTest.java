@@ -6,7 +6,11 @@ import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_REFUSED;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.core.port.ProviderCall;
+import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.OperatorRequest;
 import java.time.Duration;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -113,6 +117,27 @@ class RefusalTest extends EffectTestBase {
     advanceSeconds(600);
 
     assertThat(getState("s")).isEqualTo(expectedState);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void aVoidedSuccessConfirmsNoLaterRefusal(int delaySeconds) {
+    refuseStreams("refused");
+    advanceSeconds(600);
+    recordObligation("valid");
+    advanceSeconds(1);
+    recordObligation("refused later");
+    fixture.operate("refused later", OperatorRequest.newBuilder().setCancelOffset(1));
+    advanceSeconds(3 + delaySeconds);
+
+    Function<ProviderCall, EvidenceKind> misconfigured = fixture.provider;
+    setReplies(EVIDENCE_KIND_APPLIED, EVIDENCE_KIND_APPLIED);
+    recordObligation("other");
+    advanceSeconds(1);
+    fixture.provider = misconfigured;
+    advanceSeconds(600);
+
+    assertThat(getState("refused")).isEqualTo(FULFILLED);
   }
 
   @Test

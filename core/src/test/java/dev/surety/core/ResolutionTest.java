@@ -7,6 +7,7 @@ import static dev.surety.protocol.Cause.CAUSE_DECLINED;
 import static dev.surety.protocol.ErrorCode.ERROR_CODE_CONFLICT;
 import static dev.surety.protocol.ErrorCode.ERROR_CODE_NOT_LEADER;
 import static dev.surety.protocol.ErrorCode.ERROR_CODE_UNSPECIFIED;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_ABSENT;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_APPLIED;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_DECLINED;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_PENDING;
@@ -15,11 +16,15 @@ import static dev.surety.protocol.OutcomeKind.OUTCOME_KIND_EXPIRED;
 import static dev.surety.protocol.OutcomeKind.OUTCOME_KIND_FULFILLED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.core.effect.EffectRules;
+import dev.surety.protocol.Cause;
 import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.Outcome;
 import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.RecordEvidence;
 import dev.surety.protocol.ResolveDoubt;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +37,9 @@ class ResolutionTest extends EffectTestBase {
       Outcome.newBuilder().setKind(OUTCOME_KIND_EXPIRED).setCause(CAUSE_CANCELLED).build();
   private static final Outcome FULFILMENT =
       Outcome.newBuilder().setKind(OUTCOME_KIND_FULFILLED).build();
+
+  private static final Outcome UNKNOWN_FINDING =
+      EffectRules.createFailure(Cause.CAUSE_OUTCOME_UNKNOWN, "");
 
   private final List<ErrorCode> responseCodes = new ArrayList<>();
 
@@ -50,9 +58,11 @@ class ResolutionTest extends EffectTestBase {
   @CsvSource({"EVIDENCE_KIND_APPLIED, fulfilled/none", "EVIDENCE_KIND_UNKNOWN, expired/cancelled"})
   void waitsForTheLookupOfAFormerLeader(EvidenceKind lookupReply, String expectedState) {
     startPartition(LOOKUP, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_UNKNOWN);
-    fixture.stallsCall = call -> fixture.calls.size() == 2;
     recordObligation("s");
-    advanceSeconds(7);
+    advanceSeconds(20);
+    int callCount = fixture.calls.size();
+    fixture.stallsCall = call -> fixture.calls.size() == callCount + 1;
+    advanceSeconds(20);
     fixture.changeLeader();
     resolveDoubt(EXPIRY);
     advanceSeconds(1);
@@ -106,6 +116,73 @@ class ResolutionTest extends EffectTestBase {
     assertThat(responseCodes).containsExactly(ERROR_CODE_CONFLICT);
   }
 
+  @ParameterizedTest
+  @CsvSource({"EVIDENCE_KIND_THROTTLED", "EVIDENCE_KIND_MISCONFIGURED", "EVIDENCE_KIND_REFUSED"})
+  void cannotDenyAPendingEffectAfterAPollThatSaysNothing(EvidenceKind pollReply) {
+    startPartition(LOOKUP, EVIDENCE_KIND_PENDING, pollReply);
+    recordObligation("s");
+    advanceSeconds(30);
+
+    resolveDoubt(EXPIRY);
+    resolveDoubt(UNKNOWN_FINDING);
+
+    assertThat(responseCodes).containsExactly(ERROR_CODE_CONFLICT, ERROR_CODE_UNSPECIFIED);
+  }
+
+  @Test
+  void cannotDenyAnEffectBeforeTheAttemptHasLapsed() {
+    startPartition(LOOKUP, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_UNKNOWN);
+    recordObligation("s");
+
+    resolveDoubt(EXPIRY);
+    advanceSeconds(16);
+    resolveDoubt(EXPIRY);
+
+    assertThat(responseCodes).containsExactly(ERROR_CODE_CONFLICT, ERROR_CODE_UNSPECIFIED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void cannotDenyAnEffectWhileItsSenderMayHoldTheReply(boolean hasKeys) {
+    startPartition(hasKeys ? KEYS : LOOKUP, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_ABSENT);
+    fixture.changeProvider(provider -> provider.setMaxSenderPauseMs(600_000));
+    fixture.stallsCall = call -> fixture.calls.size() == 1;
+    recordObligation("s");
+    fixture.changeLeader();
+    advanceSeconds(40);
+
+    resolveDoubt(EXPIRY);
+    advanceSeconds(8);
+    resolveDoubt(UNKNOWN_FINDING);
+    resolveDoubt(EXPIRY);
+
+    assertThat(responseCodes)
+        .containsExactly(ERROR_CODE_CONFLICT, ERROR_CODE_UNSPECIFIED, ERROR_CODE_UNSPECIFIED);
+    assertThat(getState("s")).isEqualTo(UNKNOWN);
+  }
+
+  @Test
+  void survivesTheLookupOfAHeadThatHasSettled() {
+    startPartition(LOOKUP, EVIDENCE_KIND_APPLIED, EVIDENCE_KIND_ABSENT);
+    fixture.stallsCall = call -> true;
+    recordObligation("s");
+    fixture.append("s", PartitionFixture.createEvent("next", "s"));
+    fixture.changeLeader();
+    var proof = Evidence.newBuilder().setKind(EVIDENCE_KIND_APPLIED).setAttemptNumber(1);
+    fixture.send(
+        PartitionRequest.newBuilder()
+            .setStream("s")
+            .setLateEvidence(RecordEvidence.newBuilder().setOffset(1).setEvidence(proof)));
+
+    resolveDoubt(3, FULFILMENT);
+    fixture.stallsCall = call -> false;
+    fixture.finishStalledCalls();
+    advanceSeconds(1);
+
+    assertThat(responseCodes).containsExactly(ERROR_CODE_CONFLICT);
+    assertThat(getStatistics().getCounts().getFulfilledCount()).isEqualTo(2);
+  }
+
   @Test
   void needsAnOperatorAgainOnceADeposedLeaderDisprovesIt() {
     startPartition(LOOKUP, EVIDENCE_KIND_DECLINED, EVIDENCE_KIND_UNKNOWN);
@@ -131,17 +208,21 @@ class ResolutionTest extends EffectTestBase {
     startPartition(LOOKUP, EVIDENCE_KIND_UNKNOWN, lookupReply);
     fixture.stallsCall = call -> call.kind() == CALL_KIND_LOOKUP;
     recordObligation("s");
-    advanceSeconds(7);
+    advanceSeconds(22);
     resolveDoubt(EXPIRY);
     advanceSeconds(1);
     assertThat(responseCodes).isEmpty();
   }
 
   private void resolveDoubt(Outcome outcome) {
+    resolveDoubt(1, outcome);
+  }
+
+  private void resolveDoubt(long offset, Outcome outcome) {
     var action =
         OperatorRequest.newBuilder()
             .setOperator("root")
-            .setResolve(ResolveDoubt.newBuilder().setOffset(1).setOutcome(outcome));
+            .setResolve(ResolveDoubt.newBuilder().setOffset(offset).setOutcome(outcome));
     fixture.partition.handleRequest(
         PartitionRequest.newBuilder().setStream("s").setOperator(action).build(),
         response -> responseCodes.add(response.getError().getCode()));

@@ -51,6 +51,12 @@ public final class Attempts {
         .toList();
   }
 
+  /** Whether no other attempt was open when {@code attempt} started. */
+  public static boolean startsDoubt(OpenObligation obligation, Attempt attempt) {
+    return attempt.getStartedAtMs() == obligation.getDoubtStartedAtMs()
+        && obligation.getHistory().getAttemptsList().stream().filter(Attempt::getOpen).count() == 1;
+  }
+
   /** Starts doubt_timeout and the doubt watch again. */
   public static OpenObligation.Builder startDoubt(OpenObligation.Builder obligation, long nowMs) {
     return obligation.setDoubtStartedAtMs(nowMs).clearDoubtWatchedMs();
@@ -72,6 +78,10 @@ public final class Attempts {
     if (progress.getDoubtStartedAtMs() == obligation.getDoubtStartedAtMs()) {
       result.setDoubtWatchedMs(
           Math.max(obligation.getDoubtWatchedMs(), progress.getDoubtWatchedMs()));
+    }
+    if (progress.hasNoEffectBeforeMs()
+        && progress.getDoubtStartedAtMs() == obligation.getDoubtStartedAtMs()) {
+      result.setNoEffectBeforeMs(progress.getNoEffectBeforeMs());
     }
     if (progress.hasLookup()) {
       result.setLookup(progress.getLookup());

@@ -134,6 +134,36 @@ public final class EffectRules {
         || (!obligation.getAccepted() && Contracts.canProveAbsenceByLookup(contract));
   }
 
+  /** Stores a cancel or supersede, which applies at once unless it is too late for now. */
+  public static OpenObligation withdrawOrDefer(
+      OpenObligation obligation, Contract contract, Cause cause) {
+    if (canCancel(obligation, contract)) {
+      return withdraw(obligation, cause, "");
+    }
+    return obligation.getDeferredWithdrawalCause() == Cause.CAUSE_NONE
+        ? obligation.toBuilder().setDeferredWithdrawalCause(cause).build()
+        : obligation;
+  }
+
+  /** Withdrawing earlier would stop the resends that resolve a doubt. */
+  public static OpenObligation applyDeferredWithdrawal(OpenObligation obligation) {
+    return obligation.getDeferredWithdrawalCause() == Cause.CAUSE_NONE || mayHaveEffect(obligation)
+        ? obligation
+        : withdraw(obligation, obligation.getDeferredWithdrawalCause(), "");
+  }
+
+  /** Whether only an abort can prove the outcome of a doubt that is not withdrawn. */
+  public static boolean needsAbortForProof(OpenObligation obligation, Contract contract) {
+    return contract.getAbort()
+        && obligation.getKeyWindowClosed()
+        && !Contracts.canProveAbsenceByLookup(contract)
+        && !isWithdrawn(obligation)
+        && !obligation.getAccepted()
+        && !obligation.hasPreviousOffset()
+        && mayHaveEffect(obligation)
+        && !ForgottenAttempts.hasOpenAttempt(obligation);
+  }
+
   /** Returns the outcome of a withdrawn obligation that is proven to have no effect. */
   public static Outcome getWithdrawalOutcome(OpenObligation obligation) {
     Cause cause = obligation.getWithdrawalCause();

@@ -86,6 +86,29 @@ public final class ProviderSettings {
         .build();
   }
 
+  /**
+   * Returns {@code pinned} with those parts of {@code current} that select no other account and
+   * break no promise under which the open attempts were made.
+   */
+  public static ProviderDefinition applyCorrections(
+      ProviderDefinition pinned, ProviderDefinition current, OpenObligation obligation) {
+    // An open attempt lapses by the longest timeout that its call can have had.
+    long callTimeoutMs = Math.max(pinned.getCallTimeoutMs(), obligation.getMaxCallTimeoutMs());
+    ProviderDefinition.Builder result =
+        pinned.toBuilder().setCallTimeoutMs(Math.max(callTimeoutMs, current.getCallTimeoutMs()));
+    String account = obligation.getAccount();
+    if (haveSameSettings(pinned, current, account)) {
+      result
+          .setDoubtTimeoutMs(current.getDoubtTimeoutMs())
+          .setPollIntervalMs(current.getPollIntervalMs())
+          .setStaleness(current.getStaleness());
+      if (!pinned.containsAccounts(account) && current.containsAccounts(account)) {
+        result.putAccounts(account, current.getAccountsOrThrow(account));
+      }
+    }
+    return result.build();
+  }
+
   private static Map<String, String> getSettings(ProviderDefinition provider, String account) {
     Map<String, String> settings = new HashMap<>(provider.getSettingsMap());
     settings.putAll(

@@ -5,6 +5,7 @@ import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.port.PartitionPorts;
 import dev.surety.core.port.TimeRange;
 import dev.surety.core.state.PartitionState;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
 import java.util.concurrent.TimeUnit;
@@ -51,6 +52,13 @@ public record LeaderContext(
 
   public long getCurrentFingerprint(String provider, String account) {
     return ports.providers().getCredentialFingerprint(state.getCurrentProvider(provider), account);
+  }
+
+  /** Returns the provider version for a command with a current fingerprint, if it may have one. */
+  public long getFingerprintVersion(String provider) {
+    return state.getFeatureVersion() >= FeatureVersions.SECOND
+        ? state.getCurrentProvider(provider).getVersion()
+        : 0;
   }
 
   /** Whether the settings in {@code used}, or the secrets behind them, have been replaced. */

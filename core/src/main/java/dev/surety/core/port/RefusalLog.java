@@ -24,6 +24,9 @@ public interface RefusalLog {
   /** One more obligation is refused. */
   void recordFirstRefusal(Scope scope);
 
+  /** Returns a number that changes whenever {@link #recordFirstRefusal} voids earlier successes. */
+  long getFirstRefusalCount(Scope scope);
+
   /** An obligation that was refused has succeeded. */
   void recordRecovery(Scope scope);
 

@@ -116,10 +116,10 @@ final class BulkOperation {
       BulkItem.Builder item =
           page.addItemsBuilder().setStream(stream).setOffset(offset).setObligationOffset(offset);
       OpenObligation open = state.accountForRecovery(entry.value());
-      if (EffectRules.isWithdrawn(open)) {
-        item.setRefusal("already_withdrawn");
-      } else if (!EffectRules.canCancel(open, state.getProvider(open).getContract())) {
+      if (!EffectRules.canCancel(open, state.getProvider(open).getContract())) {
         item.setRefusal("too_late");
+      } else if (EffectRules.isWithdrawn(open)) {
+        item.setRefusal("already_withdrawn");
       } else {
         submitDecision(item, OperatorRequest.newBuilder().setCancelOffset(offset));
       }

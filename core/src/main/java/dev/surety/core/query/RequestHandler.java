@@ -158,7 +158,8 @@ public final class RequestHandler {
     if (obligation != null) {
       repin
           .getOperatorBuilder()
-          .setCredentialFingerprint(context.getCurrentFingerprint(obligation));
+          .setCredentialFingerprint(context.getCurrentFingerprint(obligation))
+          .setProviderVersion(context.getFingerprintVersion(obligation.getProvider()));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.surety.core.reconcile;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.surety.core.effect.Attempts;
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.EvidenceRules;
@@ -11,6 +12,7 @@ import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.Permit;
 import dev.surety.core.port.PermitRequest;
 import dev.surety.core.port.ProviderCall;
+import dev.surety.core.port.ProviderGateway;
 import dev.surety.core.port.RefusalLog;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
@@ -46,6 +48,7 @@ final class CallRunner {
   /**
    * One call, with the state that it was made from.
    *
+   * @param progress of the head when a call without an attempt started, else null
    * @param triedVersion the provider version whose unverified settings a lookup uses, or 0
    */
   private record Call(
@@ -56,9 +59,14 @@ final class CallRunner {
       ProviderDefinition provider,
       CallKind kind,
       @Nullable Attempt attempt,
+      @Nullable HeadProgress progress,
       long triedVersion,
       long credentialFingerprint,
-      Permit permit) {}
+      Permit permit) {
+    HeadProgress getProgress() {
+      return progress != null ? progress : lane.getProgress(offset);
+    }
+  }
 
   private final LeaderContext context;
   private final PartitionState state;
@@ -99,7 +107,10 @@ final class CallRunner {
         lane.id.stream(),
         lane.id.target(),
         purpose,
-        obligation.hasExpiresAtMs() ? obligation.getExpiresAtMs() : Long.MAX_VALUE,
+        // A deadline that has passed would put every call of this lane before its stream's others.
+        obligation.hasExpiresAtMs() && !EffectRules.isWithdrawn(obligation)
+            ? obligation.getExpiresAtMs()
+            : Long.MAX_VALUE,
         Math.max(0, context.getWallMs() - obligation.getRecordedAtMs()),
         state.getHead(keys).getOpenObligationCount());
   }
@@ -111,8 +122,16 @@ final class CallRunner {
    *     command that creates it
    */
   void startAttempt(Lane lane, StartAttempt.Builder command, Permit permit) {
-    command.setCredentialFingerprint(
-        context.getCurrentFingerprint(lane.id.provider(), command.getAccount()));
+    long fingerprint = context.getCurrentFingerprint(lane.id.provider(), command.getAccount());
+    if (fingerprint == ProviderGateway.UNREADABLE_CREDENTIALS && !command.hasOffset()) {
+      permit.cancel(); // The lane is reconciled once its head is committed.
+      lane.emptying = false;
+      lanes.markLane(lane);
+      return;
+    }
+    command
+        .setCredentialFingerprint(fingerprint)
+        .setProviderVersion(context.getFingerprintVersion(lane.id.provider()));
     command.setProvider(lane.id.provider()).setTarget(lane.id.target()).setSender(sender);
     long leaseStartNs = context.getMonotonicNs();
     lane.pendingCount++;
@@ -130,7 +149,10 @@ final class CallRunner {
             });
   }
 
-  /** Makes a call that cannot cause the effect, and so needs no attempt. */
+  /**
+   * Makes a call that cannot cause the effect, and so needs no attempt. A send of this kind writes
+   * no request, and only obtains the error about its unreadable secrets.
+   */
   void startInertCall(
       Lane lane,
       long offset,
@@ -143,17 +165,25 @@ final class CallRunner {
     String pageCursor = kind == CallKind.CALL_KIND_PREPARE ? progress.prepareCursor : "";
     ProviderDefinition current = state.getCurrentProvider(lane.id.provider());
     long triedVersion = decision.verifiesSettings() ? current.getVersion() : 0;
+    long fingerprint =
+        EffectRules.isPinned(obligation) && !decision.verifiesSettings()
+            ? EffectRules.getPinnedFingerprint(obligation)
+            : context.getCurrentFingerprint(obligation);
+    if (kind == CallKind.CALL_KIND_SEND) {
+      fingerprint = ProviderGateway.UNREADABLE_CREDENTIALS;
+    }
     if (kind == CallKind.CALL_KIND_LOOKUP) {
-      pageCursor = LookupPages.startPage(progress, obligation, decision, triedVersion, nowNs);
+      var now = RetentionClock.Reading.readClocks(context);
+      pageCursor =
+          LookupPages.startPage(progress, obligation, decision, triedVersion, fingerprint, now);
+      if (decision.verifiesSettings()) {
+        fingerprint = progress.lookupFingerprint;
+      }
     } else {
       progress.lookup = null;
     }
     var keys = new StreamKeys(lane.id.stream());
     ProviderDefinition provider = state.getProvider(obligation);
-    long fingerprint =
-        EffectRules.isPinned(obligation) && !decision.verifiesSettings()
-            ? EffectRules.getPinnedFingerprint(obligation)
-            : context.getCurrentFingerprint(obligation);
     if (decision.verifiesSettings()) {
       provider = ProviderSettings.replaceSettings(provider, current);
     }
@@ -167,6 +197,7 @@ final class CallRunner {
               provider,
               kind,
               null,
+              progress,
               triedVersion,
               fingerprint,
               permit),
@@ -206,6 +237,7 @@ final class CallRunner {
             provider,
             kind,
             attempt,
+            null,
             0,
             obligation.getCredentialFingerprint(),
             permit),
@@ -236,13 +268,14 @@ final class CallRunner {
                 ? OptionalLong.of(attempt.getNotAfterMs())
                 : OptionalLong.empty(),
             call.kind() == CallKind.CALL_KIND_LOOKUP
-                ? call.lane()
-                    .getProgress(call.offset())
+                ? call.getProgress()
                     .lastSend
                     .computeAges(call.obligation(), leaseStartNs, context.getTimeRange().latestMs())
                 : Optional.empty(),
             leaseStartNs + MILLISECONDS.toNanos(leaseMs),
-            call.permit()::tryStart);
+            call.kind() == CallKind.CALL_KIND_SEND && attempt == null
+                ? () -> false
+                : call.permit()::tryStart);
     call.lane().pendingCount++;
     call.lane().group.inFlightCount++;
     String key = record.getObligationRecorded().getIdempotencyKey();
@@ -256,17 +289,23 @@ final class CallRunner {
     Lane lane = call.lane();
     lane.group.inFlightCount--;
     Evidence evidence = completeEvidence(call, reply);
-    call.permit().complete(evidence);
+    // The rejection of a poll that is already in doubt must not pause its account.
+    call.permit()
+        .complete(
+            call.obligation().getAcceptanceInDoubt()
+                    && evidence.getKind() == EvidenceKind.EVIDENCE_KIND_MISCONFIGURED
+                ? evidence.toBuilder().setScope(RefusalScope.REFUSAL_SCOPE_CALL).build()
+                : evidence);
     if (call.triedVersion() != evidence.getSettingsVersion()) {
       // The reply may come from another account, so it is no evidence.
       if (!LookupPages.hasNextPage(evidence)) {
-        lane.getProgress(call.offset()).triedSettingsVersion = call.triedVersion();
+        call.getProgress().triedSettingsVersion = call.triedVersion();
       }
       recordTimes(call, startNs, evidence);
       lanes.finishOperation(lane);
       return;
     }
-    evidence = watchRefusal(call, evidence, startNs);
+    evidence = watchRetention(call, watchRefusal(call, evidence, startNs), startNs);
     RecordEvidence command =
         RecordEvidence.newBuilder().setOffset(call.offset()).setEvidence(evidence).build();
     if (closed) {
@@ -314,10 +353,10 @@ final class CallRunner {
           .setProviderVersion(call.provider().getVersion())
           .setCredentialFingerprint(call.credentialFingerprint());
       if (reply.getKind() == EvidenceKind.EVIDENCE_KIND_MORE_PAGES) {
-        call.lane().getProgress(call.offset()).prepareCursor = reply.getHandle();
+        call.getProgress().prepareCursor = reply.getHandle();
       }
     } else if (call.kind() == CallKind.CALL_KIND_LOOKUP) {
-      HeadProgress progress = call.lane().getProgress(call.offset());
+      HeadProgress progress = call.getProgress();
       evidence.addAllLapsedAttemptNumbers(
           LookupPages.finishPage(
               progress, call.obligation(), call.provider().getContract(), reply));
@@ -336,9 +375,44 @@ final class CallRunner {
     return evidence.build();
   }
 
+  /** Returns {@code evidence} without any proof of absence that is older than the retention. */
+  private Evidence watchRetention(Call call, Evidence evidence, long startNs) {
+    OpenObligation obligation = call.obligation();
+    EvidenceKind kind = evidence.getKind();
+    if (kind == EvidenceKind.EVIDENCE_KIND_APPLIED || !EffectRules.mayHaveEffect(obligation)) {
+      return evidence;
+    }
+    HeadProgress progress = call.getProgress();
+    RetentionClock retention = progress.retention;
+    if (call.attempt() != null && Attempts.startsDoubt(obligation, call.attempt())) {
+      retention.recordFirstAttempt(obligation, startNs);
+    }
+    retention.observeObligation(obligation, context.getMonotonicNs());
+    RetentionClock.Reading start =
+        call.kind() == CallKind.CALL_KIND_LOOKUP
+            ? progress.lookupStart
+            : RetentionClock.Reading.readClocks(context).rewindTo(startNs);
+    if (start != null && kind == EvidenceKind.EVIDENCE_KIND_PENDING) {
+      retention.recordNoEffect(start, call.provider());
+    } else if (start != null
+        && kind == EvidenceKind.EVIDENCE_KIND_ABSENT
+        && call.kind() == CallKind.CALL_KIND_LOOKUP
+        && progress.awaitsLapse
+        && retention.isEffectRetained(context, call.provider(), call.kind())) {
+      retention.recordNoEffect(start, call.provider());
+      if (!closed) {
+        retention.commitNoEffect(
+            context, call.keys().getStream(), call.offset(), obligation, call.provider());
+      }
+    }
+    return retention.limitReply(context, obligation, call.provider(), evidence);
+  }
+
   private Evidence watchRefusal(Call call, Evidence evidence, long startNs) {
     if (call.kind() != CallKind.CALL_KIND_SEND && call.kind() != CallKind.CALL_KIND_PREPARE) {
-      return evidence;
+      return call.kind() == CallKind.CALL_KIND_LOOKUP && call.obligation().getAccepted()
+          ? call.getProgress().polls.classifyReply(context, call.obligation(), evidence)
+          : evidence;
     }
     Lane lane = call.lane();
     if (evidence.getKind() != EvidenceKind.EVIDENCE_KIND_REFUSED) {
@@ -353,7 +427,7 @@ final class CallRunner {
       return evidence;
     }
     long nowNs = context.getMonotonicNs();
-    HeadProgress progress = lane.getProgress(call.offset());
+    HeadProgress progress = call.getProgress();
     var scope =
         RefusalLog.Scope.of(
             lane.id.provider(),
@@ -372,7 +446,7 @@ final class CallRunner {
   }
 
   private void recordTimes(Call call, long startNs, Evidence evidence) {
-    HeadProgress progress = call.lane().getProgress(call.offset());
+    HeadProgress progress = call.getProgress();
     long nowNs = context.getMonotonicNs();
     if (call.kind() == CallKind.CALL_KIND_SEND) {
       progress.lastSend = new SendTimes(evidence.getAttemptNumber(), startNs, nowNs);
@@ -386,7 +460,7 @@ final class CallRunner {
   private void recordReply(
       Call call, Evidence evidence, OpenObligation before, OpenObligation after) {
     EvidenceKind kind = evidence.getKind();
-    HeadProgress progress = call.lane().getProgress(call.offset());
+    HeadProgress progress = call.getProgress();
     if (LookupPages.hasNextPage(evidence)) {
       if (progress.lookup != null && EffectRules.isInDoubt(before)) {
         var command =
@@ -404,6 +478,7 @@ final class CallRunner {
     }
     boolean abort = call.kind() == CallKind.CALL_KIND_ABORT;
     progress.abortTried |= abort;
+    progress.lastCallWasAbort = abort;
     if (after.getAccepted()) {
       progress.lookedUp = !abort || kind == EvidenceKind.EVIDENCE_KIND_PENDING;
     } else if (kind == EvidenceKind.EVIDENCE_KIND_ABSENT) {
@@ -415,6 +490,12 @@ final class CallRunner {
             || EffectRules.isWithdrawn(after) != EffectRules.isWithdrawn(before);
     progress.recordReply(
         kind, madeProgress, context.getMonotonicNs(), context.ports().random().nextDouble());
+    progress.retryRequested |=
+        kind == EvidenceKind.EVIDENCE_KIND_ABSENT
+            && !abort
+            && EffectRules.needsAbortForProof(after, call.provider().getContract())
+            && progress.retention.isEffectRetained(
+                context, call.provider(), CallKind.CALL_KIND_ABORT);
   }
 
   /** A repeated poll that changes nothing costs no write. */
@@ -466,7 +547,10 @@ final class CallRunner {
   }
 
   private void forwardEvidence(Lane lane, RecordEvidence command, String idempotencyKey) {
-    if (command.getEvidence().getKind() != EvidenceKind.EVIDENCE_KIND_MORE_PAGES) {
+    EvidenceKind kind = command.getEvidence().getKind();
+    // The next leader prepares again, since the secret of this handle may be replaced by then.
+    if (kind != EvidenceKind.EVIDENCE_KIND_MORE_PAGES
+        && kind != EvidenceKind.EVIDENCE_KIND_PREPARED) {
       RecordEvidence.Builder identified =
           command.toBuilder()
               .setIdempotencyKey(idempotencyKey)

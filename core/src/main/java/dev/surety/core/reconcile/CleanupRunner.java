@@ -58,6 +58,10 @@ public final class CleanupRunner {
   }
 
   public void markCleanup(String stream, long offset, long dueAtMs) {
+    markCleanup(stream, offset, dueAtMs, /* failureCount= */ 0);
+  }
+
+  private void markCleanup(String stream, long offset, long dueAtMs, int failureCount) {
     var id = new ObligationId(stream, offset);
     if (context.isBeyondHorizon(dueAtMs) || trackedIds.contains(id)) {
       return;
@@ -67,7 +71,8 @@ public final class CleanupRunner {
       return;
     }
     trackedIds.add(id);
-    context.scheduleAfter(Math.max(0, dueAtMs - context.getWallMs()), () -> requestPermit(id, 0));
+    context.scheduleAfter(
+        Math.max(0, dueAtMs - context.getWallMs()), () -> requestPermit(id, failureCount));
   }
 
   public int countFailures(String provider) {
@@ -81,10 +86,19 @@ public final class CleanupRunner {
   }
 
   private void rescanCleanup(BufferedStore.Entry<PendingCleanup> entry) {
+    OpenObligation obligation = entry.value().getObligation();
+    // If each term allows one call, it must not always be the one with the pinned settings.
+    boolean startsWithCurrent =
+        context.areSettingsOutdated(
+                obligation,
+                context.state().getProvider(obligation),
+                EffectRules.getPinnedFingerprint(obligation))
+            && context.ports().random().nextBoolean();
     markCleanup(
         StreamKeys.parseStream(entry.key()),
         StreamKeys.parseOffset(entry.key()),
-        entry.value().getDueAtMs());
+        entry.value().getDueAtMs(),
+        startsWithCurrent ? 1 : 0);
   }
 
   private void requestPermit(ObligationId id, int failureCount) {

@@ -3,8 +3,10 @@ package dev.surety.core.reconcile;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.surety.core.effect.Contracts;
+import dev.surety.core.effect.EvidenceRetention;
 import dev.surety.core.effect.Step;
 import dev.surety.protocol.Attempt;
+import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.LookupProgress;
@@ -40,6 +42,20 @@ final class HeadProgress {
   String prepareCursor = "";
 
   SendTimes lastSend = SendTimes.NONE;
+
+  final RetentionClock retention = new RetentionClock();
+  final PollWatch polls = new PollWatch();
+
+  /** When the first page of {@link #lookup} was requested, or null if an earlier leader did so. */
+  RetentionClock.@Nullable Reading lookupStart;
+
+  /** The secrets of the first page of {@link #lookup}, which every further page uses too. */
+  long lookupFingerprint;
+
+  /** A lookup can prove absence, but an open attempt had not lapsed at the last decision. */
+  boolean awaitsLapse;
+
+  boolean lastCallWasAbort;
 
   /** The end of a Retry-After that applies to this obligation alone. */
   long retryAfterEndNs = Long.MIN_VALUE;
@@ -77,6 +93,7 @@ final class HeadProgress {
   private long keyWindowSeenNs;
   private long watchedDoubtStartMs = Long.MIN_VALUE;
   private long doubtWatchStartNs;
+  private boolean keyWindowClosed;
   private long settingsVersion;
   private long credentialFingerprint;
 
@@ -115,6 +132,20 @@ final class HeadProgress {
       retryCount = 0;
       lookup = null;
     }
+  }
+
+  /** Discards the backoff of the resends, because the abort that follows them is urgent. */
+  void observeClosedKeyWindow() {
+    if (!keyWindowClosed) {
+      keyWindowClosed = true;
+      retryCount = 0;
+    }
+  }
+
+  /** Whether the last reply is so old that the provider may have finished and forgotten work. */
+  boolean isLastReplyStale(ProviderDefinition provider, long nowNs) {
+    long retentionMs = EvidenceRetention.getRetentionMs(provider, CallKind.CALL_KIND_ABORT);
+    return nowNs - lastReplyNs > MILLISECONDS.toNanos(Math.max(retentionMs / 2, 2 * MAX_RETRY_MS));
   }
 
   /** Counts a reply after which the obligation is still open, for the next call's backoff. */
@@ -157,6 +188,11 @@ final class HeadProgress {
         // An earlier lookup could not show the effect yet.
         delayMs =
             Math.max(delayMs, Math.min((double) provider.getContract().getLookupLagMs(), limitMs));
+        if (awaitsLapse && !outdatedSettings) {
+          // An effect must not appear and be forgotten between two lookups.
+          long retentionMs = EvidenceRetention.getRetentionMs(provider, CallKind.CALL_KIND_LOOKUP);
+          delayMs = Math.min(delayMs, (double) retentionMs / RetentionClock.RENEWAL_COUNT);
+        }
       }
     }
     return lastReplyNs + (long) (delayMs * jitter * 1e6);

@@ -49,7 +49,11 @@ final class Lane {
     this.overflowOwner = overflowOwner;
   }
 
+  /** A head that has settled gets an instance that is not kept, for a reply that is late. */
   HeadProgress getProgress(long offset) {
+    if (progress != null && progress.offset > offset) {
+      return new HeadProgress(offset);
+    }
     if (progress == null || progress.offset != offset) {
       progress = new HeadProgress(offset);
     }

@@ -4,12 +4,14 @@ import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
+import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderStatistics;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The lanes that a leader tracks, and the queue of those that need another look. */
@@ -57,7 +59,22 @@ final class LaneTable {
     if (owner != null && !group.overflow.tryAcquireSlot(owner)) {
       return null;
     }
-    lane = new Lane(id, group, owner);
+    return addLane(id, group, owner);
+  }
+
+  /** Ignores the limits, so that no rescan starts a call before the resolution is committed. */
+  Lane trackForResolution(String stream, OpenObligation head) {
+    Lane lane = trackLane(stream, head.getProvider(), head.getAccount(), head.getTarget());
+    return lane != null ? lane : addBeyondLimits(stream, head);
+  }
+
+  private Lane addBeyondLimits(String stream, OpenObligation head) {
+    ProviderLanes group = Objects.requireNonNull(groups.get(head.getProvider()));
+    return addLane(new Lane.Id(stream, group.provider, head.getTarget()), group, null);
+  }
+
+  private Lane addLane(Lane.Id id, ProviderLanes group, OverflowQuota.@Nullable Owner owner) {
+    var lane = new Lane(id, group, owner);
     lanes.put(id, lane);
     group.laneCount++;
     group.nameWeight += computeNameWeight(id);

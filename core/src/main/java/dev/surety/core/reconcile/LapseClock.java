@@ -53,9 +53,7 @@ final class LapseClock {
     }
     long nowNs = clock.getMonotonicNs();
     long waitNs = MILLISECONDS.toNanos(getWaitMs(contract));
-    // A running sender that is cut off transmits until its call_timeout.
-    long pauseMs = Math.max(provider.getMaxSenderPauseMs(), provider.getCallTimeoutMs());
-    long maxSendDelayNs = MILLISECONDS.toNanos(Contracts.getSendLeaseMs(contract) + pauseMs);
+    long maxSendDelayNs = getMaxSendDelayNs(provider);
     List<Integer> lapsed = new ArrayList<>();
     long nextReconcileNs = Long.MAX_VALUE;
     long lastLapseNs = Long.MIN_VALUE;
@@ -113,6 +111,22 @@ final class LapseClock {
       }
     }
     return times;
+  }
+
+  /** Whether {@code sender} has proved that it has stopped. If not, it is asked again. */
+  boolean checkStopped(Sender sender) {
+    boolean stopped = stoppedNs.containsKey(sender);
+    if (!stopped) {
+      probeSender(sender, clock.getMonotonicNs());
+    }
+    return stopped;
+  }
+
+  /** Returns the time after which a sender without any proof counts as stopped. */
+  static long getMaxSendDelayNs(ProviderDefinition provider) {
+    // A running sender that is cut off transmits until its call_timeout.
+    long pauseMs = Math.max(provider.getMaxSenderPauseMs(), provider.getCallTimeoutMs());
+    return MILLISECONDS.toNanos(Contracts.getSendLeaseMs(provider.getContract()) + pauseMs);
   }
 
   private static long getWaitMs(Contract contract) {

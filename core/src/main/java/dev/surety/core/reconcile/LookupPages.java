@@ -19,7 +19,8 @@ final class LookupPages {
       OpenObligation obligation,
       StepPlanner.Decision decision,
       long triedVersion,
-      long nowNs) {
+      long fingerprint,
+      RetentionClock.Reading now) {
     if (progress.lookup == null || progress.lookupSettingsVersion != triedVersion) {
       LookupProgress committed = obligation.getLookup();
       boolean continues =
@@ -36,9 +37,11 @@ final class LookupPages {
                   .setSettingsVersion(obligation.getSettingsVersion())
                   .addAllLapsedAttemptNumbers(decision.lapsedAttemptNumbers())
                   .build();
+      progress.lookupStart = continues ? null : now;
+      progress.lookupFingerprint = fingerprint;
     }
     progress.lookupSettingsVersion = triedVersion;
-    progress.lastLookupStartNs = nowNs;
+    progress.lastLookupStartNs = now.monotonicNs();
     return progress.lookup.getPageCursor();
   }
 

@@ -6,6 +6,7 @@ import dev.surety.core.leader.IndexScanner;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.Permit;
 import dev.surety.core.port.PermitRequest;
+import dev.surety.core.port.ProviderGateway;
 import dev.surety.core.reconcile.StepPlanner.Decision;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
@@ -14,6 +15,7 @@ import dev.surety.core.store.BufferedStore;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.EventOutput;
+import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.LaneEnds;
 import dev.surety.protocol.ObligationRequest;
 import dev.surety.protocol.OpenObligation;
@@ -57,8 +59,9 @@ public final class Reconciler {
     lanes = new LaneTable(context);
     admission = lanes.admission;
     calls = new CallRunner(context, lanes, outbox);
-    resolutions = new ResolutionGate(context, lanes);
-    planner = new StepPlanner(context);
+    var lapseClock = new LapseClock(context.ports().clock(), context.ports().peers());
+    resolutions = new ResolutionGate(context, lanes, lapseClock);
+    planner = new StepPlanner(context, lapseClock);
     deadlines = new DeadlineQueue(context);
     scanner =
         new IndexScanner<>(
@@ -159,6 +162,11 @@ public final class Reconciler {
     }
     if (lane != null && admission.isWaiting(lane)) {
       return WaitReason.WAIT_REASON_CONCURRENCY_LIMIT;
+    }
+    if (obligation.getAccepted()
+        && obligation.getHistory().getEvidenceList().getLast().getKind()
+            == EvidenceKind.EVIDENCE_KIND_MISCONFIGURED) {
+      return WaitReason.WAIT_REASON_MISCONFIGURED;
     }
     if (EffectRules.mayHaveEffect(obligation)) {
       return obligation.getAccepted()
@@ -351,7 +359,12 @@ public final class Reconciler {
           case WAIT, GIVE_UP, SETTLE_WITHDRAWN ->
               throw new IllegalArgumentException("step: " + decision.step() + " is not a call");
         };
-    if (kind == CallKind.CALL_KIND_SEND) {
+    // An attempt that cannot make a request would still become a doubt if this leader failed.
+    boolean lacksSecrets =
+        kind == CallKind.CALL_KIND_SEND
+            && !EffectRules.isPinned(obligation)
+            && context.getCurrentFingerprint(obligation) == ProviderGateway.UNREADABLE_CREDENTIALS;
+    if (kind == CallKind.CALL_KIND_SEND && !lacksSecrets) {
       StartAttempt.Builder command =
           StartAttempt.newBuilder()
               .setAccount(obligation.getAccount())

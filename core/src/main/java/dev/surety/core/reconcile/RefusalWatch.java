@@ -26,6 +26,9 @@ final class RefusalWatch {
   private final long earlierElapsedMs;
   private long confirmationEndNs = Long.MAX_VALUE;
 
+  /** The scope's count of first refusals when the confirmation began. */
+  private long confirmedRefusalCount;
+
   /** Starts with the first refusal that this leader receives. */
   RefusalWatch(RefusalLog log, RefusalLog.Scope scope, long earlierElapsedMs, long nowNs) {
     this.log = log;
@@ -42,8 +45,12 @@ final class RefusalWatch {
     long timeoutMs =
         provider.getRefusalTimeoutMs() > 0 ? provider.getRefusalTimeoutMs() : DEFAULT_TIMEOUT_MS;
     boolean othersSucceed = hasOtherWorkSucceeded(firstRefusalNs, nowNs);
-    if (hasOtherWorkSucceeded(callStartNs - MAX_GAP_NS, nowNs)) {
-      confirmationEndNs = Math.min(confirmationEndNs, nowNs + CONFIRMATION_NS);
+    boolean followsSuccess = hasOtherWorkSucceeded(callStartNs - MAX_GAP_NS, nowNs);
+    if (!followsSuccess && isConfirmationVoid()) {
+      confirmationEndNs = Long.MAX_VALUE;
+    } else if (followsSuccess && confirmationEndNs == Long.MAX_VALUE) {
+      confirmationEndNs = nowNs + CONFIRMATION_NS;
+      confirmedRefusalCount = log.getFirstRefusalCount(scope);
     }
     boolean isFinal = (othersSucceed && callStartNs >= confirmationEndNs) || elapsedMs >= timeoutMs;
     Evidence.Builder result = refusal.toBuilder().setRefusedForMs(elapsedMs);
@@ -53,13 +60,22 @@ final class RefusalWatch {
     return result.build();
   }
 
-  /** Whether a refusal of a call that starts now would be the first that is next to a success. */
+  /**
+   * Whether a call that starts now is next to a success, and the confirmation needs such a call.
+   */
   boolean shouldRetryNow(long nowNs) {
-    return confirmationEndNs == Long.MAX_VALUE && hasOtherWorkSucceeded(nowNs - MAX_GAP_NS, nowNs);
+    return (confirmationEndNs == Long.MAX_VALUE
+            || (nowNs >= confirmationEndNs && isConfirmationVoid()))
+        && hasOtherWorkSucceeded(nowNs - MAX_GAP_NS, nowNs);
   }
 
   void recordRecovery() {
     log.recordRecovery(scope);
+  }
+
+  /** Whether further work was refused after the success that began the confirmation. */
+  private boolean isConfirmationVoid() {
+    return confirmedRefusalCount != log.getFirstRefusalCount(scope);
   }
 
   private boolean hasOtherWorkSucceeded(long sinceNs, long nowNs) {

@@ -3,12 +3,16 @@ package dev.surety.core.reconcile;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.surety.core.effect.EffectRules;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.StreamKeys;
+import dev.surety.protocol.Attempt;
+import dev.surety.protocol.Cause;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.OpenObligation;
+import dev.surety.protocol.Outcome;
 import dev.surety.protocol.ProviderDefinition;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,10 +45,12 @@ public final class ResolutionGate {
 
   private final LeaderContext context;
   private final LaneTable lanes;
+  private final LapseClock lapseClock;
   private final long termStartNs;
   private final List<Resolution> waiting = new ArrayList<>();
 
-  ResolutionGate(LeaderContext context, LaneTable lanes) {
+  ResolutionGate(LeaderContext context, LaneTable lanes, LapseClock lapseClock) {
+    this.lapseClock = lapseClock;
     this.context = context;
     this.lanes = lanes;
     termStartNs = context.getMonotonicNs();
@@ -81,16 +87,26 @@ public final class ResolutionGate {
     String stream = resolution.command().getStream();
     long offset = resolution.command().getOperator().getResolve().getOffset();
     OpenObligation head = context.state().findOpenObligation(new StreamKeys(stream), offset);
-    Lane lane =
-        head == null || head.hasPreviousOffset()
-            ? null
-            : lanes.trackLane(stream, head.getProvider(), head.getAccount(), head.getTarget());
-    if (head == null || lane == null) {
+    if (head == null || head.hasPreviousOffset()) {
       context.batcher().submit(resolution.command(), resolution.onResult());
       return true;
     }
     long nowNs = context.getMonotonicNs();
+    Lane lane = lanes.trackForResolution(stream, head);
     HeadProgress progress = lane.getProgress(offset);
+    Outcome finding = resolution.command().getOperator().getResolve().getOutcome();
+    long earliestDenialNs =
+        finding.getCause() != Cause.CAUSE_NONE && finding.getCause() != Cause.CAUSE_OUTCOME_UNKNOWN
+            ? getEarliestDenialNs(progress, head)
+            : Long.MIN_VALUE;
+    if (earliestDenialNs > nowNs) {
+      if (nowNs < resolution.deadlineNs()) {
+        return false;
+      }
+      lanes.markLane(lane);
+      resolution.onResult().accept(rejectEarlyDenial(earliestDenialNs - nowNs));
+      return true;
+    }
     // This leader's calls go on meanwhile, since they can replace a reply that is lost.
     boolean awaitsFormerLeader = mayFormerLeaderHaveCall(head, nowNs);
     if (!awaitsFormerLeader) {
@@ -115,6 +131,35 @@ public final class ResolutionGate {
       return true;
     }
     return false;
+  }
+
+  /**
+   * Returns when no open attempt can take effect unseen any more, as far as the contract tells.
+   * Before that, what an operator finds at the provider does not show that there is no effect.
+   */
+  private long getEarliestDenialNs(HeadProgress progress, OpenObligation obligation) {
+    if (!EffectRules.isInDoubt(obligation)) {
+      return Long.MIN_VALUE; // The state machine refuses the denial.
+    }
+    ProviderDefinition provider = context.state().getProvider(obligation);
+    if (provider.getContract().hasRequestLifetimeMs()) {
+      return lapseClock.readLapses(progress, obligation, provider).lastLapseNs();
+    }
+    boolean maySenderRun =
+        obligation.getHistory().getAttemptsList().stream()
+            .filter(attempt -> attempt.getOpen() && !attempt.getCallClosed())
+            .map(Attempt::getSender)
+            .anyMatch(
+                sender -> sender.getTerm() != context.term() && !lapseClock.checkStopped(sender));
+    return maySenderRun ? termStartNs + LapseClock.getMaxSendDelayNs(provider) : Long.MIN_VALUE;
+  }
+
+  private static CommandResult rejectEarlyDenial(long remainingNs) {
+    return new CommandResult.Rejected(
+        ErrorCode.ERROR_CODE_CONFLICT,
+        "A request can still take effect, or its effect may not be visible yet. Try again in "
+            + Math.ceilDiv(remainingNs, SECONDS.toNanos(1))
+            + " s, or resolve the obligation as outcome_unknown and then record your finding");
   }
 
   /** Lookups and aborts are not committed, so only their timeout shows that they have ended. */

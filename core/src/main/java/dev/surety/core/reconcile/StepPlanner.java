@@ -4,13 +4,16 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
+import dev.surety.core.effect.ForgottenAttempts;
 import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.effect.Step;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.TimeRange;
 import dev.surety.core.state.PartitionState;
+import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.Evidence;
+import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.ReviewObligation;
@@ -42,10 +45,10 @@ final class StepPlanner {
   private final LapseClock lapseClock;
   private final DoubtWatch doubtWatch;
 
-  StepPlanner(LeaderContext context) {
+  StepPlanner(LeaderContext context, LapseClock lapseClock) {
     this.context = context;
     state = context.state();
-    lapseClock = new LapseClock(context.ports().clock(), context.ports().peers());
+    this.lapseClock = lapseClock;
     doubtWatch = new DoubtWatch(context, lapseClock);
   }
 
@@ -74,15 +77,35 @@ final class StepPlanner {
       progress.pausedSinceLastReply |= isPaused(obligation);
     }
     List<Integer> lapsed = lapses.lapsedAttemptNumbers();
+    if (progress != null && EffectRules.mayHaveEffect(obligation)) {
+      progress.retention.observeObligation(obligation, nowNs);
+      progress.awaitsLapse =
+          canLookupProveAbsence(obligation, contract) && !hasLapsed(obligation, lapsed);
+    }
     boolean windowOver = progress != null && progress.isKeyWindowOver(obligation, contract, nowNs);
     OpenObligation current = EffectRules.advanceTime(obligation, contract, now, windowOver);
-    boolean lookedUp = progress != null && progress.lookedUp;
+    boolean lookedUp = progress != null && hasLookedUp(progress, obligation, provider);
     Step step = EffectRules.decideStepWithoutGivingUp(current, provider, now, lookedUp);
+    if (progress != null) {
+      step = selectProvingCall(step, progress, current, provider);
+    }
+    if (step == Step.SEND && nowMs < obligation.getNotBeforeMs()) {
+      step = Step.WAIT; // R6, for the attempt that a restore assumes.
+    }
     // A pause must not cost the answer that the next call would get.
     boolean callDelayed = progress != null && progress.pausedSinceLastReply && step != Step.WAIT;
     boolean watched = context.getMonotonicNs() >= watchEndNs;
-    if (watched && !callDelayed) {
-      step = EffectRules.decideStep(current, provider, now, lapsed, lookedUp);
+    // Nor must a late lapse cost the lookup that it makes conclusive.
+    boolean lookupCanProve =
+        step == Step.LOOKUP
+            && progress != null
+            && canLookupProveAbsence(obligation, contract)
+            && progress.retention.isEffectRetained(context, provider, CallKind.CALL_KIND_LOOKUP);
+    if (watched
+        && !callDelayed
+        && !lookupCanProve
+        && EffectRules.decideStep(current, provider, now, lapsed, lookedUp) == Step.GIVE_UP) {
+      step = Step.GIVE_UP;
     }
     if (step == Step.SETTLE_WITHDRAWN || step == Step.GIVE_UP || !current.equals(obligation)) {
       ReviewObligation.Builder review =
@@ -126,6 +149,50 @@ final class StepPlanner {
     return ProviderSettings.hasLatestCallFailed(obligation)
         && context.areSettingsOutdated(
             obligation, pinned, EffectRules.getPinnedFingerprint(obligation));
+  }
+
+  private boolean hasLookedUp(
+      HeadProgress progress, OpenObligation obligation, ProviderDefinition provider) {
+    if (obligation.getAccepted()) {
+      return progress.lookedUp
+          && (progress.abortTried
+              || !progress.isLastReplyStale(provider, context.getMonotonicNs()));
+    }
+    List<Evidence> evidence = obligation.getHistory().getEvidenceList();
+    return progress.lookedUp
+        || (!evidence.isEmpty()
+            && evidence.getLast().getKind() == EvidenceKind.EVIDENCE_KIND_ABSENT
+            && evidence.getLast().getAttemptNumber() == obligation.getHistory().getAttemptCount());
+  }
+
+  /** Chooses between an abort and a lookup by what the provider still remembers. */
+  private Step selectProvingCall(
+      Step step, HeadProgress progress, OpenObligation obligation, ProviderDefinition provider) {
+    Contract contract = provider.getContract();
+    boolean needsAbort = EffectRules.needsAbortForProof(obligation, contract);
+    if (!needsAbort && !(step == Step.ABORT && canLookupProveAbsence(obligation, contract))) {
+      return step;
+    }
+    boolean abortCanProve =
+        progress.retention.isEffectRetained(context, provider, CallKind.CALL_KIND_ABORT);
+    if (needsAbort) {
+      progress.observeClosedKeyWindow();
+    }
+    boolean prefersLookup = !abortCanProve || (needsAbort && progress.lastCallWasAbort);
+    return prefersLookup && contract.hasLookupLagMs() ? Step.LOOKUP : Step.ABORT;
+  }
+
+  /** Excludes the attempts of a restore, whose retention no lookup renews. */
+  private static boolean canLookupProveAbsence(OpenObligation obligation, Contract contract) {
+    return Contracts.canProveAbsenceByLookup(contract)
+        && !obligation.getAccepted()
+        && !ForgottenAttempts.hasOpenAttempt(obligation);
+  }
+
+  private static boolean hasLapsed(OpenObligation obligation, List<Integer> lapsedAttemptNumbers) {
+    return obligation.getHistory().getAttemptsList().stream()
+        .allMatch(
+            attempt -> !attempt.getOpen() || lapsedAttemptNumbers.contains(attempt.getNumber()));
   }
 
   private boolean shouldVerifySettings(

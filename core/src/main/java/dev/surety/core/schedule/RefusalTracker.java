@@ -28,6 +28,7 @@ public final class RefusalTracker implements RefusalLog {
     long successReplyNs = Timing.DISTANT_PAST;
     long recoveryNs = Timing.DISTANT_PAST;
     long lastUseNs;
+    long firstRefusalCount;
   }
 
   private final LongSupplier nowNsSupplier;
@@ -63,6 +64,12 @@ public final class RefusalTracker implements RefusalLog {
   @Override
   public void recordFirstRefusal(RefusalLog.Scope scope) {
     useHistory(scope).successStartNs = Timing.DISTANT_PAST;
+    useHistory(scope).firstRefusalCount++;
+  }
+
+  @Override
+  public long getFirstRefusalCount(RefusalLog.Scope scope) {
+    return useHistory(scope).firstRefusalCount;
   }
 
   @Override

@@ -6,10 +6,12 @@ import dev.surety.core.effect.EvidenceRules;
 import dev.surety.core.effect.ForgottenAttempts;
 import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.effect.Step;
+import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.LaneEnds;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderCounts;
@@ -33,7 +35,9 @@ final class EffectApplier {
     long offset = lane.getHeadOffset();
     OpenObligation obligation = stream.state.getOpenObligation(stream.keys, offset);
     if (obligation.getHistory().getAttemptCount() != command.getExpectedAttemptCount()
-        || !obligation.getAccount().equals(command.getAccount())) {
+        || !obligation.getAccount().equals(command.getAccount())
+        || ProviderVersions.haveSettingsChanged(
+            stream.state, obligation, command.getProviderVersion())) {
       return CommandResult.STALE;
     }
     ProviderDefinition provider = stream.state.getProvider(obligation);
@@ -42,6 +46,9 @@ final class EffectApplier {
       return CommandResult.STALE;
     }
     obligation = pinCredentials(stream.state, obligation, provider, command);
+    if (stream.state.isApplyingAtLeast(FeatureVersions.SECOND)) {
+      obligation = recordAttemptBounds(stream, obligation, provider);
+    }
     obligation = Attempts.startAttempt(obligation, provider, command.getSender(), stream.now);
     ObligationWriter.updateObligation(stream, offset, obligation);
     ProviderCounts.Builder counts = stream.state.editCounts(command.getProvider());
@@ -59,8 +66,18 @@ final class EffectApplier {
     if (obligation == null) {
       return Findings.applyEvidenceAfterOutcome(stream, offset, evidence);
     }
+    if (pinsReplacedSettings(stream.state, obligation, evidence)) {
+      return CommandResult.STALE;
+    }
     var contract = stream.state.getProvider(obligation).getContract();
     obligation = advanceTime(stream, obligation, contract, false);
+    if (evidence.getKind() == EvidenceKind.EVIDENCE_KIND_ABORTED
+        && evidence.getCallKind() == CallKind.CALL_KIND_ABORT
+        && stream.state.isApplyingAtLeast(FeatureVersions.SECOND)
+        && EffectRules.needsAbortForProof(obligation, contract)) {
+      String message = "The request was aborted, because the key window closed without an answer";
+      obligation = EffectRules.withdraw(obligation, Cause.CAUSE_DECLINED, message);
+    }
     EvidenceRules.Transition transition =
         stream.state.isApplyingUnversionedEntry()
             ? EvidenceRules.applyProof(obligation, contract, evidence)
@@ -113,6 +130,32 @@ final class EffectApplier {
     ObligationWriter.updateObligation(
         stream, command.getOffset(), Attempts.recordProgress(obligation, command));
     return CommandResult.APPLIED;
+  }
+
+  /** Must be called before the attempt is added. */
+  private static OpenObligation recordAttemptBounds(
+      StreamWriter stream, OpenObligation obligation, ProviderDefinition provider) {
+    if (!EffectRules.mayHaveEffect(obligation)) {
+      obligation = obligation.toBuilder().setNoEffectBeforeMs(stream.now.earliestMs()).build();
+    }
+    return provider.getVersion()
+            == stream.state.getCurrentProvider(obligation.getProvider()).getVersion()
+        ? obligation
+        : obligation.toBuilder().setMaxCallTimeoutMs(provider.getCallTimeoutMs()).build();
+  }
+
+  /**
+   * Whether {@code evidence} has a first handle from settings or secrets that are no longer
+   * current. A backup from just before it would not show which account got the attempts.
+   */
+  private static boolean pinsReplacedSettings(
+      PartitionState state, OpenObligation obligation, Evidence evidence) {
+    return evidence.getKind() == EvidenceKind.EVIDENCE_KIND_PREPARED
+        && state.isApplyingAtLeast(FeatureVersions.SECOND)
+        && !EffectRules.isPinned(obligation)
+        && (evidence.getOutdatedSettings()
+            || ProviderVersions.haveSettingsChanged(
+                state, obligation, evidence.getProviderVersion()));
   }
 
   private static OpenObligation pinCredentials(

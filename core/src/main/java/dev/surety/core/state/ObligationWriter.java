@@ -4,6 +4,8 @@ import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.ForgottenAttempts;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.Cause;
+import dev.surety.protocol.Contract;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.LaneEnds;
 import dev.surety.protocol.ObligationRecorded;
@@ -92,6 +94,7 @@ final class ObligationWriter {
 
   /** Stores a changed obligation, or records its outcome if it is withdrawn without doubt (R1). */
   static void updateObligation(StreamWriter stream, long offset, OpenObligation obligation) {
+    obligation = EffectRules.applyDeferredWithdrawal(obligation);
     if (EffectRules.isWithdrawn(obligation) && !EffectRules.mayHaveEffect(obligation)) {
       settleObligation(stream, offset, obligation, EffectRules.getWithdrawalOutcome(obligation));
     } else {
@@ -164,8 +167,11 @@ final class ObligationWriter {
       return;
     }
     OpenObligation obligation = stream.state.getOpenObligation(stream.keys, entry.getOffset());
-    if (EffectRules.canCancel(obligation, stream.state.getProvider(obligation).getContract())) {
-      updateObligation(stream, entry.getOffset(), EffectRules.withdraw(obligation, cause, ""));
+    Contract contract = stream.state.getProvider(obligation).getContract();
+    if (EffectRules.canCancel(obligation, contract)
+        || stream.state.isApplyingAtLeast(FeatureVersions.SECOND)) {
+      updateObligation(
+          stream, entry.getOffset(), EffectRules.withdrawOrDefer(obligation, contract, cause));
     }
   }
 

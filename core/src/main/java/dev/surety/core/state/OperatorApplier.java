@@ -50,13 +50,14 @@ final class OperatorApplier {
     if (obligation == null) {
       return rejectUnlessObligation(offset, "The obligation already has an outcome");
     }
-    if (EffectRules.isWithdrawn(obligation)) {
-      return rejectAsConflict("The obligation is already withdrawn, and waits for proof");
-    }
+
     if (!EffectRules.canCancel(obligation, stream.state.getProvider(obligation).getContract())) {
       return rejectAsConflict(
           "Too late to cancel: a request may have reached the provider, whose contract cannot"
               + " prove that it had no effect");
+    }
+    if (EffectRules.isWithdrawn(obligation)) {
+      return rejectAsConflict("The obligation is already withdrawn, and waits for proof");
     }
     appendAction(createAction("cancel").setObligationOffset(offset));
     ObligationWriter.updateObligation(
@@ -113,6 +114,10 @@ final class OperatorApplier {
     long fingerprint = request.getCredentialFingerprint();
     if (fingerprint == ProviderGateway.UNREADABLE_CREDENTIALS) {
       return rejectAsConflict("The partition's leader cannot read the account's current secrets");
+    }
+    if (ProviderVersions.haveSettingsChanged(
+        stream.state, obligation, request.getProviderVersion())) {
+      return rejectAsConflict("The provider's settings changed during the request. Try again");
     }
     if (ProviderSettings.haveSameSettings(pinned, current, obligation.getAccount())
         && !ProviderSettings.areSecretsReplaced(
@@ -245,7 +250,10 @@ final class OperatorApplier {
     return false;
   }
 
-  private static boolean isPending(OpenObligation obligation) {
+  private boolean isPending(OpenObligation obligation) {
+    if (stream.state.isApplyingAtLeast(FeatureVersions.SECOND)) {
+      return obligation.getAccepted() && !obligation.getAcceptanceInDoubt();
+    }
     List<Evidence> evidence = obligation.getHistory().getEvidenceList();
     return obligation.getAccepted()
         && evidence.getLast().getKind() == EvidenceKind.EVIDENCE_KIND_PENDING;

@@ -138,9 +138,13 @@ public final class PartitionState {
       return current;
     }
     ProviderDefinition pinned = getProviderVersion(obligation, version);
-    return obligation.getSettingsVersion() > version
-        ? ProviderSettings.replaceSettings(
-            pinned, getProviderVersion(obligation, obligation.getSettingsVersion()))
+    if (obligation.getSettingsVersion() > version) {
+      pinned =
+          ProviderSettings.replaceSettings(
+              pinned, getProviderVersion(obligation, obligation.getSettingsVersion()));
+    }
+    return getFeatureVersion() >= FeatureVersions.SECOND
+        ? ProviderSettings.applyCorrections(pinned, current, obligation)
         : pinned;
   }
 

@@ -90,6 +90,20 @@ final class ProviderVersions {
         .build();
   }
 
+  /**
+   * Whether the account of {@code obligation} has other settings than in {@code version}, from
+   * which a command was derived. False for 0, which stands for an unknown version.
+   */
+  static boolean haveSettingsChanged(
+      PartitionState state, OpenObligation obligation, long version) {
+    ProviderDefinition current = state.getCurrentProvider(obligation.getProvider());
+    String account = obligation.getAccount();
+    return version != 0
+        && version != current.getVersion()
+        && !ProviderSettings.haveSameSettings(
+            loadVersion(state, obligation.getProvider(), version, account), current, account);
+  }
+
   /** Must be called while {@code state} has the configuration from before the recovery. */
   static void storeRecoveredVersions(PartitionState state) {
     if (state.isApplyingUnversionedEntry()) {

@@ -3,11 +3,13 @@ package dev.surety.simulation.cluster;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.Event;
+import dev.surety.protocol.GetObligationRequest;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ReadRequest;
 import dev.surety.protocol.StreamHash;
+import dev.surety.protocol.WaitReason;
 import dev.surety.simulation.cluster.SimulatedProcessors.Effect;
 import dev.surety.simulation.cluster.SimulatedProcessors.Order;
 import java.util.ArrayList;
@@ -58,15 +60,25 @@ final class SimulatedClients {
       for (int offset = 0; offset < state.getHead(keys).getNextOffset(); offset++) {
         var obligation = state.findOpenObligation(keys, offset);
         if (obligation != null && cluster.endpoints.shouldRepin(state, obligation)) {
-          sendRequest(
-              PartitionRequest.newBuilder()
-                  .setStream(stream)
-                  .setOperator(
-                      OperatorRequest.newBuilder().setOperator("root").setRepinOffset(offset)),
-              response -> {});
+          repinIfReported(stream, offset);
         }
       }
     }
+  }
+
+  /** An operator learns that a repin is due only from the obligation's reason for waiting. */
+  private void repinIfReported(String stream, long offset) {
+    sendRequest(
+        PartitionRequest.newBuilder()
+            .setStream(stream)
+            .setGetObligation(GetObligationRequest.newBuilder().setOffset(offset)),
+        view -> {
+          if (view.getObligation().getWaitReason() == WaitReason.WAIT_REASON_OUTDATED_SETTINGS) {
+            var repin = OperatorRequest.newBuilder().setOperator("root").setRepinOffset(offset);
+            sendRequest(
+                PartitionRequest.newBuilder().setStream(stream).setOperator(repin), response -> {});
+          }
+        });
   }
 
   private void appendEvents() {

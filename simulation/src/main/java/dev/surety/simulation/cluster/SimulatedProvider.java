@@ -22,6 +22,10 @@ final class SimulatedProvider {
     long visibleAtMs;
     long prunedAtMs;
     boolean errorCached;
+    long finishedAtMs;
+
+    /** An abort has barred the key after the provider forgot its effect. */
+    boolean barred;
   }
 
   private final SimulatedCluster cluster;
@@ -108,7 +112,7 @@ final class SimulatedProvider {
     return switch (call.kind()) {
       case CALL_KIND_SEND -> handleSend(call, operation);
       case CALL_KIND_LOOKUP -> handleLookup(call, operation, reply);
-      case CALL_KIND_ABORT -> handleAbort(operation);
+      case CALL_KIND_ABORT -> handleAbort(call, operation);
       case CALL_KIND_PREPARE, CALL_KIND_CLEANUP, UNRECOGNIZED ->
           throw new IllegalArgumentException("kind: unexpected " + call.kind());
     };
@@ -122,6 +126,9 @@ final class SimulatedProvider {
     if (!cluster.scenario.resolvable() && cluster.drawFault(0.02)) {
       cluster.checker.recordRejection(call);
       return EvidenceKind.EVIDENCE_KIND_INVALID;
+    }
+    if (operation.barred) {
+      return EvidenceKind.EVIDENCE_KIND_ABORTED;
     }
     boolean known = operation.state != EvidenceKind.EVIDENCE_KIND_ABSENT;
     if (operation.state == EvidenceKind.EVIDENCE_KIND_ABORTED
@@ -164,6 +171,7 @@ final class SimulatedProvider {
   }
 
   private void finishOperation(ProviderCall call, Operation operation) {
+    operation.finishedAtMs = timeline.getWallMs();
     if (operation.state != EvidenceKind.EVIDENCE_KIND_APPLIED && timeline.drawChance(0.05)) {
       operation.state = EvidenceKind.EVIDENCE_KIND_DECLINED;
       cluster.checker.recordRejection(call);
@@ -179,6 +187,10 @@ final class SimulatedProvider {
     long nowMs = timeline.getWallMs();
     EvidenceKind state =
         nowMs >= operation.visibleAtMs ? operation.state : EvidenceKind.EVIDENCE_KIND_ABSENT;
+    if (isForgotten(call, operation)) {
+      state =
+          operation.barred ? EvidenceKind.EVIDENCE_KIND_ABORTED : EvidenceKind.EVIDENCE_KIND_ABSENT;
+    }
     if (!call.pageCursor().isEmpty()) {
       state = EvidenceKind.valueOf(call.pageCursor());
     }
@@ -193,7 +205,32 @@ final class SimulatedProvider {
     return state;
   }
 
-  private static EvidenceKind handleAbort(Operation operation) {
+  /**
+   * Whether the retention of docs/guarantees.md has ended for the effect of {@code operation}. If
+   * the scenario's clocks step back by more than that assumes, it is longer by the difference.
+   */
+  private boolean isForgotten(ProviderCall call, Operation operation) {
+    boolean dependsOnKey =
+        contract.hasKeyRetentionMs()
+            && !(call.kind() == CallKind.CALL_KIND_LOOKUP && contract.hasRequestLifetimeMs());
+    long retentionMs =
+        dependsOnKey ? contract.getKeyRetentionMs() : call.provider().getDoubtTimeoutMs();
+    long assumedStepMs = retentionMs / (dependsOnKey ? 4 : 8);
+    retentionMs += Math.max(0, 2 * cluster.scenario.maxClockOffsetMs() - assumedStepMs);
+    return operation.state == EvidenceKind.EVIDENCE_KIND_APPLIED
+        && timeline.getWallMs() >= operation.finishedAtMs + retentionMs;
+  }
+
+  private EvidenceKind handleAbort(ProviderCall call, Operation operation) {
+    if (contract.hasKeyRetentionMs()
+        && timeline.getWallMs() - call.recordedAtMs()
+            >= contract.getKeyRetentionMs() / 2 - 2 * cluster.scenario.maxClockOffsetMs()) {
+      cluster.checker.recordRejection(call); // An abort after the key window ends as declined.
+    }
+    if (isForgotten(call, operation)) {
+      operation.barred = true;
+      return EvidenceKind.EVIDENCE_KIND_ABORTED;
+    }
     if (operation.state != EvidenceKind.EVIDENCE_KIND_APPLIED) {
       operation.state = EvidenceKind.EVIDENCE_KIND_ABORTED;
       operation.errorCached = false;

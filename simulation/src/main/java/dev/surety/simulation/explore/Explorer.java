@@ -146,6 +146,9 @@ public final class Explorer {
     }
     for (boolean lookedUp : new boolean[] {true, false}) {
       Step step = EffectRules.decideStep(open, provider, TimeRange.of(0), lapsed, lookedUp);
+      if (lookedUp && EffectRules.needsAbortForProof(open, contract)) {
+        step = Step.ABORT;
+      }
       String label = step + " " + index;
       String handle = open.getHandle();
       switch (step) {

@@ -1,5 +1,6 @@
 package dev.surety.simulation.explore;
 
+import dev.surety.core.effect.EvidenceRetention;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
@@ -37,8 +38,15 @@ final class ProviderModel {
           answer.accept(EvidenceKind.EVIDENCE_KIND_REFUSED, selectObject(remote, request));
         }
       }
-      case CALL_KIND_LOOKUP -> listLookupReplies(remote, answer);
-      case CALL_KIND_ABORT -> listAbortReplies(selectObject(remote, request), answer);
+      case CALL_KIND_LOOKUP -> {
+        listLookupReplies(remote, answer);
+        listForgetfulReply(world, request, EvidenceKind.EVIDENCE_KIND_ABSENT, remote, steps);
+      }
+      case CALL_KIND_ABORT -> {
+        listAbortReplies(selectObject(remote, request), answer);
+        Remote barred = selectObject(remote, request).withKey(KeyRecord.ABORTED);
+        listForgetfulReply(world, request, EvidenceKind.EVIDENCE_KIND_ABORTED, barred, steps);
+      }
       case CALL_KIND_PREPARE -> {
         answer.accept(EvidenceKind.EVIDENCE_KIND_INVALID, remote);
         for (String handle : List.of("first", "second")) {
@@ -78,6 +86,24 @@ final class ProviderModel {
       steps.accept(
           "provider prunes key " + index,
           updateRemote(world, index, remote.withKey(KeyRecord.NONE)));
+    }
+  }
+
+  /** The model has no clock, so it assumes that the leader notices the end of the retention. */
+  private void listForgetfulReply(
+      World world,
+      Request request,
+      EvidenceKind kind,
+      Remote after,
+      BiConsumer<String, World> steps) {
+    Remote before = world.lane().get(request.index()).remote();
+    if (before.effectCount() > 0
+        && (before.key() == KeyRecord.NONE || !contract.hasKeyRetentionMs())) {
+      Evidence reply = EvidenceRetention.discountReply(createEvidence(request, kind).build(), true);
+      steps.accept(
+          "provider has forgotten the effect, and answers " + request + " with " + kind,
+          updateRemote(world, request.index(), after)
+              .addMessage(new Reply(request.index(), reply)));
     }
   }
 

@@ -11,7 +11,7 @@ class EffectMutantTest extends MutantTest {
         new Mutant(
             "SEND_BEFORE_COMMIT",
             "core.reconcile.Reconciler",
-            "if (kind == CallKind.CALL_KIND_SEND) {",
+            "if (kind == CallKind.CALL_KIND_SEND && !lacksSecrets) {",
             "if (false) {",
             Detector.simulate("send without an attempt")),
         new Mutant(

@@ -1,5 +1,7 @@
 package dev.surety.simulation.mutant;
 
+import static dev.surety.simulation.mutant.Detector.WRONG_RESULT;
+
 import java.util.List;
 
 class LookupMutantTest extends MutantTest {
@@ -13,6 +15,18 @@ class LookupMutantTest extends MutantTest {
             "(progress.lookupSettingsVersion == 0) != (triedVersion == 0)",
             Detector.runTest(
                 "core.SettingsChangeTest#restartsAVerifyingLookupWhenTheSecretChangesAgain")),
+        new Mutant(
+            "OLD_ABSENT_IS_PROOF",
+            "core.effect.EvidenceRetention",
+            ".clearLapsedAttemptNumbers()",
+            "",
+            Detector.explore(WRONG_RESULT)),
+        new Mutant(
+            "PROVIDER_NEVER_FORGETS",
+            "core.reconcile.RetentionClock",
+            "< retentionMs - marginMs",
+            "< Long.MAX_VALUE",
+            Detector.runTest("core.EvidenceRetentionTest#aClockStepBackDoesNotExtendTheRetention")),
         new Mutant(
             "EACH_RESTORED_LOOKUP_HAS_A_FULL_WATCH",
             "core.effect.ForgottenAttempts",
