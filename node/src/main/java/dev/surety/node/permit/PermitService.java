@@ -205,6 +205,11 @@ public final class PermitService implements AutoCloseable {
     }
 
     @Override
+    public long getFirstRefusalCount(Scope scope) {
+      return callLocked(() -> log.getFirstRefusalCount(scope));
+    }
+
+    @Override
     public void recordRecovery(Scope scope) {
       runLocked(() -> log.recordRecovery(scope));
     }
