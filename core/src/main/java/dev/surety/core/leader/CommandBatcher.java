@@ -4,6 +4,7 @@ import dev.surety.core.port.Clock;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.core.port.TimeRange;
 import dev.surety.core.state.CommandResult;
+import dev.surety.core.store.BufferedStore;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.ResourceBudget;
@@ -79,7 +80,7 @@ public final class CommandBatcher {
       onResult.accept(CommandResult.UNKNOWN);
       return;
     }
-    Command command = builder.build();
+    Command command = normalizeText(builder.build());
     long costBytes = command.getSerializedSize() + estimateWrittenBytes.applyAsLong(command);
     queue.addLast(new Submission(command, costBytes, onResult));
     queuedCostBytes += costBytes;
@@ -169,6 +170,16 @@ public final class CommandBatcher {
     while (!inFlight.isEmpty()) {
       inFlight.removeFirst().forEach(each -> each.onResult().accept(CommandResult.UNKNOWN));
     }
+  }
+
+  /**
+   * The leader applies the object and followers its encoding, in which an unpaired surrogate is
+   * "?". Only providers' replies and operators' requests have text that was never validated.
+   */
+  private static Command normalizeText(Command command) {
+    return command.hasRecordEvidence() || command.hasRecordProgress() || command.hasOperator()
+        ? BufferedStore.decodeValue(command.toByteArray(), Command.parser())
+        : command;
   }
 
   private static boolean isBudgeted(Command command) {

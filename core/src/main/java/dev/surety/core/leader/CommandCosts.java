@@ -5,29 +5,50 @@ import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.Commit;
 import dev.surety.protocol.EventOutput;
+import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.StreamRecord;
+import org.jspecify.annotations.Nullable;
 
 /** Estimates how many bytes the state machine writes for a command beyond the command's own. */
 public final class CommandCosts {
   private static final int KEYS_PER_EVENT = 2;
   private static final int KEYS_PER_OUTPUT = 4;
 
+  /** An event can update the checkpoint of each processor. */
+  private static final long CHECKPOINT_BYTES = 16;
+
   private CommandCosts() {}
 
   public static long estimateWrittenBytes(PartitionState state, Command command) {
     long nameBytes = command.getStream().length(); // Each key has the stream's name.
+    var keys = new StreamKeys(command.getStream());
     return switch (command.getCommandCase()) {
-      case APPEND -> nameBytes * KEYS_PER_EVENT * command.getAppend().getEventsCount();
+      case APPEND ->
+          command.getAppend().getEventsCount()
+              * (nameBytes * KEYS_PER_EVENT
+                  + CHECKPOINT_BYTES * state.getConfiguration().getProcessorsCount());
       case COMMIT -> nameBytes * countKeys(command.getCommit());
       case RESET_STATE -> nameBytes * command.getResetState().getSpilledKeysCount();
-      case REVIEW_OBLIGATION -> {
-        StreamRecord record =
-            state.findStoredRecord(
-                new StreamKeys(command.getStream()), command.getReviewObligation().getOffset());
-        yield record == null ? 0 : record.getSerializedSize();
-      }
+      case REVIEW_OBLIGATION ->
+          getSize(state.findStoredRecord(keys, command.getReviewObligation().getOffset()));
+      case OPERATOR -> getSize(state.findRecord(keys, getObligationOffset(command.getOperator())));
       default -> 0;
     };
+  }
+
+  /** Returns -1 for a request that is not about an obligation. */
+  private static long getObligationOffset(OperatorRequest request) {
+    return switch (request.getActionCase()) {
+      case CANCEL_OFFSET -> request.getCancelOffset();
+      case RESUBMIT_OFFSET -> request.getResubmitOffset();
+      case REPIN_OFFSET -> request.getRepinOffset();
+      case RESOLVE -> request.getResolve().getOffset();
+      default -> -1;
+    };
+  }
+
+  private static int getSize(@Nullable StreamRecord record) {
+    return record == null ? 0 : record.getSerializedSize();
   }
 
   private static long countKeys(Commit commit) {

@@ -103,6 +103,7 @@ final class ObligationQueries {
           && matchesProvider(request, record.getObligationRecorded().getRequest().getProvider())) {
         ObligationView view =
             createView(streamKeys, offset, record, candidates.scanned().get(key), lanes);
+        readBytes += view.getSerializedSize() - view.getRecorded().getSerializedSize();
         if (matchesFilter(filter, view)) {
           page.addObligations(view);
         }

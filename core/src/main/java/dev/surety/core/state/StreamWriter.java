@@ -11,6 +11,8 @@ import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProcessorOffsets;
 import dev.surety.protocol.StreamHead;
 import dev.surety.protocol.StreamRecord;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class StreamWriter {
   /** The value of an index entry whose key says everything. */
   static final OffsetValue EMPTY_VALUE = OffsetValue.getDefaultInstance();
+
+  /** A search for each event and processor would be quadratic in the number of processors. */
+  private static final int MAX_SEARCHED_CHECKPOINT_COUNT = 8;
 
   final PartitionState state;
   final BufferedStore store;
@@ -31,6 +36,7 @@ final class StreamWriter {
   final long nowMs;
 
   private StreamHead.@Nullable Builder head;
+  private @Nullable Map<String, Integer> checkpointIndexes;
   private boolean changed;
 
   StreamWriter(PartitionState state, String stream, StateObserver observer, long nowMs) {
@@ -225,6 +231,16 @@ final class StreamWriter {
   }
 
   private int findCheckpointIndex(String processorId) {
-    return HeadUpdater.findCheckpointIndex(getHead(), processorId);
+    int count = getHead().getCheckpointsCount();
+    if (count <= MAX_SEARCHED_CHECKPOINT_COUNT) {
+      return HeadUpdater.findCheckpointIndex(getHead(), processorId);
+    }
+    if (checkpointIndexes == null) {
+      checkpointIndexes = new HashMap<>();
+    }
+    for (int index = checkpointIndexes.size(); index < count; index++) {
+      checkpointIndexes.put(getHead().getCheckpoints(index).getProcessorId(), index);
+    }
+    return checkpointIndexes.getOrDefault(processorId, -1);
   }
 }

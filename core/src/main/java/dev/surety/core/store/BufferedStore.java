@@ -42,6 +42,9 @@ public final class BufferedStore {
   /** A flush blocks while this many times the spill size waits for the base store. */
   private static final int MAX_UNWRITTEN_SPILL_COUNT = 3;
 
+  /** A page ends after the stored value with which it reaches this size. */
+  private static final int MAX_SCAN_BYTES = 4 << 20;
+
   private final BaseStore base;
   private final PartitionMemory memory;
   private final long hashSeed;
@@ -133,11 +136,20 @@ public final class BufferedStore {
   public <T extends MessageLite> Page<T> scan(Key from, Key to, int limit, Parser<T> parser) {
     // Each source gives its first limit keys, so the first limit keys of the union are exact.
     NavigableMap<Key, @Nullable Object> merged = new TreeMap<>();
-    List<BaseStore.Entry> stored = base.scan(from.getBytes(), to.getBytes(), limit);
+    List<BaseStore.Entry> stored = base.scan(from.getBytes(), to.getBytes(), limit, MAX_SCAN_BYTES);
     baseReadCount += stored.size();
-    stored.forEach(entry -> merged.put(new Key(entry.key()), entry.value()));
+    long storedBytes = 0;
+    for (BaseStore.Entry entry : stored) {
+      merged.put(new Key(entry.key()), entry.value());
+      storedBytes += entry.value().length;
+    }
+    Key cutKey = storedBytes < MAX_SCAN_BYTES ? null : merged.lastKey().getSuccessor();
     for (ChangeSet layer : layers.reversed()) {
-      layer.visitRange(from, to, limit, (key, change) -> merged.put(key, change.value()));
+      layer.visitRange(
+          from,
+          cutKey == null ? to : cutKey,
+          limit,
+          (key, change) -> merged.put(key, change.value()));
     }
     List<Entry<T>> entries = new ArrayList<>();
     int keyCount = 0;
@@ -150,7 +162,7 @@ public final class BufferedStore {
         return new Page<>(entries, entry.getKey().getSuccessor());
       }
     }
-    return new Page<>(entries, null);
+    return new Page<>(entries, cutKey);
   }
 
   /** Returns the current values of the keys that {@link BaseStore#scan} finds, so of no new key. */

@@ -50,6 +50,23 @@ class BufferedStoreTest {
     }
   }
 
+  @Example
+  void endsAScanAtItsSizeAndContinuesWithTheBufferedKeys() {
+    var store = new BufferedStore(new MemoryStore(), 1);
+    BytesValue value = BytesValue.of(ByteString.copyFrom(new byte[1 << 20]));
+    for (byte index = 0; index < 12; index++) {
+      store.put(new Key(new byte[] {'S', index}), value);
+      if (index == 9) {
+        store.flush();
+      }
+    }
+    var prefix = new Key(new byte[] {'S'});
+
+    assertThat(store.scan(prefix, prefix.getPrefixEnd(), 100, BytesValue.parser()).entries())
+        .hasSize(4);
+    assertThat(store.scanAll(prefix, BytesValue.parser())).hasSize(12);
+  }
+
   @Property(tries = 300)
   void behavesLikeASortedMap(@ForAll long seed, @ForAll boolean sortedTable) {
     var random = new SplittableRandom(seed);

@@ -35,6 +35,9 @@ public final class SimulatedCluster {
    */
   public static final long FIRST_RERUN_SEED = 1_000_000_000;
 
+  /** From this seed on, runs also roll back a processor and then remove it. */
+  public static final long FIRST_REMOVAL_SEED = 9_000_000_000L;
+
   private static final long EVIDENCE_TIMEOUT_MS = 120_000;
   private static final long SETTLE_TIMEOUT_MS = 3_600_000;
   private static final int WORKER_COUNT = 2;
@@ -60,6 +63,7 @@ public final class SimulatedCluster {
   private final List<SimulatedWorker> workers = new ArrayList<>();
 
   private final boolean rebuilds;
+  private final boolean removesProcessor;
   private final boolean replacesMachines;
   private final boolean changesDeclarations;
   private @Nullable SimulatedDeploys deploys;
@@ -76,6 +80,7 @@ public final class SimulatedCluster {
     // Not drawn, so that the other seeds, which include the regression seeds, keep their runs.
     replacesMachines = seed % 4 == 1;
     rerunsEvents = seed >= FIRST_RERUN_SEED;
+    removesProcessor = seed >= FIRST_REMOVAL_SEED;
     changesDeclarations = seed % 3 == 0;
     restoresCopies = seed % 5 == 2 && !changesDeclarations;
     configuration =
@@ -139,6 +144,10 @@ public final class SimulatedCluster {
             .addAllPausedProcessorIds(paused ? List.of(SimulatedProcessors.MAIN_ID) : List.of()));
   }
 
+  void removeProcessor(String id) {
+    publishConfiguration(configuration.toBuilder().addRemovedProcessorIds(id));
+  }
+
   SimulatedNode getNode(String id) {
     return nodes.stream().filter(node -> node.id.equals(id)).findFirst().orElseThrow();
   }
@@ -161,6 +170,9 @@ public final class SimulatedCluster {
     clockFaults.stepClocks();
     var clients = new SimulatedClients(this);
     deploys = changesDeclarations ? new SimulatedDeploys(this, clients) : null;
+    if (removesProcessor) {
+      var _ = new SimulatedRemoval(this, clients);
+    }
     runWithFaults();
     if (restoresCopies) {
       // A client that repeated a forgotten event would request its effects again.
