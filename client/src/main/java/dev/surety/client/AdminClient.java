@@ -147,7 +147,12 @@ public final class AdminClient {
     long refusedCount = 0;
     String pageToken = null;
     do {
-      JsonNode page = transport.fetchJson(request.withQuery("page_token", pageToken));
+      JsonNode page;
+      try {
+        page = transport.fetchJson(request.withQuery("page_token", pageToken));
+      } catch (SuretyException e) {
+        throw pageToken == null || dryRun ? e : e.asPartialFailure();
+      }
       for (JsonNode item : page.path("items")) {
         itemCount++;
         refusedCount += item.hasNonNull("refusal") ? 1 : 0;

@@ -36,6 +36,11 @@ record AttemptFailure(
     return new AttemptFailure(0, url + ": " + describeException(cause), !unsent, 0, cause);
   }
 
+  /** Returns this failure for a request that it prevented from being sent. */
+  AttemptFailure asUnsent() {
+    return new AttemptFailure(status, message, false, retryAfterMs, cause);
+  }
+
   /**
    * Returns whether every node refuses the same bytes at any time, and so also a delayed copy. The
    * body limit differs between nodes, and a stream can still reach an expected_offset ahead of it.

@@ -53,6 +53,10 @@ record Request(
     return new Request(method, target.toString(), null, Map.of(), Body.EMPTY, repetition);
   }
 
+  static Request createHealthCheck() {
+    return new Request("GET", "/health/ready", null, Map.of(), Body.EMPTY, Repetition.CONCURRENT);
+  }
+
   static Request createForStream(String method, String stream, String resource) {
     Request request = create(method, "streams", stream, resource);
     return new Request(method, request.target, stream, Map.of(), Body.EMPTY, request.repetition);
@@ -86,6 +90,11 @@ record Request(
     Map<String, String> allHeaders = new HashMap<>(headers);
     allHeaders.put(name, value);
     return new Request(method, target, stream, allHeaders, body, repetition);
+  }
+
+  /** Whether this is an operator's change. An append has ids, which make a late copy harmless. */
+  boolean isCommand() {
+    return repetition != Repetition.CONCURRENT && !target.matches("/v1/streams/[^/]+/events\\b.*");
   }
 
   Request withoutRepeat() {

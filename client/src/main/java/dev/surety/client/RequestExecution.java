@@ -42,6 +42,7 @@ final class RequestExecution<T> {
   private final Request request;
   private final Transport.BodyType<T> bodyType;
   private final long startNs;
+  private final CommandDeadline deadline;
   private final List<Attempt<T>> unanswered = new ArrayList<>(1);
   private final Semaphore completions = new Semaphore(0);
 
@@ -61,10 +62,19 @@ final class RequestExecution<T> {
     this.request = request;
     this.bodyType = bodyType;
     this.startNs = startNs;
+    deadline = new CommandDeadline(transport);
   }
 
   /** Hedges share their request's permit, because a silent node may be holding all the others. */
   Response<T> runAttempts(Semaphore permits) throws InterruptedException {
+    try {
+      return repeatAttempts(permits);
+    } finally {
+      deadline.waitForAbandonedAttempts();
+    }
+  }
+
+  private Response<T> repeatAttempts(Semaphore permits) throws InterruptedException {
     while (true) {
       if (transport.isClosed()) {
         throw new SuretyException(0, "The client is closed", ambiguous, null);
@@ -118,9 +128,18 @@ final class RequestExecution<T> {
                 && unanswered.stream().noneMatch(attempt -> attempt.url.equals(url)));
   }
 
-  private void sendAttempt(String url) {
+  private void sendAttempt(String url) throws InterruptedException {
+    Request sent;
+    try {
+      sent = request.isCommand() ? deadline.addDeadline(url, request) : request;
+    } catch (ExecutionException | TimeoutException e) {
+      recordFailure(
+          url,
+          AttemptFailure.fromException(url, e.getCause() == null ? e : e.getCause()).asUnsent());
+      return;
+    }
     boolean sentToLeader = url.equals(nodes.findLeader(request.stream()));
-    var response = transport.sendRequest(url, request, bodyType);
+    var response = transport.sendRequest(url, sent, bodyType);
     unanswered.add(new Attempt<>(url, sentToLeader, getElapsedMs(), response));
     response.whenComplete((value, error) -> completions.release());
   }
@@ -147,7 +166,7 @@ final class RequestExecution<T> {
     }
   }
 
-  private void hedgeRequest() {
+  private void hedgeRequest() throws InterruptedException {
     if (request.repetition() == Request.Repetition.CONCURRENT
         && canRepeat()
         && getElapsedMs() >= nextAttemptMs
@@ -190,6 +209,9 @@ final class RequestExecution<T> {
 
   private void recordFailure(String url, AttemptFailure newFailure) {
     int status = newFailure.status();
+    if (newFailure.ambiguous()) {
+      deadline.abandonAttempt();
+    }
     if (status == 0 || status >= 500) {
       nodes.getHealth(url).recordFailure();
     }

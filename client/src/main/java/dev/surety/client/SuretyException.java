@@ -36,6 +36,11 @@ public final class SuretyException extends RuntimeException {
     return mayHaveTakenEffect;
   }
 
+  /** Returns this failure for a call whose earlier requests have taken effect. */
+  SuretyException asPartialFailure() {
+    return new SuretyException(status, String.valueOf(getMessage()), true, this);
+  }
+
   /** Returns the Retry-After of the last response, or 0. */
   long getRetryAfterSeconds() {
     return retryAfterSeconds;

@@ -35,7 +35,7 @@ final class Transport implements AutoCloseable {
   /** How to read a body, and how to release that of an attempt which another one has overtaken. */
   record BodyType<T>(Supplier<BodySubscriber<T>> createReader, Consumer<T> discardBody) {}
 
-  private static final BodyType<String> TEXT =
+  static final BodyType<String> TEXT =
       new BodyType<>(() -> BodySubscribers.ofString(UTF_8), text -> {});
   private static final BodyType<InputStream> STREAM =
       new BodyType<>(BodySubscribers::ofInputStream, Transport::closeBody);

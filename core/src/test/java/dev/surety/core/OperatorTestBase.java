@@ -84,7 +84,8 @@ abstract class OperatorTestBase {
         break;
       }
       result.setProcessedCount(result.getProcessedCount() + 1);
-      if (event.getRerun() || event.getOffset() >= delivery.getRebuildUntilOffset()) {
+      if ((event.getRerun() && fixture.workerSupportsRerun)
+          || event.getOffset() >= delivery.getRebuildUntilOffset()) {
         code.accept(
             event.getEvent(), result.addOutputsBuilder().setSourceOffset(event.getOffset()));
       }

@@ -87,6 +87,29 @@ class OutcomeFeedTest extends EffectTestBase {
     assertThat(readStreams(createFilter())).isEmpty();
   }
 
+  @Test
+  void refusesATimeRangeThatCanIncludeAnOutcomeOfAnUnversionedEntry() {
+    startPartition(KEYS, EvidenceKind.EVIDENCE_KIND_APPLIED, EvidenceKind.EVIDENCE_KIND_APPLIED);
+    fixture.permitsAvailable = false;
+    recordObligation("s");
+    applyUnversionedEntry(
+        fixture.getWallMs() - 1_000,
+        Command.newBuilder().setOperator(OperatorRequest.newBuilder().setCancelOffset(1)));
+    long upgradeMs = fixture.getWallMs();
+    advanceSeconds(60);
+
+    var request = createFilter().setSinceMs(upgradeMs - 2_000);
+    assertThat(
+            fixture
+                .send(PartitionRequest.newBuilder().setReadOutcomes(request))
+                .getError()
+                .getMessage())
+        .startsWith("since: the feed lacks the outcomes of release 0.1.0");
+    request.setSinceMs(upgradeMs);
+    assertThat(fixture.send(PartitionRequest.newBuilder().setReadOutcomes(request)).hasError())
+        .isFalse();
+  }
+
   private List<ObligationView> settleObligations() {
     fixture = new PartitionFixture(KEYS);
     List<ObligationView> views = new ArrayList<>();

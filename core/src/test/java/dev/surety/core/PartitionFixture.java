@@ -103,6 +103,7 @@ final class PartitionFixture
   boolean timeConfirmed = true;
   boolean permitsAvailable = true;
   boolean workerResponds = true;
+  boolean workerSupportsRerun = true;
   int entryCount;
 
   /** Entries that scans of the base store have returned. */
@@ -425,7 +426,10 @@ final class PartitionFixture
 
   @Override
   public WorkerHello getHello() {
-    return WorkerHello.newBuilder().addAllProcessors(configuration.getProcessorsList()).build();
+    return WorkerHello.newBuilder()
+        .setSupportsRerun(workerSupportsRerun)
+        .addAllProcessors(configuration.getProcessorsList())
+        .build();
   }
 
   @Override

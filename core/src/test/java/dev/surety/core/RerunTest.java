@@ -9,13 +9,17 @@ import dev.surety.protocol.BulkRequest;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.Event;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.OperatorRequest;
+import dev.surety.protocol.PartitionRequest;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Reruns that meet other reruns, skips, supersede keys and a processor's own follow-ups. */
 class RerunTest extends OperatorTestBase {
@@ -222,6 +226,65 @@ class RerunTest extends OperatorTestBase {
     assertThat(listActions("skip_rerun"))
         .singleElement()
         .returns("replaced", each -> each.getComment());
+  }
+
+  @Test
+  void waitsForAWorkerThatSupportsReruns() {
+    appendWithoutOutput("a1");
+    fixture.workerSupportsRerun = false;
+    deployVersion(1);
+    runAction(BULK_ACTION_RERUN);
+    runWorker();
+    assertThat(getFailure().getError()).contains("Upgrade the workers");
+
+    fixture.workerSupportsRerun = true;
+    deployVersion(1);
+    runWorker();
+
+    assertThat(listCalledTargets()).containsExactly("a1");
+  }
+
+  @Test
+  void refusesAPageAfterAnotherVersionHasTakenOver() {
+    appendWithoutOutput("a1", "a2");
+    BulkRequest.Builder request = createBulkRequest(BULK_ACTION_RERUN).setLimit(1);
+    sendPage(request);
+
+    deployVersion(1);
+
+    assertThat(fixture.send(PartitionRequest.newBuilder().setBulk(request)).getError().getCode())
+        .isEqualTo(ErrorCode.ERROR_CODE_CONFLICT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,false", "false,false", "true,true", "false,true"})
+  void recordsObligationsOnlyIfTheCodeKeepsTheFirstRunsEventOrTimer(boolean emits, boolean keeps) {
+    deployVersion(1, "invoice", "requested");
+    code = (event, output) -> addIndirectOutput(event, output, emits);
+    appendEvents("invoice1");
+    runWorker();
+    deployVersion(2, "invoice");
+    code =
+        (event, output) -> {
+          recordCharge(event, output);
+          if (keeps) {
+            addIndirectOutput(event, output, emits);
+          }
+        };
+
+    runAction(BULK_ACTION_RERUN);
+    runWorker();
+
+    assertThat(fixture.calls).hasSize(keeps ? 1 : 0);
+    assertThat(listActions("skip_rerun")).hasSize(keeps ? 0 : 1);
+  }
+
+  private void addIndirectOutput(Event event, EventOutput.Builder output, boolean emits) {
+    if (!emits) {
+      output.addTimerChangesBuilder().setName("t" + fixture.getWallMs()).setDueAtMs(1L << 40);
+    } else if (event.getType().equals("invoice")) {
+      output.addEmittedEventsBuilder().setType("requested");
+    }
   }
 
   private void recordCompensatedObligation() {

@@ -108,8 +108,9 @@ public final class Node implements AutoCloseable {
             context.status(),
             agent.getPermits()::getStatus,
             options.connectors(),
-            yaml ->
-                updater.replaceProviders(ProviderConfiguration.parse(yaml, options.connectors())),
+            (yaml, deadlineMs) ->
+                updater.replaceProviders(
+                    ProviderConfiguration.parse(yaml, options.connectors()), deadlineMs),
             workers);
     registerResource(ApiServer.start(vertx, eventLoops, options.api(), backend));
     agent.start(workers::listWorkers);

@@ -123,12 +123,12 @@ final class DeliveryReader {
     return new Range(offset, undeclaredEvents);
   }
 
-  /** Whether the registered or a rolled-back version still declares the event that has failed. */
-  static boolean isFailedEventDeclared(
-      PartitionState state, StreamKeys keys, Checkpoint checkpoint) {
+  /** Whether a failure's cause can persist: a rerun, or a version that declares the event. */
+  static boolean canFailureRecur(PartitionState state, StreamKeys keys, Checkpoint checkpoint) {
     long offset = checkpoint.getFailure().getEventOffset();
     StreamRecord record = state.getRecord(keys, offset);
-    return EventFilter.matches(state.getProcessor(checkpoint.getProcessorId()), record)
+    return checkpoint.hasRerunVersion()
+        || EventFilter.matches(state.getProcessor(checkpoint.getProcessorId()), record)
         || requiresRolledBackVersion(state, checkpoint, offset, record);
   }
 

@@ -62,6 +62,9 @@ public final class Dispatcher {
       "Only a higher version, which has no worker, declares the type of this event. Start that"
           + " version, skip the event, or deploy the running code under a still higher version";
 
+  private static final String NO_RERUN_SUPPORT_ERROR =
+      "A rerun is in progress, which no connected worker supports. Upgrade the workers";
+
   private final LeaderContext context;
   private final PartitionState state;
   private final BiConsumer<String, List<EventOutput>> onCommitSubmitted;
@@ -335,9 +338,14 @@ public final class Dispatcher {
     ProcessorFailure failure = checkpoint.getFailure();
     if (failure.getParked()
         && slot.processor.getVersion() == failure.getProcessorVersion()
-        && DeliveryReader.isFailedEventDeclared(state, keys, checkpoint)) {
+        && !(slot.supportsRerun && failure.getError().equals(NO_RERUN_SUPPORT_ERROR))
+        && DeliveryReader.canFailureRecur(state, keys, checkpoint)) {
       parkHost(host);
       return 0;
+    }
+    if (checkpoint.hasRerunVersion() && !slot.supportsRerun) {
+      submitPermanentFailure(host, checkpoint, slot, NO_RERUN_SUPPORT_ERROR);
+      return 1;
     }
     long cursor = checkpoint.getCursor();
     Isolation isolation = host.getIsolation(cursor);
@@ -356,7 +364,7 @@ public final class Dispatcher {
             state, keys, checkpoint, slot.processor.getVersion(), eventLimit, builder);
     CheckpointCondition condition = createCondition(checkpoint);
     if (range.endOffset() == cursor) {
-      submitRolledBackFailure(host, condition, slot.processor.getVersion());
+      submitPermanentFailure(host, checkpoint, slot, ROLLED_BACK_ERROR);
       return 1;
     }
     if (builder.getEventsCount() == 0) {
@@ -421,8 +429,20 @@ public final class Dispatcher {
       } else {
         host = new Host(id);
         hosts.put(id, host);
-        queue.readyHosts.addLast(host);
+        enqueueHost(host, checkpoint);
       }
+    }
+  }
+
+  /** Without an active worker, nothing would take a parked host from the ready ones. */
+  private void enqueueHost(Host host, Checkpoint checkpoint) {
+    ProcessorQueue queue = getQueue(host.id.processorId());
+    if (checkpoint.getFailure().getParked()
+        && !state.needsRebuild(checkpoint)
+        && !queue.hasActiveSlot()) {
+      parkHost(host);
+    } else {
+      queue.readyHosts.addLast(host);
     }
   }
 
@@ -489,13 +509,14 @@ public final class Dispatcher {
   }
 
   /** Before feature version 2, this takes as many tries to park the host as any other failure. */
-  private void submitRolledBackFailure(Host host, CheckpointCondition condition, int version) {
+  private void submitPermanentFailure(
+      Host host, Checkpoint checkpoint, WorkerSlot slot, String error) {
     RecordFailure.Builder failure =
         RecordFailure.newBuilder()
-            .setCondition(condition)
-            .setEventOffset(condition.getCursor())
-            .setError(ROLLED_BACK_ERROR)
-            .setProcessorVersion(version)
+            .setCondition(createCondition(checkpoint))
+            .setEventOffset(checkpoint.getCursor())
+            .setError(error)
+            .setProcessorVersion(slot.processor.getVersion())
             .setPermanent(state.getFeatureVersion() >= FeatureVersions.SECOND);
     submitCommand(
         Command.newBuilder().setStream(host.id.stream()).setRecordFailure(failure),
@@ -568,7 +589,7 @@ public final class Dispatcher {
   private void resumeHost(Host host) {
     Checkpoint checkpoint = findCheckpoint(host);
     if (checkpoint != null && state.isBehind(checkpoint)) {
-      getQueue(host.id.processorId()).readyHosts.addLast(host);
+      enqueueHost(host, checkpoint);
     } else {
       hosts.remove(host.id);
     }

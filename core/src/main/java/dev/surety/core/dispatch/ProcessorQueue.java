@@ -24,6 +24,7 @@ final class ProcessorQueue {
   private List<WorkerSlot> activeSlots = List.of();
   private @Nullable ProcessorDefinition lastActiveDefinition;
   private int lastRegisteredVersion;
+  private boolean supportsRerun;
   private @Nullable ProcessorDefinition successor;
 
   ProcessorQueue(String processorId) {
@@ -32,8 +33,8 @@ final class ProcessorQueue {
 
   /**
    * Selects the workers that get events: those of the highest connected version, if they declare
-   * the event types and state version of {@code registered}. Returns whether their definition, or
-   * the registered version, differs from that under which workers last got events.
+   * the event types and state version of {@code registered}. Those that support reruns take
+   * precedence. Returns whether the change can release a parked host.
    */
   boolean selectActiveSlots(ProcessorDefinition registered) {
     List<WorkerSlot> connected = slots.stream().filter(slot -> !slot.draining).toList();
@@ -46,8 +47,12 @@ final class ProcessorQueue {
             .toList();
     if (activeSlots.isEmpty()) {
       successor = newest.isEmpty() ? null : newest.getFirst().processor;
+      lastActiveDefinition = null;
       return false;
     }
+    boolean supportedRerun = supportsRerun;
+    supportsRerun = activeSlots.stream().anyMatch(slot -> slot.supportsRerun);
+    activeSlots = activeSlots.stream().filter(slot -> slot.supportsRerun == supportsRerun).toList();
     successor = null;
     ProcessorDefinition previous = lastActiveDefinition;
     int previousVersion = lastRegisteredVersion;
@@ -55,7 +60,8 @@ final class ProcessorQueue {
     lastRegisteredVersion = registered.getVersion();
     return previous == null
         || !previous.equals(lastActiveDefinition)
-        || lastRegisteredVersion != previousVersion;
+        || lastRegisteredVersion != previousVersion
+        || supportsRerun != supportedRerun;
   }
 
   boolean hasResponsiveSlot() {
@@ -76,6 +82,7 @@ final class ProcessorQueue {
 
   void deactivateSlots() {
     activeSlots = List.of();
+    lastActiveDefinition = null;
     successor = null;
   }
 

@@ -20,6 +20,10 @@ final class WorkerSlot {
 
   final WorkerLink worker;
   final ProcessorDefinition processor;
+
+  /** A worker of release 0.1.0 discards the output of an event that runs again. */
+  final boolean supportsRerun;
+
   boolean draining;
   boolean silent;
 
@@ -34,6 +38,7 @@ final class WorkerSlot {
     this.processor = processor;
     workerHash = worker.getHello().getWorkerId().hashCode();
     maxUncachedStateBytes = worker.getHello().getMaxUncachedStateBytes();
+    supportsRerun = worker.getHello().getSupportsRerun() || maxUncachedStateBytes > 0;
   }
 
   /** Marks an epoch, so that every later leader can tell which worker produced a checkpoint. */

@@ -78,12 +78,20 @@ final class BulkOperation {
     switch (request.getAction()) {
       case BULK_ACTION_CANCEL -> cancelObligations(keys);
       case BULK_ACTION_RETRY, BULK_ACTION_SKIP -> releaseParkedEvents(keys);
-      case BULK_ACTION_RERUN ->
-          new RerunScanner(state, request, limit, page, createRerunId(), this::submitRerun)
-              .scanStreams(keys);
+      case BULK_ACTION_RERUN -> rerunEvents(keys);
       case BULK_ACTION_NONE, UNRECOGNIZED -> {}
     }
     finishStep();
+  }
+
+  private void rerunEvents(StreamKeys scope) {
+    var scanner = new RerunScanner(state, request, limit, page, createRerunId(), this::submitRerun);
+    String conflict = scanner.findConflict();
+    if (conflict == null) {
+      scanner.scanStreams(scope);
+    } else {
+      sendResponse(Responses.createError(ErrorCode.ERROR_CODE_CONFLICT, conflict));
+    }
   }
 
   private long createRerunId() {

@@ -1,5 +1,6 @@
 package dev.surety.core.query;
 
+import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.state.OutcomeLog;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.ErrorCode;
@@ -8,6 +9,7 @@ import dev.surety.protocol.OutcomeChunkOrBuilder;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ReadOutcomesRequest;
 import dev.surety.protocol.ReadOutcomesResponse;
+import java.time.Instant;
 
 /** Reads pages of the outcome log. Only an outcome that matches costs a read of its records. */
 final class OutcomeReader {
@@ -16,15 +18,24 @@ final class OutcomeReader {
 
   private static final int MAX_PAGE_SIZE = 500;
 
+  private final LeaderContext context;
   private final OutcomeLog log;
   private final ObligationQueries obligations;
 
-  OutcomeReader(OutcomeLog log, ObligationQueries obligations) {
-    this.log = log;
+  OutcomeReader(LeaderContext context, ObligationQueries obligations) {
+    this.context = context;
+    this.log = context.state().getOutcomeLog();
     this.obligations = obligations;
   }
 
   PartitionResponse readOutcomes(ReadOutcomesRequest request) {
+    if (request.getPosition() == 0 && isRangeIncomplete(request)) {
+      return Responses.createError(
+          ErrorCode.ERROR_CODE_CONFLICT,
+          ("since: the feed lacks the outcomes of release 0.1.0, and is complete from %s. List"
+                  + " earlier ones by stream, as settled obligations")
+              .formatted(Instant.ofEpochSecond(getUpgradeBoundMs() / 1000 + 2)));
+    }
     long endPosition = log.getOutcomeCount();
     long position =
         request.getPosition() == 0
@@ -63,6 +74,29 @@ final class OutcomeReader {
     return PartitionResponse.newBuilder()
         .setOutcomes(page.setNextPosition(position).setCaughtUp(position == endPosition))
         .build();
+  }
+
+  /** Whether the request has a time range that can include an outcome which the log lacks. */
+  private boolean isRangeIncomplete(ReadOutcomesRequest request) {
+    boolean hasRange = request.getSinceMs() > 0 || request.getUntilMs() < Long.MAX_VALUE;
+    long settledCount =
+        context.state().getProviderCounts().values().stream()
+            .mapToLong(
+                counts ->
+                    counts.getFulfilledCount() + counts.getExpiredCount() + counts.getFailedCount())
+            .sum();
+    return hasRange
+        && settledCount > log.getOutcomeCount()
+        && request.getSinceMs() < getUpgradeBoundMs()
+        && (log.getOutcomeCount() == 0 || request.getSinceMs() < log.getChunk(0).getBaseTimeMs());
+  }
+
+  /**
+   * Returns a time that follows the upgrade. That of another partition is usually within a second.
+   */
+  private long getUpgradeBoundMs() {
+    long timeMs = context.state().getSecondVersionAtMs();
+    return timeMs > 0 ? timeMs : context.getWallMs();
   }
 
   private static boolean matchesFilter(

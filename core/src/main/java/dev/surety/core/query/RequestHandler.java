@@ -10,6 +10,7 @@ import dev.surety.core.state.HeadUpdater;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
+import dev.surety.core.time.CommandDeadlines;
 import dev.surety.protocol.AppendResponse;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Command;
@@ -36,6 +37,9 @@ public final class RequestHandler {
   private static final PartitionResponse OVERLOADED =
       Responses.createError(
           ErrorCode.ERROR_CODE_OVERLOADED, "The partition has too many writes queued");
+
+  private static final PartitionResponse EXPIRED =
+      PartitionResponse.newBuilder().setError(CommandDeadlines.ERROR).build();
 
   private final LeaderContext context;
   private final PartitionState state;
@@ -64,7 +68,7 @@ public final class RequestHandler {
     bulkAppends = new BulkAppendQueue(context.batcher());
     records = new RecordReader(context);
     obligations = new ObligationQueries(state, reconciler);
-    outcomes = new OutcomeReader(state.getOutcomeLog(), obligations);
+    outcomes = new OutcomeReader(context, obligations);
   }
 
   public void handleRequest(PartitionRequest request, Consumer<PartitionResponse> onResponse) {
@@ -79,11 +83,16 @@ public final class RequestHandler {
                       .setAppend(AppendResponse.newBuilder().addAllOffsets(offsets))
                       .build(),
               onResponse);
-      case OPERATOR ->
+      case OPERATOR -> {
+        if (isExpired(request)) {
+          onResponse.accept(EXPIRED);
+        } else {
           submitCommand(
               command.setOperator(request.getOperator()),
               offsets -> finishOperatorRequest(request.getStream(), request.getOperator(), offsets),
               onResponse);
+        }
+      }
       case LATE_EVIDENCE ->
           submitCommand(
               command.setRecordEvidence(request.getLateEvidence()),
@@ -118,6 +127,10 @@ public final class RequestHandler {
     closed = true;
     records.close();
     bulkAppends.close();
+  }
+
+  private boolean isExpired(PartitionRequest request) {
+    return CommandDeadlines.hasPassed(request.getDeadlineMs(), context.ports().clock());
   }
 
   private void submitCommand(
@@ -167,6 +180,8 @@ public final class RequestHandler {
     var keys = new StreamKeys(request.getStream());
     if (closed) {
       onResponse.accept(Responses.NOT_LEADER);
+    } else if (isExpired(request)) {
+      onResponse.accept(EXPIRED);
     } else if (request.hasRead()) {
       records.readRecords(keys, request.getRead(), onResponse);
     } else if (request.hasListObligations()) {

@@ -73,13 +73,22 @@ final class RerunScanner {
     }
   }
 
+  /** Returns why the request cannot continue with this page, or null. */
+  @Nullable String findConflict() {
+    return position.hasProcessorVersion()
+            && position.getProcessorVersion() != processor.getVersion()
+        ? "Version %d has replaced version %d since the rerun began. Request it again"
+            .formatted(processor.getVersion(), position.getProcessorVersion())
+        : null;
+  }
+
   /** Scans the stream of {@code scope}, or all streams if its name is empty. */
   void scanStreams(StreamKeys scope) {
     List<String> streams = scope.getStream().isEmpty() ? listStreams() : List.of(scope.getStream());
     for (int index = 0; index < streams.size(); index++) {
       String stream = streams.get(index);
       if (!stream.equals(position.getStream())) {
-        position.clear().setStream(stream);
+        position.clear().setStream(stream).setProcessorVersion(processor.getVersion());
       }
       if (index == MAX_STREAM_COUNT
           || (stream.startsWith(selector.getStreamPrefix())

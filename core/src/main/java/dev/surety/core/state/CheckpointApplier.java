@@ -175,6 +175,7 @@ final class CheckpointApplier {
     String traceparent = source.getEvent().getAttributesOrDefault("traceparent", "");
 
     ReplacedOutcomes.recordFollowUp(stream, processorId, source, output);
+    IndirectOutputs.recordFirstRun(stream, processorId, output);
     for (String key : output.getCancelledSupersedeKeysList()) {
       ObligationWriter.cancelByKey(stream, processorId, key);
     }

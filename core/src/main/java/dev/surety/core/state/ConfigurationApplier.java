@@ -39,6 +39,10 @@ final class ConfigurationApplier {
       header.setRecoveredAtMs(nowMs);
       ProviderVersions.storeRecoveredVersions(state);
     }
+    if (old.getFeatureVersion() < FeatureVersions.SECOND
+        && configuration.getFeatureVersion() >= FeatureVersions.SECOND) {
+      header.setSecondVersionAtMs(nowMs);
+    }
     for (ProviderDefinition provider : offered.getProvidersList()) {
       ProviderVersions.storeVersion(state, provider, offered.getVersion());
     }

@@ -171,6 +171,11 @@ public final class PartitionState {
     return outcomes;
   }
 
+  /** Returns 0 until the partition has feature version 2. */
+  public long getSecondVersionAtMs() {
+    return header.getSecondVersionAtMs();
+  }
+
   public Map<String, ProviderCounts> getProviderCounts() {
     Map<String, ProviderCounts> result = new TreeMap<>();
     counts.forEach((name, builder) -> result.put(name, builder.build()));

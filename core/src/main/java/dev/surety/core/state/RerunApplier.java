@@ -200,6 +200,8 @@ final class RerunApplier {
     RerunRules.Refusal refusal = rules.findRefusal(offset, mark, commit.getProcessorVersion());
     if (refusal != null) {
       recordRefusal(stream, processorId, offset, refusal.reason());
+    } else if (IndirectOutputs.mayRepeatEffect(stream, processorId, output)) {
+      recordRefusal(stream, processorId, offset, "indirect_effect");
     } else {
       result.addCompletedVersions(commit.getProcessorVersion());
       if (output.getObligationsCount() > 0) {

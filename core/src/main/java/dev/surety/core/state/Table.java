@@ -38,6 +38,8 @@ public enum Table {
   RERUNS('X'),
   /** Stream, processor and supersede key to ScannedKey. */
   SCANNED_KEYS('V'),
+  /** Stream, processor and event offset in decimal to IndirectOutput. */
+  INDIRECT_OUTPUTS('J'),
   /**
    * Provider, account and configuration version to the account's definition before that version.
    */

@@ -31,12 +31,14 @@ public record ProviderUpdater(MetadataService metadata, RequestRouter router) {
   private static final Logger LOG = LoggerFactory.getLogger(ProviderUpdater.class);
 
   /** Applies an operator's configuration, or refuses all of it. */
-  public CompletableFuture<MetadataResponse> replaceProviders(List<ProviderDefinition> providers) {
+  public CompletableFuture<MetadataResponse> replaceProviders(
+      List<ProviderDefinition> providers, long deadlineMs) {
     return checkOmitted(
         providers,
         inUse ->
             inUse.isEmpty()
-                ? submitFile(ApplyConfigurationFile.newBuilder().addAllProviders(providers))
+                ? submitFile(
+                    ApplyConfigurationFile.newBuilder().addAllProviders(providers), deadlineMs)
                 : CompletableFuture.completedFuture(
                     MetadataRules.createError(
                         ErrorCode.ERROR_CODE_CONFLICT,
@@ -62,14 +64,19 @@ public record ProviderUpdater(MetadataService metadata, RequestRouter router) {
                       .setNodeId(nodeId)
                       .setDigest(digest)
                       .addAllProviders(providers)
-                      .addAllRetainedProviders(inUse));
+                      .addAllRetainedProviders(inUse),
+                  /* deadlineMs= */ 0);
             })
         .thenApply(MetadataResponse::hasMetadata);
   }
 
-  private CompletableFuture<MetadataResponse> submitFile(ApplyConfigurationFile.Builder file) {
+  private CompletableFuture<MetadataResponse> submitFile(
+      ApplyConfigurationFile.Builder file, long deadlineMs) {
     return metadata.submitCommand(
-        MetadataCommand.newBuilder().setApplyConfigurationFile(file).build());
+        MetadataCommand.newBuilder()
+            .setApplyConfigurationFile(file)
+            .setDeadlineMs(deadlineMs)
+            .build());
   }
 
   /** Passes {@code next} the providers that {@code providers} omits although they are in use. */

@@ -10,14 +10,14 @@ import dev.surety.node.http.transport.RequestHandler;
 import dev.surety.protocol.MetadataResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /**
  * The services behind the HTTP API.
  *
- * @param configurationApplier commits the providers of a YAML text. It may block, and throws
- *     ConfigurationException if the text is invalid
+ * @param configurationApplier commits the providers of a YAML text, by a deadline or 0. It may
+ *     block, and throws ConfigurationException if the text is invalid
  * @param workerEndpoint takes over an authorized {@code GET /v1/worker}
  */
 public record ApiBackend(
@@ -28,5 +28,5 @@ public record ApiBackend(
     StatusService status,
     Supplier<List<ProviderStatus>> providerStatuses,
     ConnectorRegistry connectors,
-    Function<String, CompletableFuture<MetadataResponse>> configurationApplier,
+    BiFunction<String, Long, CompletableFuture<MetadataResponse>> configurationApplier,
     RequestHandler workerEndpoint) {}

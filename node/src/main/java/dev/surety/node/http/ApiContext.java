@@ -42,7 +42,9 @@ record ApiContext(
 
   CompletableFuture<ClusterMetadata> submitCommand(
       Exchange exchange, MetadataCommand.Builder command) {
-    return auditChange(exchange, backend.metadata().submitCommand(command.build()));
+    return auditChange(
+        exchange,
+        backend.metadata().submitCommand(command.setDeadlineMs(exchange.getDeadlineMs()).build()));
   }
 
   /** Logs who made {@code change}, because it belongs to no stream that could record it. */

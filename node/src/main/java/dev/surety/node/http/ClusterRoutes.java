@@ -41,6 +41,7 @@ final class ClusterRoutes {
   }
 
   private void checkReadiness(Exchange exchange) {
+    exchange.addHeader("surety-time", Long.toString(backend.clock().getTimeRange().latestMs()));
     String reason = backend.status().getNotReadyReason();
     if (reason != null) {
       throw new ApiException(503, reason);

@@ -135,6 +135,12 @@ final class Exchange {
     return value;
   }
 
+  /** Returns the time after which an operator's command must not be applied, or 0. */
+  long getDeadlineMs() {
+    String text = request.headers().get("surety-deadline");
+    return text == null ? 0 : parseLong("surety-deadline", text, 1, Long.MAX_VALUE);
+  }
+
   /** Returns the stream that the path names, by itself or in an obligation id, or else "". */
   String getStream() {
     return parameters.containsKey("obligation")
@@ -222,9 +228,19 @@ final class Exchange {
       sendRenderedPage(Json.renderObject(fields), 0);
       return;
     }
+    reserveResponse(byteCount);
+    sendReservedPage(byteCount, fields);
+  }
+
+  /** Holds {@code byteCount} of the node's response budget, until the caller releases it. */
+  void reserveResponse(long byteCount) {
     if (!api.responseBudget().tryReserve(byteCount)) {
       throw createResponseRefusal();
     }
+  }
+
+  /** Sends a page, and then releases {@code byteCount} of the node's response budget. */
+  void sendReservedPage(long byteCount, Json.Content fields) {
     CompletableFuture.supplyAsync(() -> Json.renderObject(fields), BACKGROUND)
         .whenCompleteAsync(
             (body, failure) -> {

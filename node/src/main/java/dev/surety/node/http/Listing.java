@@ -10,6 +10,8 @@ import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.StreamHash;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** Fills one page of a listing, from one stream's partition or from all partitions in turn. */
 final class Listing<T extends Message> {
@@ -30,6 +32,16 @@ final class Listing<T extends Message> {
     ByteString getNextPageToken(PartitionResponse response);
 
     String getStream(T item);
+
+    /** Returns the page token with which each partition's scan starts. */
+    default ByteString getStartToken() {
+      return ByteString.EMPTY;
+    }
+
+    /** Whether a request changes its items, which the caller then cannot fetch again. */
+    default boolean isMutating() {
+      return false;
+    }
   }
 
   static final int DEFAULT_PAGE_SIZE = 100;
@@ -37,6 +49,9 @@ final class Listing<T extends Message> {
 
   /** Scans that did not reach the end of their partition. Bounds the work of a sparse filter. */
   static final int MAX_CONTINUATION_COUNT = 32;
+
+  /** What an item's JSON takes beyond its serialized size. */
+  private static final long ITEM_BYTES = 1024;
 
   private final ApiContext api;
   private final Exchange exchange;
@@ -49,6 +64,9 @@ final class Listing<T extends Message> {
   private PageToken position;
   private long byteCount;
   private int continuationCount;
+
+  /** Whether a partition has answered a mutating request of this page. */
+  private boolean mutated;
 
   Listing(ApiContext api, Exchange exchange, Source<T> source) {
     this.api = api;
@@ -66,7 +84,7 @@ final class Listing<T extends Message> {
     String token = exchange.getParameter("page_token");
     position =
         token.isEmpty()
-            ? new PageToken(firstPartition, ByteString.EMPTY)
+            ? new PageToken(firstPartition, source.getStartToken())
             : PageToken.parseToken(listingKey, token);
   }
 
@@ -87,25 +105,59 @@ final class Listing<T extends Message> {
   }
 
   void fillPage() {
-    boolean atEnd = position.partition() >= endPartition;
-    if (atEnd
+    if (position.partition() >= endPartition
         || items.size() >= limit
         || byteCount >= MAX_PAGE_BYTES
         || continuationCount >= MAX_CONTINUATION_COUNT) {
-      exchange.sendPage(
-          byteCount + 1024L * items.size(),
-          json -> {
-            Json.writeObjects(json, source.getField(), items, source);
-            Json.writeText(json, "next_page_token", atEnd ? "" : position.encodeToken(listingKey));
-          });
+      sendItems();
       return;
+    }
+    if (source.isMutating() && !mutated && ITEM_BYTES * limit >= Exchange.LARGE_BODY_BYTES) {
+      // Overload must refuse the request before its first change, and not its response after that.
+      exchange.reserveResponse(Exchange.LARGE_BODY_BYTES);
+      api.responseBudget().release(Exchange.LARGE_BODY_BYTES);
     }
     PartitionRequest request =
         source.createRequest(position.key(), limit - items.size()).setStream(stream).build();
-    exchange.whenComplete(api.pages().readPage(position.partition(), request), this::addItems);
+    CompletableFuture<PartitionResponse> response =
+        api.pages().readPage(position.partition(), request);
+    if (!mutated) {
+      exchange.whenComplete(response, this::addItems);
+      return;
+    }
+    // The page ends at a partition that refuses, and its token makes the next request try again.
+    exchange.whenComplete(
+        response.thenApply(Optional::of).exceptionally(this::ignoreRefusal),
+        result -> result.ifPresentOrElse(this::addItems, this::sendItems));
+  }
+
+  /** Rethrows unless the partition has changed nothing, so that the page's items are complete. */
+  private Optional<PartitionResponse> ignoreRefusal(Throwable failure) {
+    ApiException problem = Problems.toApiException(failure);
+    if (problem.getStatus() >= 500) {
+      throw problem;
+    }
+    return Optional.empty();
+  }
+
+  private void sendItems() {
+    boolean atEnd = position.partition() >= endPartition;
+    long pageBytes = byteCount + ITEM_BYTES * items.size();
+    Json.Content fields =
+        json -> {
+          Json.writeObjects(json, source.getField(), items, source);
+          Json.writeText(json, "next_page_token", atEnd ? "" : position.encodeToken(listingKey));
+        };
+    if (mutated) {
+      api.responseBudget().forceReserve(pageBytes);
+      exchange.sendReservedPage(pageBytes, fields);
+    } else {
+      exchange.sendPage(pageBytes, fields);
+    }
   }
 
   private void addItems(PartitionResponse response) {
+    mutated = source.isMutating();
     for (T item : source.getItems(response)) {
       if (exchange.getPrincipal().canAccessStream(source.getStream(item))) {
         items.add(item);
@@ -114,7 +166,7 @@ final class Listing<T extends Message> {
     }
     ByteString nextKey = source.getNextPageToken(response);
     if (nextKey.isEmpty()) {
-      position = new PageToken(position.partition() + 1, nextKey);
+      position = new PageToken(position.partition() + 1, source.getStartToken());
     } else {
       position = new PageToken(position.partition(), nextKey);
       continuationCount++;

@@ -2,6 +2,7 @@ package dev.surety.node.http;
 
 import dev.surety.core.schedule.ProviderStatus;
 import dev.surety.core.state.EffectLatency;
+import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.NodeStatus;
 import dev.surety.protocol.PartitionStatistics;
 import dev.surety.protocol.ProcessorDefinition;
@@ -16,6 +17,7 @@ import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.core.instrument.search.Search;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.prometheus.metrics.model.registry.Collector;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
@@ -96,10 +98,15 @@ final class MetricsRoute {
         registerProviderMeters(provider.getName());
       }
     }
-    for (ProcessorDefinition processor :
-        api.backend().metadata().getMetadata().getConfiguration().getProcessorsList()) {
-      if (registeredProcessors.add(processor.getId())) {
-        registerProcessorMeters(processor.getId());
+    ClusterConfiguration configuration = api.backend().metadata().getMetadata().getConfiguration();
+    for (ProcessorDefinition processor : configuration.getProcessorsList()) {
+      String id = processor.getId();
+      if (!configuration.getRemovedProcessorIdsList().contains(id)) {
+        if (registeredProcessors.add(id)) {
+          registerProcessorMeters(id);
+        }
+      } else if (registeredProcessors.remove(id)) {
+        Search.in(registry).tag("processor", id).meters().forEach(registry::remove);
       }
     }
     return registry.scrape();

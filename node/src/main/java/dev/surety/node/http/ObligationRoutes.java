@@ -205,7 +205,11 @@ final class ObligationRoutes {
 
   private void runAction(Exchange exchange, OperatorRequest.Builder action) {
     PartitionRequest request =
-        PartitionRequest.newBuilder().setStream(exchange.getStream()).setOperator(action).build();
+        PartitionRequest.newBuilder()
+            .setStream(exchange.getStream())
+            .setOperator(action)
+            .setDeadlineMs(exchange.getDeadlineMs())
+            .build();
     exchange.sendJson(
         api.runRequest(request).thenApply(PartitionResponse::getObligation),
         ObligationJson::writeObligation);

@@ -13,6 +13,8 @@ import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.ObligationId;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.RerunPosition;
 import dev.surety.protocol.Selector;
 import java.io.IOException;
 import java.util.List;
@@ -28,7 +30,9 @@ final class ProcessorRoutes {
   /**
    * @param query the fields of {@code request} that are the same on every page
    */
-  private record BulkSource(BulkRequest request, String query) implements Listing.Source<BulkItem> {
+  private record BulkSource(
+      BulkRequest request, String query, long deadlineMs, int processorVersion)
+      implements Listing.Source<BulkItem> {
     @Override
     public String getField() {
       return "items";
@@ -37,7 +41,20 @@ final class ProcessorRoutes {
     @Override
     public PartitionRequest.Builder createRequest(ByteString pageToken, int limit) {
       return PartitionRequest.newBuilder()
+          .setDeadlineMs(deadlineMs)
           .setBulk(request.toBuilder().setPageToken(pageToken).setLimit(limit));
+    }
+
+    @Override
+    public ByteString getStartToken() {
+      return request.getAction() == BulkAction.BULK_ACTION_RERUN
+          ? RerunPosition.newBuilder().setProcessorVersion(processorVersion).build().toByteString()
+          : ByteString.EMPTY;
+    }
+
+    @Override
+    public boolean isMutating() {
+      return !request.getDryRun();
     }
 
     @Override
@@ -140,9 +157,14 @@ final class ProcessorRoutes {
       ClusterConfiguration configuration) {
     Selector.Builder selector = QueryParameters.parseSelector(exchange);
     String id = selector.getProcessorId();
-    if (configuration.getProcessorsList().stream().noneMatch(each -> each.getId().equals(id))) {
-      throw new ApiException(404, "processor: " + Refusals.quoteValue(id) + " is not registered");
-    }
+    ProcessorDefinition processor =
+        configuration.getProcessorsList().stream()
+            .filter(each -> each.getId().equals(id))
+            .findAny()
+            .orElseThrow(
+                () ->
+                    new ApiException(
+                        404, "processor: " + Refusals.quoteValue(id) + " is not registered"));
     if (action != BulkAction.BULK_ACTION_CANCEL
         && configuration.getRemovedProcessorIdsList().contains(id)) {
       throw new ApiException(409, "processor: " + Refusals.quoteValue(id) + " was removed");
@@ -166,7 +188,12 @@ final class ProcessorRoutes {
         .setOperator(exchange.getPrincipal().name())
         .setComment(fields.getText("comment"))
         .setConfigurationVersion(configuration.getVersion());
-    new Listing<>(api, exchange, new BulkSource(request.build(), query)).fillPage();
+    new Listing<>(
+            api,
+            exchange,
+            new BulkSource(
+                request.build(), query, exchange.getDeadlineMs(), processor.getVersion()))
+        .fillPage();
   }
 
   private void changeProcessor(

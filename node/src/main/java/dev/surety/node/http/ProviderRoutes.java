@@ -82,7 +82,9 @@ final class ProviderRoutes {
         Limits.MAX_CONFIGURATION_BYTES,
         body -> {
           var change =
-              CompletableFuture.supplyAsync(() -> submitConfiguration(body), Exchange.BACKGROUND)
+              CompletableFuture.supplyAsync(
+                      () -> submitConfiguration(body, exchange.getDeadlineMs()),
+                      Exchange.BACKGROUND)
                   .thenCompose(response -> response);
           exchange.sendJson(
               api.auditChange(exchange, change),
@@ -95,8 +97,8 @@ final class ProviderRoutes {
         });
   }
 
-  private CompletableFuture<MetadataResponse> submitConfiguration(byte[] body) {
-    return parseYaml(body, api.backend().configurationApplier());
+  private CompletableFuture<MetadataResponse> submitConfiguration(byte[] body, long deadlineMs) {
+    return parseYaml(body, yaml -> api.backend().configurationApplier().apply(yaml, deadlineMs));
   }
 
   private void setAccount(Exchange exchange) {

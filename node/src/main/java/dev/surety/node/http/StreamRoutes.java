@@ -178,7 +178,11 @@ final class StreamRoutes {
                   .setEventOffset(fields.getLong("event_offset", 0, Long.MAX_VALUE))
                   .build();
           var action = setAction.apply(ObligationRoutes.createAction(exchange, fields), event);
-          sendStream(exchange, PartitionRequest.newBuilder().setOperator(action));
+          sendStream(
+              exchange,
+              PartitionRequest.newBuilder()
+                  .setOperator(action)
+                  .setDeadlineMs(exchange.getDeadlineMs()));
         });
   }
 

@@ -62,6 +62,7 @@ final class TestNode implements AutoCloseable, WorkerLink {
   private final WorkerHello hello =
       WorkerHello.newBuilder()
           .setWorkerId("worker")
+          .setSupportsRerun(true)
           .addProcessors(
               ProcessorDefinition.newBuilder()
                   .setId(PROCESSOR)
@@ -181,7 +182,7 @@ final class TestNode implements AutoCloseable, WorkerLink {
             context.status(),
             List::of,
             ConnectorRegistry.load(List.of()),
-            yaml -> CompletableFuture.failedFuture(new UnsupportedOperationException()),
+            (_, _) -> CompletableFuture.failedFuture(new UnsupportedOperationException()),
             (connection, _) -> connection.switchProtocol(_ -> {})));
   }
 

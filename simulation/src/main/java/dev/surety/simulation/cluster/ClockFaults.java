@@ -5,7 +5,7 @@ import java.util.List;
 /** Skews and steps the wall clocks of one, two or all nodes, as the seed decides. */
 final class ClockFaults {
   /** Exceeds the key window of most scenarios, and is short enough to simulate a wait for it. */
-  private static final long MAX_UNDECIDED_OFFSET_MS = 45_000;
+  static final long MAX_UNDECIDED_OFFSET_MS = 45_000;
 
   private static final List<Long> MAX_SINGLE_OFFSETS_MS =
       List.of(5_000L, MAX_UNDECIDED_OFFSET_MS, 7_200_000L, 864_000_000L);

@@ -11,6 +11,8 @@ import java.util.List;
 
 /** An operator who pauses, rolls back, cancels, resubmits and reruns, in any order. */
 record SimulatedReruns(SimulatedCluster cluster, SimulatedClients clients) {
+  private static final long VALIDITY_MS = 1_000;
+
   void runAction() {
     Timeline timeline = cluster.timeline;
     String stream = timeline.drawItem(SimulatedClients.STREAMS);
@@ -32,11 +34,32 @@ record SimulatedReruns(SimulatedCluster cluster, SimulatedClients clients) {
             .setConfigurationVersion(cluster.getConfiguration().getVersion())
             .setPageToken(pageToken)
             .setLimit(cluster.timeline.drawItem(List.of(1, 3, 100)));
+    PartitionRequest.Builder page =
+        PartitionRequest.newBuilder().setStream(stream).setBulk(request);
+    if (cluster.timeline.drawChance(0.1)) {
+      scheduleLateCopy(page.clone());
+    }
     clients.sendRequest(
-        PartitionRequest.newBuilder().setStream(stream).setBulk(request),
+        page,
         response -> {
           if (cluster.hasFaults() && !response.getBulk().getNextPageToken().isEmpty()) {
             sendPage(stream, action, response.getBulk().getNextPageToken());
+          }
+        });
+  }
+
+  /** A paused node forwards {@code page} after its deadline, by more than the clocks can err. */
+  private void scheduleLateCopy(PartitionRequest.Builder page) {
+    Timeline timeline = cluster.timeline;
+    page.setDeadlineMs(timeline.getWallMs() + VALIDITY_MS);
+    timeline.schedule(
+        (VALIDITY_MS + ClockFaults.MAX_UNDECIDED_OFFSET_MS + 1_000) * Timeline.NS_PER_MS,
+        () -> {
+          if (cluster.nodes.stream().allMatch(node -> node.getProcess().clock.isConfirmed())) {
+            clients.sendRequest(
+                page,
+                response ->
+                    PromiseChecker.require(!response.hasBulk(), "late command is applied", page));
           }
         });
   }

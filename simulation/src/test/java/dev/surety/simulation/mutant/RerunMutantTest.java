@@ -51,6 +51,12 @@ class RerunMutantTest extends MutantTest {
             "!isKnownToBeFulfilled(stream, recorded)",
             Detector.runTest("core.BadDeployTest#rerunsOnlyEventsThatProvablyHadNoEffect")),
         new Mutant(
+            "LATE_PAGE_IS_APPLIED",
+            "core.time.CommandDeadlines",
+            "deadlineMs > 0",
+            "false",
+            simulation),
+        new Mutant(
             "IMPORT_FLAG_IS_LOST",
             "core.state.AppendApplier",
             "request.getImported()",

@@ -56,6 +56,7 @@ public final class HostRunner {
         WorkerHello.newBuilder()
             .setProtocolVersion(WorkerProtocol.VERSION)
             .setWorkerId(workerId)
+            .setSupportsRerun(true)
             .setMaxUncachedStateBytes(maxUncachedStateBytes);
     for (LoadedProcessor loaded : processors.values()) {
       hello.addProcessors(loaded.definition());

@@ -1,0 +1,73 @@
+package dev.surety.core.state;
+
+import dev.surety.core.record.EventFilter;
+import dev.surety.core.store.Key;
+import dev.surety.protocol.Event;
+import dev.surety.protocol.EventOutput;
+import dev.surety.protocol.FeatureVersions;
+import dev.surety.protocol.IndirectOutput;
+import dev.surety.protocol.StreamRecord;
+import dev.surety.protocol.TimerChange;
+import java.util.stream.Collectors;
+
+/**
+ * Remembers the emitted events and timers through which an event can have had an effect. A rerun
+ * cannot undo them, so code that has dropped one may be requesting that same effect directly.
+ */
+final class IndirectOutputs {
+  private IndirectOutputs() {}
+
+  static void recordFirstRun(StreamWriter stream, String processorId, EventOutput output) {
+    if ((output.getEmittedEventsCount() == 0 && output.getTimerChangesCount() == 0)
+        || !stream.state.isApplyingAtLeast(FeatureVersions.SECOND)) {
+      return;
+    }
+    IndirectOutput indirect =
+        IndirectOutput.newBuilder()
+            .addAllEventTypes(
+                output.getEmittedEventsList().stream()
+                    .filter(event -> isDeclared(stream, event))
+                    .map(Event::getType)
+                    .distinct()
+                    .toList())
+            .setTimerCount(countTimers(output))
+            .build();
+    if (indirect.getSerializedSize() > 0) {
+      stream.store.put(createKey(stream, processorId, output), indirect);
+    }
+  }
+
+  /** Whether {@code rerun} has obligations, and lacks an emitted type or timer of the first run. */
+  static boolean mayRepeatEffect(StreamWriter stream, String processorId, EventOutput rerun) {
+    IndirectOutput first =
+        rerun.getObligationsCount() == 0
+            ? null
+            : stream.store.get(createKey(stream, processorId, rerun), IndirectOutput.parser());
+    return first != null
+        && (countTimers(rerun) < first.getTimerCount()
+            || !rerun.getEmittedEventsList().stream()
+                .map(Event::getType)
+                .collect(Collectors.toSet())
+                .containsAll(first.getEventTypesList()));
+  }
+
+  private static boolean isDeclared(StreamWriter stream, Event event) {
+    StreamRecord record = StreamRecord.newBuilder().setEvent(event).build();
+    return stream.state.getConfiguration().getProcessorsList().stream()
+        .anyMatch(
+            processor ->
+                EventFilter.matches(processor, record)
+                    || EventFilter.matchesRolledBackType(
+                        stream.state.getDeployment(processor.getId()), record));
+  }
+
+  /** Names are not compared, because they can differ between two runs of the same code. */
+  private static int countTimers(EventOutput output) {
+    return (int) output.getTimerChangesList().stream().filter(TimerChange::hasDueAtMs).count();
+  }
+
+  private static Key createKey(StreamWriter stream, String processorId, EventOutput output) {
+    return stream.keys.createKey(
+        Table.INDIRECT_OUTPUTS, processorId, Long.toString(output.getSourceOffset()));
+  }
+}
