@@ -78,7 +78,8 @@ public final class SuretyClient implements AutoCloseable {
 
   /**
    * Reads up to {@code limit} records lazily, in as many pages as that takes. It ends at the length
-   * that the stream has now. A negative {@code fromOffset} counts from the end.
+   * that the stream has now. A negative {@code fromOffset} counts from the end. It throws with
+   * status 409 if a restore removes records in between.
    */
   public Stream<StreamRecord> listRecords(String stream, long fromOffset, long limit) {
     RecordPage first = readPage(stream, fromOffset, limit);
@@ -86,10 +87,7 @@ public final class SuretyClient implements AutoCloseable {
     long endOffset = firstOffset + Math.min(limit, first.endOffset() - firstOffset);
     return Pages.streamPages(
             first,
-            page ->
-                page.nextOffset() < endOffset
-                    ? readPage(stream, page.nextOffset(), endOffset - page.nextOffset())
-                    : null)
+            page -> page.nextOffset() < endOffset ? readNextPage(stream, page, endOffset) : null)
         .flatMap(page -> page.records().stream());
   }
 
@@ -171,6 +169,17 @@ public final class SuretyClient implements AutoCloseable {
       }
       transport.close();
     }
+  }
+
+  private RecordPage readNextPage(String stream, RecordPage previous, long endOffset) {
+    RecordPage page = readPage(stream, previous.nextOffset(), endOffset - previous.nextOffset());
+    if (page.endOffset() < endOffset) {
+      throw RecordContinuity.createConflict(stream, endOffset - 1);
+    }
+    if (!previous.records().isEmpty()) {
+      RecordContinuity.requireRecord(transport, stream, previous.records().getLast());
+    }
+    return page;
   }
 
   private RecordPage readPage(String stream, long fromOffset, long remainingCount) {

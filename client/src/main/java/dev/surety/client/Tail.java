@@ -81,7 +81,7 @@ public final class Tail implements AutoCloseable {
   private final Transport transport;
   private final String stream;
   private long nextOffset;
-  private boolean hasReadRecord;
+  private @Nullable StreamRecord lastRecord;
   private volatile Connection connection;
   private volatile boolean closed;
 
@@ -102,7 +102,7 @@ public final class Tail implements AutoCloseable {
       try {
         StreamRecord record = readRecord(connection.lines);
         nextOffset = record.offset() + 1;
-        hasReadRecord = true;
+        lastRecord = record;
         return record;
       } catch (IOException e) {
         Transport.closeBody(connection.body);
@@ -142,9 +142,17 @@ public final class Tail implements AutoCloseable {
     // Unlike "from", Last-Event-ID is refused if the stream has lost that record in a restore.
     Transport.Response<InputStream> response =
         transport.openStream(
-            hasReadRecord
+            lastRecord != null
                 ? request.withHeader("last-event-id", Long.toString(nextOffset - 1))
                 : request.withQuery("from", nextOffset));
+    if (lastRecord != null) {
+      try {
+        RecordContinuity.requireRecord(transport, stream, lastRecord);
+      } catch (SuretyException e) {
+        Transport.closeBody(response.body());
+        throw e;
+      }
+    }
     // A negative offset is relative to the end, which moves before a reconnection.
     nextOffset = response.headers().firstValueAsLong("surety-first-offset").orElse(nextOffset);
     var body = new MonitoredInputStream(response.url(), response.body());

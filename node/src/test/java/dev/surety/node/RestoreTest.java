@@ -39,11 +39,11 @@ class RestoreTest {
   })
   void detectsACopyOfASingleNodeWithoutAWitness(String backupScript, String restoreScript)
       throws Exception {
-    startNodes("a");
+    cluster.startNodes("a");
     cluster.appendEvents("a", 12);
     cluster.stopAll();
-    runScript(backupScript);
-    startNodes("a");
+    cluster.runScript(backupScript);
+    cluster.startNodes("a");
     assertThat(getRecoveryCount("a")).isZero();
     // Otherwise the segments that the copy leaves in place would complete its log.
     Path segment = listSegments().getLast();
@@ -55,25 +55,25 @@ class RestoreTest {
         });
     cluster.stopAll();
 
-    runScript(restoreScript + " && rm -r witnesses");
-    startNodes("a");
+    cluster.runScript(restoreScript + " && rm -r witnesses");
+    cluster.startNodes("a");
     assertThat(getRecoveryCount("a")).isEqualTo(1);
   }
 
   @Test
   void takesNoRenameOrChangeOfModeForARestoreUnlessTheOperatorSaysSo() throws Exception {
-    startNodes("a");
+    cluster.startNodes("a");
     cluster.appendEvents("a", 12);
     cluster.stopAll();
-    runScript("mv a moved && mkdir a && mv moved/* a && chmod -R g+w a && rm -r witnesses");
-    startNodes("a");
+    cluster.runScript("mv a moved && mkdir a && mv moved/* a && chmod -R g+w a && rm -r witnesses");
+    cluster.startNodes("a");
     assertThat(getRecoveryCount("a")).isZero();
 
     cluster.stopAll();
     cluster.startNode("a", "--restore");
     cluster.waitUntilReady();
     cluster.stopAll();
-    startNodes("a");
+    cluster.startNodes("a");
     assertThat(getRecoveryCount("a")).isEqualTo(1);
     cluster.checkEvents("a");
   }
@@ -85,7 +85,7 @@ class RestoreTest {
       cluster.appendEvents("c", 12);
       cluster.stopNode(id);
       replaceWithCopy(id);
-      startNodes(id);
+      cluster.startNodes(id);
       assertThat(getRecoveryCount(id)).isZero();
     }
 
@@ -95,7 +95,7 @@ class RestoreTest {
     }
     replaceWithCopy("a");
     replaceWithCopy("b");
-    startNodes("a", "b", "c");
+    cluster.startNodes("a", "b", "c");
     assertThat(getRecoveryCount("c")).isEqualTo(1);
     cluster.checkEvents("a");
   }
@@ -105,34 +105,27 @@ class RestoreTest {
     cluster.startCluster("a", "b", "c");
     cluster.appendEvents("a", 12);
     cluster.stopAll();
-    runScript("mkdir copy && cp -a a b c copy");
+    cluster.runScript("mkdir copy && cp -a a b c copy");
     Runnable forgetLaterEvents = cluster.markAcknowledgedEvents();
-    startNodes("a", "b", "c");
+    cluster.startNodes("a", "b", "c");
     assertThat(getRecoveryCount("a")).isZero();
     cluster.appendEvents("a", 24);
     cluster.stopAll();
 
-    runScript("mkdir original && mv a b c original && mv copy/* . && rm -r witnesses");
+    cluster.runScript("mkdir original && mv a b c original && mv copy/* . && rm -r witnesses");
     forgetLaterEvents.run();
-    startNodes("a", "b", "c");
+    cluster.startNodes("a", "b", "c");
     assertThat(getRecoveryCount("a")).isEqualTo(1);
     cluster.appendEvents("b", 12);
 
     cluster.stopNode("c");
-    runScript("rm -r c && mv original/c . && rm -r witnesses");
+    cluster.runScript("rm -r c && mv original/c . && rm -r witnesses");
     cluster.startNode("c");
     cluster.waitUntil("the original fails", () -> !cluster.failures.isEmpty());
     cluster.stopNode("c");
     assertThat(cluster.failures).allMatch(failure -> failure.contains("restore without the data"));
     cluster.failures.clear();
     cluster.checkEvents("a");
-  }
-
-  private void startNodes(String... ids) throws IOException {
-    for (String id : ids) {
-      cluster.startNode(id);
-    }
-    cluster.waitUntilReady();
   }
 
   private List<Path> listSegments() throws IOException {
@@ -146,16 +139,6 @@ class RestoreTest {
   }
 
   private void replaceWithCopy(String id) throws Exception {
-    runScript("cp -a %1$s new && rm -r %1$s && mv new %1$s".formatted(id));
-  }
-
-  private void runScript(String script) throws Exception {
-    Process process =
-        new ProcessBuilder("sh", "-c", script)
-            .directory(directory.toFile())
-            .redirectErrorStream(true)
-            .start();
-    List<String> output = process.inputReader().readAllLines();
-    assertThat(process.waitFor()).as("%s: %s", script, output).isZero();
+    cluster.runScript("cp -a %1$s new && rm -r %1$s && mv new %1$s".formatted(id));
   }
 }

@@ -38,6 +38,12 @@ final class TestCluster implements AutoCloseable {
   /** Applies to each node that starts later. */
   long snapshotBytesPerSecond = 100L << 20;
 
+  /** A restarted node listens on the port that it had. */
+  boolean keepsApiPorts;
+
+  /** By node id, the only nodes that its --peers lists. */
+  final Map<String, List<String>> listedIds = new HashMap<>();
+
   /** The nodes whose --peers lists only themselves. */
   final Set<String> selfListingIds = new HashSet<>();
 
@@ -80,7 +86,9 @@ final class TestCluster implements AutoCloseable {
     arguments.add("--id=" + id);
     arguments.add("--witness-directory=" + Files.createDirectories(getWitnessDirectory()));
     arguments.add("--data=" + getDataDirectory(id));
-    apiPorts.put(id, TestPorts.findFreePort());
+    if (!keepsApiPorts || !apiPorts.containsKey(id)) {
+      apiPorts.put(id, TestPorts.findFreePort());
+    }
     arguments.add("--listen=127.0.0.1:" + apiPorts.get(id));
     arguments.add("--token-file=" + directory.resolve("token"));
     arguments.addAll(List.of("--partitions=" + PARTITION_COUNT, "--threads=1"));
@@ -88,6 +96,8 @@ final class TestCluster implements AutoCloseable {
       arguments.add(
           peerPorts.entrySet().stream()
               .filter(peer -> !selfListingIds.contains(id) || peer.getKey().equals(id))
+              .filter(
+                  peer -> !listedIds.containsKey(id) || listedIds.get(id).contains(peer.getKey()))
               .map(peer -> peer.getKey() + "=127.0.0.1:" + peer.getValue())
               .collect(Collectors.joining(",", "--peers=", "")));
     }
@@ -123,6 +133,23 @@ final class TestCluster implements AutoCloseable {
         return systemClock.getMonotonicNs();
       }
     };
+  }
+
+  void startNodes(String... ids) throws IOException {
+    for (String id : ids) {
+      startNode(id);
+    }
+    waitUntilReady();
+  }
+
+  void runScript(String script) throws Exception {
+    Process process =
+        new ProcessBuilder("sh", "-c", script)
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .start();
+    List<String> output = process.inputReader().readAllLines();
+    assertThat(process.waitFor()).as("%s: %s", script, output).isZero();
   }
 
   void stopNode(String id) {

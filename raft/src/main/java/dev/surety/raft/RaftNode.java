@@ -2,12 +2,14 @@ package dev.surety.raft;
 
 import dev.surety.raft.net.PeerTransport;
 import dev.surety.raft.proto.DiskCondition;
+import dev.surety.raft.proto.DiskReport;
 import dev.surety.raft.replica.LogCompactor;
 import dev.surety.raft.replica.Replica;
 import dev.surety.raft.replica.ReplicaContext;
 import dev.surety.raft.replica.ReplicaService;
 import dev.surety.raft.replica.ReplicaStorage;
 import dev.surety.raft.snapshot.Throttle;
+import dev.surety.raft.trust.MarkerRules;
 import dev.surety.raft.wal.DiskIdentity;
 import dev.surety.raft.wal.DurableFiles;
 import dev.surety.raft.wal.GroupLog;
@@ -130,7 +132,7 @@ public final class RaftNode implements AutoCloseable {
     var node = new RaftNode(options);
     try {
       var sendThrottle = new Throttle(options.snapshots().installBytesPerSecond());
-      new ReplicaService(node.replicas, BLOCKING_EXECUTOR, sendThrottle)
+      new ReplicaService(node.replicas, node::describeAbsence, BLOCKING_EXECUTOR, sendThrottle)
           .registerHandlers(node.transport);
       node.transport.start();
     } catch (IOException | RuntimeException e) {
@@ -167,9 +169,37 @@ public final class RaftNode implements AutoCloseable {
     restores = record;
   }
 
+  /**
+   * Makes the replicas ignore the messages and disk reports of each node for which {@code filter}
+   * is false. It is called on I/O threads, and must not block.
+   */
+  public void setReplicaFilter(Predicate<String> filter) {
+    transport.setReplicaFilter(filter);
+  }
+
+  /** Returns null unless the group is neither stored nor placed on this node. */
+  private @Nullable DiskReport describeAbsence(String groupId) {
+    RestoreRecord record = restores;
+    List<String> placedIds = record.placedIds().get(groupId);
+    if (placedIds == null
+        || placedIds.contains(context.options().nodeId())
+        || getStoredGroupIds().contains(groupId)) {
+      return null;
+    }
+    return DiskReport.newBuilder()
+        .setIsAbsent(true)
+        .addAllPlacedIds(placedIds)
+        .setCondition(DiskCondition.DAMAGED)
+        .setClusterId(clusterId)
+        .setDiskId(store.getIdentity().getMarker().getDiskId())
+        .setRecoveryCount(record.recoveryCount())
+        .putAllRestoredDiskIds(record.diskIds())
+        .build();
+  }
+
   /** Returns whether the data directory has {@code diskId}, or is a copy of one that had it. */
   public boolean descendsFromDisk(long diskId) {
-    return diskId == store.getIdentity().getMarker().getDiskId()
+    return MarkerRules.hasHadDiskId(store.getIdentity().getMarker(), diskId)
         || store.listCheckedDiskIds().contains(diskId);
   }
 

@@ -1,5 +1,6 @@
 package dev.surety.raft;
 
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -8,7 +9,12 @@ import java.util.Map;
  * @param recordingGroupId the group that commits restores, and therefore cannot wait for one
  * @param recoveryCount grows with each restore and forced recovery
  * @param diskIds by node id, the disk with which the node last took part in a restore
+ * @param placedIds by group id, the nodes that hold a replica or are about to
  */
-public record RestoreRecord(String recordingGroupId, int recoveryCount, Map<String, Long> diskIds) {
-  public static final RestoreRecord NONE = new RestoreRecord("", 0, Map.of());
+public record RestoreRecord(
+    String recordingGroupId,
+    int recoveryCount,
+    Map<String, Long> diskIds,
+    Map<String, List<String>> placedIds) {
+  public static final RestoreRecord NONE = new RestoreRecord("", 0, Map.of(), Map.of());
 }

@@ -66,8 +66,13 @@ record JoinPolicy(ControllerOptions options) {
             : new DelayJoin(conflict));
   }
 
-  /** A cluster is created only once every listed node has said that it knows of none. */
+  /** A cluster is created only once every listed node has reported, and no node knows of one. */
   private List<ControlAction> planCreation(ObservedStatus observed) {
+    for (NodeStatus peer : observed.listOtherNodes(options.nodeId())) {
+      if (peer.getMetadataVersion() > 0) {
+        return List.of(DelayJoin.forFetch(peer.getNodeId()));
+      }
+    }
     List<String> ids = options.peerIds().isEmpty() ? List.of(options.nodeId()) : options.peerIds();
     List<String> voterIds = ids.subList(0, Math.min(ids.size(), PlacementPolicy.REPLICA_COUNT));
     CreateCluster.Builder command = options.creation().toBuilder().addAllMetadataVoterIds(voterIds);
@@ -79,9 +84,7 @@ record JoinPolicy(ControllerOptions options) {
                 "This node has no data, and waits to hear from node '%s' whether the cluster exists"
                     .formatted(id)));
       }
-      if (status.getMetadataVersion() > 0) {
-        return List.of(DelayJoin.forFetch(id));
-      }
+
       command.addMembers(status.getMember());
     }
     if (command.getPartitionCount() == 0) {

@@ -4,6 +4,7 @@ import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.Placement;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Numbers a cluster's Raft groups: the partitions by their index, and the metadata group. */
 public final class Groups {
@@ -19,6 +20,13 @@ public final class Groups {
     return group == METADATA ? "metadata" : "partition-" + group;
   }
 
+  /** The inverse of {@link #getName}. */
+  public static int parseName(String name) {
+    return name.equals(getName(METADATA))
+        ? METADATA
+        : Integer.parseInt(name.substring(name.indexOf('-') + 1));
+  }
+
   public static Placement getPlacement(ClusterMetadata metadata, int group) {
     return group == METADATA ? metadata.getMetadataGroup() : metadata.getPartitions(group);
   }
@@ -27,6 +35,14 @@ public final class Groups {
   public static boolean includes(Placement placement, String nodeId) {
     return placement.getReplicaIdsList().contains(nodeId)
         || placement.getTargetIdsList().contains(nodeId);
+  }
+
+  /** Returns the nodes for which {@link #includes} holds. */
+  public static List<String> listHolderIds(Placement placement) {
+    return Stream.concat(
+            placement.getReplicaIdsList().stream(), placement.getTargetIdsList().stream())
+        .distinct()
+        .toList();
   }
 
   /** Returns the voters that the group has once its move, if any, is finished. */

@@ -55,6 +55,18 @@ public final class MetadataRules {
     return metadata.getMembersList().stream().mapToInt(Member::getFeatureVersion).min().orElse(0);
   }
 
+  /** Returns the version with which {@code command} is proposed. A new cluster skips old ones. */
+  public static int selectFeatureVersion(ClusterMetadata state, MetadataCommand command) {
+    if (state.getVersion() > 0 || !command.hasCreateCluster()) {
+      return FeatureVersions.getCommitted(state.getConfiguration());
+    }
+    int commonVersion =
+        findCommonFeatureVersion(
+            ClusterMetadata.newBuilder()
+                .addAllMembers(command.getCreateCluster().getMembersList()));
+    return Math.clamp(commonVersion, FeatureVersions.INITIAL, FeatureVersions.LATEST);
+  }
+
   public static MetadataResponse createError(ErrorCode code, String message) {
     return MetadataResponse.newBuilder()
         .setError(RequestError.newBuilder().setCode(code).setMessage(message))
@@ -76,7 +88,8 @@ public final class MetadataRules {
     }
     ClusterMetadata.Builder next = state.toBuilder();
     switch (command.getCommandCase()) {
-      case CREATE_CLUSTER -> createCluster(next, command.getCreateCluster());
+      case CREATE_CLUSTER ->
+          createCluster(next, command.getCreateCluster(), command.getFeatureVersion());
       case RECORD_PARTITIONS_STARTED -> next.setPartitionsStarted(true);
       case RECORD_RECOVERY -> recordRecovery(next, command.getRecordRecovery());
       case RECORD_RESTORE -> RestoreRules.recordRestore(next, command.getRecordRestore());
@@ -129,7 +142,8 @@ public final class MetadataRules {
     return next.setVersion(version).build();
   }
 
-  private static void createCluster(ClusterMetadata.Builder state, CreateCluster command) {
+  private static void createCluster(
+      ClusterMetadata.Builder state, CreateCluster command, int featureVersion) {
     if (state.getVersion() > 0) {
       return;
     }
@@ -143,6 +157,9 @@ public final class MetadataRules {
         .getConfigurationBuilder()
         .setClusterId(command.getClusterId())
         .addAllProviders(command.getProvidersList());
+    if (featureVersion >= FeatureVersions.SECOND) {
+      state.getConfigurationBuilder().setFeatureVersion(featureVersion);
+    }
   }
 
   private static void recordRecovery(ClusterMetadata.Builder state, RecordRecovery command) {

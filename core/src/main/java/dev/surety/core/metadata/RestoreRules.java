@@ -4,6 +4,7 @@ import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.ClusterMetadataOrBuilder;
 import dev.surety.protocol.RecordRestore;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongPredicate;
 
 /** Records restores, and recognizes metadata of another history. Pure functions. */
@@ -16,7 +17,7 @@ public final class RestoreRules {
     if (command.getNewestMetadata().getVersion() > state.getVersion()) {
       state.clear().mergeFrom(command.getNewestMetadata());
     }
-    if (state.getRestoredDiskIdsMap().entrySet().containsAll(command.getDiskIdsMap().entrySet())) {
+    if (isRecorded(state, command.getDiskIdsMap())) {
       return;
     }
     MetadataRules.startRecovery(state, state.getConfiguration().getRecoveryCount() + 1);
@@ -24,6 +25,10 @@ public final class RestoreRules {
         .setRestoreCount(state.getRestoreCount() + 1)
         .putAllRestoredDiskIds(command.getDiskIdsMap());
     command.getDiskIdsMap().values().stream().sorted().forEach(id -> recordSoleStart(state, id));
+  }
+
+  static boolean isRecorded(ClusterMetadataOrBuilder state, Map<String, Long> diskIds) {
+    return state.getRestoredDiskIdsMap().entrySet().containsAll(diskIds.entrySet());
   }
 
   static void recordSoleStart(ClusterMetadata.Builder state, long startId) {

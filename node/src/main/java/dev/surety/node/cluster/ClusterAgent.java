@@ -24,6 +24,7 @@ import dev.surety.node.storage.RocksResources;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.NodeStatus;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.ReplicaStatus;
 import dev.surety.protocol.WorkerStatus;
@@ -54,6 +55,10 @@ public final class ClusterAgent implements AutoCloseable {
   private static final Duration GOSSIP_INTERVAL = Duration.ofMillis(200);
   private static final Duration SUPERVISE_INTERVAL = Duration.ofMillis(100);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(20);
+
+  /** Covers several redials and status exchanges of a member that --peers does not list. */
+  private static final Duration CREATION_DELAY = Duration.ofSeconds(1);
+
   private static final Duration HAND_OVER_TIMEOUT = Duration.ofSeconds(3);
 
   /** Calls end by their call_timeout, so this matters only for a very long one. */
@@ -82,6 +87,7 @@ public final class ClusterAgent implements AutoCloseable {
   private final PartitionRouter router;
   private final SoleReplicaCheck soleReplicas;
   private final RestoreRecorder restores;
+  private final ForcedRecovery forcedRecovery;
   private final HealthProbes probes;
   private final ControllerRunner controller;
   private final RegistrationUpdater registrations;
@@ -105,7 +111,7 @@ public final class ClusterAgent implements AutoCloseable {
       DiskMonitor disk,
       FailureHandler failures)
       throws IOException {
-    ForcedRecovery.checkMarker(directory.getRecoveryFile(), options.isForcedRecovery());
+    var marker = new RecoveryMarker(directory.getRecoveryFile(), options.isForcedRecovery());
     this.options = options;
     this.directory = directory;
     this.clock = clock;
@@ -117,10 +123,25 @@ public final class ClusterAgent implements AutoCloseable {
         new MetadataCopy(
             nodeId,
             directory.getMetadataFile(),
-            raft::descendsFromDisk,
-            ForcedRecovery.createJoinCheck(options, directory.getRecoveryFile(), view),
+            new AdoptionCheck(
+                options,
+                directory.getMetadataFile(),
+                marker,
+                view,
+                raft::descendsFromDisk,
+                group -> raft.getStoredGroupIds().contains(Groups.getName(group))),
             failures);
+    marker.loadStartCount(copy.get(), options.survivorIds());
+    var usedCounts =
+        new UsedRecoveryCounts(directory.getRecoveryFile().resolveSibling("recoveries"));
+    NodeStatus.Builder recoveryFields =
+        NodeStatus.newBuilder().setUsedRecoveryCount(usedCounts.getHighestCount());
+    if (options.isForcedRecovery()) {
+      recoveryFields.mergeFrom(ForcedRecovery.describeSurvivor(marker, raft));
+    }
     copy.addListener(next -> raft.setClusterId(next.getConfiguration().getClusterId()));
+    // Each recovery uses terms and indexes again, so logs are comparable only within one history.
+    copy.addListener(next -> raft.setReplicaFilter(view.matchRecoveries(next)));
     replicas = new ReplicaSet(nodeId, raft, this::createReplica, this::requestGossip, failures);
     metadata = new MetadataClient(raft.getNetwork(), view, copy, replicas);
     scrubber = new Scrubber(nodeId, raft.getNetwork(), replicas);
@@ -131,6 +152,7 @@ public final class ClusterAgent implements AutoCloseable {
         new NodeHealth(
             options,
             process.bootId(),
+            recoveryFields.build(),
             view,
             copy,
             replicas,
@@ -139,7 +161,7 @@ public final class ClusterAgent implements AutoCloseable {
             probes,
             this::countUnfinishedCalls,
             clock);
-    gossiper = new Gossiper(options, raft.getNetwork(), view, copy, clock);
+    forcedRecovery = new ForcedRecovery(options, marker, view, copy, metadata, replicas);
 
     partitions =
         new LocalPartitions(
@@ -153,13 +175,17 @@ public final class ClusterAgent implements AutoCloseable {
                 storage,
                 evidenceFile,
                 failures));
+    // A peer judges the metadata in a gossip reply by the status that comes with it.
+    view.recordStatus(health.getLocalStatus());
+    gossiper = new Gossiper(options, raft.getNetwork(), view, copy, clock);
     router = new PartitionRouter(nodeId, partitions, view::getLeaderId, raft.getNetwork(), clock);
     soleReplicas = new SoleReplicaCheck(options, process.bootId(), raft, view, metadata, replicas);
     controller =
         new ControllerRunner(options.createControllerOptions(), view, metadata, replicas, health);
     registrations = new RegistrationUpdater(nodeId, view, metadata);
     copy.addListener(next -> partitions.applyMetadata(next, router));
-    restores = new RestoreRecorder(raft, metadata);
+    restores = new RestoreRecorder(raft, metadata, view);
+    copy.addListener(usedCounts::recordCount);
     copy.addListener(restores::applyMetadata);
   }
 
@@ -250,7 +276,12 @@ public final class ClusterAgent implements AutoCloseable {
       ClusterMetadata current = copy.getAfterListeners();
       replicas.reconcileReplicas(current, Groups.listGroups(current), view);
       health.markJoined();
-      announceNode();
+      String recoveryStep = forcedRecovery.finishRecovery();
+      if (recoveryStep == null) {
+        announceNode();
+      } else {
+        health.setStartupStep(recoveryStep);
+      }
 
       registrations.updateRegistrations(current, clock.getMonotonicNs());
     }
@@ -260,12 +291,7 @@ public final class ClusterAgent implements AutoCloseable {
   private void joinCluster() throws IOException {
     // What the peers know decides whether this disk may be used at all.
     gossiper.sendStatus(health.getLocalStatus()).join();
-    String step =
-        options.isForcedRecovery()
-            ? new ForcedRecovery(
-                    options, directory.getRecoveryFile(), view, copy, metadata, replicas)
-                .advanceRecovery()
-            : advanceJoin();
+    String step = options.isForcedRecovery() ? forcedRecovery.advanceRecovery() : advanceJoin();
     joined = step == null;
     health.setStartupStep(joined ? "Committing this node's addresses and configuration" : step);
   }
@@ -273,10 +299,15 @@ public final class ClusterAgent implements AutoCloseable {
   /** Returns what the node waits for, or null if it may open its replicas. */
   private @Nullable String advanceJoin() throws IOException {
     long nowNs = clock.getMonotonicNs();
+    Duration uptime = Duration.ofNanos(nowNs - startNs);
+    if (copy.get().getVersion() == 0
+        && !options.peerAddresses().isEmpty()
+        && uptime.compareTo(CREATION_DELAY) < 0) {
+      return "This node has no data, and waits for a member of its cluster to dial it";
+    }
     String reason = controller.runController(nowNs);
-    return reason != null
-        ? reason
-        : soleReplicas.advanceCheck(copy.get(), Duration.ofNanos(nowNs - startNs));
+    reason = reason != null ? reason : restores.findAwaitedMember(uptime);
+    return reason != null ? reason : soleReplicas.advanceCheck(copy.get(), uptime);
   }
 
   private void runController() {

@@ -2,6 +2,8 @@ package dev.surety.node.cluster;
 
 import dev.surety.core.control.ObservedStatus;
 import dev.surety.core.metadata.MetadataRules;
+import dev.surety.core.metadata.RecoveryHistory;
+import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.NodeStatus;
 import dev.surety.protocol.ReplicaStatus;
 import java.util.HashMap;
@@ -65,6 +67,24 @@ final class ClusterView {
     return isReachable.test(id) ? statuses.get(id) : null;
   }
 
+  /** Like {@link #getStatus}, but also for a node with only one of its connections. */
+  @Nullable NodeStatus getLastStatus(String id) {
+    return statuses.get(id);
+  }
+
+  /** Returns a test of whether a node's last status shows exactly the recoveries of {@code own}. */
+  Predicate<String> matchRecoveries(ClusterMetadata own) {
+    int count = own.getConfiguration().getRecoveryCount();
+    long historyId = RecoveryHistory.computeHistoryId(own);
+    return id -> {
+      NodeStatus other = statuses.get(id);
+      return id.equals(nodeId)
+          || (other != null
+              && MetadataRules.getRecoveryCount(other.getMetadataVersion()) == count
+              && (!other.hasRecoveryId() || other.getRecoveryId() == historyId));
+    };
+  }
+
   List<NodeStatus> listReachable() {
     return statuses.values().stream().filter(node -> isReachable.test(node.getNodeId())).toList();
   }
@@ -104,8 +124,16 @@ final class ClusterView {
         || other.getMetadataVersion() == 0
         || (other.getClusterId().equals(own.getClusterId())
             && other.getLastSoleStartId() == own.getLastSoleStartId()
+            && !hasOtherRecovery(other, own)
             && (other.hasRecoveringFromCount()
                 || MetadataRules.getRecoveryCount(other.getMetadataVersion())
                     >= MetadataRules.getRecoveryCount(own.getMetadataVersion())));
+  }
+
+  private static boolean hasOtherRecovery(NodeStatus other, NodeStatus own) {
+    return other.hasRecoveryId()
+        && other.getRecoveryId() != own.getRecoveryId()
+        && MetadataRules.getRecoveryCount(other.getMetadataVersion())
+            == MetadataRules.getRecoveryCount(own.getMetadataVersion());
   }
 }

@@ -1,20 +1,20 @@
 package dev.surety.node.cluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.metadata.MetadataRules;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.NodeStatus;
 import dev.surety.protocol.RecordRecovery;
-import dev.surety.raft.wal.DurableFiles;
+import dev.surety.protocol.ReplicaStatus;
+import dev.surety.protocol.SurvivorDisk;
+import dev.surety.raft.RaftNode;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,59 +25,31 @@ import org.slf4j.LoggerFactory;
  */
 record ForcedRecovery(
     ClusterOptions options,
-    Path markerFile,
+    RecoveryMarker marker,
     ClusterView view,
     MetadataCopy copy,
     MetadataClient metadata,
     ReplicaSet replicas) {
   private static final Logger LOG = LoggerFactory.getLogger(ForcedRecovery.class);
-  private static final String STARTED = "started\n";
-  private static final String FINISHED = "finished\n";
 
-  /** Refuses to repeat a finished recovery, and to start normally from half of one. */
-  static void checkMarker(Path markerFile, boolean forced) throws IOException {
-    if (!Files.exists(markerFile)) {
-      return;
-    }
-    boolean finished = isFinished(markerFile);
-    if (forced && finished) {
-      throw new IOException("The forced recovery is finished; start without --force-recovery");
-    }
-    if (!forced && !finished) {
-      throw new IOException(
-          "A forced recovery was interrupted; start every survivor with --force-recovery again");
-    }
-    if (finished) {
-      Files.delete(markerFile);
-    }
+  /** Returns the fields of this node's status from which every survivor plans the recovery. */
+  static NodeStatus describeSurvivor(RecoveryMarker marker, RaftNode raft) {
+    SurvivorDisk.Builder disk =
+        SurvivorDisk.newBuilder().setDiskId(raft.getDiskIdentity().getMarker().getDiskId());
+    raft.getStoredGroupIds().stream()
+        .map(Groups::parseName)
+        .filter(group -> group != Groups.METADATA)
+        .forEach(disk::addStoredPartitions);
+    return NodeStatus.newBuilder()
+        .setRecoveringFromCount(marker.getStartCount())
+        .setSurvivorDisk(disk)
+        .build();
   }
 
-  /**
-   * Returns whether a node with a given recovery count may adopt a higher one. A survivor may,
-   * until its recovery is finished, unless another started with a higher count, from a recovery
-   * that this node never began.
-   */
-  static IntPredicate createJoinCheck(ClusterOptions options, Path markerFile, ClusterView view) {
-    boolean interrupted = Files.exists(markerFile);
-    return ownCount ->
-        options.isForcedRecovery()
-            && !isFinished(markerFile)
-            && (interrupted
-                || view.listReachable().stream()
-                    .allMatch(node -> node.getRecoveringFromCount() <= ownCount));
-  }
-
-  private static boolean isFinished(Path markerFile) {
-    try {
-      return Files.exists(markerFile) && Files.readString(markerFile).equals(FINISHED);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  /** Takes the next step. Returns what the node waits for, or null once the recovery is done. */
+  /** Takes the next step. Returns what the node waits for, or null once its replicas are open. */
   @Nullable String advanceRecovery() throws IOException {
     int recoveryCount = 0;
+    Map<String, SurvivorDisk> disks = new HashMap<>();
     for (String id : options.survivorIds()) {
       NodeStatus survivor = view.getStatus(id);
       if (survivor == null || !survivor.hasRecoveringFromCount()) {
@@ -86,6 +58,11 @@ record ForcedRecovery(
       if (survivor.getMetadataVersion() > copy.get().getVersion()) {
         return "The forced recovery fetches the metadata from node '" + id + "'";
       }
+      if (!view.matchRecoveries(copy.get()).test(id)) {
+        return "The forced recovery waits for node '%s', whose data has another history of recoveries"
+            .formatted(id);
+      }
+      disks.put(id, survivor.getSurvivorDisk());
       recoveryCount = Math.max(recoveryCount, survivor.getRecoveringFromCount() + 1);
     }
     for (NodeStatus node : view.listReachable()) {
@@ -100,10 +77,8 @@ record ForcedRecovery(
     if (current.getVersion() == 0) {
       throw new IOException("No survivor has any data of a cluster, so there is none to recover");
     }
-    MetadataCommand command = createCommand(current, recoveryCount);
-    if (!Files.exists(markerFile)) {
-      DurableFiles.writeFile(markerFile, STARTED.getBytes(UTF_8));
-    }
+    MetadataCommand command = createCommand(current, recoveryCount, disks);
+    marker.recordStart(recoveryCount - 1);
     ClusterMetadata planned = MetadataRules.applyCommand(current, command).getMetadata();
     replicas.forceReplicas(planned, List.of(Groups.METADATA));
     if (current.getConfiguration().getRecoveryCount() < recoveryCount) {
@@ -111,19 +86,55 @@ record ForcedRecovery(
       return "The forced recovery waits for the metadata group";
     }
     replicas.forceReplicas(current, Groups.listGroups(current));
-    DurableFiles.writeFile(markerFile, FINISHED.getBytes(UTF_8));
+    logEmptyPartitions(current, disks);
+    return null;
+  }
+
+  /**
+   * Returns what the node waits for, or null once the recovery is finished. Until every survivor
+   * has compared its logs with the others', each of them must be able to resume it.
+   */
+  @Nullable String finishRecovery() throws IOException {
+    if (!options.isForcedRecovery() || marker.isFinished()) {
+      return null;
+    }
+    ClusterMetadata current = copy.get();
+    for (int group : Groups.listGroups(current)) {
+      for (String id : Groups.getPlacement(current, group).getReplicaIdsList()) {
+        ReplicaStatus replica = view.findReplica(id, group);
+        if (options.survivorIds().contains(id)
+            && (replica == null || !replica.getQuarantineReason().isEmpty())) {
+          return "The forced recovery waits for the replica of %s on node '%s'"
+              .formatted(Groups.getName(group), id);
+        }
+      }
+    }
+    marker.recordFinish();
     LOG.atWarn()
-        .addKeyValue("recovery_count", recoveryCount)
+        .addKeyValue("recovery_count", current.getConfiguration().getRecoveryCount())
         .log("Forced recovery finished; every provider is paused until an operator resumes it");
     return null;
   }
 
-  private MetadataCommand createCommand(ClusterMetadata current, int recoveryCount) {
+  private static void logEmptyPartitions(ClusterMetadata current, Map<String, SurvivorDisk> disks) {
+    Set<Integer> partitions = new TreeSet<>(Groups.listGroups(current));
+    partitions.remove(Groups.METADATA);
+    disks.values().forEach(disk -> disk.getStoredPartitionsList().forEach(partitions::remove));
+    if (!partitions.isEmpty()) {
+      LOG.atError()
+          .addKeyValue("partitions", partitions)
+          .log("No survivor reports a log of these partitions");
+    }
+  }
+
+  private MetadataCommand createCommand(
+      ClusterMetadata current, int recoveryCount, Map<String, SurvivorDisk> disks) {
     return MetadataCommand.newBuilder()
         .setRecordRecovery(
             RecordRecovery.newBuilder()
                 .setRecoveryCount(recoveryCount)
                 .addAllSurvivorIds(options.survivorIds())
+                .putAllSurvivorDisks(disks)
                 .setNewestMetadata(current))
         .build();
   }

@@ -1,5 +1,6 @@
 package dev.surety.node.cluster;
 
+import dev.surety.core.metadata.RecoveryHistory;
 import dev.surety.core.metadata.RestoreRules;
 import dev.surety.core.time.ClusterClock;
 import dev.surety.node.Messages;
@@ -12,6 +13,7 @@ import dev.surety.raft.PeerNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +31,11 @@ final class Gossiper {
   private final MetadataCopy copy;
   private final ClusterClock clock;
   private final Set<String> peerIds = ConcurrentHashMap.newKeySet();
+
+  /** Nodes that dialed this one while it had no metadata. */
+  private final Set<String> unlistedIds = ConcurrentHashMap.newKeySet();
+
+  private final Set<String> divergedIds = ConcurrentHashMap.newKeySet();
   private final Map<String, String> learnedAddresses = new HashMap<>();
 
   Gossiper(
@@ -60,7 +67,11 @@ final class Gossiper {
     byte[] request = Gossip.newBuilder().setStatus(status).build().toByteArray();
     List<CompletableFuture<Void>> exchanges = new ArrayList<>();
     Map<String, CompletableFuture<byte[]>> replies = new HashMap<>();
-    for (String peerId : peerIds) {
+    Set<String> recipientIds = new HashSet<>(peerIds);
+    if (copy.get().getVersion() == 0) {
+      recipientIds.addAll(unlistedIds);
+    }
+    for (String peerId : recipientIds) {
       if (!peerId.equals(options.getNodeId())) {
         long sentNs = clock.getMonotonicNs();
         CompletableFuture<byte[]> reply =
@@ -88,7 +99,14 @@ final class Gossiper {
     if (reply.hasStatus()) {
       view.recordStatus(reply.getStatus());
     }
-    return reply.hasMetadata() && isOwnCluster(reply.getMetadata())
+    boolean hasOwnCluster = reply.hasMetadata() && isOwnCluster(peerId, reply.getMetadata());
+    if (hasOwnCluster && RecoveryHistory.haveDiverged(copy.get(), reply.getMetadata())) {
+      divergedIds.add(peerId);
+      copy.checkDivergedPeers(divergedIds);
+    } else {
+      divergedIds.remove(peerId);
+    }
+    return hasOwnCluster
         ? copy.offerPeerMetadata(reply.getMetadata())
         : CompletableFuture.completedFuture(null);
   }
@@ -103,7 +121,9 @@ final class Gossiper {
     }
     ClusterMetadata metadata = copy.get();
     boolean mayHaveDiverged =
-        RestoreRules.getLastSoleStartId(metadata) != sender.getLastSoleStartId();
+        RestoreRules.getLastSoleStartId(metadata) != sender.getLastSoleStartId()
+            || (sender.hasRecoveryId()
+                && sender.getRecoveryId() != RecoveryHistory.computeHistoryId(metadata));
     if (mayHaveDiverged || metadata.getVersion() > sender.getMetadataVersion()) {
       reply.setMetadata(metadata);
     }
@@ -111,13 +131,27 @@ final class Gossiper {
         && sender.getClusterId().equals(metadata.getConfiguration().getClusterId())) {
       // An old copy of the metadata may name no node that has a newer one.
       peerIds.add(senderId);
+    } else if (metadata.getVersion() == 0 && sender.getMetadataVersion() > 0) {
+      // Every node that this one lists may have been removed, or have lost its data too.
+      unlistedIds.add(senderId);
     }
     return CompletableFuture.completedFuture(reply.build().toByteArray());
   }
 
-  private boolean isOwnCluster(ClusterMetadata metadata) {
+  /**
+   * Another cluster may dial a reused address, so an unlisted node's metadata must name this one.
+   */
+  private boolean isOwnCluster(String peerId, ClusterMetadata metadata) {
     String clusterId = copy.get().getConfiguration().getClusterId();
-    return clusterId.isEmpty() || clusterId.equals(metadata.getConfiguration().getClusterId());
+    if (!clusterId.isEmpty()) {
+      return clusterId.equals(metadata.getConfiguration().getClusterId());
+    }
+    return peerIds.contains(peerId)
+        || metadata.getMembersList().stream()
+            .anyMatch(
+                member ->
+                    member.getId().equals(options.getNodeId())
+                        && member.getPeerAddress().equals(options.member().getPeerAddress()));
   }
 
   /** An address in this node's options takes precedence, since it may be a route of its own. */

@@ -29,12 +29,17 @@ final class MetadataClient implements MetadataService {
   private final ClusterView view;
   private final MetadataCopy copy;
   private final ReplicaSet replicas;
+  private final int startRecoveryCount;
 
   MetadataClient(PeerNetwork network, ClusterView view, MetadataCopy copy, ReplicaSet replicas) {
     this.network = network;
     this.view = view;
     this.copy = copy;
     this.replicas = replicas;
+    startRecoveryCount =
+        copy.get().getVersion() == 0
+            ? Integer.MAX_VALUE
+            : copy.get().getConfiguration().getRecoveryCount();
     network.registerHandler(PeerServices.SUBMIT_METADATA_COMMAND, this::serveCommand);
   }
 
@@ -50,7 +55,13 @@ final class MetadataClient implements MetadataService {
 
   @Override
   public CompletableFuture<MetadataResponse> submitCommand(MetadataCommand command) {
-    return sendUntil(command.toByteArray(), System.nanoTime() + RETRY_TIMEOUT_NS)
+    MetadataCommand.Builder sent = command.toBuilder();
+    if (!command.getApplyConfigurationFile().getNodeId().isEmpty()) {
+      sent.getApplyConfigurationFileBuilder()
+          .setFollowsRecovery(
+              copy.get().getConfiguration().getRecoveryCount() > startRecoveryCount);
+    }
+    return sendUntil(sent.build().toByteArray(), System.nanoTime() + RETRY_TIMEOUT_NS)
         .thenCompose(this::adoptResult);
   }
 

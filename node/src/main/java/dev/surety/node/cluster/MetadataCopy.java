@@ -1,6 +1,7 @@
 package dev.surety.node.cluster;
 
 import dev.surety.core.metadata.MetadataRules;
+import dev.surety.core.metadata.RecoveryHistory;
 import dev.surety.core.metadata.RestoreRules;
 import dev.surety.node.FailureHandler;
 import dev.surety.node.storage.CorruptStateException;
@@ -14,14 +15,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
-import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,10 +32,15 @@ import org.slf4j.LoggerFactory;
 final class MetadataCopy implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataCopy.class);
 
+  /** Decides whether the data directory may go on with newer metadata. */
+  interface Check {
+    /** Throws if it may not. */
+    void checkAdoption(ClusterMetadata own, ClusterMetadata next) throws IOException;
+  }
+
   private final String nodeId;
   private final Path file;
-  private final LongPredicate descendsFromDisk;
-  private final IntPredicate mayJoinRecovery;
+  private final Check check;
   private final FailureHandler failures;
   private final List<Consumer<ClusterMetadata>> listeners = new ArrayList<>();
   private final ExecutorService publisher =
@@ -43,18 +48,10 @@ final class MetadataCopy implements AutoCloseable {
   private final AtomicReference<ClusterMetadata> newest;
   private volatile ClusterMetadata published;
 
-  /** {@code mayJoinRecovery} takes this copy's recovery count, when a higher one is offered. */
-  MetadataCopy(
-      String nodeId,
-      Path file,
-      LongPredicate descendsFromDisk,
-      IntPredicate mayJoinRecovery,
-      FailureHandler failures)
-      throws IOException {
+  MetadataCopy(String nodeId, Path file, Check check, FailureHandler failures) throws IOException {
     this.nodeId = nodeId;
     this.file = file;
-    this.descendsFromDisk = descendsFromDisk;
-    this.mayJoinRecovery = mayJoinRecovery;
+    this.check = check;
     this.failures = failures;
     published = readFile(file);
     MetadataRules.requireSupported(published);
@@ -79,7 +76,8 @@ final class MetadataCopy implements AutoCloseable {
 
   /** Completes once the copy is at least as new as {@code metadata}. Never blocks. */
   CompletableFuture<Void> offerMetadata(ClusterMetadata metadata) {
-    if (metadata.getVersion() <= published.getVersion()) {
+    if (metadata.getVersion() <= published.getVersion()
+        || RecoveryHistory.haveDiverged(getNewest(), metadata)) {
       return CompletableFuture.completedFuture(null);
     }
     try {
@@ -115,6 +113,18 @@ final class MetadataCopy implements AutoCloseable {
     return CompletableFuture.completedFuture(null);
   }
 
+  /** Ends the node if most of its metadata voters are among {@code divergedIds}. */
+  void checkDivergedPeers(Set<String> divergedIds) {
+    List<String> voterIds = published.getMetadataGroup().getReplicaIdsList();
+    if (voterIds.stream().filter(divergedIds::contains).count() > voterIds.size() / 2) {
+      failures.failNode(
+          "Cannot adopt the cluster's metadata",
+          new IllegalStateException(
+              "The nodes %s went through another recovery or restore without the data in %s, which has another history; move it away and start with an empty directory"
+                  .formatted(divergedIds, file.getParent())));
+    }
+  }
+
   /** Returns once the listeners have seen every copy that {@link #get} has returned. */
   synchronized ClusterMetadata getAfterListeners() {
     return published;
@@ -131,25 +141,12 @@ final class MetadataCopy implements AutoCloseable {
       return;
     }
     try {
-      checkRecoveryCount(next);
+      check.checkAdoption(published, next);
       StorageFiles.writeMessage(file, next);
       published = next;
       listeners.forEach(listener -> listener.accept(next));
     } catch (IOException | RuntimeException e) {
       failures.failNode("Cannot adopt the cluster's metadata", e);
-    }
-  }
-
-  private void checkRecoveryCount(ClusterMetadata next) {
-    boolean missedForcedRecovery =
-        RestoreRules.countForcedRecoveries(next) > RestoreRules.countForcedRecoveries(published)
-            && !mayJoinRecovery.test(published.getConfiguration().getRecoveryCount());
-    if (published.getVersion() > 0
-        && (missedForcedRecovery
-            || RestoreRules.isDiskSuperseded(nodeId, published, next, descendsFromDisk))) {
-      throw new IllegalStateException(
-          "The cluster went through a %s without the data in %s, which now has another history; move it away and start with an empty directory"
-              .formatted(missedForcedRecovery ? "forced recovery" : "restore", file.getParent()));
     }
   }
 

@@ -1,19 +1,20 @@
 package dev.surety.node.cluster;
 
 import dev.surety.core.metadata.MetadataRules;
+import dev.surety.core.metadata.RecoveryProposals;
 import dev.surety.core.schedule.IssuerLease;
 import dev.surety.node.Messages;
 import dev.surety.node.Replica;
 import dev.surety.node.storage.StorageFiles;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.ErrorCode;
-import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.MetadataResponse;
 import dev.surety.protocol.NewerFeatureException;
 import dev.surety.protocol.ReplicaStatus;
 import dev.surety.raft.ReplicatedLog;
+import dev.surety.raft.wal.DiskIdentity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -109,9 +110,12 @@ final class MetadataReplica implements Replica {
             MetadataRules.createError(
                 ErrorCode.ERROR_CODE_OVERLOADED, "Too many metadata commands are in flight"));
       }
+      MetadataCommand.Builder completed = command.toBuilder();
+      RecoveryProposals.completeCommand(
+          completed, proposedState, copy.getNewest(), DiskIdentity::drawId);
       stamped =
-          command.toBuilder()
-              .setFeatureVersion(FeatureVersions.getCommitted(proposedState.getConfiguration()))
+          completed
+              .setFeatureVersion(MetadataRules.selectFeatureVersion(proposedState, command))
               .build();
       MetadataResponse preview;
       try {

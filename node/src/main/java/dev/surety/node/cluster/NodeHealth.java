@@ -1,6 +1,7 @@
 package dev.surety.node.cluster;
 
 import dev.surety.core.metadata.Groups;
+import dev.surety.core.metadata.RecoveryHistory;
 import dev.surety.core.metadata.RestoreRules;
 import dev.surety.core.time.ClusterClock;
 import dev.surety.node.StatusService;
@@ -41,6 +42,7 @@ final class NodeHealth implements StatusService {
   NodeHealth(
       ClusterOptions options,
       long bootId,
+      NodeStatus recoveryFields,
       ClusterView view,
       MetadataCopy copy,
       ReplicaSet replicas,
@@ -64,10 +66,7 @@ final class NodeHealth implements StatusService {
             .setReachable(true)
             .setBootId(bootId)
             .setStartedAtMs(System.currentTimeMillis());
-    if (options.isForcedRecovery()) {
-      status.setRecoveringFromCount(copy.get().getConfiguration().getRecoveryCount());
-    }
-    constantFields = status.build();
+    constantFields = status.mergeFrom(recoveryFields).build();
   }
 
   void setWorkers(Supplier<List<WorkerStatus>> supplier) {
@@ -124,6 +123,7 @@ final class NodeHealth implements StatusService {
             .setNotReadyReason(Objects.requireNonNullElse(findNotReadyReason(statuses), ""))
             .setClusterId(metadata.getConfiguration().getClusterId())
             .setMetadataVersion(metadata.getVersion())
+            .setRecoveryId(RecoveryHistory.computeHistoryId(metadata))
             .setLastSoleStartId(RestoreRules.getLastSoleStartId(metadata))
             .setMetadataLeaderId(Objects.requireNonNullElse(view.getLeaderId(Groups.METADATA), ""))
             .addAllWorkers(workers.get());

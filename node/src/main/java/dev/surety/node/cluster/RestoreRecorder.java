@@ -2,12 +2,19 @@ package dev.surety.node.cluster;
 
 import dev.surety.core.metadata.Groups;
 import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.Member;
+import dev.surety.protocol.MemberState;
 import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.NodeStatus;
 import dev.surety.protocol.RecordRestore;
 import dev.surety.raft.RaftNode;
 import dev.surety.raft.RestoreRecord;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,11 +22,15 @@ import org.slf4j.LoggerFactory;
 final class RestoreRecorder {
   private static final Logger LOG = LoggerFactory.getLogger(RestoreRecorder.class);
 
+  private static final Duration MEMBER_TIMEOUT = Duration.ofSeconds(10);
+
   private final RaftNode raft;
   private final MetadataClient metadata;
+  private final ClusterView view;
   private CompletableFuture<?> submission = CompletableFuture.completedFuture(null);
 
-  RestoreRecorder(RaftNode raft, MetadataClient metadata) {
+  RestoreRecorder(RaftNode raft, MetadataClient metadata, ClusterView view) {
+    this.view = view;
     this.raft = raft;
     this.metadata = metadata;
     applyMetadata(ClusterMetadata.getDefaultInstance());
@@ -31,11 +42,34 @@ final class RestoreRecorder {
         new RestoreRecord(
             Groups.getName(Groups.METADATA),
             stored.getConfiguration().getRecoveryCount(),
-            stored.getRestoredDiskIdsMap()));
+            stored.getRestoredDiskIdsMap(),
+            listPlacedIds(stored)));
     int voterCount = stored.getMetadataGroup().getReplicaIdsCount();
     if (voterCount > 1) {
       raft.getDiskIdentity().recordVoterCount(voterCount);
     }
+  }
+
+  /**
+   * Returns why a copy does not open its replicas yet, or null. The copies of a backup can differ
+   * in age, and a restore refuses one whose replicas its metadata does not know.
+   */
+  @Nullable String findAwaitedMember(Duration uptime) {
+    if (uptime.compareTo(MEMBER_TIMEOUT) >= 0
+        || raft.getStoredGroupIds().stream().noneMatch(raft::isUncheckedCopy)) {
+      return null;
+    }
+    ClusterMetadata current = metadata.getMetadata();
+    for (Member member : current.getMembersList()) {
+      NodeStatus status = view.getStatus(member.getId());
+      if (status == null
+          ? member.getState() != MemberState.MEMBER_STATE_DEAD
+          : status.getMetadataVersion() > current.getVersion()) {
+        return "The data directory is a copy, and node '%s' may have newer metadata"
+            .formatted(member.getId());
+      }
+    }
+    return null;
   }
 
   /** Called on the supervisor thread. Does not block. */
@@ -46,6 +80,12 @@ final class RestoreRecorder {
     }
     RecordRestore.Builder command =
         RecordRestore.newBuilder().putAllDiskIds(diskIds).setNewestMetadata(metadata.getMetadata());
+    for (NodeStatus node : view.listReachable()) {
+      command
+          .setUsedRecoveryCount(
+              Math.max(command.getUsedRecoveryCount(), node.getUsedRecoveryCount()))
+          .putFeatureVersions(node.getNodeId(), node.getMember().getFeatureVersion());
+    }
     submission =
         metadata
             .submitCommand(MetadataCommand.newBuilder().setRecordRestore(command).build())
@@ -58,5 +98,15 @@ final class RestoreRecorder {
                             "The cluster was restored from copies; every provider is paused until an operator resumes it");
                   }
                 });
+  }
+
+  private static Map<String, List<String>> listPlacedIds(ClusterMetadata stored) {
+    return stored.getVersion() == 0
+        ? Map.of()
+        : Groups.listGroups(stored).stream()
+            .collect(
+                Collectors.toMap(
+                    Groups::getName,
+                    group -> Groups.listHolderIds(Groups.getPlacement(stored, group))));
   }
 }

@@ -43,6 +43,7 @@ final class LiveTail {
   private final String stream;
   private final RecordWriter writer;
   private final int pageSize;
+  private final int recoveryCount;
   private long nextOffset;
   private long endOffset;
   private long lastPageNs = System.nanoTime();
@@ -56,6 +57,7 @@ final class LiveTail {
     this.api = api;
     this.exchange = exchange;
     this.pageSize = pageSize;
+    recoveryCount = getRecoveryCount(api);
     connection = exchange.getConnection();
     stream = exchange.getStream();
     writer = new RecordWriter(stream);
@@ -107,6 +109,11 @@ final class LiveTail {
 
   private void handlePage(ReadResponse page, @Nullable Throwable failure) {
     if (closed) {
+      return;
+    }
+    if (getRecoveryCount(api) != recoveryCount) {
+      // The offsets may have been used again, which the client checks when it reconnects.
+      endStream();
       return;
     }
     if (failure != null) {
@@ -165,10 +172,18 @@ final class LiveTail {
 
   private void retryLater() {
     if (System.nanoTime() - lastPageNs > OUTAGE_TIMEOUT.toNanos()) {
-      exchange.limitTransferTime(connection.endStream()).addListener(_ -> connection.abort());
+      endStream();
     } else {
       exchange.getEventLoop().schedule(this::readNextPage, RETRY_DELAY_MS, TimeUnit.MILLISECONDS);
     }
+  }
+
+  private void endStream() {
+    exchange.limitTransferTime(connection.endStream()).addListener(_ -> connection.abort());
+  }
+
+  private static int getRecoveryCount(ApiContext api) {
+    return api.getMetadata().getConfiguration().getRecoveryCount();
   }
 
   private void continueAfter(ChannelFuture write) {

@@ -58,6 +58,7 @@ final class OutcomeFeed {
       cursor =
           OutcomeCursor.newBuilder()
               .setRecoveryCount(recoveryCount)
+              .setRecoveryId(metadata.getConfiguration().getRecoveryId())
               .addAllPositions(Collections.nCopies(metadata.getPartitionsCount(), 0L));
       return;
     }
@@ -69,7 +70,8 @@ final class OutcomeFeed {
                         "cursor", "the cursor of a page with the same filters", text));
     partition = token.partition();
     cursor = Messages.parseMessage(OutcomeCursor.parser(), token.key().toByteArray()).toBuilder();
-    if (cursor.getRecoveryCount() != recoveryCount) {
+    if (cursor.getRecoveryCount() != recoveryCount
+        || cursor.getRecoveryId() != metadata.getConfiguration().getRecoveryId()) {
       throw new ApiException(
           409,
           "cursor: the cluster was restored or recovered since it was issued. Start again without it");

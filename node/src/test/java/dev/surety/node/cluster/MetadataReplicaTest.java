@@ -40,11 +40,7 @@ class MetadataReplicaTest implements Replica.Observer {
   void startLeader(@TempDir Path directory) throws IOException {
     copy =
         new MetadataCopy(
-            "a",
-            directory.resolve("metadata"),
-            _ -> true,
-            _ -> true,
-            (_, cause) -> failures.add(cause));
+            "a", directory.resolve("metadata"), (_, _) -> {}, (_, cause) -> failures.add(cause));
     replica = new MetadataReplica(copy, this);
     replica.attachLog(createLog());
     replica.onLeaderStart(1);

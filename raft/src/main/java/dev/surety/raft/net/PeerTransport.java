@@ -41,6 +41,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -88,6 +89,7 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
   private final Executor blockingExecutor;
   private final ConnectionListener connectionListener;
   private volatile MessageReader messageReader = (_, _, input) -> input.clear();
+  private volatile Predicate<String> replicaFilter = _ -> true;
   private final Map<Route, Link> links = new ConcurrentHashMap<>();
   private final Set<Integer> controlServiceIds = ConcurrentHashMap.newKeySet();
   private final AtomicReferenceArray<Handler> handlers = new AtomicReferenceArray<>(SERVICE_COUNT);
@@ -359,6 +361,15 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
 
   public void setMessageReader(MessageReader reader) {
     messageReader = reader;
+  }
+
+  public void setReplicaFilter(Predicate<String> filter) {
+    replicaFilter = filter;
+  }
+
+  /** Returns whether the filter of {@link #setReplicaFilter} accepts {@code nodeId}. */
+  public boolean acceptsReplicasOf(String nodeId) {
+    return replicaFilter.test(nodeId);
   }
 
   /** Returns the random id that tells this process from others with its node id. */

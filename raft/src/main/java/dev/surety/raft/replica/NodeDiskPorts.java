@@ -10,6 +10,7 @@ import dev.surety.raft.trust.NodeDisk;
 import dev.surety.raft.wal.DiskIdentity;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -37,7 +38,9 @@ record NodeDiskPorts(
 
   @Override
   public Set<Long> listCheckedDiskIds() {
-    return storage.store().listCheckedDiskIds();
+    Set<Long> diskIds = new HashSet<>(storage.store().listCheckedDiskIds());
+    diskIds.addAll(storage.store().getIdentity().getMarker().getEarlierDiskIdsList());
+    return diskIds;
   }
 
   @Override
@@ -80,7 +83,7 @@ record NodeDiskPorts(
             ReplicaService.DISK_REPORT,
             request.setGroupId(storage.log().getGroupId()).build().toByteArray(),
             request.getHasPassed() ? TOKEN_TIMEOUT : REPORT_TIMEOUT)
-        .thenApply(NodeDiskPorts::parseReport)
+        .thenApply(reply -> context.network().acceptsReplicasOf(nodeId) ? parseReport(reply) : null)
         .whenCompleteAsync((report, _) -> onReport.accept(report), replicaThread);
   }
 

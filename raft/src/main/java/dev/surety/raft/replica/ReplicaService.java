@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Routes the messages and requests of other nodes' replicas to this node's. */
 public final class ReplicaService {
@@ -22,27 +24,41 @@ public final class ReplicaService {
   static final int SNAPSHOT_CHUNK = 3;
 
   private final Map<String, Replica> replicas;
+  private final Function<String, @Nullable DiskReport> describeAbsence;
   private final Executor blockingExecutor;
   private final Throttle sendThrottle;
 
   public ReplicaService(
-      Map<String, Replica> replicas, Executor blockingExecutor, Throttle sendThrottle) {
+      Map<String, Replica> replicas,
+      Function<String, @Nullable DiskReport> describeAbsence,
+      Executor blockingExecutor,
+      Throttle sendThrottle) {
     this.sendThrottle = sendThrottle;
     this.replicas = replicas;
+    this.describeAbsence = describeAbsence;
     this.blockingExecutor = blockingExecutor;
   }
 
   public void registerHandlers(PeerTransport transport) {
-    transport.setMessageReader(this::readMessage);
-    transport.registerInternalHandler(DISK_REPORT, Lane.CONTROL, this::serveReport);
+    transport.setMessageReader(
+        (senderId, senderRunId, input) -> readMessage(transport, senderId, senderRunId, input));
+    transport.registerInternalHandler(
+        DISK_REPORT,
+        Lane.CONTROL,
+        (senderId, bytes) ->
+            transport.acceptsReplicasOf(senderId)
+                ? serveReport(senderId, bytes)
+                : CompletableFuture.failedFuture(
+                    new IllegalStateException("node " + senderId + " may have another history")));
     transport.registerInternalHandler(
         SNAPSHOT_CHUNK, Lane.BULK, (_, bytes) -> callBlocking(() -> serveSnapshot(bytes)));
   }
 
-  private void readMessage(String senderId, long senderRunId, ByteBuf input) {
+  private void readMessage(
+      PeerTransport transport, String senderId, long senderRunId, ByteBuf input) {
     GroupMessage received = GroupMessage.decodeFrom(input);
     Replica replica = replicas.get(received.groupId());
-    if (replica != null) {
+    if (replica != null && transport.acceptsReplicasOf(senderId)) {
       replica.receiveMessage(senderId, senderRunId, received.message());
     }
   }
@@ -50,6 +66,12 @@ public final class ReplicaService {
   private CompletableFuture<byte[]> serveReport(String senderId, byte[] bytes) {
     try {
       DiskReportRequest request = DiskReportRequest.parseFrom(bytes);
+      if (request.getAcceptsAbsence() && !replicas.containsKey(request.getGroupId())) {
+        DiskReport absence = describeAbsence.apply(request.getGroupId());
+        if (absence != null) {
+          return CompletableFuture.completedFuture(absence.toByteArray());
+        }
+      }
       return getReplica(request.getGroupId())
           .answerReportRequest(senderId, request)
           .thenApply(DiskReport::toByteArray);

@@ -268,7 +268,7 @@ public final class DiskCheck {
             foreignClusterIds.put(peerId, otherId);
           } else {
             foreignClusterIds.remove(peerId);
-            if (isReportCurrent(peerId, report)) {
+            if (report.getIsAbsent() || isReportCurrent(peerId, report)) {
               round.put(peerId, report);
             }
           }
@@ -329,7 +329,11 @@ public final class DiskCheck {
   }
 
   private DiskVerdict decideOnRestart(Map<String, DiskReport> allReports) {
-    DiskVerdict verdict = DiskVerdict.decideOnRestart(nodeId, allReports);
+    PlacementVerdict placed =
+        PlacementVerdict.decideOnRestart(
+            nodeId, allReports, ports.getRestores().placedIds().getOrDefault(groupId, List.of()));
+    contactIds.addAll(placed.awaitedIds());
+    DiskVerdict verdict = placed.verdict();
     // After a restore, no disk may have that entry.
     if (verdict.quarantineReason() != null
         || !verdict.restoredDiskIds().isEmpty()

@@ -1,6 +1,7 @@
 package dev.surety.raft.trust;
 
 import dev.surety.raft.proto.DiskMarker;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +11,15 @@ public final class MarkerRules {
    * What a witness of the running kernel holds.
    *
    * @param logEnd the write-ahead log's position after its last acknowledged write
+   * @param diskId of the directory that the last run used, or 0 if that run did not record it
    */
-  public record WitnessReading(long witnessId, long logEnd) {}
+  public record WitnessReading(long witnessId, long logEnd, long diskId) {
+    public WitnessReading(long witnessId, long logEnd) {
+      this(witnessId, logEnd, 0);
+    }
+  }
+
+  private static final int MAX_EARLIER_DISK_ID_COUNT = 64;
 
   private MarkerRules() {}
 
@@ -29,13 +37,37 @@ public final class MarkerRules {
       long logEnd,
       LongSupplier drawId) {
     DiskMarker.Builder marker = stored.toBuilder();
-    boolean isSuspect = isCopy || (witness != null && logEnd < witness.logEnd());
+    boolean isSuspect =
+        isCopy
+            || (witness != null && (logEnd < witness.logEnd() || isOfOtherCopy(witness, stored)));
     if (isSuspect || stored.getDiskId() == 0) {
       marker.setDiskId(drawId.getAsLong()).setIsCopy(isSuspect);
+      recordEarlierDiskId(marker, stored);
     }
     if (isSuspect || witness == null || witness.witnessId() != stored.getWitnessId()) {
       marker.setWitnessId(drawId.getAsLong());
     }
     return marker.build();
+  }
+
+  /** Returns whether the directory of {@code marker} has, or once had, {@code diskId}. */
+  public static boolean hasHadDiskId(DiskMarker marker, long diskId) {
+    return marker.getDiskId() == diskId || marker.getEarlierDiskIdsList().contains(diskId);
+  }
+
+  /** The positions of two histories cannot be compared, so a longer log proves nothing then. */
+  private static boolean isOfOtherCopy(WitnessReading witness, DiskMarker stored) {
+    return witness.diskId() != 0 && !hasHadDiskId(stored, witness.diskId());
+  }
+
+  private static void recordEarlierDiskId(DiskMarker.Builder marker, DiskMarker stored) {
+    if (stored.getDiskId() != 0) {
+      List<Long> ids = stored.getEarlierDiskIdsList();
+      int firstIndex = Math.max(0, ids.size() + 1 - MAX_EARLIER_DISK_ID_COUNT);
+      marker
+          .clearEarlierDiskIds()
+          .addAllEarlierDiskIds(ids.subList(firstIndex, ids.size()))
+          .addEarlierDiskIds(stored.getDiskId());
+    }
   }
 }

@@ -62,11 +62,14 @@ final class TokenExchange {
     if (peerId.equals(nodeId) || !pendingIds.add(peerId)) {
       return;
     }
-    DiskReportRequest.Builder request = createRequest(token).setHasPassed(hasPassed);
+    DiskReportRequest.Builder request =
+        createRequest(token).setHasPassed(hasPassed).setAcceptsAbsence(!hasPassed);
     Consumer<@Nullable DiskReport> onReply =
         report -> {
           pendingIds.remove(peerId);
-          if (report != null) {
+          if (report != null && report.getIsAbsent()) {
+            onReport.accept(report);
+          } else if (report != null) {
             onKnownRuns.accept(peerId, report.getKnownRuns());
             fence.recordInformedPeer(peerId, report.getKnownRuns());
             if (report.getHeldToken().getToken() == token

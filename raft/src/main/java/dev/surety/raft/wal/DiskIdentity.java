@@ -78,7 +78,7 @@ public final class DiskIdentity {
     }
     replaceMarker();
     if (opened != null) {
-      opened.recordStart(marker.getWitnessId(), logEnd);
+      opened.recordStart(marker.getWitnessId(), logEnd, marker.getDiskId());
     }
     witness = opened;
   }

@@ -30,7 +30,12 @@ final class Witness {
   private static final int WITNESS_ID_OFFSET = 8;
   private static final int LOG_END_OFFSET = 16;
   private static final int VOTER_COUNT_OFFSET = 24;
-  private static final int BYTES = 32;
+
+  /** An earlier release clears the byte at 32, and changes the witness id without the disk id. */
+  private static final int DISK_ID_OFFSET = 40;
+
+  private static final int DISK_WITNESS_ID_OFFSET = 48;
+  private static final int BYTES = 56;
 
   private final long kernelId;
   private final ByteBuffer page;
@@ -56,15 +61,19 @@ final class Witness {
 
   /** Returns null unless a run under this kernel has written the witness. */
   @Nullable WitnessReading readLastRun() {
+    long witnessId = readField(WITNESS_ID_OFFSET);
+    long diskId = readField(DISK_WITNESS_ID_OFFSET) == witnessId ? readField(DISK_ID_OFFSET) : 0;
     return readField(KERNEL_ID_OFFSET) == kernelId
-        ? new WitnessReading(readField(WITNESS_ID_OFFSET), readField(LOG_END_OFFSET))
+        ? new WitnessReading(witnessId, readField(LOG_END_OFFSET), diskId)
         : null;
   }
 
-  void recordStart(long witnessId, long logEnd) {
+  void recordStart(long witnessId, long logEnd, long diskId) {
     if (readLastRun() == null) {
       recordVoterCount(0);
     }
+    writeField(DISK_ID_OFFSET, diskId);
+    writeField(DISK_WITNESS_ID_OFFSET, witnessId);
     // In this order, a kill between two stores never pairs an earlier id with a lower position.
     writeField(WITNESS_ID_OFFSET, witnessId);
     writeField(LOG_END_OFFSET, logEnd);

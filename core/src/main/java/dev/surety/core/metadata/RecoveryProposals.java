@@ -1,0 +1,161 @@
+package dev.surety.core.metadata;
+
+import dev.surety.protocol.ApplyConfigurationFile;
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.FeatureVersions;
+import dev.surety.protocol.GroupList;
+import dev.surety.protocol.Member;
+import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.Placement;
+import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.RecordRecovery;
+import dev.surety.protocol.RecordRestore;
+import dev.surety.protocol.Recovery;
+import dev.surety.protocol.SurvivorDisk;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/**
+ * Completes the commands that concern a recovery, on the metadata leader. A backup can have any
+ * feature version, so this uses only fields that every version applies.
+ */
+public final class RecoveryProposals {
+  /** A node that missed a still older restore is refused if it is ahead of that one's backup. */
+  private static final int MAX_PLACEMENT_COUNT = 16;
+
+  private RecoveryProposals() {}
+
+  /**
+   * @param state the state to which {@code command} will be applied
+   * @param leaderCopy the newest metadata that the leader's node has seen
+   * @param drawId returns a random id that is not zero
+   */
+  public static void completeCommand(
+      MetadataCommand.Builder command,
+      ClusterMetadata state,
+      ClusterMetadata leaderCopy,
+      LongSupplier drawId) {
+    if (command.hasRecordRestore()) {
+      completeRestore(command.getRecordRestoreBuilder(), selectNewer(state, leaderCopy), drawId);
+    } else if (command.hasRecordRecovery()) {
+      completeRecovery(command.getRecordRecoveryBuilder(), selectNewer(state, leaderCopy), drawId);
+    } else if (command.hasApplyConfigurationFile()) {
+      pauseNewProviders(command.getApplyConfigurationFileBuilder(), state);
+    }
+  }
+
+  private static void completeRestore(
+      RecordRestore.Builder command, ClusterMetadata known, LongSupplier drawId) {
+    ClusterMetadata base = selectNewer(known, command.getNewestMetadata());
+    command.setNewestMetadata(base);
+    if (RestoreRules.isRecorded(base, command.getDiskIdsMap())) {
+      return;
+    }
+    int baseCount = base.getConfiguration().getRecoveryCount();
+    int usedCount = Math.max(baseCount, command.getUsedRecoveryCount());
+    Recovery.Builder recovery = Recovery.newBuilder().setRecoveryCount(usedCount + 1);
+    for (int group : Groups.listGroups(base)) {
+      for (String id : Groups.listHolderIds(Groups.getPlacement(base, group))) {
+        addGroup(recovery, id, group);
+      }
+    }
+    ClusterMetadata.Builder next = addRecovery(base, recovery, drawId);
+    next.setRestoreCount(base.getRestoreCount() + usedCount - baseCount)
+        .getConfigurationBuilder()
+        .setRecoveryCount(usedCount);
+    raiseFeatureVersion(next, command.getFeatureVersionsMap());
+    command.setNewestMetadata(next);
+  }
+
+  /** The work of an old backup is resumed by the newest rules that all of its members have. */
+  private static void raiseFeatureVersion(
+      ClusterMetadata.Builder state, Map<String, Integer> runningVersions) {
+    for (Member.Builder member : state.getMembersBuilderList()) {
+      member.setFeatureVersion(
+          runningVersions.getOrDefault(member.getId(), member.getFeatureVersion()));
+    }
+    MemberRules.raiseFeatureVersion(
+        state, Math.min(FeatureVersions.LATEST, MetadataRules.findCommonFeatureVersion(state)));
+  }
+
+  private static void addGroup(Recovery.Builder recovery, String nodeId, int group) {
+    GroupList groups = recovery.getPlacedGroupsOrDefault(nodeId, GroupList.getDefaultInstance());
+    recovery.putPlacedGroups(nodeId, groups.toBuilder().addGroups(group).build());
+  }
+
+  private static void completeRecovery(
+      RecordRecovery.Builder command, ClusterMetadata known, LongSupplier drawId) {
+    ClusterMetadata base = selectNewer(known, command.getNewestMetadata());
+    if (base.getConfiguration().getRecoveryCount() >= command.getRecoveryCount()) {
+      return;
+    }
+    Recovery.Builder recovery = Recovery.newBuilder().setRecoveryCount(command.getRecoveryCount());
+    for (String id : command.getSurvivorIdsList()) {
+      recovery.putSurvivorDiskIds(id, getDisk(command, id).getDiskId());
+    }
+    ClusterMetadata.Builder next = addRecovery(base, recovery, drawId);
+    for (int partition = 0; partition < next.getPartitionsCount(); partition++) {
+      addFormerReplicas(next.getPartitionsBuilder(partition), partition, command);
+    }
+    command.setNewestMetadata(next);
+  }
+
+  /**
+   * Unless most of a partition's replicas survive, a replica that was replaced but not deleted may
+   * have its newest log. The recovery makes each surviving target a voter.
+   */
+  private static void addFormerReplicas(
+      Placement.Builder placement, int partition, RecordRecovery.Builder command) {
+    List<String> storingIds =
+        command.getSurvivorIdsList().stream()
+            .filter(id -> getDisk(command, id).getStoredPartitionsList().contains(partition))
+            .toList();
+    long placedCount = storingIds.stream().filter(placement.getReplicaIdsList()::contains).count();
+    if (placedCount <= placement.getReplicaIdsCount() / 2) {
+      placement.addAllTargetIds(storingIds);
+    }
+  }
+
+  private static SurvivorDisk getDisk(RecordRecovery.Builder command, String nodeId) {
+    return command.getSurvivorDisksOrDefault(nodeId, SurvivorDisk.getDefaultInstance());
+  }
+
+  /** The higher version makes the command replace the state with the result. */
+  private static ClusterMetadata.Builder addRecovery(
+      ClusterMetadata base, Recovery.Builder recovery, LongSupplier drawId) {
+    recovery.setId(drawId.getAsLong()).setBaseVersion(base.getVersion());
+    ClusterMetadata.Builder next =
+        base.toBuilder().setVersion(base.getVersion() + 1).addRecoveries(recovery);
+    next.getConfigurationBuilder().setRecoveryId(recovery.getId());
+    if (next.getRecoveriesCount() > MAX_PLACEMENT_COUNT) {
+      next.getRecoveriesBuilder(next.getRecoveriesCount() - MAX_PLACEMENT_COUNT - 1)
+          .clearPlacedGroups();
+    }
+    return next;
+  }
+
+  /** The forgotten history may have used a provider that the recovered metadata lacks. */
+  private static void pauseNewProviders(
+      ApplyConfigurationFile.Builder file, ClusterMetadata state) {
+    List<ProviderDefinition> known = state.getConfiguration().getProvidersList();
+    boolean awaitsOperator =
+        state.getConfiguration().getRecoveryCount() > 0
+            && known.stream().allMatch(ProviderDefinition::getPaused);
+    if (!awaitsOperator && !file.getFollowsRecovery()) {
+      return;
+    }
+    for (ProviderDefinition.Builder provider : file.getProvidersBuilderList()) {
+      if (MetadataRules.findIndex(known, ProviderDefinition::getName, provider.getName()) < 0) {
+        provider.setPaused(true);
+      }
+    }
+  }
+
+  private static ClusterMetadata selectNewer(ClusterMetadata known, ClusterMetadata offered) {
+    return offered.getVersion() > known.getVersion()
+            && !RecoveryHistory.haveDiverged(known, offered)
+        ? offered
+        : known;
+  }
+}

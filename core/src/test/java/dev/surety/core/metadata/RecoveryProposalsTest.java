@@ -1,0 +1,116 @@
+package dev.surety.core.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.surety.protocol.ApplyConfigurationFile;
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.CreateCluster;
+import dev.surety.protocol.FeatureVersions;
+import dev.surety.protocol.Member;
+import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.RecordRestore;
+import dev.surety.protocol.SetProviderPaused;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Commands as the metadata leader completes and applies them. */
+class RecoveryProposalsTest {
+  private final ClusterMetadata backup = createCluster(1, 1);
+  private long lastId;
+
+  @Test
+  void twoRestoresOfOneBackupDivergeFromEachOtherOnly() {
+    ClusterMetadata first = restore(backup, createRestore(1));
+    ClusterMetadata second = restore(backup, createRestore(2));
+
+    assertThat(RecoveryHistory.haveDiverged(first, second)).isTrue();
+    assertThat(RecoveryHistory.haveDiverged(restore(first, createRestore(3)), second)).isTrue();
+    assertThat(RecoveryHistory.haveDiverged(backup, second)).isFalse();
+    assertThat(restore(first, createRestore(1))).isEqualTo(first);
+  }
+
+  @Test
+  void restoreExceedsACountThatADirectoryHasHad() {
+    ClusterMetadata restored = restore(backup, createRestore(1).setUsedRecoveryCount(2));
+
+    assertThat(restored.getConfiguration().getRecoveryCount()).isEqualTo(3);
+    assertThat(RestoreRules.countForcedRecoveries(restored)).isZero();
+  }
+
+  @Test
+  void restoreRaisesTheFeatureVersionOnlyIfEveryMemberRunsANewerRelease() {
+    assertThat(getVersion(restore(backup, createRestore(1).putFeatureVersions("a", 2)))).isOne();
+    assertThat(
+            getVersion(
+                restore(backup, createRestore(1).putAllFeatureVersions(Map.of("a", 2, "b", 2)))))
+        .isEqualTo(2);
+  }
+
+  @Test
+  void newClusterStartsWithTheVersionThatAllItsMembersHave() {
+    assertThat(getVersion(createCluster(2, 2))).isEqualTo(2);
+    assertThat(getVersion(createCluster(2, 1))).isOne();
+  }
+
+  @Test
+  void providerThatTheBackupLacksStartsPausedUntilTheRestoreIsOver() {
+    ClusterMetadata restored = restore(backup, createRestore(1));
+    ClusterMetadata resumed =
+        applyCommand(
+            restored,
+            MetadataCommand.newBuilder()
+                .setSetProviderPaused(SetProviderPaused.newBuilder().setProvider("old")));
+
+    assertThat(isAddedPaused(backup, false)).isFalse();
+    assertThat(isAddedPaused(restored, false)).isTrue();
+    assertThat(isAddedPaused(resumed, true)).isTrue();
+    assertThat(isAddedPaused(resumed, false)).isFalse();
+  }
+
+  private boolean isAddedPaused(ClusterMetadata state, boolean followsRecovery) {
+    var file =
+        ApplyConfigurationFile.newBuilder()
+            .setFollowsRecovery(followsRecovery)
+            .addAllProviders(List.of(createProvider("old"), createProvider("new")));
+    return applyCommand(state, MetadataCommand.newBuilder().setApplyConfigurationFile(file))
+        .getConfiguration()
+        .getProviders(1)
+        .getPaused();
+  }
+
+  private ClusterMetadata createCluster(int firstVersion, int secondVersion) {
+    var cluster =
+        CreateCluster.newBuilder()
+            .addMembers(Member.newBuilder().setId("a").setFeatureVersion(firstVersion))
+            .addMembers(Member.newBuilder().setId("b").setFeatureVersion(secondVersion))
+            .addAllMetadataVoterIds(List.of("a", "b"))
+            .addProviders(createProvider("old"));
+    return applyCommand(
+        ClusterMetadata.getDefaultInstance(),
+        MetadataCommand.newBuilder().setCreateCluster(cluster));
+  }
+
+  private ClusterMetadata restore(ClusterMetadata state, RecordRestore.Builder command) {
+    return applyCommand(state, MetadataCommand.newBuilder().setRecordRestore(command));
+  }
+
+  private ClusterMetadata applyCommand(ClusterMetadata state, MetadataCommand.Builder command) {
+    RecoveryProposals.completeCommand(command, state, state, () -> ++lastId);
+    command.setFeatureVersion(MetadataRules.selectFeatureVersion(state, command.build()));
+    return MetadataRules.applyCommand(state, command.build()).getMetadata();
+  }
+
+  private static RecordRestore.Builder createRestore(long diskId) {
+    return RecordRestore.newBuilder().putDiskIds("a", diskId);
+  }
+
+  private static ProviderDefinition createProvider(String name) {
+    return ProviderDefinition.newBuilder().setName(name).build();
+  }
+
+  private static int getVersion(ClusterMetadata state) {
+    return FeatureVersions.getCommitted(state.getConfiguration());
+  }
+}

@@ -1,0 +1,310 @@
+package dev.surety.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.surety.client.NewEvent;
+import dev.surety.client.StreamRecord;
+import dev.surety.client.SuretyClient;
+import dev.surety.client.SuretyException;
+import dev.surety.client.Tail;
+import dev.surety.core.metadata.Groups;
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.Limits;
+import dev.surety.protocol.MemberState;
+import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.SetMemberState;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Directories, cursors and readers of one history, after a restore has started another. */
+class RecoveryHistoryTest {
+  @TempDir Path directory;
+  private TestCluster cluster;
+
+  @BeforeEach
+  void createCluster() throws IOException {
+    cluster = new TestCluster(directory);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void refusesANodeThatGotItsReplicasAfterTheBackup() throws Exception {
+    cluster.startCluster("a", "b", "c");
+    cluster.appendEvents("a", 12);
+    cluster.stopAll();
+    cluster.runScript("mkdir copy && cp -a a b c copy");
+    Runnable forgetLaterEvents = cluster.markAcknowledgedEvents();
+    cluster.addPeers("d");
+    cluster.startNodes("a", "b", "c", "d");
+    drainNode("c", "a");
+    cluster.appendEvents("a", 24);
+    cluster.stopAll();
+
+    cluster.runScript("rm -r a b c && mv copy/* .");
+    forgetLaterEvents.run();
+    cluster.startNodes("a", "b", "c");
+    cluster.appendEvents("a", 12);
+
+    expectRefusal("d", "restore without the data");
+    cluster.checkEvents("a");
+  }
+
+  @Test
+  void refusesACursorAndADirectoryFromBetweenTwoRestoresOfOneBackup() throws Exception {
+    cluster.startCluster("a", "b", "c");
+    cluster.appendEvents("a", 12);
+    cluster.stopAll();
+    cluster.runScript("mkdir copy between && cp -a a b c copy && rm -r a b c && cp -a copy/* .");
+    Runnable forgetLaterEvents = cluster.markAcknowledgedEvents();
+    cluster.startNodes("a", "b", "c");
+    cluster.appendEvents("a", 12);
+    String cursor = readOutcomes("").body().replaceAll("(?s).*\"cursor\":\"([^\"]+)\".*", "$1");
+    assertThat(readOutcomes("?cursor=" + cursor).statusCode()).isEqualTo(200);
+    cluster.stopAll();
+
+    cluster.runScript("mv a b c between && cp -a copy/* .");
+    forgetLaterEvents.run();
+    cluster.startNodes("a", "b", "c");
+    assertThat(readOutcomes("?cursor=" + cursor).statusCode()).isEqualTo(409);
+    cluster.appendEvents("a", 24);
+    cluster.stopNode("c");
+    cluster.runScript("rm -r c && mv between/c .");
+
+    expectRefusal("c", directory.resolve("c") + ", which has another history");
+    cluster.checkEvents("a");
+  }
+
+  @Test
+  void startsTheDirectoryFromBeforeARestoreAsAnotherRestore() throws Exception {
+    cluster.startNodes("a");
+    cluster.stopAll();
+    cluster.runScript("cp -a a copy");
+    cluster.startNodes("a");
+    cluster.appendEvents("a", 120);
+    cluster.stopAll();
+    cluster.runScript("mv a original && mv copy a");
+    cluster.startNodes("a");
+    cluster.stopAll();
+
+    cluster.runScript("rm -r a && mv original a");
+    cluster.startNodes("a");
+
+    assertThat(getMetadata("a").getConfiguration().getRecoveryCount()).isEqualTo(1);
+    cluster.checkEvents("a");
+  }
+
+  @Test
+  void readersGetAConflictIfTheStreamHasGrownBack() throws Exception {
+    cluster.keepsApiPorts = true;
+    cluster.startNodes("a");
+    try (SuretyClient client =
+        SuretyClient.builder("http://127.0.0.1:" + cluster.apiPorts.get("a"))
+            .token("test-token")
+            .build()) {
+      client.append("tail", NewEvent.of("kept", "t", 0));
+      cluster.stopAll();
+      cluster.runScript("cp -a a copy");
+      cluster.startNodes("a");
+      Tail unaffected = client.tail("tail", 0);
+      assertThat(unaffected.readNext().id()).isEqualTo("kept");
+      cluster.stopAll();
+      cluster.startNodes("a");
+      client.append("tail", NewEvent.of("lost", "t", 0));
+      Tail tail = client.tail("tail", 1);
+      assertThat(tail.readNext().id()).isEqualTo("lost");
+      appendPages(client, "lost");
+      Iterator<StreamRecord> listing = client.listRecords("pages", 0, Long.MAX_VALUE).iterator();
+      cluster.stopAll();
+
+      cluster.runScript("rm -r a && mv copy a");
+      cluster.startNodes("a");
+      client.appendBatch("tail", List.of(NewEvent.of("new", "t", 0), NewEvent.of("next", "t", 0)));
+      appendPages(client, "new");
+
+      assertConflict(tail::readNext);
+      assertConflict(tail::readNext);
+      assertConflict(() -> listing.forEachRemaining(_ -> {}));
+      assertThat(unaffected.readNext().id()).isEqualTo("new");
+    }
+  }
+
+  @Test
+  void forcedRecoveryContinuesWithTheLogOfAReplacedNode() throws Exception {
+    cluster.startCluster("a", "b", "c");
+    cluster.appendEvents("a", 12);
+    cluster.addPeers("d");
+    cluster.waitUntil(
+        "c has every entry",
+        () ->
+            listAppliedIndexes("c").equals(listAppliedIndexes("a"))
+                && listAppliedIndexes("c").equals(listAppliedIndexes("b")));
+    cluster.stopNode("c");
+    cluster.startNodes("d");
+    drainNode("c", "a");
+    cluster.stopAll();
+    // Survivor d has the newest metadata, but no log.
+    cluster.runScript("rm -r a b d/raft d/state");
+
+    for (String id : List.of("d", "c")) {
+      cluster.startNode(id, "--force-recovery=d,c");
+    }
+    cluster.waitUntilReady();
+
+    cluster.checkEvents("c");
+  }
+
+  @Test
+  void emptiedNodeRejoinsAlthoughItsOnlyListedPeerWasRemoved() throws Exception {
+    cluster.startCluster("a", "b", "c");
+    cluster.addPeers("d");
+    cluster.listedIds.put("d", List.of("a", "d"));
+    cluster.startNodes("d");
+    cluster.appendEvents("b", 12);
+    drainNode("a", "b");
+    cluster.stopNode("a");
+    submitCommand("b", MetadataCommand.newBuilder().setRemoveMemberId("a"));
+    cluster.stopNode("d");
+
+    cluster.runScript("rm -r d");
+    cluster.startNodes("d");
+
+    cluster.checkEvents("d");
+  }
+
+  @Test
+  void emptiedNodesJoinAnUnlistedSurvivorInsteadOfCreatingACluster() throws Exception {
+    cluster.startCluster("a", "b", "c");
+    cluster.addPeers("d");
+    cluster.startNodes("d");
+    cluster.stopAll();
+    cluster.runScript("rm -r a b c");
+    cluster.startNode("d", "--force-recovery=d");
+    cluster.waitUntilReady();
+    cluster.appendEvents("d", 12);
+
+    List.of("a", "b", "c").forEach(id -> cluster.listedIds.put(id, List.of("a", "b", "c")));
+    cluster.startNodes("a", "b", "c");
+
+    cluster.checkEvents("a");
+  }
+
+  @Test
+  void restoresABackupWhoseCopiesPrecedeAndFollowAMove() throws Exception {
+    cluster.startCluster("a", "b", "c");
+    cluster.appendEvents("a", 12);
+    cluster.stopAll();
+    cluster.runScript("mkdir copy && cp -a a b copy");
+    cluster.addPeers("d");
+    cluster.startNodes("a", "b", "c", "d");
+    drainNode("c", "a");
+    cluster.waitUntil(
+        "c has deleted its replicas",
+        () ->
+            listAppliedIndexes("c").isEmpty()
+                && !cluster.getNode("c").status().getLocalStatus().hasMetadataReplica());
+    cluster.stopAll();
+
+    cluster.runScript("cp -a c copy && rm -r a b c d && mv copy/* .");
+    cluster.startNodes("c", "d", "a", "b");
+
+    cluster.checkEvents("a");
+    cluster.appendEvents("d", 12);
+  }
+
+  @Test
+  void secondRestoreOverAUsedDirectoryGetsAnUnusedCount() throws Exception {
+    cluster.startNodes("a");
+    cluster.stopAll();
+    cluster.runScript("cp -a a copy && rm -r a && cp -a copy a");
+    cluster.startNodes("a");
+    cluster.appendEvents("a", 60);
+    cluster.stopAll();
+
+    cluster.runScript("rm -r a/raft/wal a/state && cp -a copy/. a");
+    cluster.startNodes("a");
+
+    assertThat(getMetadata("a").getConfiguration().getRecoveryCount()).isEqualTo(2);
+  }
+
+  private List<Long> listAppliedIndexes(String id) {
+    return cluster.getNode(id).status().getLocalStatus().getReplicasList().stream()
+        .map(replica -> replica.getAppliedIndex())
+        .toList();
+  }
+
+  /** The client fetches one page ahead, so the third is the first that it reads after a pause. */
+  private static void appendPages(SuretyClient client, String prefix) {
+    for (int batch = 0; batch < 2 * Limits.MAX_PAGE_SIZE / 1000 + 1; batch++) {
+      client.appendBatch(
+          "pages",
+          IntStream.range(batch * 1000, batch * 1000 + 1000)
+              .mapToObj(index -> NewEvent.of(prefix + index, "t", 0))
+              .toList());
+    }
+  }
+
+  private static void assertConflict(Runnable read) {
+    assertThatThrownBy(read::run)
+        .isInstanceOfSatisfying(
+            SuretyException.class, exception -> assertThat(exception.getStatus()).isEqualTo(409));
+  }
+
+  private void drainNode(String id, String observerId) {
+    submitCommand(
+        observerId,
+        MetadataCommand.newBuilder()
+            .setSetMemberState(
+                SetMemberState.newBuilder().setId(id).setState(MemberState.MEMBER_STATE_DRAINING)));
+    cluster.waitUntil(
+        id + " is drained",
+        () -> {
+          ClusterMetadata metadata = getMetadata(observerId);
+          return Groups.listGroups(metadata).stream()
+              .noneMatch(group -> Groups.includes(Groups.getPlacement(metadata, group), id));
+        });
+  }
+
+  private void submitCommand(String nodeId, MetadataCommand.Builder command) {
+    cluster.waitUntil(
+        command + " is committed",
+        () ->
+            cluster.getNode(nodeId).metadata().submitCommand(command.build()).join().hasMetadata());
+  }
+
+  private void expectRefusal(String id, String message) throws IOException {
+    cluster.startNode(id);
+    cluster.waitUntil(id + " is refused", () -> !cluster.failures.isEmpty());
+    cluster.stopNode(id);
+    assertThat(cluster.failures).allMatch(failure -> failure.contains(message));
+    cluster.failures.clear();
+  }
+
+  private ClusterMetadata getMetadata(String id) {
+    return cluster.getNode(id).metadata().getMetadata();
+  }
+
+  private HttpResponse<String> readOutcomes(String query) throws Exception {
+    URI uri = URI.create("http://127.0.0.1:" + cluster.apiPorts.get("a") + "/v1/outcomes" + query);
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return client.send(
+          HttpRequest.newBuilder(uri).header("authorization", "Bearer test-token").build(),
+          HttpResponse.BodyHandlers.ofString());
+    }
+  }
+}
