@@ -19,11 +19,12 @@ options+=(
 cache_directory=${SURETY_CACHE_DIR-${XDG_CACHE_HOME:-${HOME:+$HOME/.cache}}}
 [[ -n ${SURETY_CACHE_DIR+set} || -z $cache_directory ]] || cache_directory+=/surety
 
-# Prints a name that changes with the JDK, the options, and the path or content of a runtime jar.
+# Prints a name that changes with the JDK, the options, and the path, content or time of a runtime jar.
 get_cache_name() {
   local checksum
   checksum=$({
     cksum "$java_home/release" "${worker_jars[@]}"
+    describe_files "${worker_jars[@]}"
     echo "${options[*]}"
   } | cksum)
   echo "worker-${checksum%% *}.aot"

@@ -13,8 +13,10 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
+import io.netty.util.concurrent.PromiseNotifier;
 import io.vertx.core.internal.ContextInternal;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -33,8 +35,10 @@ import org.jspecify.annotations.Nullable;
 final class ProviderDialer {
   private static final int CONNECT_TIMEOUT_MS = 5_000;
 
-  /** By trusted certificates. All event loops share a context, and so its resumable sessions. */
-  private static final Map<String, CompletableFuture<SslContext>> TLS_CONTEXTS =
+  private record TlsSettings(String trustedPem, SslProvider provider) {}
+
+  /** All event loops share a context, and so its resumable sessions. */
+  private static final Map<TlsSettings, CompletableFuture<SslContext>> TLS_CONTEXTS =
       new ConcurrentHashMap<>();
 
   private final EventLoop eventLoop;
@@ -55,17 +59,33 @@ final class ProviderDialer {
   /** The result completes after the TLS handshake, if any, and never within this call. */
   Future<Channel> openChannel(Endpoint.Origin origin) {
     Promise<Channel> result = eventLoop.newPromise();
+    Future<Channel> first = openChannel(origin, SslContext.defaultClientProvider());
+    first.addListener(
+        ignored -> {
+          // BoringSSL offers no signature algorithm for a P-521 key, so such a server gives up.
+          boolean needsJdk =
+              !first.isSuccess() && String.valueOf(first.cause().getMessage()).contains("_ALERT_");
+          PromiseNotifier.cascade(needsJdk ? openChannel(origin, SslProvider.JDK) : first, result);
+        });
+    return result;
+  }
+
+  private Future<Channel> openChannel(Endpoint.Origin origin, SslProvider provider) {
+    var settings = new TlsSettings(origin.trustedPem(), provider);
+    Promise<Channel> result = eventLoop.newPromise();
     CompletableFuture<SslContext> tlsContext =
         origin.tls()
             ? TLS_CONTEXTS.computeIfAbsent(
-                origin.trustedPem(),
-                pem -> CompletableFuture.supplyAsync(() -> createTlsContext(pem)))
+                settings,
+                key ->
+                    CompletableFuture.supplyAsync(
+                        () -> createTlsContext(key.trustedPem(), key.provider())))
             : CompletableFuture.completedFuture(null);
     tlsContext
         .thenAcceptAsync(context -> connectChannel(origin, context, result), eventLoop)
         .exceptionallyAsync(
             error -> {
-              TLS_CONTEXTS.remove(origin.trustedPem(), tlsContext);
+              TLS_CONTEXTS.remove(settings, tlsContext);
               result.tryFailure(Objects.requireNonNullElse(error.getCause(), error));
               return null;
             },
@@ -97,9 +117,10 @@ final class ProviderDialer {
   }
 
   /** Reads the JVM's trust store or {@code trustedPem}, so it must not run on an event loop. */
-  private static SslContext createTlsContext(String trustedPem) {
+  private static SslContext createTlsContext(String trustedPem, SslProvider provider) {
     SslContextBuilder builder =
         SslContextBuilder.forClient()
+            .sslProvider(provider)
             .protocols("TLSv1.3", "TLSv1.2")
             .endpointIdentificationAlgorithm("HTTPS");
     if (!trustedPem.isEmpty()) {

@@ -354,12 +354,22 @@ class HttpProviderGatewayTest {
     assertThat(fixture.server.requests).hasSize(1_000);
   }
 
-  @Test
-  void verifiesTheProvidersCertificateAndName() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"secp384r1", "secp521r1"})
+  void verifiesTheProvidersCertificateAndName(String curveName) throws Exception {
     Path store = directory.resolve("server.jks");
     Path certificate = directory.resolve("server.pem");
     runKeytool(
-        store, "-genkeypair", "-keyalg", "EC", "-dname", "CN=test", "-ext", "san=ip:127.0.0.1");
+        store,
+        "-genkeypair",
+        "-keyalg",
+        "EC",
+        "-groupname",
+        curveName,
+        "-dname",
+        "CN=test",
+        "-ext",
+        "san=ip:127.0.0.1");
     runKeytool(store, "-exportcert", "-rfc", "-file", certificate.toString());
     var options =
         new HttpServerOptions()

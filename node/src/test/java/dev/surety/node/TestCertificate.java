@@ -15,8 +15,13 @@ public final class TestCertificate {
   private TestCertificate() {}
 
   public static ApiOptions.Tls createFiles(Path directory) throws Exception {
+    return createFiles(directory, "secp384r1");
+  }
+
+  public static ApiOptions.Tls createFiles(Path directory, String curveName) throws Exception {
     var keytool = new ProcessBuilder(System.getProperty("java.home") + "/bin/keytool");
     keytool.command().addAll(List.of("-genkeypair", "-keyalg", "EC", "-alias", "node"));
+    keytool.command().addAll(List.of("-groupname", curveName));
     keytool.command().addAll(List.of("-dname", "CN=node", "-ext", "san=dns:localhost"));
     keytool.command().addAll(List.of("-keystore", "node.p12", "-storepass", "password"));
     assertThat(keytool.directory(directory.toFile()).start().waitFor()).isZero();

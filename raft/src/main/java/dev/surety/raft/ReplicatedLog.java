@@ -44,7 +44,8 @@ public interface ReplicatedLog extends AutoCloseable {
 
   /**
    * On the leader: catches new voters up, then commits {@code nodeIds} as the group's voters.
-   * Completes with a committed entry at which they are the voters.
+   * Completes with a committed entry at which they are the voters. It replaces a change to other
+   * voters that are still catching up.
    */
   CompletableFuture<LogPosition> changeVoters(Set<String> nodeIds);
 

@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.surety.raft.wal.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -141,6 +143,37 @@ class ReplicationTest extends ClusterTestBase {
     cluster.startNodes("c");
     cluster.verifyReplicas("a", "b", "c");
     assertThat(cluster.getListener("c").loadCount).isZero();
+  }
+
+  @Test
+  void followerWithAFullDiskRepeatsItsDownload() throws Exception {
+    cluster.policy = SMALL_LOG;
+    cluster.startNodes("a", "b", "c");
+    cluster.verifyReplicas("a", "b", "c");
+    cluster.stopNodes("c");
+    cluster.commitUntilCompacted(15);
+    Path files = cluster.getDirectory("c").resolve("snapshots/group/download/files");
+    Files.createSymbolicLink(
+        Files.createDirectories(files).resolve("entries"), Path.of("/dev/full"));
+
+    cluster.startNodes("c");
+
+    RecordingListener follower = cluster.getListener("c");
+    waitUntil(
+        "c loads a snapshot or fails", () -> follower.loadCount > 0 || follower.failure != null);
+    assertThat(follower.failure).isNull();
+    cluster.verifyReplicas("a", "b", "c");
+  }
+
+  @Test
+  void entriesThatAreCopiedForwardGetASnapshot() throws Exception {
+    cluster.policy = new SnapshotPolicy(1 << 30, Duration.ofHours(1), 64 << 10, 100 << 20);
+    cluster.startNode("a", List.of("a"), StartMode.CHECKED);
+    for (int i = 0; i < 10; i++) {
+      cluster.commitEntries(1, 20_000);
+    }
+
+    waitUntil("a snapshot exists", () -> cluster.hasSnapshot("a"));
   }
 
   @Test

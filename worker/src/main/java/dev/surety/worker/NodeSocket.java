@@ -3,8 +3,8 @@ package dev.surety.worker;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.CodedOutputStream;
 import dev.surety.protocol.NodeMessage;
+import dev.surety.protocol.WorkerFrames;
 import dev.surety.protocol.WorkerMessage;
 import dev.surety.protocol.WorkerProtocol;
 import java.io.BufferedInputStream;
@@ -17,6 +17,7 @@ import java.net.Proxy;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ final class NodeSocket implements AutoCloseable {
   private final DataInputStream input;
   private final OutputStream output;
   private final byte[] readBuffer = new byte[READ_BUFFER_BYTES];
+  private final WorkerFrames receivedFrames = new WorkerFrames();
   private String nodeId = "";
 
   private NodeSocket(Socket tcpSocket, InputStream input, OutputStream output) {
@@ -78,18 +80,17 @@ final class NodeSocket implements AutoCloseable {
               + ", actual "
               + length);
     }
-    byte[] bytes = length <= readBuffer.length ? readBuffer : new byte[length];
-    input.readFully(bytes, 0, length);
-    return NodeMessage.parser().parseFrom(bytes, 0, length);
+    int startLength = Math.min(length, WorkerFrames.CHECKSUM_FIELD_BYTES);
+    input.readFully(readBuffer, 0, startLength);
+    receivedFrames.verifyLength(length, ByteBuffer.wrap(readBuffer));
+    byte[] bytes = length <= readBuffer.length ? readBuffer : Arrays.copyOf(readBuffer, length);
+    input.readFully(bytes, startLength, length - startLength);
+    return receivedFrames.parseMessage(NodeMessage.parser(), ByteBuffer.wrap(bytes, 0, length));
   }
 
   /** One thread at a time may call this. */
   void writeMessage(WorkerMessage message) throws IOException {
-    int length = message.getSerializedSize();
-    byte[] bytes = new byte[Integer.BYTES + length];
-    ByteBuffer.wrap(bytes).putInt(length);
-    message.writeTo(CodedOutputStream.newInstance(bytes, Integer.BYTES, length));
-    output.write(bytes);
+    output.write(WorkerFrames.encodeFrame(message, /* hasChecksum= */ true));
   }
 
   /** Ends the output without the reset that closing a socket with unread input causes. */

@@ -15,17 +15,23 @@ import javax.net.ssl.SSLException;
 /** TLS by BoringSSL. The JDK's ciphers are slow until the optimizing compiler has reached them. */
 final class TlsContext {
   private final ByteBufAllocator allocator = PooledByteBufAllocator.DEFAULT;
-  private final SslContext context;
+  private final List<X509Certificate> trusted;
+  private volatile SslContext context;
 
   /**
    * @param trusted empty for the JDK's trust store
    */
   TlsContext(List<X509Certificate> trusted) throws SSLException {
+    this.trusted = trusted;
+    context = createContext(SslProvider.OPENSSL);
+  }
+
+  private SslContext createContext(SslProvider provider) throws SSLException {
     SslContextBuilder builder =
         SslContextBuilder.forClient()
-            .sslProvider(SslProvider.OPENSSL)
+            .sslProvider(provider)
             .endpointIdentificationAlgorithm("HTTPS");
-    context = (trusted.isEmpty() ? builder : builder.trustManager(trusted)).build();
+    return (trusted.isEmpty() ? builder : builder.trustManager(trusted)).build();
   }
 
   /** A failure is reported by the constructor. */
@@ -36,6 +42,14 @@ final class TlsContext {
   /** Verifies that the peer's certificate is for {@code host}. */
   TlsStreams startSession(Socket socket, String host) throws IOException {
     String name = host.startsWith("[") ? host.substring(1, host.length() - 1) : host;
-    return new TlsStreams(context.newEngine(allocator, name, socket.getPort()), socket);
+    try {
+      return new TlsStreams(context.newEngine(allocator, name, socket.getPort()), socket);
+    } catch (SSLException e) {
+      // BoringSSL offers no signature algorithm for a P-521 key. The next connection uses the JDK.
+      if (String.valueOf(e.getMessage()).contains("_ALERT_")) {
+        context = createContext(SslProvider.JDK);
+      }
+      throw e;
+    }
   }
 }

@@ -27,12 +27,16 @@ final class HealthTracker {
   /** Bounds that second wait, which doubles if the node is slow again within this time. */
   private static final long MAX_PROBATION_NS = TimeUnit.SECONDS.toNanos(80);
 
+  /** Longer than the nodes disagree about the metadata leader during an election. */
+  private static final long MAX_TIME_WITHOUT_LEADER_NS = TimeUnit.SECONDS.toNanos(3);
+
   private static final class Health {
     long bootId;
     double score;
     String slowness = "";
     String sickReason = "";
     long sickSinceNs;
+    long timeWithoutLeaderNs;
     long probationNs = RECOVERY_NS;
     long relapseEndNs;
     long probationEndNs = Long.MAX_VALUE;
@@ -52,6 +56,8 @@ final class HealthTracker {
                   computeRoundTripMs(id, observed) + signals.getStallMs() + signals.getSyncMs());
             });
     nodes.keySet().removeAll(metadata.getRemovedMemberIdsList());
+    boolean hasMetadataLeader =
+        observed.nodes().values().stream().anyMatch(node -> !node.getMetadataLeaderId().isEmpty());
     for (Member member : metadata.getMembersList()) {
       String id = member.getId();
       NodeStatus node = observed.getNode(id);
@@ -67,10 +73,14 @@ final class HealthTracker {
         health.score = 0;
         health.slowness = "";
       }
+      boolean lacksLeader =
+          isContinuing && hasMetadataLeader && node.getMetadataLeaderId().isEmpty();
+      health.timeWithoutLeaderNs = lacksLeader ? health.timeWithoutLeaderNs + stepNs : 0;
       if (health.sickReason.isEmpty()) {
         health.sickSinceNs = nowNs;
       }
-      health.sickReason = health.slowness.isEmpty() ? findReportedFault(node) : health.slowness;
+      health.sickReason =
+          health.slowness.isEmpty() ? findReportedFault(node, health) : health.slowness;
       if (!isContinuing || !health.sickReason.isEmpty()) {
         health.probationEndNs =
             nowNs + (nowNs < health.relapseEndNs ? health.probationNs : RECOVERY_NS);
@@ -151,12 +161,15 @@ final class HealthTracker {
             signals.getSyncMs());
   }
 
-  private static String findReportedFault(NodeStatus node) {
+  private static String findReportedFault(NodeStatus node, Health health) {
     if (node.getDiskFull()) {
       return "Its disk is nearly full";
     }
     if (node.getClockOutlier()) {
       return "Its clock is off by " + node.getClockOffsetMs() + " ms";
+    }
+    if (health.timeWithoutLeaderNs > MAX_TIME_WITHOUT_LEADER_NS) {
+      return "It cannot reach the metadata leader, which issues the permits for calls";
     }
     return node.getControl().getProviderFault();
   }

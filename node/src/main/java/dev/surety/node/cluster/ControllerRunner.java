@@ -24,12 +24,14 @@ final class ControllerRunner {
   private static final Logger LOG = LoggerFactory.getLogger(ControllerRunner.class);
   private static final CompletableFuture<?> IDLE = CompletableFuture.completedFuture(null);
 
+  private record VoterChange(Set<String> voterIds, CompletableFuture<?> result) {}
+
   private final ClusterController controller;
   private final ClusterView view;
   private final MetadataClient metadata;
   private final ReplicaSet replicas;
   private final NodeHealth health;
-  private final Map<Integer, CompletableFuture<?>> voterChanges = new HashMap<>();
+  private final Map<Integer, VoterChange> voterChanges = new HashMap<>();
   private CompletableFuture<?> proposals = IDLE;
   private Map<String, String> sickReasons = Map.of();
 
@@ -66,9 +68,9 @@ final class ControllerRunner {
           findLog(group).ifPresent(ReplicatedLog::takeLeadership);
         }
         case ControlAction.ChangeVoters(int group, Set<String> voterIds) ->
-            startVoterChange(group, log -> log.changeVoters(voterIds));
+            startVoterChange(group, voterIds, log -> log.changeVoters(voterIds));
         case ControlAction.ConfirmMove move ->
-            startVoterChange(move.group(), log -> confirmMove(log, move));
+            startVoterChange(move.group(), move.voterIds(), log -> confirmMove(log, move));
         case ControlAction.ProposeCommand(MetadataCommand command) -> {
           if (mayPropose) {
             logCommand(command);
@@ -94,9 +96,12 @@ final class ControllerRunner {
     return Optional.ofNullable(replicas.getLog(group));
   }
 
-  private void startVoterChange(int group, Function<ReplicatedLog, CompletableFuture<?>> start) {
-    if (voterChanges.getOrDefault(group, IDLE).isDone()) {
-      findLog(group).ifPresent(log -> voterChanges.put(group, start.apply(log)));
+  private void startVoterChange(
+      int group, Set<String> voterIds, Function<ReplicatedLog, CompletableFuture<?>> start) {
+    VoterChange pending = voterChanges.get(group);
+    if (pending == null || pending.result().isDone() || !pending.voterIds().equals(voterIds)) {
+      findLog(group)
+          .ifPresent(log -> voterChanges.put(group, new VoterChange(voterIds, start.apply(log))));
     }
   }
 

@@ -13,6 +13,7 @@ import dev.surety.raft.KnownVoters;
 import dev.surety.raft.RaftNode;
 import dev.surety.raft.ReplicatedLog;
 import dev.surety.raft.consensus.LogPositions;
+import dev.surety.raft.wal.FullDisk;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -382,7 +383,7 @@ final class ReplicaSet implements AutoCloseable {
         corruption = found;
       }
       for (Throwable each = cause; each != null; each = each.getCause()) {
-        if (each instanceof StoreStoppedException) {
+        if (each instanceof StoreStoppedException || FullDisk.lacksDescriptor(each)) {
           needsReopening = true;
         }
       }

@@ -2,6 +2,7 @@ package dev.surety.node.http;
 
 import dev.surety.node.http.event.Refusals;
 import dev.surety.node.http.transport.HttpConnection;
+import dev.surety.protocol.RequestChecksum;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -102,8 +103,29 @@ final class BodyReader implements HttpConnection.BodyListener {
       exchange.runGuarded(
           () -> {
             exchange.requireValidToken();
+            verifyChecksum(content);
             onBody.accept(content);
           });
+    }
+  }
+
+  /** A corrupted request did not arrive, so a client may repeat it like a late one. */
+  private void verifyChecksum(byte[] content) {
+    String expected = exchange.getRequest().headers().get(RequestChecksum.HEADER);
+    if (expected == null) {
+      return;
+    }
+    String actual;
+    try {
+      actual = RequestChecksum.computeChecksum(exchange.getRequest().uri(), content);
+    } catch (IllegalArgumentException e) {
+      actual = "none, since the URL has an invalid escape";
+    }
+    if (!actual.equalsIgnoreCase(expected)) {
+      throw new ApiException(
+          408,
+          "%s: the request was corrupted in transit: expected %s, actual %s"
+              .formatted(RequestChecksum.HEADER, Refusals.quoteValue(expected), actual));
     }
   }
 

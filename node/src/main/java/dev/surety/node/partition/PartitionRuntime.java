@@ -80,7 +80,7 @@ final class PartitionRuntime {
         () -> {
           try {
             partition.handleRequest(request, onResponse);
-          } catch (CorruptStateException e) {
+          } catch (CorruptStateException | StoreStoppedException e) {
             onResponse.accept(Responses.NOT_LEADER);
             throw e;
           }

@@ -1,5 +1,6 @@
 package dev.surety.node.storage;
 
+import dev.surety.raft.wal.FullDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -19,6 +20,9 @@ final class RocksErrors {
 
   /** Returns a {@link CorruptStateException} if other files in place of these would work. */
   static RuntimeException translateError(Path path, RocksDBException error) {
+    if (FullDisk.lacksDescriptor(error)) {
+      return new StoreStoppedException(error);
+    }
     String message = "RocksDB in " + path + ": " + error.getMessage();
     return hasCode(error, Status.Code.Corruption) || DAMAGE.matcher(message).find()
         ? new CorruptStateException(message, error)

@@ -20,7 +20,9 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.MutableDBOptions;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
@@ -30,6 +32,13 @@ public final class RocksResources implements AutoCloseable {
   /** RocksDB's own minimum, of which 10 are for files other than tables. */
   static final int MIN_OPEN_FILE_COUNT = 20;
 
+  private static final int UNCACHED_FILE_COUNT = 10;
+
+  /** Four of its directory, and one each of LOG, LOCK, MANIFEST and the unused log. */
+  private static final int FIXED_FILE_COUNT = 8;
+
+  private static final int MIN_TABLE_COUNT = 2;
+  private static final int MIN_SHARDED_TABLE_COUNT = 256;
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final int LOOKUP_RUN_COUNT = 8;
   private static final int RECORD_RUN_COUNT = 20;
@@ -71,6 +80,7 @@ public final class RocksResources implements AutoCloseable {
       new CompactionOptionsUniversal().setMaxSizeAmplificationPercent(10_000);
   private final WriteBufferManager writeBuffers;
   private final AtomicLong largestStoreBytes = new AtomicLong();
+  private volatile int maxOpenFileCount = Integer.MAX_VALUE;
 
   /** Write buffers take up to half of {@code memoryBytes}, and the block cache has the rest. */
   public RocksResources(long memoryBytes) {
@@ -125,9 +135,23 @@ public final class RocksResources implements AutoCloseable {
     largestStoreBytes.accumulateAndGet(byteCount, Math::max);
   }
 
-  /** Applies to each database that is opened later. */
+  /**
+   * Sets the descriptors of each database that is opened later, as far as it can do with so few.
+   */
   public void setMaxOpenFileCount(int fileCount) {
-    databaseOptions.setMaxOpenFiles(Math.max(MIN_OPEN_FILE_COUNT, fileCount));
+    int tableCount = Math.max(MIN_TABLE_COUNT, fileCount - FIXED_FILE_COUNT);
+    maxOpenFileCount = tableCount + UNCACHED_FILE_COUNT;
+    databaseOptions
+        .setMaxOpenFiles(Math.max(MIN_OPEN_FILE_COUNT, maxOpenFileCount))
+        // Each shard's capacity is rounded up.
+        .setTableCacheNumshardbits(tableCount < MIN_SHARDED_TABLE_COUNT ? 0 : 4);
+  }
+
+  /** RocksDB raises a lower limit to its minimum when it opens a database, but not afterwards. */
+  void limitOpenFiles(RocksDB database) throws RocksDBException {
+    if (maxOpenFileCount < MIN_OPEN_FILE_COUNT) {
+      database.setDBOptions(MutableDBOptions.builder().setMaxOpenFiles(maxOpenFileCount).build());
+    }
   }
 
   @Override

@@ -111,7 +111,7 @@ public final class RocksStore implements BaseStore, AutoCloseable {
             1, Thread.ofPlatform().name("store-" + directory.getFileName()).daemon().factory());
     writer.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     writer.setRemoveOnCancelPolicy(true);
-    enqueueTask(() -> {});
+    enqueueTask(() -> resources.limitOpenFiles(database));
   }
 
   @Override

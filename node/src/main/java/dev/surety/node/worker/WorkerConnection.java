@@ -1,7 +1,5 @@
 package dev.surety.node.worker;
 
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.surety.core.port.WorkerLink;
 import dev.surety.node.WorkerRegistry;
 import dev.surety.protocol.Delivery;
@@ -10,6 +8,7 @@ import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.NodeMessage;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ResourceBudget;
+import dev.surety.protocol.WorkerFrames;
 import dev.surety.protocol.WorkerHello;
 import dev.surety.protocol.WorkerMessage;
 import dev.surety.protocol.WorkerProtocol;
@@ -25,7 +24,6 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
@@ -79,6 +77,7 @@ final class WorkerConnection implements WorkerLink {
   private final Supplier<Map<String, String>> nodeUrls;
   private final Supplier<Registrations> registrations;
   private final Consumer<WorkerConnection> onClosed;
+  private final WorkerFrames receivedFrames = new WorkerFrames();
   private volatile State state = State.AWAITING_HELLO;
   private volatile WorkerHello hello = WorkerHello.getDefaultInstance();
   private Map<String, String> sentNodeUrls = Map.of();
@@ -286,15 +285,8 @@ final class WorkerConnection implements WorkerLink {
 
   /** Thread-safe. A message is written after every message whose call has returned. */
   private void writeMessage(NodeMessage.Builder builder) {
-    NodeMessage message = builder.build();
-    int length = message.getSerializedSize();
-    byte[] bytes = new byte[Integer.BYTES + length];
-    ByteBuffer.wrap(bytes).putInt(length);
-    try {
-      message.writeTo(CodedOutputStream.newInstance(bytes, Integer.BYTES, length));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    byte[] bytes = WorkerFrames.encodeFrame(builder.build(), receivedFrames.hasChecksums());
+    int length = bytes.length;
     ChannelPromise written = channel.newPromise();
     if (length >= MIN_BUDGETED_BYTES) {
       ResourceBudget budget = registry.getMemory().deliveries;
@@ -349,8 +341,8 @@ final class WorkerConnection implements WorkerLink {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
       try {
-        handleMessage(WorkerMessage.parseFrom(frame.nioBuffer()));
-      } catch (InvalidProtocolBufferException e) {
+        handleMessage(receivedFrames.parseMessage(WorkerMessage.parser(), frame.nioBuffer()));
+      } catch (IOException e) {
         close("invalid message: " + e.getMessage());
       }
     }
@@ -377,6 +369,16 @@ final class WorkerConnection implements WorkerLink {
       silentTickCount = 0;
       updateSilence();
       super.channelRead(handler, bytes);
+    }
+
+    @Override
+    protected Object decode(ChannelHandlerContext context, ByteBuf input) throws Exception {
+      if (input.readableBytes() >= Integer.BYTES + WorkerFrames.CHECKSUM_FIELD_BYTES) {
+        ByteBuffer start =
+            input.nioBuffer(input.readerIndex(), Integer.BYTES + WorkerFrames.CHECKSUM_FIELD_BYTES);
+        receivedFrames.verifyLength(start.getInt(), start);
+      }
+      return super.decode(context, input);
     }
   }
 }

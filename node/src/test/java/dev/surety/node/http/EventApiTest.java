@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.node.http.transport.HttpPort;
 import dev.surety.protocol.Limits;
+import dev.surety.protocol.RequestChecksum;
 import io.cloudevents.CloudEvent;
 import io.cloudevents.core.builder.CloudEventBuilder;
 import io.cloudevents.http.HttpMessageFactory;
@@ -479,5 +480,26 @@ class EventApiTest extends NodeTestBase {
     return IntStream.range(0, eventCount)
         .mapToObj(i -> createEvent("e" + i, "1"))
         .collect(Collectors.joining(",", "[", "]"));
+  }
+
+  @Test
+  void storesNoAppendThatWasCorruptedInTransit() throws Exception {
+    String target = "/v1/streams/checksum%201/events";
+    String event = "{\"id\":\"a\",\"type\":\"t\",\"data\":1000}";
+    String[] headers = {
+      "content-type",
+      "application/json",
+      RequestChecksum.HEADER,
+      RequestChecksum.computeChecksum(target, event.getBytes(UTF_8))
+    };
+
+    api.send("POST", target, BodyPublishers.ofString(event.replace("1000", "9000")), headers)
+        .problem(408);
+    api.send("POST", target.replace("201", "203"), BodyPublishers.ofString(event), headers)
+        .problem(408);
+    String reencodedTarget = target.replace("/c", "/%63");
+    api.send("POST", reencodedTarget, BodyPublishers.ofString(event), headers).json();
+
+    assertThat(api.get(target).json().findValuesAsText("data")).containsExactly("1000");
   }
 }

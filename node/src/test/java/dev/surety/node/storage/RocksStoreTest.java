@@ -9,6 +9,7 @@ import dev.surety.core.store.BufferedStore;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.OffsetValue;
 import dev.surety.raft.wal.DurableFiles;
+import dev.surety.raft.wal.FullDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -189,6 +190,38 @@ class RocksStoreTest {
     byte[] content = Files.readAllBytes(file);
     content[4] ^= 1;
     return Files.write(file, content);
+  }
+
+  @Test
+  void keepsNoMoreDescriptorsThanItsShare() throws IOException {
+    resources.setMaxOpenFileCount(12);
+    try (RocksStore store = openStore("live")) {
+      for (int index = 0; index < 15; index++) {
+        writeKeys(store, "R" + index);
+        store.saveSnapshot(directory.resolve("snapshot-" + index), index, 1).join();
+      }
+      assertThat(scanKeys(store, "R", "S", 100)).hasSize(15);
+      assertThat(store.listTableFiles().join()).hasSize(15);
+
+      int descriptorCount = 0;
+      for (Path descriptor : DurableFiles.listDirectory(Path.of("/proc/self/fd"))) {
+
+        String target = descriptor.toFile().getCanonicalPath();
+        descriptorCount +=
+            Path.of(target).startsWith(directory.resolve("live").toRealPath()) ? 1 : 0;
+      }
+      assertThat(descriptorCount).isBetween(1, 12);
+    }
+  }
+
+  @Test
+  void lackOfDescriptorsIsNeitherDamageNorFatal() {
+    var error =
+        new RocksDBException("While open a file for random read: 7.sst: Too many open files");
+
+    assertThat(RocksErrors.translateError(directory, error))
+        .isInstanceOf(StoreStoppedException.class);
+    assertThat(FullDisk.isCauseOf(error)).isTrue();
   }
 
   private RocksStore openStore(String name) {

@@ -17,6 +17,7 @@ import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.NodeMessage;
+import dev.surety.protocol.WorkerFrames;
 import dev.surety.protocol.WorkerHello;
 import dev.surety.protocol.WorkerMessage;
 import dev.surety.protocol.WorkerProtocol;
@@ -222,6 +223,44 @@ class WorkerGatewayTest {
     assertThat(link.getHello().getWorkerId()).isEqualTo(worker.getId());
     link.sendDeliveries(List.of(createDelivery(1, 100_000).build()));
     assertThat(secure.takeCall(DeliveryResult.class).getProcessedCount()).isEqualTo(1);
+  }
+
+  @Test
+  void connectsToANodeWithAP521Key() throws Exception {
+    ApiOptions.Tls tls = TestCertificate.createFiles(directory, "secp521r1");
+    var secure =
+        startNode("node-2", HttpPort.createTlsContext(vertx, tls.certificateFile(), tls.keyFile()));
+
+    startWorker(
+        FakeNode.TOKEN,
+        "https://localhost:" + secure.port,
+        "--ca-file",
+        tls.certificateFile().toString());
+
+    secure
+        .takeCall(FakeNode.Added.class)
+        .worker()
+        .sendDeliveries(List.of(createDelivery(1, 300_000).build()));
+    assertThat(secure.takeCall(DeliveryResult.class).getProcessedCount()).isEqualTo(1);
+  }
+
+  @Test
+  void closesInsteadOfUsingACorruptedResult() throws Exception {
+    try (Socket socket = openRawSocket(HELLO)) {
+      node.takeCall(FakeNode.Added.class);
+      byte[] frame =
+          WorkerFrames.encodeFrame(
+              WorkerMessage.newBuilder()
+                  .addResults(DeliveryResult.newBuilder().setEpoch(4))
+                  .build(),
+              true);
+      frame[frame.length - 1] ^= 1;
+
+      socket.getOutputStream().write(frame);
+
+      node.takeCall(FakeNode.Removed.class);
+      assertThat(node.calls).isEmpty();
+    }
   }
 
   @Test

@@ -90,6 +90,12 @@ final class Leader {
   }
 
   void startVoterChange(List<String> nodeIds, CompletableFuture<LogPosition> result, long nowNs) {
+    if (voterChange != null && !voterChange.hasTarget(nodeIds) && hasStableVoters()) {
+      // Its learners may answer heartbeats and never catch up, as on a full disk.
+      voterChange.failChange("a change to " + nodeIds + " has replaced it");
+      voterChange = null;
+      updateReplicators(Quorums.listMembers(log.getVoters()), nowNs);
+    }
     if (voterChange != null || successorId != null || !hasStableVoters()) {
       result.completeExceptionally(new ConsensusException("the voters or the leader are changing"));
       return;

@@ -37,6 +37,10 @@ final class VoterChange {
     return learnerIds;
   }
 
+  boolean hasTarget(List<String> nodeIds) {
+    return Set.copyOf(nodeIds).equals(Set.copyOf(targetIds));
+  }
+
   boolean isDone() {
     return result.isDone();
   }
@@ -44,7 +48,7 @@ final class VoterChange {
   /** Requires committed voters without a change. Returns the voters to append next, if any. */
   @Nullable Voters advanceChange(Function<String, Replicator> getReplicator, long nowNs) {
     List<String> voterIds = state.log.getVoters().getNodeIdsList();
-    if (Set.copyOf(voterIds).equals(Set.copyOf(targetIds))) {
+    if (hasTarget(voterIds)) {
       long index = state.log.getCommitIndex();
       if (index <= startIndex) {
         // Only a new commit shows that no later leader has changed the voters.

@@ -65,10 +65,16 @@ public final class SnapshotDownload {
         throw new IllegalStateException(
             "the snapshot has the invalid file name " + expected.getName());
       }
-      if (!SnapshotFiles.isValidFile(snapshot, expected)) {
-        downloadFile(expected, file);
+      try {
+        if (!SnapshotFiles.isValidFile(snapshot, expected)) {
+          downloadFile(expected, file);
+        }
+        DurableFiles.syncPath(file);
+      } catch (IOException e) {
+        // After a failed sync, the page cache may have bytes that the disk lacks.
+        Files.deleteIfExists(file);
+        throw e;
       }
-      DurableFiles.syncPath(file);
     }
     store.publishSnapshot(snapshot, manifest);
   }
@@ -107,7 +113,7 @@ public final class SnapshotDownload {
         checksum.update(chunk);
         output.write(chunk);
         if (chunkCount % SYNC_CHUNK_COUNT == 0) {
-          output.getFD().sync();
+          output.getChannel().force(false);
         }
       }
     }

@@ -43,6 +43,9 @@ final class SnapshotFiles {
   }
 
   static boolean isValidFile(Path snapshot, SnapshotFile expected) throws IOException {
+    if (!Files.isRegularFile(getFilesDirectory(snapshot).resolve(expected.getName()))) {
+      return false;
+    }
     try {
       verifyFile(snapshot, expected, /* readsContent= */ true);
       return true;

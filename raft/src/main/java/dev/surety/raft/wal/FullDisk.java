@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes a write wait for space on a full disk, instead of failing. */
+/** Makes a write wait for space on a full disk, or for a free descriptor, instead of failing. */
 public final class FullDisk {
   /** A write that can be repeated from its start, including its sync. */
   public interface Write {
@@ -20,10 +20,17 @@ public final class FullDisk {
   /** The texts of ENOSPC and EDQUOT, since neither the JDK nor RocksDB reports an errno. */
   private static final Pattern MESSAGE = Pattern.compile("No space left on device|uota exceeded");
 
+  /** The text of EMFILE and ENFILE. */
+  private static final String NO_DESCRIPTOR_MESSAGE = "Too many open files";
+
   private FullDisk() {}
 
   public static boolean isCauseOf(Throwable failure) {
-    return MESSAGE.matcher(String.valueOf(failure.getMessage())).find();
+    return MESSAGE.matcher(String.valueOf(failure.getMessage())).find() || lacksDescriptor(failure);
+  }
+
+  public static boolean lacksDescriptor(Throwable failure) {
+    return String.valueOf(failure.getMessage()).contains(NO_DESCRIPTOR_MESSAGE);
   }
 
   /** Blocks until {@code write} has succeeded, or has failed for another reason. */
@@ -44,7 +51,10 @@ public final class FullDisk {
   /** Pauses after {@code failure}, and logs the first failure of a write. */
   public static void awaitRetry(Throwable failure, boolean isFirst) {
     if (isFirst) {
-      LOG.warn("A write waits for disk space: {}", failure.getMessage());
+      LOG.warn(
+          "A write waits for {}: {}",
+          lacksDescriptor(failure) ? "a descriptor" : "disk space",
+          failure.getMessage());
     }
     LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
   }

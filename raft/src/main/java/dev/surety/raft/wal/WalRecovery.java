@@ -34,6 +34,8 @@ final class WalRecovery {
     void finishRecovery(long logEnd, long lastSalt) throws IOException;
   }
 
+  private static final int SLICE_BYTES = 1 << 20;
+
   private final Visitor visitor;
   private final List<Path> files;
   private final boolean isCopy;
@@ -41,6 +43,10 @@ final class WalRecovery {
   private long lastSequence;
   private int lastSize;
   private long lastSalt;
+
+  /** The verified bytes of the last valid batch. */
+  private ByteBuffer lastBatch = ByteBuffer.allocate(0);
+
   private boolean hasLeftovers;
 
   WalRecovery(Path directory, Visitor visitor, boolean isCopy) throws IOException {
@@ -75,14 +81,26 @@ final class WalRecovery {
       }
     }
     if (validFileCount > 0) {
-      // Also flushes a batch that a killed process wrote but did not sync.
-      try (FileChannel channel =
-          FileChannel.open(files.get(validFileCount - 1), StandardOpenOption.WRITE)) {
-        channel.truncate(lastSize).force(true);
-      }
+      FullDisk.retryWrite(() -> rewriteLastBatch(files.get(validFileCount - 1)));
     }
     visitor.finishRecovery(WriteAheadLog.createPosition(lastSequence, lastSize), lastSalt);
     return new SegmentHeader(lastSequence + 1, lastSize, salt);
+  }
+
+  /**
+   * Cuts the segment behind its last batch, which the last process may not have synced. A failed
+   * sync marks the cached pages as clean, so another sync alone would not write them.
+   */
+  private void rewriteLastBatch(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      channel.truncate(lastSize);
+      for (ByteBuffer rest = lastBatch.duplicate(); rest.hasRemaining(); ) {
+        // In slices, because the JDK copies a heap buffer to a direct one that it keeps per thread.
+        ByteBuffer slice = rest.slice(rest.position(), Math.min(rest.remaining(), SLICE_BYTES));
+        rest.position(rest.position() + channel.write(slice, lastSize - rest.remaining()));
+      }
+      channel.force(true);
+    }
   }
 
   /** Returns a description of a read error, or null. In a mapping, one would end the process. */
@@ -115,7 +133,9 @@ final class WalRecovery {
               + file;
     }
     int size = SegmentHeader.BYTES;
+    int lastBatchOffset = size;
     while (replayBatch(header, segment, size)) {
+      lastBatchOffset = size;
       size += SegmentHeader.BATCH_HEADER_BYTES + segment.getInt(size);
     }
     String damage = file + " has an invalid record at offset " + size;
@@ -128,6 +148,8 @@ final class WalRecovery {
     lastSequence = header.sequence();
     lastSize = size;
     lastSalt = header.salt();
+    lastBatch = ByteBuffer.allocate(size - lastBatchOffset);
+    lastBatch.put(segment.slice(lastBatchOffset, lastBatch.capacity())).flip();
     return (isCopy || validFileCount == files.size()) && hasLaterBatch(header, segment)
         ? damage
         : null;

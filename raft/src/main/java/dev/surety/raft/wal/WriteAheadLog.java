@@ -46,7 +46,10 @@ final class WriteAheadLog implements AutoCloseable {
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
   private CompletableFuture<Boolean> spare = CompletableFuture.completedFuture(false);
   private SegmentHeader header;
+
+  @SuppressWarnings("NullAway.Init") // Set by startSegment.
   private FileChannel channel;
+
   private int usedBytes;
   private boolean isPreallocated;
 
@@ -177,12 +180,12 @@ final class WriteAheadLog implements AutoCloseable {
     if (!isPreallocated) {
       FullDisk.retryWrite(() -> Files.write(file, new byte[0]));
     }
-    channel = FileChannel.open(file, WRITE);
+    FullDisk.retryWrite(() -> channel = FileChannel.open(file, WRITE));
     usedBytes = 0;
     writeBatch(stateRecords.get());
     DurableFiles.movePath(file, SegmentHeader.getPath(directory, header.sequence()));
     recordLogEnd();
-    openReader(header.sequence());
+    FullDisk.retryWrite(() -> openReader(header.sequence()));
     if (isPreallocated || (spare.isDone() && !spare.join())) {
       spare =
           CompletableFuture.supplyAsync(

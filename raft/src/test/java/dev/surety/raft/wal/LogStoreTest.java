@@ -12,6 +12,7 @@ import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -347,5 +348,20 @@ class LogStoreTest {
       store.verifySegment(3);
       assertThat(store.getDamagedSequence()).isEqualTo(3);
     }
+  }
+
+  /** A failed sync leaves the batch only in the page cache, where a sync alone ignores it. */
+  @Test
+  void recoveryWritesTheLastBatchAgain() throws IOException {
+    writeLog(3);
+    new LogStore(directory, SEGMENT_BYTES).close();
+    Path file = List.copyOf(SegmentFiles.listSegments(directory.resolve("wal"))).getLast();
+    byte[] content = Files.readAllBytes(file);
+    Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+
+    new LogStore(directory, SEGMENT_BYTES).close();
+
+    assertThat(Files.getLastModifiedTime(file).toMillis()).isPositive();
+    assertThat(file).hasBinaryContent(content);
   }
 }

@@ -201,6 +201,20 @@ class ConsensusScenarioTest {
   }
 
   @Test
+  void moveToALearnerWhoseDiskHangsCanBeRedirected() {
+    owner.startMove(List.of("a", "b", "d"));
+    waitUntil(() -> getCore("d").getLeaderId() != null);
+    group.getMachine("d").maxSyncMs = HUNG_SYNC_MS;
+    timeline.runFor(5_000);
+    assertThat(owner.isMoving()).isTrue();
+
+    owner.startMove(List.of("a", "b", "e"));
+
+    verifyRecovery();
+    assertThat(getCore("a").getVoters().getNodeIdsList()).containsExactly("a", "b", "e");
+  }
+
+  @Test
   void leaderWhoseDiskHangsCommitsAndThenHandsOver() {
     group.getMachine("a").maxSyncMs = HUNG_SYNC_MS;
     proposeEntry("a");
