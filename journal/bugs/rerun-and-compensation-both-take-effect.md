@@ -17,3 +17,5 @@ is marked too, and the rerun refuses its source as `followed_up`.
 
 **Cost.** A rerun refuses more events, even if the follow-up was only a notice. It takes up to one commit for each replaced outcome. Two stored fields of
 feature version 2. Speed not measured.
+
+**Still open.** Entries from before feature version 2 stored no such mark (`RerunTest.refusesAnEventWhoseCompensationPredatesFeatureVersion2`, expected to fail).

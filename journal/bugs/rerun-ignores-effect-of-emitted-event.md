@@ -13,3 +13,5 @@ records `skip_rerun` instead. If it keeps them all, the new code intends both, a
 
 **Cost.** One small key for each event that sets a timer or emits a declared type. The rerun is refused even if the dropped output had no effect. A rule of
 feature version 2. Speed not measured.
+
+**Still open.** Entries from before feature version 2 stored no such mark (`RerunTest.refusesAnEventWhoseTimerPredatesFeatureVersion2`, expected to fail).

@@ -28,6 +28,7 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cases of a deploy that the test kit cannot produce. */
 class DeployTest {
@@ -212,6 +213,39 @@ class DeployTest {
     assertThat(listDeliveredOffsets("untouched")).containsExactly(0L);
     assertThat(listDeliveredOffsets("long")).hasSize(3_001).isSorted();
     assertThat(fixture.calls).isEmpty();
+  }
+
+  @Test
+  void unversionedEntriesDoNotStoreWhetherAnUndeclaredEventPrecededTheRegistration() {
+    appendUnversioned("before", List.of("discount"));
+    registerUnversioned();
+    appendUnversioned("after", List.of("discount"));
+    appendUnversioned("before", List.of("usage"));
+    appendUnversioned("after", List.of("usage"));
+
+    var heads =
+        fixture.partition.getState().scan(Table.STREAMS.createKey(), null, 2, StreamHead.parser());
+
+    assertThat(heads.entries().getFirst().value()).isEqualTo(heads.entries().getLast().value());
+  }
+
+  @Test
+  @ExpectedToFail("Release 0.1.0 did not store where a registration fell in a stream")
+  void rebuildOmitsAnUndeclaredEventFromBeforeAnUnversionedRegistration() {
+    appendUnversioned("s", List.of("discount"));
+    registerUnversioned();
+    appendUnversioned("s", List.of("usage"));
+    commitUnversioned("s", 1);
+    fixture.configure(configuration -> configuration.addProcessors(LATEST));
+    fixture.restart();
+
+    fixture.configure(
+        configuration ->
+            configuration.setProcessors(
+                1, LATEST.toBuilder().setVersion(1).setStateVersion(1).addEventTypes("discount")));
+    fixture.advanceTime(Duration.ofSeconds(1));
+
+    assertThat(listDeliveredOffsets("s")).containsExactly(1L);
   }
 
   private void deployVersion(int version, String... types) {

@@ -13,6 +13,7 @@ import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.Event;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.PartitionRequest;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reruns that meet other reruns, skips, supersede keys and a processor's own follow-ups. */
 class RerunTest extends OperatorTestBase {
@@ -277,6 +279,40 @@ class RerunTest extends OperatorTestBase {
 
     assertThat(fixture.calls).hasSize(keeps ? 1 : 0);
     assertThat(listActions("skip_rerun")).hasSize(keeps ? 0 : 1);
+  }
+
+  @Test
+  @ExpectedToFail("Entries before feature version 2 did not mark an outcome as followed up")
+  void refusesAnEventWhoseCompensationPredatesFeatureVersion2() {
+    assertRerunAfterUpgradeHasNoEffect(/* compensates= */ true);
+  }
+
+  @Test
+  @ExpectedToFail("Entries before feature version 2 stored no indirect output")
+  void refusesAnEventWhoseTimerPredatesFeatureVersion2() {
+    assertRerunAfterUpgradeHasNoEffect(/* compensates= */ false);
+  }
+
+  private void assertRerunAfterUpgradeHasNoEffect(boolean compensates) {
+    fixture.configure(next -> next.setFeatureVersion(FeatureVersions.SECOND - 1));
+    fixture.clearStore();
+    fixture.restart();
+    if (compensates) {
+      recordCompensatedObligation();
+      runAction(BULK_ACTION_CANCEL);
+    } else {
+      code = (event, output) -> addIndirectOutput(event, output, /* emits= */ false);
+      appendEvents("placed1");
+    }
+    runWorker();
+    fixture.configure(next -> next.setFeatureVersion(FeatureVersions.SECOND));
+    code = RerunTest::processOrder;
+
+    runAction(BULK_ACTION_RERUN);
+    runWorker();
+    fixture.grantPermits();
+
+    assertThat(listCalledTargets()).doesNotContain("placed1");
   }
 
   private void addIndirectOutput(Event event, EventOutput.Builder output, boolean emits) {

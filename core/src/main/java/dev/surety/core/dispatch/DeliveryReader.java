@@ -2,6 +2,7 @@ package dev.surety.core.dispatch;
 
 import dev.surety.core.record.EventFilter;
 import dev.surety.core.record.RecordEvents;
+import dev.surety.core.state.IndirectOutputs;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.RerunSelection;
 import dev.surety.core.state.StreamKeys;
@@ -9,8 +10,11 @@ import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Commit;
 import dev.surety.protocol.DeliveredEvent;
 import dev.surety.protocol.Delivery;
+import dev.surety.protocol.NewerTimer;
 import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.ProcessorDeployment;
 import dev.surety.protocol.StreamRecord;
+import dev.surety.protocol.TimerFired;
 import dev.surety.protocol.UndeclaredEvents;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,6 +91,7 @@ final class DeliveryReader {
       Delivery.Builder delivery) {
     ProcessorDefinition processor = state.getProcessor(checkpoint.getProcessorId());
     var rerun = new RerunSelection(state, keys, checkpoint, workerVersion);
+    delivery.setRolledBack(isRolledBack(state, processor, workerVersion));
     long offset = checkpoint.getCursor();
     long endOffset =
         Math.min(rerun.getEndOffset(), offset + Math.max(maxEventCount, MAX_RECORD_COUNT));
@@ -104,13 +109,16 @@ final class DeliveryReader {
             return new Range(offset, undeclaredEvents);
           }
           if (!rerun.isOmitted(offset, record)) {
-            delivery.addEvents(
-                DeliveredEvent.newBuilder()
-                    .setOffset(offset)
-                    .setTimeMs(RecordEvents.getTimeMs(record))
-                    .setImported(record.getImported())
-                    .setRerun(rerun.requiresOutput(offset))
-                    .setEvent(RecordEvents.toEvent(keys.getStream(), offset, record)));
+            DeliveredEvent.Builder event =
+                createEvent(keys, offset, record).setRerun(rerun.requiresOutput(offset));
+            if (record.getTimerFired().hasOrigin()
+                && record.getTimerFired().getOrigin().getProcessorVersion() > workerVersion
+                && offset >= checkpoint.getRebuildUntilOffset()) {
+              NewerTimer timer = describeTimer(state, keys, processor, record.getTimerFired());
+              delivery.addEvents(event.setNewerTimer(timer));
+              return new Range(offset + 1, undeclaredEvents); // Its source event can be large.
+            }
+            delivery.addEvents(event);
           }
         } else if (requiresRolledBackVersion(state, checkpoint, offset, record)) {
           return new Range(offset, undeclaredEvents);
@@ -121,6 +129,39 @@ final class DeliveryReader {
       }
     }
     return new Range(offset, undeclaredEvents);
+  }
+
+  private static DeliveredEvent.Builder createEvent(
+      StreamKeys keys, long offset, StreamRecord record) {
+    return DeliveredEvent.newBuilder()
+        .setOffset(offset)
+        .setTimeMs(RecordEvents.getTimeMs(record))
+        .setImported(record.getImported())
+        .setEvent(RecordEvents.toEvent(keys.getStream(), offset, record));
+  }
+
+  private static NewerTimer describeTimer(
+      PartitionState state, StreamKeys keys, ProcessorDefinition processor, TimerFired fired) {
+    long sourceOffset = fired.getOrigin().getSourceOffset();
+    StreamRecord source = state.getRecord(keys, sourceOffset);
+    NewerTimer.Builder timer =
+        NewerTimer.newBuilder()
+            .setTimerCount(
+                IndirectOutputs.getTimerCount(state, keys, processor.getId(), sourceOffset));
+    if (EventFilter.matches(processor, source)) {
+      timer.setSource(createEvent(keys, sourceOffset, source));
+    }
+    return timer.build();
+  }
+
+  /** A worker of a compatible version gets events before its rollback is registered. */
+  private static boolean isRolledBack(
+      PartitionState state, ProcessorDefinition registered, int workerVersion) {
+    ProcessorDeployment deployment = state.getDeployment(registered.getId());
+    return workerVersion < registered.getVersion()
+        || (deployment.getRolledBackDefinitionsCount() > 0
+            && deployment.getRolledBackDefinitionsList().stream()
+                .anyMatch(definition -> definition.getVersion() > workerVersion));
   }
 
   /** Whether a failure's cause can persist: a rerun, or a version that declares the event. */

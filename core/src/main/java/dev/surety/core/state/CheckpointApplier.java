@@ -17,6 +17,7 @@ import dev.surety.protocol.RecordFailure;
 import dev.surety.protocol.RerunPhase;
 import dev.surety.protocol.ResetState;
 import dev.surety.protocol.StreamRecord;
+import dev.surety.protocol.TimerOrigin;
 import dev.surety.protocol.UndeclaredEvents;
 
 /** Applies the commands that move a processor's checkpoint. Each is conditional on the old one. */
@@ -202,8 +203,18 @@ final class CheckpointApplier {
       stream.appendRecord(emitted.setOriginTimeMs(sourceTimeMs).setEvent(event).build());
     }
     for (int index = 0; index < output.getTimerChangesCount(); index++) {
+      TimerOrigin origin =
+          TimerOrigin.newBuilder()
+              .setProcessorVersion(commit.getProcessorVersion())
+              .setSourceOffset(output.getSourceOffset())
+              .build();
       TimerApplier.applyChange(
-          stream, processorId, output.getTimerChanges(index), ids.deriveTimerId(index), source);
+          stream,
+          processorId,
+          output.getTimerChanges(index),
+          ids.deriveTimerId(index),
+          origin,
+          source);
     }
   }
 

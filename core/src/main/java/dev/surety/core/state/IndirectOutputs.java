@@ -14,8 +14,16 @@ import java.util.stream.Collectors;
  * Remembers the emitted events and timers through which an event can have had an effect. A rerun
  * cannot undo them, so code that has dropped one may be requesting that same effect directly.
  */
-final class IndirectOutputs {
+public final class IndirectOutputs {
   private IndirectOutputs() {}
+
+  /** Returns how many timers the first run of the event at {@code offset} has set. */
+  public static int getTimerCount(
+      PartitionState state, StreamKeys keys, String processorId, long offset) {
+    IndirectOutput first =
+        state.store.get(createKey(keys, processorId, offset), IndirectOutput.parser());
+    return first == null ? 0 : first.getTimerCount();
+  }
 
   static void recordFirstRun(StreamWriter stream, String processorId, EventOutput output) {
     if ((output.getEmittedEventsCount() == 0 && output.getTimerChangesCount() == 0)
@@ -33,7 +41,7 @@ final class IndirectOutputs {
             .setTimerCount(countTimers(output))
             .build();
     if (indirect.getSerializedSize() > 0) {
-      stream.store.put(createKey(stream, processorId, output), indirect);
+      stream.store.put(createKey(stream.keys, processorId, output.getSourceOffset()), indirect);
     }
   }
 
@@ -42,7 +50,9 @@ final class IndirectOutputs {
     IndirectOutput first =
         rerun.getObligationsCount() == 0
             ? null
-            : stream.store.get(createKey(stream, processorId, rerun), IndirectOutput.parser());
+            : stream.store.get(
+                createKey(stream.keys, processorId, rerun.getSourceOffset()),
+                IndirectOutput.parser());
     return first != null
         && (countTimers(rerun) < first.getTimerCount()
             || !rerun.getEmittedEventsList().stream()
@@ -66,8 +76,7 @@ final class IndirectOutputs {
     return (int) output.getTimerChangesList().stream().filter(TimerChange::hasDueAtMs).count();
   }
 
-  private static Key createKey(StreamWriter stream, String processorId, EventOutput output) {
-    return stream.keys.createKey(
-        Table.INDIRECT_OUTPUTS, processorId, Long.toString(output.getSourceOffset()));
+  private static Key createKey(StreamKeys keys, String processorId, long offset) {
+    return keys.createKey(Table.INDIRECT_OUTPUTS, processorId, Long.toString(offset));
   }
 }

@@ -2,12 +2,14 @@ package dev.surety.core.state;
 
 import dev.surety.core.effect.ForgottenAttempts;
 import dev.surety.core.store.Key;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.FireTimer;
 import dev.surety.protocol.ForgottenTime;
 import dev.surety.protocol.PendingTimer;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.TimerChange;
 import dev.surety.protocol.TimerFired;
+import dev.surety.protocol.TimerOrigin;
 
 /** Sets, cancels and fires the durable timers of processors. */
 final class TimerApplier {
@@ -18,6 +20,7 @@ final class TimerApplier {
       String processorId,
       TimerChange change,
       String eventId,
+      TimerOrigin origin,
       StreamRecord source) {
     Key key = stream.keys.createKey(Table.TIMERS, processorId, change.getName());
     PendingTimer old = stream.store.get(key, PendingTimer.parser());
@@ -35,6 +38,9 @@ final class TimerApplier {
       if (stream.state.mayRepeatForgottenWork(source.getRecoveryCount())) {
         builder.setForgottenTime(
             ForgottenAttempts.boundTimer(source, change.getDueAtMs() - stream.nowMs));
+      }
+      if (stream.state.isApplyingAtLeast(FeatureVersions.SECOND)) {
+        builder.setOrigin(origin);
       }
       PendingTimer timer = builder.build();
       stream.store.insert(key, timer);
@@ -61,6 +67,9 @@ final class TimerApplier {
             .setDueAtMs(timer.getDueAtMs())
             .setDueAtRoundingNs(timer.getDueAtRoundingNs())
             .setEventId(timer.getEventId());
+    if (timer.hasOrigin()) {
+      fired.setOrigin(timer.getOrigin());
+    }
     stream.appendRecord(createFiredRecord(stream, timer).setTimerFired(fired).build());
     return CommandResult.APPLIED;
   }

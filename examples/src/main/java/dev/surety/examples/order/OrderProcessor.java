@@ -37,6 +37,10 @@ public final class OrderProcessor implements Processor {
     ESCALATED
   }
 
+  private static final Map<Stage, String> STEP_PROVIDERS =
+      Map.of(
+          Stage.CHARGING, "payments", Stage.PROVISIONING, "sandboxes", Stage.REFUNDING, "refunds");
+
   /** Kept after the last stage, so that an order that is placed again is not charged again. */
   record Progress(Order order, Stage stage, String paymentId) {}
 
@@ -72,6 +76,12 @@ public final class OrderProcessor implements Processor {
       return; // Another processor's obligation, or a chat message.
     }
     Progress progress = context.get(PROGRESS.forId(obligation.tag())).orElseThrow();
+    String expectedProvider = STEP_PROVIDERS.get(progress.stage());
+    if (expectedProvider != null && !expectedProvider.equals(obligation.provider())) {
+      // An operator resubmitted an earlier step, whose outcome says nothing about the current one.
+      escalateOrder(progress, obligation, "belongs to an earlier step", context);
+      return;
+    }
     switch (outcome) {
       case Outcome.Fulfilled fulfilled -> completeStep(progress, fulfilled, context);
       case Outcome.Failed failed -> abandonStep(progress, obligation, failed.message(), context);

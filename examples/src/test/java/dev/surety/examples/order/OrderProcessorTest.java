@@ -4,6 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.surety.examples.order.OrderProcessor.Stage;
+import dev.surety.sdk.Event;
+import dev.surety.sdk.Obligation;
+import dev.surety.sdk.Outcome;
+import dev.surety.sdk.Processor;
+import dev.surety.sdk.ProcessorContext;
+import dev.surety.sdk.ProcessorSpec;
+import dev.surety.sdk.StartPosition;
 import dev.surety.testkit.Effect;
 import dev.surety.testkit.FakeProvider;
 import dev.surety.testkit.ProcessorTestKit;
@@ -123,6 +130,36 @@ class OrderProcessorTest {
     assertThatThrownBy(() -> kit.append("project", "order.placed", order))
         .hasMessageContaining("customer_id: is required");
     assertThat(payments.getCallCount()).isZero();
+  }
+
+  @Test
+  void resubmittedSandboxIsNotTakenForTheRefund() {
+    sandboxes.enqueueReplies(Reply.declined("no capacity"));
+    refunds.pause();
+    placeOrder();
+    kit.deploy(ResubmittingProcessor::new);
+
+    kit.append("project", "resubmit", 0);
+
+    assertThat(getStage()).isEqualTo(Stage.ESCALATED);
+    assertThat(getMessages()).singleElement().asString().contains("needs a decision");
+  }
+
+  /** Records the sandbox again, as an operator's resubmit does. */
+  @ProcessorSpec(
+      id = OrderProcessor.ID,
+      start = StartPosition.LATEST,
+      version = 2,
+      eventTypes = {"resubmit", Outcome.EVENT_TYPE})
+  private static final class ResubmittingProcessor implements Processor {
+    @Override
+    public void process(Event event, ProcessorContext context) {
+      if (event.type().equals("resubmit")) {
+        context.recordObligation(Obligation.of("sandboxes", "o1", 0).withTag("o1"));
+      } else {
+        new OrderProcessor().process(event, context);
+      }
+    }
   }
 
   private void placeOrder() {

@@ -359,7 +359,7 @@ public final class ClusterAgent implements AutoCloseable {
 
   private Replica createReplica(int group, Replica.Observer observer) {
     return group == Groups.METADATA
-        ? new MetadataReplica(copy, observer)
+        ? new MetadataReplica(copy, clock, observer)
         : partitions.createReplica(
             group, directory.getStateDirectory(Groups.getName(group)), observer);
   }

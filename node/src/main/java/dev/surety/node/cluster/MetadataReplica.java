@@ -2,7 +2,9 @@ package dev.surety.node.cluster;
 
 import dev.surety.core.metadata.MetadataRules;
 import dev.surety.core.metadata.RecoveryProposals;
+import dev.surety.core.port.Clock;
 import dev.surety.core.schedule.IssuerLease;
+import dev.surety.core.time.CommandDeadlines;
 import dev.surety.node.Messages;
 import dev.surety.node.Replica;
 import dev.surety.node.storage.StorageFiles;
@@ -37,6 +39,7 @@ final class MetadataReplica implements Replica {
   private record Proposal(CompletableFuture<MetadataResponse> result) {}
 
   private final MetadataCopy copy;
+  private final Clock clock;
   private final Observer observer;
   private final List<Proposal> proposals = new ArrayList<>();
   private ClusterMetadata state = ClusterMetadata.getDefaultInstance();
@@ -50,7 +53,8 @@ final class MetadataReplica implements Replica {
   /** While leading: the state that results if every proposal of this term commits. */
   private ClusterMetadata proposedState = ClusterMetadata.getDefaultInstance();
 
-  MetadataReplica(MetadataCopy copy, Observer observer) {
+  MetadataReplica(MetadataCopy copy, Clock clock, Observer observer) {
+    this.clock = clock;
     this.copy = copy;
     this.observer = observer;
   }
@@ -61,13 +65,17 @@ final class MetadataReplica implements Replica {
     Member member = command.getAnnounceMember();
     synchronized (proposalLock) {
       long term = getStatus().getTerm();
+      if (CommandDeadlines.hasPassed(command.getDeadlineMs(), clock)) {
+        return CompletableFuture.completedFuture(
+            MetadataResponse.newBuilder().setError(CommandDeadlines.ERROR).build());
+      }
       if (command.hasAnnounceMember()) {
         // A stale or delayed announcement must not reduce the record.
         int leaseMs =
             Math.max(member.getPermitLeaseMs(), IssuerLease.getRecordedMs(getProposedMembers()));
         command.getAnnounceMemberBuilder().setPermitLeaseMs(leaseMs);
       }
-      return proposeInTerm(term, command.build());
+      return proposeInTerm(term, command.clearDeadlineMs().build());
     }
   }
 

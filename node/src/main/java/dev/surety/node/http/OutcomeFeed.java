@@ -70,6 +70,7 @@ final class OutcomeFeed {
                         "cursor", "the cursor of a page with the same filters", text));
     partition = token.partition();
     cursor = Messages.parseMessage(OutcomeCursor.parser(), token.key().toByteArray()).toBuilder();
+    cursor.clearCaughtUpCount(); // Those partitions can have new outcomes since.
     if (cursor.getRecoveryCount() != recoveryCount
         || cursor.getRecoveryId() != metadata.getConfiguration().getRecoveryId()) {
       throw new ApiException(
@@ -100,9 +101,7 @@ final class OutcomeFeed {
         || items.size() >= limit
         || byteCount >= Listing.MAX_PAGE_BYTES
         || continuationCount >= Listing.MAX_CONTINUATION_COUNT) {
-      if (caughtUp) {
-        cursor.clearCaughtUpCount();
-      }
+      cursor.clearCaughtUpCount();
       var token = new PageToken(partition, cursor.build().toByteString());
       exchange.sendPage(
           byteCount + 1024L * items.size(),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.surety.node.Replica;
+import dev.surety.node.SystemClock;
 import dev.surety.node.storage.StorageFiles;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.CreateCluster;
@@ -41,7 +42,7 @@ class MetadataReplicaTest implements Replica.Observer {
     copy =
         new MetadataCopy(
             "a", directory.resolve("metadata"), (_, _) -> {}, (_, cause) -> failures.add(cause));
-    replica = new MetadataReplica(copy, this);
+    replica = new MetadataReplica(copy, new SystemClock(), this);
     replica.attachLog(createLog());
     replica.onLeaderStart(1);
     var cluster =

@@ -3,6 +3,7 @@ package dev.surety.node.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.surety.protocol.StreamHash;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -56,6 +57,20 @@ class ListingApiTest extends NodeTestBase {
     limited.get("/v1/outcomes?outcome=failed&cursor=" + cursor.get()).problem(400);
   }
 
+  @Test
+  void reportsCaughtUpOnlyAfterReadingEveryPartitionInOneRequest() throws Exception {
+    String feed = "/v1/outcomes?prefix=resumed/&limit=";
+    List<String> streams = IntStream.range(0, 100).mapToObj(index -> "resumed/" + index).toList();
+    settleObligation(findStream(streams, 2));
+    String cursor = api.get(feed + 1).json().get("cursor").asText();
+    String expectedId = settleObligation(findStream(streams, 0));
+
+    JsonNode page = api.get(feed + "100&cursor=" + cursor).json();
+
+    assertThat(page.get("caught_up").asBoolean()).isTrue();
+    assertThat(page.findValuesAsText("obligation_id")).containsExactly(expectedId);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -71,6 +86,21 @@ class ListingApiTest extends NodeTestBase {
       })
   void refusesAnInvalidFilter(String query) throws Exception {
     api.get("/v1/outcomes?" + query).problem(400);
+  }
+
+  private static String findStream(List<String> streams, int partition) {
+    return streams.stream()
+        .filter(stream -> StreamHash.getPartition(stream, 4) == partition)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private String settleObligation(String stream) throws Exception {
+    String id = node.recordObligation(stream, "applied");
+    TestNode.waitUntil(
+        "the obligation is settled",
+        () -> api.get("/v1/obligations/" + id).json().hasNonNull("outcome"));
+    return id;
   }
 
   private ApiCaller createLimitedCaller(String name) throws Exception {

@@ -66,13 +66,20 @@ public final class DeliveryRun {
       boolean rebuilding =
           event.getImported()
               || (event.getOffset() < delivery.getRebuildUntilOffset() && !event.getRerun());
-      eventContext = new EventContext(hostState, event.getOffset(), rebuilding);
+      eventContext =
+          new EventContext(hostState, event.getOffset(), rebuilding, delivery.getRolledBack());
       context = eventContext;
     }
     EventOutput output;
     long eventBytes;
     try {
-      processor.process(new HostEvent(delivery.getStream(), event), eventContext);
+      var hostEvent = new HostEvent(delivery.getStream(), event);
+      if (event.hasNewerTimer()) {
+        new NewerTimerRun(processor, hostEvent, hostState).processTimer(eventContext);
+      } else {
+        processor.process(hostEvent, eventContext);
+      }
+      eventContext.keepUnknownFields();
       output = eventContext.buildOutput();
       eventBytes = validateOutput(hostState, eventContext.getStateChanges(), output);
     } catch (Throwable e) { // Errors such as StackOverflowError belong to the event too.

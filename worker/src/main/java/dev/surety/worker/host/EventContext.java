@@ -16,6 +16,7 @@ import dev.surety.sdk.StateKey;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -29,10 +30,15 @@ final class EventContext implements ProcessorContext {
   private final long offset;
   private final boolean rebuilding;
   private final Map<String, StateEntry> changes = new LinkedHashMap<>(4);
+  private final @Nullable UnknownFields unknownFields;
   private EventOutput.@Nullable Builder output;
   private volatile boolean closed;
 
-  EventContext(HostState state, long offset, boolean rebuilding) {
+  /**
+   * @param rolledBack whether a higher version may have written {@code state}
+   */
+  EventContext(HostState state, long offset, boolean rebuilding, boolean rolledBack) {
+    unknownFields = rolledBack ? new UnknownFields() : null;
     this.state = state;
     this.offset = offset;
     this.rebuilding = rebuilding;
@@ -41,6 +47,19 @@ final class EventContext implements ProcessorContext {
   /** Makes every later call by the processor throw. Any thread may call this. */
   void close() {
     closed = true;
+  }
+
+  /** Adds a higher version's fields to the state changes, or throws if that could be wrong. */
+  void keepUnknownFields() {
+    if (unknownFields == null) {
+      return;
+    }
+    for (StateEntry change : List.copyOf(changes.values())) {
+      String name = change.getKey();
+      changeState(
+          name, unknownFields.mergeValue(name, getCommittedValue(name), change.getValueJson()));
+    }
+    unknownFields.checkRemovedObjects();
   }
 
   Collection<StateEntry> getStateChanges() {
@@ -54,6 +73,9 @@ final class EventContext implements ProcessorContext {
   @Override
   public <T> Optional<T> get(StateKey<T> key) {
     checkOpen();
+    if (unknownFields != null) {
+      unknownFields.recordGet(key);
+    }
     StateEntry change = changes.get(key.name());
     ByteString value = change != null ? change.getValueJson() : getCommittedValue(key.name());
     return value.isEmpty() ? Optional.empty() : Optional.of(key.decodeValue(value.toByteArray()));
@@ -63,11 +85,17 @@ final class EventContext implements ProcessorContext {
   public <T> void set(StateKey<T> key, T value) {
     Objects.requireNonNull(value, "state value: must not be null. Call remove to delete a key");
     changeState(key.name(), UnsafeByteOperations.unsafeWrap(key.encodeValue(value)));
+    if (unknownFields != null) {
+      unknownFields.recordSet(key);
+    }
   }
 
   @Override
   public void remove(StateKey<?> key) {
     changeState(key.name(), ByteString.EMPTY);
+    if (unknownFields != null) {
+      unknownFields.recordRemove(key);
+    }
   }
 
   @Override

@@ -1,0 +1,17 @@
+# A rebuild of a stream from 0.1.0 can fold an event from before the registration
+
+No script. Found by an earlier audit (a model).
+
+**How it showed.** A `LATEST` processor that adds a type and changes its `stateVersion` gets an event of that type which preceded its registration. Only its
+state changes.
+
+**Cause.** 0.1.0 stored the first event that the processor got, and neither the offset nor the time of its registration.
+
+**Fix.** None is possible. A stream whose undeclared event came just before the registration is stored exactly like one where it came just after, and the two
+need opposite results. Starting later would leave events out on every stream created after the registration, and parking would stop all of those.
+docs/guarantees.md states the assumption.
+
+**Test.** `DeployTest.unversionedEntriesDoNotStoreWhetherAnUndeclaredEventPrecededTheRegistration` shows the equal heads.
+`rebuildOmitsAnUndeclaredEventFromBeforeAnUnversionedRegistration` is expected to fail.
+
+**Cost.** None.
