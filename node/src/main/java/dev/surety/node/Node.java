@@ -32,6 +32,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -138,10 +139,19 @@ public final class Node implements AutoCloseable {
 
   /** Hands leadership to the other nodes first, so that clients see no election. */
   @Override
-  public synchronized void close() {
+  public void close() {
+    close(Runnable::run);
+  }
+
+  /**
+   * {@code runWithTimeout} runs the steps that can block on a full disk. Calls bound their own
+   * wait.
+   */
+  synchronized void close(Consumer<Runnable> runWithTimeout) {
     if (!resources.isEmpty()) {
-      agent.handOverLeadership();
-      closeAll(resources);
+      runWithTimeout.accept(agent::handOverLeadership);
+      agent.awaitCalls();
+      runWithTimeout.accept(() -> closeAll(resources));
     }
   }
 

@@ -307,17 +307,26 @@ public final class NodeCommand implements Callable<Integer> {
 
   private static void stopNode(Node node) {
     LOG.info("Shutting down");
-    // A write that waits for disk space would block the shutdown.
-    CompletableFuture.delayedExecutor(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-        .execute(
-            () ->
-                haltProcess(
-                    "The node did not stop cleanly",
-                    new TimeoutException("timed out after " + STOP_TIMEOUT_SECONDS + " s")));
-    node.close();
+    node.close(NodeCommand::runWithTimeout);
     LOG.info("Stopped");
     // A requested stop is a success, whereas the JVM would report the signal.
     Runtime.getRuntime().halt(0);
+  }
+
+  /** A write that waits for disk space would block the shutdown. */
+  private static void runWithTimeout(Runnable step) {
+    var finished = new CompletableFuture<Void>();
+    finished
+        .orTimeout(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .exceptionally(
+            _ -> {
+              haltProcess(
+                  "The node did not stop cleanly",
+                  new TimeoutException("timed out after " + STOP_TIMEOUT_SECONDS + " s"));
+              return null;
+            });
+    step.run();
+    finished.complete(null);
   }
 
   /** Skips the shutdown hook, which would write through the state that has just failed. */

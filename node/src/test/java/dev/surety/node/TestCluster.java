@@ -26,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import picocli.CommandLine;
 
@@ -154,6 +155,10 @@ final class TestCluster implements AutoCloseable {
 
   void stopNode(String id) {
     nodes.remove(id).close();
+  }
+
+  void stopNode(String id, Consumer<Runnable> runWithTimeout) {
+    nodes.remove(id).close(runWithTimeout);
   }
 
   void stopAll() {

@@ -222,6 +222,13 @@ public final class RaftNode implements AutoCloseable {
     return store.getSyncTime();
   }
 
+  /**
+   * Returns whether, within {@code duration}, only small messages of {@code nodeId} have arrived.
+   */
+  public boolean hasStalledWithin(String nodeId, Duration duration) {
+    return transport.hasStalledWithin(nodeId, duration);
+  }
+
   public PeerNetwork getNetwork() {
     return transport;
   }

@@ -1,5 +1,7 @@
 package dev.surety.raft;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -15,6 +17,7 @@ final class CorruptingProxy implements AutoCloseable {
 
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final AtomicBoolean isCorruptionPending = new AtomicBoolean();
+  private volatile String stallingText;
 
   /** Returns a new address whose connections are forwarded to {@code target}. */
   InetSocketAddress addRoute(InetSocketAddress target) throws IOException {
@@ -30,6 +33,13 @@ final class CorruptingProxy implements AutoCloseable {
           }
         });
     return address;
+  }
+
+  /**
+   * From now on, a connection forwards nothing more in a direction that has carried {@code text}.
+   */
+  void stallAt(String text) {
+    stallingText = text;
   }
 
   void corruptNextEntry() {
@@ -53,6 +63,7 @@ final class CorruptingProxy implements AutoCloseable {
       destination.setTcpNoDelay(true);
       byte[] buffer = new byte[8192];
       int paddingLength = 0;
+      boolean isStalled = false;
       for (int length; (length = source.getInputStream().read(buffer)) > 0; ) {
         for (int i = 0; i < length; i++) {
           paddingLength = buffer[i] == 'x' ? paddingLength + 1 : 0;
@@ -60,7 +71,12 @@ final class CorruptingProxy implements AutoCloseable {
             buffer[i] ^= 1;
           }
         }
-        destination.getOutputStream().write(buffer, 0, length);
+        isStalled |=
+            stallingText != null
+                && new String(buffer, 0, length, ISO_8859_1).contains(stallingText);
+        if (!isStalled) {
+          destination.getOutputStream().write(buffer, 0, length);
+        }
       }
       return null;
     }

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -184,8 +185,34 @@ class PeerNetworkTest {
     assertThat(server.isReachable("foreign") || server.isReachable("plain")).isFalse();
   }
 
+  @Test
+  void mutualTlsWorksWithP521Keys() throws Exception {
+    PeerTls tls = createCertificate("large", "secp521r1");
+    startTransport(createServerOptions().withTls(tls));
+
+    PeerTransport client = connectClient(createClientOptions("client").withTls(tls));
+
+    assertThat(client.sendRequest("server", ECHO, new byte[] {7}, TIMEOUT).join())
+        .containsExactly(7);
+  }
+
+  @Test
+  void connectionEndsOnceItsSecretIsRemoved() throws Exception {
+    var secrets = new AtomicReference<>(List.of(SECRET));
+    startTransport(createServerOptions().withSecrets(secrets::get));
+    PeerTransport client = connectClient(createClientOptions("client"));
+
+    secrets.set(List.of("another secret"));
+
+    TestCluster.waitUntil("the connection ends", () -> !client.isReachable("server"));
+  }
+
   /** Creates a self-signed certificate, which is its own authority. */
   private PeerTls createCertificate(String name) throws Exception {
+    return createCertificate(name, "secp384r1");
+  }
+
+  private PeerTls createCertificate(String name, String curveName) throws Exception {
     Path storeFile = directory.resolve(name + ".p12");
     String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
     Process process =
@@ -194,6 +221,8 @@ class PeerNetworkTest {
                 "-genkeypair",
                 "-keyalg",
                 "EC",
+                "-groupname",
+                curveName,
                 "-alias",
                 name,
                 "-dname",

@@ -146,6 +146,23 @@ class ReplicationTest extends ClusterTestBase {
   }
 
   @Test
+  void leaderWhoseLargePacketsAreLostIsReplaced() throws Exception {
+    try (var proxy = new CorruptingProxy()) {
+      cluster.routeConnections(proxy);
+      cluster.startNodes("a", "b", "c");
+      cluster.verifyReplicas("a", "b", "c");
+      proxy.stallAt("large packet");
+
+      // Only this leader has the entry, so only its connections stall.
+      CompletableFuture<Void> result =
+          cluster.getListener(cluster.waitForLeader()).proposeEntry("large packet".repeat(200));
+
+      waitUntil("the leadership ends", result::isCompletedExceptionally);
+      cluster.verifyReplicas("a", "b", "c");
+    }
+  }
+
+  @Test
   void followerWithAFullDiskRepeatsItsDownload() throws Exception {
     cluster.policy = SMALL_LOG;
     cluster.startNodes("a", "b", "c");

@@ -33,6 +33,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -61,8 +62,11 @@ public final class ClusterAgent implements AutoCloseable {
 
   private static final Duration HAND_OVER_TIMEOUT = Duration.ofSeconds(3);
 
-  /** Calls end by their call_timeout, so this matters only for a very long one. */
-  private static final Duration CALL_DRAIN_TIMEOUT = Duration.ofMinutes(2);
+  /** Leaves time to close the replicas before a supervisor's usual SIGKILL after 30 s. */
+  private static final Duration REPLICA_DRAIN_TIMEOUT = Duration.ofSeconds(12);
+
+  /** Added to the longest call_timeout, since a call may have started under other settings. */
+  private static final Duration CALL_DRAIN_MARGIN = Duration.ofMinutes(2);
 
   private static final long SLOW_START_NS = TimeUnit.SECONDS.toNanos(5);
 
@@ -98,6 +102,9 @@ public final class ClusterAgent implements AutoCloseable {
   private @Nullable String loggedReason = "";
   private long startNs;
   private long nextReadinessLogNs;
+
+  /** Belongs to the thread that stops the node. */
+  private boolean handedOver;
 
   /** Starts nothing yet. */
   public ClusterAgent(
@@ -142,7 +149,14 @@ public final class ClusterAgent implements AutoCloseable {
     copy.addListener(next -> raft.setClusterId(next.getConfiguration().getClusterId()));
     // Each recovery uses terms and indexes again, so logs are comparable only within one history.
     copy.addListener(next -> raft.setReplicaFilter(view.matchRecoveries(next)));
-    replicas = new ReplicaSet(nodeId, raft, this::createReplica, this::requestGossip, failures);
+    replicas =
+        new ReplicaSet(
+            nodeId,
+            raft,
+            this::createReplica,
+            this::requestGossip,
+            new RebuildCheck(nodeId, view, this::exchangeStatuses),
+            failures);
     metadata = new MetadataClient(raft.getNetwork(), view, copy, replicas);
     scrubber = new Scrubber(nodeId, raft.getNetwork(), replicas);
     var election = new MetadataElection(metadata, copy, replicas);
@@ -230,7 +244,11 @@ public final class ClusterAgent implements AutoCloseable {
     scrubber.start();
   }
 
-  /** Hands leadership to other nodes, and gives the calls in flight time to report to them. */
+  /**
+   * Hands leadership to other nodes, and starts no more calls. If calls stay in flight, it closes
+   * the replicas, so that they leave their seals even if the process is killed in {@link
+   * #awaitCalls}.
+   */
   public void handOverLeadership() {
     health.markStopping();
     supervisorThread.close();
@@ -238,12 +256,31 @@ public final class ClusterAgent implements AutoCloseable {
     if (!controllerThread.isShutdown()) {
       runController();
     }
-    boolean handedOver =
+    handedOver =
         controller.isHandOverPending()
             && waitUntil(() -> !controller.isHandOverPending())
             && replicas.listStatuses().stream().noneMatch(ReplicaStatus::getLeading);
     partitions.stopStartingCalls();
-    waitUntil(CALL_DRAIN_TIMEOUT, () -> partitions.getOpenCallCount() == 0);
+    if (!waitUntil(REPLICA_DRAIN_TIMEOUT, () -> partitions.getOpenCallCount() == 0)) {
+      controllerThread.close();
+      replicas.close();
+    }
+  }
+
+  /** Gives the calls in flight their call_timeout, and then time to report to the new leaders. */
+  public void awaitCalls() {
+    long longestTimeoutMs =
+        copy.get().getConfiguration().getProvidersList().stream()
+            .mapToLong(ProviderDefinition::getCallTimeoutMs)
+            .max()
+            .orElse(0);
+    if (partitions.getOpenCallCount() > 0) {
+      LOG.atInfo()
+          .addKeyValue("count", partitions.getOpenCallCount())
+          .log("Waiting for calls in flight");
+      waitUntil(
+          CALL_DRAIN_MARGIN.plusMillis(longestTimeoutMs), () -> partitions.getOpenCallCount() == 0);
+    }
     if (handedOver && waitUntil(() -> countUnfinishedCalls() == 0)) {
       // The requests that this node forwards are still on their way.
       LockSupport.parkNanos(GOSSIP_INTERVAL.toNanos());
@@ -368,6 +405,10 @@ public final class ClusterAgent implements AutoCloseable {
     if (gossipRequested.compareAndSet(false, true)) {
       gossipThread.execute(this::sendGossip);
     }
+  }
+
+  private Set<String> exchangeStatuses() {
+    return gossiper.exchangeStatuses(health.getLocalStatus());
   }
 
   private void sendGossip() {

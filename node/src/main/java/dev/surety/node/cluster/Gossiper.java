@@ -59,6 +59,14 @@ final class Gossiper {
     return sendStatus(status, _ -> {});
   }
 
+  /** Sends {@code status}, and returns the peers whose reply has since updated the view. Blocks. */
+  Set<String> exchangeStatuses(NodeStatus status) {
+    Map<String, CompletableFuture<byte[]>> replies = new HashMap<>();
+    sendStatus(status, replies::putAll).join();
+    replies.values().removeIf(CompletableFuture::isCompletedExceptionally);
+    return replies.keySet();
+  }
+
   /** Also passes each peer's future reply to {@code onSent}. */
   CompletableFuture<Void> sendStatus(
       NodeStatus status, Consumer<Map<String, CompletableFuture<byte[]>>> onSent) {

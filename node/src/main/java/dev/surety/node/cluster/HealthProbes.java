@@ -9,6 +9,7 @@ import dev.surety.raft.RaftNode;
 import io.vertx.core.Context;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,10 @@ import java.util.function.LongSupplier;
 final class HealthProbes {
   /** A loop that runs for more of the time than this is busy, which is no stall. */
   private static final double MAX_STALLED_CPU_SHARE = 0.25;
+
+  // A peer whose large messages were lost counts as slow, so that it gets no leaders back at once.
+  private static final Duration STALL_RETENTION = Duration.ofSeconds(30);
+  private static final int STALLED_ROUND_TRIP_MS = 3000;
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -68,7 +73,13 @@ final class HealthProbes {
             .setStallMs(stalls.getDelayMs())
             .setSyncMs(syncs.getDelayMs())
             .addAllAccounts(permits.listAccountCalls(failingIds));
-    roundTrips.forEach((peerId, meter) -> signals.putRoundTripMs(peerId, meter.getDelayMs()));
+    roundTrips.forEach(
+        (peerId, meter) ->
+            signals.putRoundTripMs(
+                peerId,
+                raft.hasStalledWithin(peerId, STALL_RETENTION)
+                    ? STALLED_ROUND_TRIP_MS
+                    : meter.getDelayMs()));
     return signals.build();
   }
 

@@ -169,6 +169,9 @@ final class NodeHealth implements StatusService {
       }
     }
     String step = startupStep;
+    if (step == null) {
+      step = replicas.findUnfinishedRepair(metadata);
+    }
     if (step != null) {
       return step;
     }

@@ -45,6 +45,7 @@ final class ReplicaSet implements AutoCloseable {
   private final RaftNode raft;
   private final BiFunction<Integer, Replica.Observer, Replica> createReplica;
   private final Runnable onStatusChange;
+  private final RebuildCheck rebuildCheck;
   private final FailureHandler failures;
   private final Map<Integer, Entry> entries = new ConcurrentSkipListMap<>();
 
@@ -58,7 +59,9 @@ final class ReplicaSet implements AutoCloseable {
       RaftNode raft,
       BiFunction<Integer, Replica.Observer, Replica> createReplica,
       Runnable onStatusChange,
+      RebuildCheck rebuildCheck,
       FailureHandler failures) {
+    this.rebuildCheck = rebuildCheck;
     this.nodeId = nodeId;
     this.raft = raft;
     this.createReplica = createReplica;
@@ -82,6 +85,17 @@ final class ReplicaSet implements AutoCloseable {
 
   List<ReplicaStatus> listStatuses() {
     return entries.values().stream().map(Entry::getStatus).toList();
+  }
+
+  /** Returns a repair that the statuses of the open replicas do not show, or null. */
+  @Nullable String findUnfinishedRepair(ClusterMetadata metadata) {
+    for (int group : Groups.listGroups(metadata)) {
+      if (!entries.containsKey(group)
+          && Groups.getPlacement(metadata, group).getReplicaIdsList().contains(nodeId)) {
+        return "The replica of " + Groups.getName(group) + " is being opened";
+      }
+    }
+    return raft.hasDamagedSegment() ? "A damaged segment of the log is being replaced" : null;
   }
 
   long getRebuildCount() {
@@ -119,7 +133,9 @@ final class ReplicaSet implements AutoCloseable {
       } else if (entry.needsReopening) {
         LOG.atWarn().addKeyValue("group", entry.name).log("Reopening a replica after a full disk");
         entry.suspendReplica();
-      } else if (entry.damage != null && mayRebuild(group, placement, view)) {
+      } else if (entry.damage != null
+          && rebuildCheck.claimRebuild(
+              group, placement.getReplicaIdsList(), entry::setRebuildAnnounced)) {
         discardReplica(entry, entry.damage, placement);
       } else if (isOutdatedSoleVoter(entry, placement)) {
         String message =
@@ -197,27 +213,6 @@ final class ReplicaSet implements AutoCloseable {
             stored || !moved ? placement.getReplicaIdsList() : List.of(),
             LogPositions.of(placement.getVotersTerm(), placement.getVotersIndex()));
     openReplica(group, voters, /* forced= */ false);
-  }
-
-  /**
-   * A damaged replica still works, so it waits until it can copy from an intact leader and costs
-   * the group no quorum. Several damaged replicas take turns by their node ids.
-   */
-  private boolean mayRebuild(int group, Placement placement, ClusterView view) {
-    ClusterView.Leader leader = view.getLeader(group);
-    if (leader == null
-        || leader.nodeId().equals(nodeId)
-        || !leader.replica().getDamage().isEmpty()) {
-      return false;
-    }
-    return placement.getReplicaIdsList().stream()
-        .allMatch(
-            id -> {
-              ReplicaStatus replica = view.findReplica(id, group);
-              return replica != null
-                  && replica.getQuarantineReason().isEmpty()
-                  && (replica.getDamage().isEmpty() || id.compareTo(nodeId) >= 0);
-            });
   }
 
   private static @Nullable Throwable findCorruption(Throwable failure) {
@@ -360,6 +355,7 @@ final class ReplicaSet implements AutoCloseable {
     private final Replica replica;
     private volatile @Nullable ReplicatedLog log;
     private volatile boolean needsReopening;
+    private volatile boolean isRebuildAnnounced;
     private volatile @Nullable Throwable corruption;
 
     /** What the scrub found. Unlike {@code corruption}, it has not stopped the replica. */
@@ -393,6 +389,10 @@ final class ReplicaSet implements AutoCloseable {
       }
     }
 
+    void setRebuildAnnounced(boolean isAnnounced) {
+      isRebuildAnnounced = isAnnounced;
+    }
+
     ReplicaStatus getStatus() {
       ReplicaStatus.Builder status = replica.getStatus().setPartition(group);
       Throwable found = damage;
@@ -400,7 +400,7 @@ final class ReplicaSet implements AutoCloseable {
         status.setDamage(String.valueOf(found.getMessage()));
       }
       ReplicatedLog current = log;
-      if (current == null || corruption != null) {
+      if (current == null || corruption != null || isRebuildAnnounced) {
         return status.setLeading(false).setQuarantineReason("its state is corrupt").build();
       }
       return status

@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,6 +46,7 @@ class ReplicaSetTest {
               return new EmptyReplica();
             },
             () -> {},
+            new RebuildCheck("a", view, Set::of),
             (reason, cause) -> {
               throw new AssertionError(reason, cause);
             });
@@ -80,6 +82,16 @@ class ReplicaSetTest {
     appliedIndex--;
 
     assertThatThrownBy(() -> failAndRebuild("second file")).hasMessageContaining("only replica");
+  }
+
+  @Test
+  void reportsAReplicaThatIsClosedForItsRebuild() throws IOException {
+    observer.onReplicaFailure(new CorruptStateException("first file", null));
+    reconcileReplicas();
+    assertThat(replicas.findUnfinishedRepair(METADATA)).contains("partition-0");
+
+    reconcileReplicas();
+    assertThat(replicas.findUnfinishedRepair(METADATA)).isNull();
   }
 
   private void failAndRebuild(String cause) throws IOException {

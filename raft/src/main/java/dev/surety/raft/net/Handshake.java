@@ -41,6 +41,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
   private final HandshakeMessage greeting;
   private final CompletableFuture<Route> route = new CompletableFuture<>();
   private @Nullable HandshakeMessage peerGreeting;
+  private @Nullable String provedSecret;
 
   /** {@code dialed} is null on the accepting side. */
   Handshake(String nodeId, long runId, List<String> secrets, @Nullable Route dialed) {
@@ -66,6 +67,13 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
   /** Requires that {@link #getRoute} has completed normally. */
   long getPeerRunId() {
     return Objects.requireNonNull(peerGreeting).getRunId();
+  }
+
+  /**
+   * Returns the secret that the peer knows. Requires that {@link #getRoute} has completed normally.
+   */
+  String getProvedSecret() {
+    return Objects.requireNonNull(provedSecret);
   }
 
   @Override
@@ -123,13 +131,13 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void acceptProof(ChannelHandlerContext context, HandshakeMessage peer, ByteString proof)
       throws GeneralSecurityException {
-    boolean isValid = false;
     for (String secret : secrets) {
-      isValid |=
-          MessageDigest.isEqual(
-              computeProof(secret, dialedId == null, peer, greeting), proof.toByteArray());
+      if (MessageDigest.isEqual(
+          computeProof(secret, dialedId == null, peer, greeting), proof.toByteArray())) {
+        provedSecret = secret;
+      }
     }
-    if (!isValid) {
+    if (provedSecret == null) {
       refuseConnection(context, "the nodes have different cluster secrets");
       return;
     }

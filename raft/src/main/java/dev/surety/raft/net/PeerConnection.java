@@ -47,12 +47,16 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   /** Counted in ticks, not in time, so that a pause of this process does not close connections. */
   private static final int SILENCE_TICK_COUNT = 30;
 
+  /** A peer that sends its pings is never silent for this long. */
+  private static final int GAP_TICK_COUNT = 10;
+
   private record PendingRequest(CompletableFuture<byte[]> reply, long deadlineNanos) {}
 
   private final Channel channel;
   private final Route route;
   private final String peerId;
   private final long peerRunId;
+  private final String provedSecret;
   private final PeerTransport transport;
   private final Map<Long, PendingRequest> pendingRequests = new ConcurrentHashMap<>();
   private final AtomicLong lastRequestId = new AtomicLong();
@@ -60,11 +64,13 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private final AtomicBoolean isWriteScheduled = new AtomicBoolean();
   private final Future<?> ticker;
   private volatile long lastReadNanos = System.nanoTime();
+  private volatile long lastGapNanos = System.nanoTime();
   private volatile int ticksSinceWrite;
   private int ticksSinceRead;
 
-  PeerConnection(Channel channel, Route route, long peerRunId, PeerTransport transport) {
-    this.peerRunId = peerRunId;
+  PeerConnection(Channel channel, Route route, Handshake handshake, PeerTransport transport) {
+    peerRunId = handshake.getPeerRunId();
+    provedSecret = handshake.getProvedSecret();
     this.channel = channel;
     this.route = route;
     peerId = route.peerId();
@@ -81,6 +87,10 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   boolean wasHeardWithin(Duration duration) {
     return System.nanoTime() - lastReadNanos < duration.toNanos();
+  }
+
+  boolean wasHeardThroughout(Duration duration) {
+    return System.nanoTime() - lastGapNanos >= duration.toNanos();
   }
 
   CompletableFuture<byte[]> sendRequest(int serviceId, byte[] request, Duration timeout) {
@@ -192,7 +202,18 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // A lost update delays or adds one ping.
   private void runTick() {
-    if (++ticksSinceRead > SILENCE_TICK_COUNT || channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
+    if (!transport.acceptsSecret(provedSecret)) {
+      LOG.info("Closing the connection to {}: its cluster secret was removed", peerId);
+      close();
+      return;
+    }
+    if (++ticksSinceRead > GAP_TICK_COUNT) {
+      lastGapNanos = System.nanoTime();
+    }
+    if (ticksSinceRead > SILENCE_TICK_COUNT) {
+      transport.recordSilence(route, Duration.ofMillis(SILENCE_TICK_COUNT * TICK_MILLIS));
+    }
+    if (ticksSinceRead > SILENCE_TICK_COUNT || channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
       LOG.warn("Closing the connection to {}: the peer is silent or does not read", peerId);
       close();
       return;

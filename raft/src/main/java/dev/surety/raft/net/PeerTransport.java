@@ -22,13 +22,11 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.flush.FlushConsolidationHandler;
-import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.io.File;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +36,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongPredicate;
@@ -75,6 +74,7 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
     final AtomicReference<@Nullable PeerConnection> preferred = new AtomicReference<>();
     final AtomicReference<@Nullable PeerConnection> secondary = new AtomicReference<>();
     final AtomicBoolean isDialing = new AtomicBoolean();
+    final AtomicInteger dialCount = new AtomicInteger();
     volatile @Nullable InetSocketAddress address;
     volatile @Nullable String lastDialError;
 
@@ -93,8 +93,11 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
   private final Map<Route, Link> links = new ConcurrentHashMap<>();
   private final Set<Integer> controlServiceIds = ConcurrentHashMap.newKeySet();
   private final AtomicReferenceArray<Handler> handlers = new AtomicReferenceArray<>(SERVICE_COUNT);
-  private final @Nullable SslContext serverTls;
-  private final @Nullable SslContext clientTls;
+  private final @Nullable PeerTlsContexts tlsContexts;
+
+  /** By peer, when its bulk lane last carried nothing although its control lane did. */
+  private final Map<String, Long> stallTimesNs = new ConcurrentHashMap<>();
+
   private final EventLoopGroup eventLoops;
   private volatile @Nullable String lastAcceptError;
 
@@ -106,30 +109,13 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
     this.blockingExecutor = blockingExecutor;
     this.connectionListener = connectionListener;
     PeerTls tls = options.tls();
-    serverTls = tls == null ? null : createTlsContext(tls, true);
-    clientTls = tls == null ? null : createTlsContext(tls, false);
+    tlsContexts = tls == null ? null : new PeerTlsContexts(tls);
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             threadCount,
             new DefaultThreadFactory("raft-network", true),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
-  }
-
-  private static SslContext createTlsContext(PeerTls tls, boolean isServer) throws IOException {
-    File certificate = tls.certificateFile().toFile();
-    File key = tls.keyFile().toFile();
-    try {
-      SslContextBuilder builder =
-          isServer
-              ? SslContextBuilder.forServer(certificate, key).clientAuth(ClientAuth.REQUIRE)
-              : SslContextBuilder.forClient()
-                  .keyManager(certificate, key)
-                  .endpointIdentificationAlgorithm(null);
-      return builder.trustManager(tls.authorityFile().toFile()).protocols("TLSv1.3").build();
-    } catch (IllegalArgumentException e) {
-      throw new IOException("cannot load the peer TLS files: " + e.getMessage(), e);
-    }
   }
 
   /** Listens, and dials the initial peers. */
@@ -147,7 +133,7 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
               .option(ChannelOption.SO_REUSEADDR, true)
               .handler(new ConnectionLimiter(Integer.MAX_VALUE, options.limits().handshakeCount()))
               .childHandler(createInitializer(null))
-              .bind(resolveAddress(address))
+              .bind(resolveAddress(address, 0))
               .awaitUninterruptibly();
       if (!binding.isSuccess()) {
         throw new IOException(
@@ -165,10 +151,21 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
         () -> links.forEach(this::dialPeer), REDIAL_MILLIS, REDIAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  private static InetSocketAddress resolveAddress(InetSocketAddress address) {
-    return address.isUnresolved()
-        ? new InetSocketAddress(address.getHostString(), address.getPort())
-        : address;
+  /** Successive attempts get each address of a name in turn, since the peer may listen on one. */
+  static InetAddress selectHost(InetAddress[] hosts, int attemptIndex) {
+    return hosts[Math.floorMod(attemptIndex, hosts.length)];
+  }
+
+  private static InetSocketAddress resolveAddress(InetSocketAddress address, int attemptIndex) {
+    if (!address.isUnresolved()) {
+      return address;
+    }
+    try {
+      InetAddress[] hosts = InetAddress.getAllByName(address.getHostString());
+      return new InetSocketAddress(selectHost(hosts, attemptIndex), address.getPort());
+    } catch (UnknownHostException e) {
+      return address; // Netty reports it.
+    }
   }
 
   private void dialPeer(Route route, Link link) {
@@ -187,7 +184,7 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
                       () -> Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel())
                   .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                   .handler(createInitializer(route))
-                  .connect(resolveAddress(address));
+                  .connect(resolveAddress(address, link.dialCount.getAndIncrement()));
           connecting.addListener(
               result -> {
                 if (!result.isSuccess()) {
@@ -219,9 +216,10 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
             .config()
             .setWriteBufferWaterMark(
                 new WriteBufferWaterMark(sendBufferBytes / 4 * 3, sendBufferBytes));
-        SslContext tls = dialed == null ? serverTls : clientTls;
-        if (tls != null) {
-          channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+        if (tlsContexts != null) {
+          channel
+              .pipeline()
+              .addLast(tlsContexts.getContext(dialed == null).newHandler(channel.alloc()));
         }
         var handshake = new Handshake(options.nodeId(), runId, options.secrets().get(), dialed);
         channel
@@ -235,7 +233,7 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
             .whenComplete(
                 (route, error) -> {
                   if (error == null) {
-                    addConnection(channel, route, handshake.getPeerRunId(), dialed != null);
+                    addConnection(channel, route, handshake, dialed != null);
                   } else {
                     reportFailure(dialed, error);
                   }
@@ -247,6 +245,9 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
   /** Logs a failure to connect, unless it repeats the previous one. */
   private void reportFailure(@Nullable Route dialed, Throwable error) {
     String reason = Objects.requireNonNullElse(error.getMessage(), error.toString());
+    if (dialed != null && tlsContexts != null) {
+      tlsContexts.handleDialFailure(reason);
+    }
     Link link = dialed == null ? null : links.get(dialed);
     if (dialed != null && link != null && !reason.equals(link.lastDialError)) {
       link.lastDialError = reason;
@@ -259,10 +260,10 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
     }
   }
 
-  private void addConnection(Channel channel, Route route, long peerRunId, boolean isDialer) {
+  private void addConnection(Channel channel, Route route, Handshake handshake, boolean isDialer) {
     String peerId = route.peerId();
     ConnectionLimiter.setPhase(channel, ConnectionLimiter.Phase.SESSION);
-    var connection = new PeerConnection(channel, route, peerRunId, this);
+    var connection = new PeerConnection(channel, route, handshake, this);
     channel.pipeline().addLast(connection);
     Link link = links.computeIfAbsent(route, _ -> new Link());
     boolean isPreferred = isDialer == (options.nodeId().compareTo(peerId) < 0);
@@ -271,9 +272,33 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
       replaced.close();
     }
     link.lastDialError = null;
+    if (isDialer) {
+      link.dialCount.decrementAndGet(); // The next attempt starts with the address that worked.
+    }
     if (isReachable(peerId)) {
       connectionListener.onConnectionChange(peerId, true);
     }
+  }
+
+  boolean acceptsSecret(String secret) {
+    return options.secrets().get().contains(secret);
+  }
+
+  /** Takes a connection that has carried nothing for {@code duration}. */
+  void recordSilence(Route route, Duration duration) {
+    PeerConnection control = findConnection(new Route(route.peerId(), Lane.CONTROL));
+    if (route.lane() == Lane.BULK && control != null && control.wasHeardThroughout(duration)) {
+      stallTimesNs.put(route.peerId(), System.nanoTime());
+    }
+  }
+
+  /**
+   * Returns whether, within {@code duration}, only small messages of {@code nodeId} have arrived,
+   * as on a path that drops large packets.
+   */
+  public boolean hasStalledWithin(String nodeId, Duration duration) {
+    Long stallNs = stallTimesNs.get(nodeId);
+    return stallNs != null && System.nanoTime() - stallNs < duration.toNanos();
   }
 
   void removeConnection(Route route, PeerConnection connection) {

@@ -24,6 +24,7 @@ import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -62,6 +63,10 @@ public final class Replica implements ReplicatedLog {
   private final RaftCore core;
   private final DiskCheck check;
   private final int windowBytes;
+
+  /** Long enough for the other voters to elect another leader. */
+  private final Duration stalledLeaderTimeout;
+
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
@@ -89,6 +94,7 @@ public final class Replica implements ReplicatedLog {
     this.listener = listener;
     windowBytes =
         Math.toIntExact(context.options().limits().groupBacklogBytes() / BACKLOG_WINDOW_COUNT);
+    stalledLeaderTimeout = context.options().electionTimeout().multipliedBy(2);
     ownThread = new DefaultEventExecutor(new DefaultThreadFactory("raft-" + groupId, true));
     loop =
         new ReplicaLoop(
@@ -164,6 +170,11 @@ public final class Replica implements ReplicatedLog {
   }
 
   void receiveMessage(String senderId, long senderRunId, RaftMessage message) {
+    // A leader whose entries do not arrive would keep its term by heartbeats alone.
+    if ((message instanceof RaftMessage.Heartbeat || message instanceof RaftMessage.Append)
+        && context.network().hasStalledWithin(senderId, stalledLeaderTimeout)) {
+      return;
+    }
     submitInput(
         _ -> {
           if (!exceedsBacklog(message)) {
