@@ -54,6 +54,7 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
   private @Nullable ChannelFuture requestWritten;
   private @Nullable ByteBuf responseBody;
   private @Nullable JsonAbridger abridger;
+  private long writeStartNs;
   private boolean readingPaused;
   private boolean responseStarted;
   private boolean finished;
@@ -101,7 +102,7 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
           RequestEncoder.encodeRequest(acquired, endpoint, exchange.request(), call.obligation());
       long waitedMs = (clock.getMonotonicNs() - startNs) / 1_000_000;
       if (waitedMs > call.provider().getCallTimeoutMs() / 2) {
-        // A request without time for its response would only create a doubt.
+        // This bounds the whole call, for those who wait for its end.
         failCall("no connection was available within half of call_timeout");
       } else if (!call.tryStartPermit().getAsBoolean()) {
         failCall("the rate-limit permit was revoked");
@@ -109,6 +110,10 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
         failCall("the send lease ended");
       } else {
         connection = acquired;
+        // The wait for a connection must not turn a reply within call_timeout into a doubt.
+        writeStartNs = clock.getMonotonicNs();
+        Objects.requireNonNull(timeout).cancel(false);
+        startTimeout();
         requestWritten = acquired.writeRequest(exchange.request().getMethod(), request, this);
         watchWrite(requestWritten);
       }
@@ -148,7 +153,7 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
     } else if (responseStarted) {
       lease.release();
     } else {
-      lease.finishWrite(startNs + getCallTimeoutNs());
+      lease.finishWrite(writeStartNs + getCallTimeoutNs());
     }
   }
 

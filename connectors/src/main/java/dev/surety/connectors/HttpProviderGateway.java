@@ -5,6 +5,7 @@ import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_MISCONFIGURED;
 import static dev.surety.protocol.RefusalScope.REFUSAL_SCOPE_ACCOUNT;
 import static dev.surety.protocol.RefusalScope.REFUSAL_SCOPE_TARGET;
 
+import dev.surety.core.effect.Contracts;
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.ProviderCall;
 import dev.surety.core.port.ProviderGateway;
@@ -186,7 +187,7 @@ public final class HttpProviderGateway implements ProviderGateway {
       ProviderCall.SendAges ages, ProviderDefinition provider) {
     return new Call.SendAges(
         Duration.ofMillis(ages.minMs()),
-        Duration.ofMillis(ages.maxMs() + provider.getCallTimeoutMs()));
+        Duration.ofMillis(ages.maxMs() + Contracts.getMaxCallMs(provider)));
   }
 
   private static Evidence createRefusal(ProviderCall call, Throwable error, Redactor redactor) {

@@ -70,6 +70,18 @@ class SendLeaseTest implements KillTimer {
   }
 
   @Test
+  void countsTheCallTimeoutFromTheWrite() {
+    fixture.configure(HTTP + LOOKUP_CONTRACT + ", max_sender_pause: 1s, call_timeout: 30s");
+    pauseNs = SECONDS.toNanos(3);
+    fixture.afterStart = () -> fixture.monotonicNs = pauseNs;
+    fixture.server.addAction(socket -> socket.close());
+    fixture.runCall(CALL_KIND_SEND);
+
+    assertThat(deadlinesNs)
+        .containsExactly(SECONDS.toNanos(6), SECONDS.toNanos(38), Long.MAX_VALUE);
+  }
+
+  @Test
   void abortsAnUnfinishedWriteBeforeItsDeadline() throws IOException {
     try (var unreadSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       fixture.configure(

@@ -1,6 +1,7 @@
 package dev.surety.core;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.surety.core.dispatch.Dispatcher;
 import dev.surety.core.leader.BackfillRunner;
@@ -30,6 +31,9 @@ final class PartitionLeader implements StateObserver {
   private final CleanupRunner cleanups;
   private final BackfillRunner backfill;
 
+  /** The lowest difference between wall and monotonic time since the last step forward. */
+  private long wallOffsetMs = Long.MAX_VALUE;
+
   PartitionLeader(LeaderContext context, LeaderLog log, EvidenceOutbox outbox) {
     this.context = context;
     reconciler = new Reconciler(context, outbox);
@@ -44,6 +48,7 @@ final class PartitionLeader implements StateObserver {
   long runPending() {
     long nowNs = context.getMonotonicNs();
     long nowMs = context.getWallMs();
+    followClockStep(nowMs - NANOSECONDS.toMillis(nowNs));
     context.wakes().runDue(nowNs);
     long nextMs =
         Math.min(reconciler.withdrawOverdueObligations(nowMs), timers.fireDueTimers(nowMs));
@@ -63,6 +68,15 @@ final class PartitionLeader implements StateObserver {
     }
     return Math.max(
         nowNs, Math.min(nowNs + MILLISECONDS.toNanos(waitMs), context.wakes().getNextDueNs()));
+  }
+
+  /** Work that a step forward has made due is not in memory, or has a later monotonic timer. */
+  private void followClockStep(long offsetMs) {
+    wallOffsetMs = Math.min(wallOffsetMs, offsetMs);
+    if (offsetMs - wallOffsetMs > MAX_WALL_WAIT_MS) {
+      wallOffsetMs = offsetMs;
+      reconciler.getScanner().requestEarlyPass();
+    }
   }
 
   void close() {

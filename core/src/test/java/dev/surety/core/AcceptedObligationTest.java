@@ -76,6 +76,16 @@ class AcceptedObligationTest extends EffectTestBase {
   }
 
   @Test
+  void isListedAsInDoubtWhileItsPollsFail() {
+    startPartition(KEYS_AND_LOOKUP, EVIDENCE_KIND_PENDING, EVIDENCE_KIND_UNKNOWN);
+    recordObligation("s");
+    advanceSeconds(5);
+
+    assertThat(fixture.getObligation("s", 1).getInDoubt()).isTrue();
+    assertThat(getStatistics().getInDoubtCount()).isOne();
+  }
+
+  @Test
   void looksUpWhenAnAbortGetsNoAnswer() {
     startPartition(
         KEYS_AND_LOOKUP.toBuilder().setAbort(true).build(),

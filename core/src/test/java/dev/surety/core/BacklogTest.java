@@ -6,17 +6,28 @@ import static dev.surety.core.PartitionFixture.createEvent;
 import static dev.surety.core.PartitionFixture.createObligation;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.core.memory.PartitionMemory;
+import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.Outcome;
+import dev.surety.protocol.OutcomeKind;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ProviderCounts;
 import dev.surety.protocol.WaitReason;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Many lanes that wait, for a permit or for their not_before time. */
 class BacklogTest {
   /** More than a leader tracks for one provider. */
-  private static final int EXCESSIVE_LANE_COUNT = 201_000;
+  private static final int EXCESSIVE_LANE_COUNT = 251_000;
 
   private static final int LANES_PER_EVENT = 1_000;
 
@@ -42,7 +53,7 @@ class BacklogTest {
 
   @Test
   void sendsADueObligationHoweverManyAreScheduledForLater() {
-    recordLanes(EXCESSIVE_LANE_COUNT, 201, fixture.getWallMs() + Duration.ofDays(30).toMillis());
+    recordLanes(EXCESSIVE_LANE_COUNT, 251, fixture.getWallMs() + Duration.ofDays(30).toMillis());
 
     recordOneLane("due");
 
@@ -83,7 +94,7 @@ class BacklogTest {
   @Test
   void queuesAnotherAccountHoweverManyLanesWaitForOne() {
     fixture.permitsAvailable = false;
-    recordLanes(260_000, 260, 0); // Small streams, which also fill the reserve.
+    recordLanes(260_000, 260, 0);
     fixture.processor =
         event -> List.of(createObligation("t").setAccount("other").setTtlMs(6_500).build());
 
@@ -93,14 +104,103 @@ class BacklogTest {
     fixture.advanceTime(Duration.ofSeconds(6));
 
     assertThat(countQueuedRequests("other")).isEqualTo(1);
-    long blockedCount = countQueuedRequests("");
-    assertThat(blockedCount).isBetween(250_000L, 256_000L);
+    assertThat(countQueuedRequests("")).isEqualTo(249_999);
 
-    // The lane's next head is of the full account, so the lane gives up its slot.
-    recordOneLane("z-last-in-key-order");
+    // The lane's next head is of the full account, which is then charged for it.
+    fixture.processor = event -> List.of(createObligation("t").build());
+    fixture.append("z-last-in-key-order", createEvent("b", "t"));
     fixture.advanceTime(Duration.ofSeconds(1));
     assertThat(countQueuedRequests("other")).isZero();
-    assertThat(countQueuedRequests("")).isEqualTo(blockedCount);
+    assertThat(countQueuedRequests("")).isEqualTo(250_000);
+  }
+
+  /** Each blocked lane is on a stream of its own, so that only its account or target is heavy. */
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, 300", "300, 1", "300, 1000000", "1000000, 1000000"})
+  void queuesAnotherLaneHoweverManyAccountsAndTargetsAreBlocked(int accountCount, int targetCount) {
+    var memory = new PartitionMemory(2L << 20);
+    memory.setReplicaCount(1);
+    int maxLaneCount = memory.scaleLimit(250_000);
+    var small = new PartitionFixture(KEYS_ONLY, PartitionSettings.DEFAULT.withMemory(memory));
+    small.permitsAvailable = false;
+    for (int index = 0; index < 2 * maxLaneCount; index++) {
+      var request =
+          createObligation("t" + index % targetCount)
+              .setAccount("a" + index % accountCount)
+              .build();
+      small.processor = event -> List.of(request);
+      small.append("s" + index, createEvent("a", "t"));
+    }
+    small.processor = event -> List.of(createObligation("live").setAccount("live").build());
+    small.append("live", createEvent("a", "t"));
+    small.advanceTime(Duration.ofSeconds(20));
+    var queued = Set.copyOf(small.queuedRequests.keySet());
+
+    assertThat(small.queuedRequests.values())
+        .hasSize(maxLaneCount)
+        .anyMatch(each -> each.request().stream().equals("live"));
+    small.advanceTime(Duration.ofSeconds(20));
+    assertThat(small.queuedRequests.keySet()).as("rescans replace no more lanes").isEqualTo(queued);
+
+    small.grantPermits();
+    small.advanceTime(Duration.ofSeconds(10));
+    assertThat(small.getStatistics().getProvidersOrThrow(PROVIDER).getCounts().getFulfilledCount())
+        .isEqualTo(2L * maxLaneCount + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "s9", "zzzzzzzz"})
+  void newLeaderQueuesADoubtBesideAFullLaneTable(String stream) {
+    var memory = new PartitionMemory(2L << 20);
+    memory.setReplicaCount(1);
+    var small = new PartitionFixture(KEYS_ONLY, PartitionSettings.DEFAULT.withMemory(memory));
+    small.processor = event -> List.of(createObligation("t").build());
+    small.stallsCall = call -> true;
+    small.append(stream, createEvent("a", "t"));
+    small.permitsAvailable = false;
+    for (int index = 0; index < 2 * memory.scaleLimit(250_000); index++) {
+      small.append("s-" + index, createEvent("a", "t"));
+    }
+
+    small.restart();
+    small.advanceTime(Duration.ofSeconds(10));
+
+    assertThat(small.queuedRequests.values())
+        .extracting(each -> each.request().stream())
+        .contains(stream);
+  }
+
+  @Test
+  void resolutionWaitsForAFormerLeaderBesideAFullLaneTable() {
+    var memory = new PartitionMemory(2L << 20);
+    memory.setReplicaCount(1);
+    var small =
+        new PartitionFixture(EffectTestBase.LOOKUP, PartitionSettings.DEFAULT.withMemory(memory));
+    small.processor = event -> List.of(createObligation("t").build());
+    small.provider = call -> EvidenceKind.EVIDENCE_KIND_PENDING;
+    small.append("zzzzzzzz", createEvent("a", "t"));
+    small.permitsAvailable = false;
+    for (int index = 0; index < 2 * memory.scaleLimit(250_000); index++) {
+      small.append("s-" + index, createEvent("a", "t"));
+    }
+    small.restart();
+    small.advanceTime(Duration.ofSeconds(1));
+
+    var outcome = Outcome.newBuilder().setKind(OutcomeKind.OUTCOME_KIND_FULFILLED);
+    var request = PartitionRequest.newBuilder().setStream("zzzzzzzz");
+    request
+        .getOperatorBuilder()
+        .setOperator("root")
+        .getResolveBuilder()
+        .setOffset(1)
+        .setOutcome(outcome);
+    List<PartitionResponse> responses = new ArrayList<>();
+    small.partition.handleRequest(request.build(), responses::add);
+
+    small.advanceTime(Duration.ofSeconds(1));
+    assertThat(responses).isEmpty();
+    small.advanceTime(Duration.ofSeconds(4));
+    assertThat(responses).singleElement().matches(response -> !response.hasError());
   }
 
   private long countQueuedRequests(String account) {

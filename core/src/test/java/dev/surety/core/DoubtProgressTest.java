@@ -11,6 +11,7 @@ import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.protocol.Evidence;
+import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.RecordEvidence;
 import java.time.Duration;
@@ -114,6 +115,21 @@ class DoubtProgressTest extends EffectTestBase {
     assertThat(fixture.queuedRequests.values())
         .extracting(queued -> queued.request().expiresAtMs())
         .containsExactly(Long.MAX_VALUE);
+  }
+
+  @Test
+  void givesUpOnceTheAttemptOfARejectedDoubtHasLapsed() {
+    startPartition(
+        KEYS.toBuilder().setRequestLifetimeMs(10_000).build(),
+        EVIDENCE_KIND_UNKNOWN,
+        EVIDENCE_KIND_UNKNOWN);
+    recordObligation("s");
+    setReplies(EvidenceKind.EVIDENCE_KIND_INVALID, EVIDENCE_KIND_UNKNOWN);
+
+    advanceSeconds(9);
+    assertThat(getState("s")).isEqualTo("in_doubt");
+    advanceSeconds(2);
+    assertThat(getState("s")).isEqualTo(UNKNOWN);
   }
 
   @Test

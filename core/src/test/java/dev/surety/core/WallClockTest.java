@@ -16,6 +16,8 @@ import dev.surety.protocol.TimerChange;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A partition under an unconfirmed, uncertain or stepping wall time. */
 class WallClockTest {
@@ -110,6 +112,20 @@ class WallClockTest {
         .filteredOn(call -> call.kind() == CallKind.CALL_KIND_LOOKUP)
         .isNotEmpty()
         .allMatch(call -> call.recordedAtMs() < trueTimeMs + 1_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60000, false", "3600000, false", "3600000, true"})
+  void followsAStepPastANotBeforeTimeOrADeadline(long delayMs, boolean expires) {
+    fixture = new PartitionFixture(KEYS_ONLY);
+    var request = createObligation("t").setNotBeforeMs(fixture.getWallMs() + delayMs);
+    recordObligation(expires ? request.setTtlMs(delayMs - 1) : request);
+    fixture.advanceTime(Duration.ofSeconds(2));
+
+    fixture.setWallOffsets(delayMs, delayMs);
+    fixture.advanceTime(Duration.ofSeconds(2));
+
+    assertOutcome(expires ? OutcomeKind.OUTCOME_KIND_EXPIRED : OutcomeKind.OUTCOME_KIND_FULFILLED);
   }
 
   @Test

@@ -51,6 +51,13 @@ public final class Attempts {
         .toList();
   }
 
+  /** Whether every open attempt is one of {@code lapsedAttemptNumbers}. */
+  public static boolean haveLapsed(OpenObligation obligation, List<Integer> lapsedAttemptNumbers) {
+    return obligation.getHistory().getAttemptsList().stream()
+        .allMatch(
+            attempt -> !attempt.getOpen() || lapsedAttemptNumbers.contains(attempt.getNumber()));
+  }
+
   /** Whether no other attempt was open when {@code attempt} started. */
   public static boolean startsDoubt(OpenObligation obligation, Attempt attempt) {
     return attempt.getStartedAtMs() == obligation.getDoubtStartedAtMs()

@@ -37,6 +37,12 @@ public final class Contracts {
     return leaseMs;
   }
 
+  /** Returns the longest wait for a connection, plus call_timeout, which starts at the write. */
+  public static long getMaxCallMs(ProviderDefinition provider) {
+    long timeoutMs = provider.getCallTimeoutMs();
+    return Math.min(timeoutMs / 2, MAX_SEND_LEASE_MS) + timeoutMs;
+  }
+
   /**
    * Returns how long after its send lease a request can still be written without harm, or nothing
    * if the provider refuses a late one.

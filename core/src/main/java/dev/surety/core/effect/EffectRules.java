@@ -152,6 +152,24 @@ public final class EffectRules {
         : withdraw(obligation, obligation.getDeferredWithdrawalCause(), "");
   }
 
+  /**
+   * Whether a doubt needs no doubt_timeout, because no call is left that could resolve it and its
+   * attempts have lapsed.
+   */
+  public static boolean isDoubtFinal(
+      OpenObligation obligation, Contract contract, List<Integer> lapsedAttemptNumbers) {
+    boolean mayResend =
+        !obligation.getKeyWindowClosed() && obligation.getWithdrawalCause() != Cause.CAUSE_INVALID;
+    return contract.hasRequestLifetimeMs()
+        && !contract.hasLookupLagMs()
+        && !contract.getAbort()
+        && !mayResend
+        && !obligation.hasPreviousOffset()
+        && mayHaveEffect(obligation)
+        && !ForgottenAttempts.hasOpenAttempt(obligation)
+        && Attempts.haveLapsed(obligation, lapsedAttemptNumbers);
+  }
+
   /** Whether only an abort can prove the outcome of a doubt that is not withdrawn. */
   public static boolean needsAbortForProof(OpenObligation obligation, Contract contract) {
     return contract.getAbort()

@@ -197,8 +197,9 @@ final class ObligationQueries {
     boolean inFlight = reason == WaitReason.WAIT_REASON_CALL_IN_FLIGHT;
     int lastNumber = open.getHistory().getAttemptCount();
     boolean inDoubt =
-        !open.getAccepted()
-            && open.getHistory().getAttemptsList().stream()
+        open.getAccepted()
+            ? open.getAcceptanceInDoubt()
+            : open.getHistory().getAttemptsList().stream()
                 .filter(attempt -> attempt.getOpen())
                 .anyMatch(
                     attempt ->

@@ -536,7 +536,9 @@ final class CallRunner {
         || state.getProvider(next).getContract().getPrepare()) {
       return;
     }
-    Permit permit = context.ports().permits().tryAcquire(createPermitRequest(lane, keys, next));
+    PermitRequest request = createPermitRequest(lane, keys, next);
+    Permit permit =
+        lanes.breakers.watchCall(lane, request, context.ports().permits().tryAcquire(request));
     permit = lanes.admission.admitCall(lane, keys, settling.getNextOffset(), permit);
     if (permit != null) {
       startAttempt(lane, StartAttempt.newBuilder().setAccount(next.getAccount()), permit);

@@ -7,7 +7,16 @@ import org.jspecify.annotations.Nullable;
 
 /** What a leader is doing about one lane. None of it is needed for safety after the term ends. */
 final class Lane {
-  record Id(String stream, String provider, String target) {}
+  record Id(String stream, String provider, String target) {
+    /**
+     * A lane counts once more against the table's limit for each time its names have this length.
+     */
+    private static final int NAME_LENGTH_PER_LANE = 256;
+
+    int getCost() {
+      return 1 + (stream.length() + target.length()) / NAME_LENGTH_PER_LANE;
+    }
+  }
 
   /** A queued permit request. A grant for any other instance is out of date. */
   static final class PermitWait {
@@ -30,8 +39,14 @@ final class Lane {
   /** The only thing under way is the outcome of the lane's last obligation. */
   boolean emptying;
 
-  /** Who is charged for the lane, if it holds a slot of the overflow quota. */
-  final OverflowQuota.@Nullable Owner overflowOwner;
+  /** Set if the lane is in the shared part of the table. */
+  LaneShares.@Nullable Share share;
+
+  /** Set while the lane waits for the breaker of its stream. */
+  StreamBreakers.@Nullable Breaker breaker;
+
+  /** Its next call may pass that breaker. */
+  boolean isProbe;
 
   boolean marked;
   @Nullable PermitWait permitWait;
@@ -43,10 +58,9 @@ final class Lane {
   private boolean outdatedSettings;
   private boolean unanswered;
 
-  Lane(Id id, ProviderLanes group, OverflowQuota.@Nullable Owner overflowOwner) {
+  Lane(Id id, ProviderLanes group) {
     this.id = id;
     this.group = group;
-    this.overflowOwner = overflowOwner;
   }
 
   /** A head that has settled gets an instance that is not kept, for a reply that is late. */
@@ -71,6 +85,18 @@ final class Lane {
     this.inDoubt = inDoubt;
     this.refused = refused;
     this.outdatedSettings = outdatedSettings;
+  }
+
+  /** Whether forgetting the lane loses at most its backoff and its position in a queue. */
+  boolean isEvictable() {
+    return pendingCount == 0
+        && !inDoubt
+        && (progress == null
+            || (progress.resolutionCount == 0 && progress.resolutionHoldEndNs == Long.MIN_VALUE));
+  }
+
+  boolean isUnanswered() {
+    return unanswered;
   }
 
   void clearConditions() {

@@ -1,9 +1,8 @@
 package dev.surety.core.reconcile;
 
+import dev.surety.core.effect.EffectRules;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.memory.PartitionMemory;
-import dev.surety.core.state.PartitionState;
-import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderStatistics;
 import java.util.ArrayDeque;
@@ -14,82 +13,131 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The lanes that a leader tracks, and the queue of those that need another look. */
+/** The lanes that a leader tracks, and the queue of those that it has to reconcile. */
 final class LaneTable {
-  /** Further lanes stay in the open-obligation index until a rescan has room for them. */
-  private static final int MAX_LANE_COUNT_PER_PROVIDER = 200_000;
+  /** For each provider. Further lanes stay in the open-obligation index until a rescan. */
+  private static final int MAX_LANE_COUNT = 250_000;
 
-  /** Room above that limit for small streams, so that a large one cannot exclude them. */
-  private static final int RESERVED_LANE_COUNT = 50_000;
+  /** This many lanes need no accounting by owner, and are never evicted. */
+  private static final int UNSHARED_LANE_COUNT = 150_000;
 
-  private static final int MAX_SMALL_STREAM_OPEN_COUNT = 1_000;
-
-  /** A lane counts once more against the limits for each time its names have this length. */
-  private static final int NAME_LENGTH_PER_LANE = 256;
+  /** Lanes in doubt may exceed the limit by an eighth, and at least by this many. */
+  private static final int MIN_DOUBT_RESERVE_COUNT = 1_024;
 
   final CallAdmission admission;
-  private final PartitionState state;
+  final StreamBreakers breakers;
+  private final LeaderContext context;
+  private final Runnable onLaneOmitted;
   private final PartitionMemory memory;
   private final Map<Lane.Id, Lane> lanes = new LinkedHashMap<>();
   private final Map<String, ProviderLanes> groups = new HashMap<>();
   private final Deque<Lane> markedLanes = new ArrayDeque<>();
 
-  LaneTable(LeaderContext context) {
+  /**
+   * @param onLaneOmitted runs when a lane is left to a rescan
+   */
+  LaneTable(LeaderContext context, Runnable onLaneOmitted) {
+    this.onLaneOmitted = onLaneOmitted;
     memory = context.settings().memory();
-    state = context.state();
+    this.context = context;
     admission = new CallAdmission(context, this::markLane);
+    breakers = new StreamBreakers(context, this::markLane);
   }
 
   @Nullable Lane findLane(String stream, String provider, String target) {
     return lanes.get(new Lane.Id(stream, provider, target));
   }
 
-  /** Returns null if the lane is not tracked and there is no room for it. */
-  @Nullable Lane trackLane(String stream, String provider, String account, String target) {
-    ProviderLanes group =
-        groups.computeIfAbsent(
-            provider, name -> new ProviderLanes(name, memory.scaleLimit(OverflowQuota.SLOT_COUNT)));
+  /** Like {@link #trackLane}. A doubt does not wait for room, since its key window would pass. */
+  @Nullable Lane trackHead(String stream, OpenObligation head, boolean isNew) {
+    Lane lane = trackLane(stream, head.getProvider(), head.getAccount(), head.getTarget(), isNew);
+    if (lane != null && (lane.share == null || lane.progress != null || !lane.isEvictable())) {
+      return lane;
+    }
+    OpenObligation current = context.state().accountForRecovery(head);
+    if (current.getAccepted()
+        || current.getKeyWindowClosed()
+        || !EffectRules.mayHaveEffect(current)) {
+      return lane;
+    }
+    ProviderLanes group = Objects.requireNonNull(groups.get(head.getProvider()));
+    int limit = memory.scaleLimit(MAX_LANE_COUNT);
+    if (lane == null && group.totalCost < limit + Math.max(MIN_DOUBT_RESERVE_COUNT, limit / 8)) {
+      lane =
+          addLane(new Lane.Id(stream, group.provider, head.getTarget()), group, head.getAccount());
+    }
+    if (lane != null) {
+      // Otherwise the same rescan could evict it before its first reconciliation.
+      lane.setConditions(/* inDoubt= */ true, false, false, false);
+    }
+    return lane;
+  }
+
+  /** Ignores the limit, so that no rescan starts a call before the resolution is committed. */
+  Lane trackForResolution(String stream, OpenObligation head) {
+    ProviderLanes group = groups.computeIfAbsent(head.getProvider(), ProviderLanes::new);
+    var id = new Lane.Id(stream, group.provider, head.getTarget());
+    Lane lane = lanes.get(id);
+    return lane != null ? lane : addLane(id, group, head.getAccount());
+  }
+
+  /**
+   * Returns null if the lane is not tracked, the table is full and no lane gives way.
+   *
+   * @param isNew whether a commit has brought the lane's head, and not a rescan
+   */
+  @Nullable Lane trackLane(
+      String stream, String provider, String account, String target, boolean isNew) {
+    ProviderLanes group = groups.computeIfAbsent(provider, ProviderLanes::new);
     var id = new Lane.Id(stream, group.provider, target);
     Lane lane = lanes.get(id);
     if (lane != null) {
       return lane;
     }
-    OverflowQuota.Owner owner =
-        hasRoom(group, stream) ? null : new OverflowQuota.Owner(account, target);
-    if (owner != null && !group.overflow.tryAcquireSlot(owner)) {
-      return null;
+    while (group.totalCost >= memory.scaleLimit(MAX_LANE_COUNT)) {
+      onLaneOmitted.run();
+      Lane victim = group.shares.findVictim(id, account, isNew);
+      if (victim == null) {
+        return null;
+      }
+      removeLane(victim);
     }
-    return addLane(id, group, owner);
+    return addLane(id, group, account);
   }
 
-  /** Ignores the limits, so that no rescan starts a call before the resolution is committed. */
-  Lane trackForResolution(String stream, OpenObligation head) {
-    Lane lane = trackLane(stream, head.getProvider(), head.getAccount(), head.getTarget());
-    return lane != null ? lane : addBeyondLimits(stream, head);
-  }
-
-  private Lane addBeyondLimits(String stream, OpenObligation head) {
-    ProviderLanes group = Objects.requireNonNull(groups.get(head.getProvider()));
-    return addLane(new Lane.Id(stream, group.provider, head.getTarget()), group, null);
-  }
-
-  private Lane addLane(Lane.Id id, ProviderLanes group, OverflowQuota.@Nullable Owner owner) {
-    var lane = new Lane(id, group, owner);
+  private Lane addLane(Lane.Id id, ProviderLanes group, String account) {
+    var lane = new Lane(id, group);
+    if (group.totalCost - group.shares.getTotalCost() >= memory.scaleLimit(UNSHARED_LANE_COUNT)) {
+      group.shares.addLane(lane, account);
+    }
     lanes.put(id, lane);
     group.laneCount++;
-    group.nameWeight += computeNameWeight(id);
+    group.totalCost += id.getCost();
     return lane;
   }
 
   void removeLane(Lane lane) {
     lane.cancelPermitWait();
     lane.clearConditions();
+    breakers.removeLane(lane);
+    if (lane.wake != null) {
+      context.wakes().cancel(lane.wake);
+      lane.wake = null;
+    }
     if (lanes.remove(lane.id, lane)) {
       lane.group.laneCount--;
-      lane.group.nameWeight -= computeNameWeight(lane.id);
-      if (lane.overflowOwner != null) {
-        lane.group.overflow.releaseSlot(lane.overflowOwner);
+      lane.group.totalCost -= lane.id.getCost();
+      if (lane.share != null) {
+        lane.group.shares.removeLane(lane.share);
       }
+    }
+  }
+
+  /** Charges the lane to {@code account}, which is that of its head. */
+  void updateAccount(Lane lane, String account) {
+    if (lane.share != null && !lane.share.account().equals(account)) {
+      lane.group.shares.removeLane(lane.share);
+      lane.group.shares.addLane(lane, account);
     }
   }
 
@@ -138,17 +186,5 @@ final class LaneTable {
     lanes.values().forEach(Lane::cancelPermitWait);
     lanes.clear();
     markedLanes.clear();
-  }
-
-  private static int computeNameWeight(Lane.Id id) {
-    return (id.stream().length() + id.target().length()) / NAME_LENGTH_PER_LANE;
-  }
-
-  private boolean hasRoom(ProviderLanes group, String stream) {
-    int laneCount = group.laneCount + group.nameWeight - group.overflow.getUsedCount();
-    return laneCount < memory.scaleLimit(MAX_LANE_COUNT_PER_PROVIDER)
-        || (laneCount < memory.scaleLimit(MAX_LANE_COUNT_PER_PROVIDER + RESERVED_LANE_COUNT)
-            && state.getHead(new StreamKeys(stream)).getOpenObligationCount()
-                <= MAX_SMALL_STREAM_OPEN_COUNT);
   }
 }

@@ -1,13 +1,16 @@
 package dev.surety.core.reconcile;
 
+import dev.surety.core.schedule.LatencyEstimate;
+
 /** Counts the lanes of one provider that a leader tracks. */
 final class ProviderLanes {
   final String provider;
-  final OverflowQuota overflow;
+  final LaneShares shares = new LaneShares();
+  final LatencyEstimate latency = new LatencyEstimate();
   int laneCount;
 
-  /** The memory of long names, in lanes. */
-  int nameWeight;
+  /** The sum of {@link Lane.Id#getCost}. */
+  int totalCost;
 
   int inDoubtCount;
   int refusedCount;
@@ -15,8 +18,7 @@ final class ProviderLanes {
   int unansweredCount;
   int inFlightCount;
 
-  ProviderLanes(String provider, int overflowSlotCount) {
-    overflow = new OverflowQuota(overflowSlotCount);
+  ProviderLanes(String provider) {
     this.provider = provider;
   }
 }

@@ -56,7 +56,7 @@ public final class Reconciler {
   public Reconciler(LeaderContext context, EvidenceOutbox outbox) {
     this.context = context;
     state = context.state();
-    lanes = new LaneTable(context);
+    lanes = new LaneTable(context, () -> getScanner().requestEarlyPass());
     admission = lanes.admission;
     calls = new CallRunner(context, lanes, outbox);
     var lapseClock = new LapseClock(context.ports().clock(), context.ports().peers());
@@ -82,14 +82,15 @@ public final class Reconciler {
   }
 
   public void markObligation(String stream, long offset, OpenObligation obligation) {
+    markObligation(stream, offset, obligation, /* isNew= */ true);
+  }
+
+  private void markObligation(
+      String stream, long offset, OpenObligation obligation, boolean isNew) {
     deadlines.addDeadline(stream, offset, obligation);
     if (!obligation.hasPreviousOffset() && !isScheduledBeyondHorizon(obligation)) {
-      Lane lane =
-          lanes.trackLane(
-              stream, obligation.getProvider(), obligation.getAccount(), obligation.getTarget());
-      if (lane == null) {
-        scanner.requestEarlyPass();
-      } else {
+      Lane lane = lanes.trackHead(stream, obligation, isNew);
+      if (lane != null) {
         lanes.markLane(lane);
       }
     }
@@ -160,6 +161,9 @@ public final class Reconciler {
     if (permitReason != WaitReason.WAIT_REASON_NONE) {
       return permitReason;
     }
+    if (lane != null && lane.breaker != null) {
+      return WaitReason.WAIT_REASON_CIRCUIT_OPEN;
+    }
     if (lane != null && admission.isWaiting(lane)) {
       return WaitReason.WAIT_REASON_CONCURRENCY_LIMIT;
     }
@@ -211,13 +215,18 @@ public final class Reconciler {
     if (lane != null && lane.permitWait != null && !EffectRules.isPinned(obligation)) {
       deadlines.addDeadline(stream, offset, obligation); // The grant brings the next look.
     } else {
-      markObligation(stream, offset, obligation);
+      markObligation(stream, offset, obligation, /* isNew= */ false);
     }
   }
 
   private void startFirstAttempt(String stream, ObligationRequest request) {
     Lane lane =
-        lanes.trackLane(stream, request.getProvider(), request.getAccount(), request.getTarget());
+        lanes.trackLane(
+            stream,
+            request.getProvider(),
+            request.getAccount(),
+            request.getTarget(),
+            /* isNew= */ true);
     if (lane == null) {
       return;
     }
@@ -231,7 +240,11 @@ public final class Reconciler {
     PermitRequest permitRequest =
         calls.createPermitRequest(lane, new StreamKeys(stream), expected.build());
     Permit permit =
-        admission.admitCall(lane, request, context.ports().permits().tryAcquire(permitRequest));
+        lanes.breakers.tryPass(lane, permitRequest)
+            ? context.ports().permits().tryAcquire(permitRequest)
+            : null;
+    permit =
+        admission.admitCall(lane, request, lanes.breakers.watchCall(lane, permitRequest, permit));
     if (permit != null) {
       calls.startAttempt(lane, StartAttempt.newBuilder().setAccount(request.getAccount()), permit);
     } else {
@@ -261,23 +274,23 @@ public final class Reconciler {
       lanes.removeLane(lane);
       return;
     }
-    if (lane.overflowOwner != null
-        && !lane.overflowOwner.account().equals(obligation.getAccount())) {
-      lanes.removeLane(lane); // The new head must not wait in another account's slot.
-      markObligation(lane.id.stream(), offset, obligation);
-      return;
-    }
+    lanes.updateAccount(lane, obligation.getAccount());
     Decision decision = planner.decideStep(lane, offset, obligation);
     if (decision.review() != null) {
       submitReview(lane, decision.review());
       return;
     }
     if (decision.step() == Step.WAIT) {
+      lanes.breakers.removeLane(lane);
       lane.cancelPermitWait();
       lane.wake = context.wakes().schedule(decision.nextReconcileNs(), () -> wakeLane(lane));
       return;
     }
     PermitRequest request = calls.createPermitRequest(lane, keys, obligation);
+    if (!lanes.breakers.tryPass(lane, request)) {
+      lane.cancelPermitWait();
+      return;
+    }
     Permit permit;
     if (grant != null && grant.account.equals(request.account())) {
       grant.spent = true;
@@ -285,7 +298,8 @@ public final class Reconciler {
     } else {
       permit = acquirePermit(lane, request);
     }
-    permit = admission.admitCall(lane, keys, offset, permit);
+    permit =
+        admission.admitCall(lane, keys, offset, lanes.breakers.watchCall(lane, request, permit));
     if (permit != null) {
       startCall(lane, offset, obligation, decision, permit);
     }

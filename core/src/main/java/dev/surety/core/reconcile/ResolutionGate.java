@@ -3,6 +3,7 @@ package dev.surety.core.reconcile;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.state.CommandResult;
@@ -167,7 +168,7 @@ public final class ResolutionGate {
     ProviderDefinition provider = context.state().getProvider(obligation);
     return (provider.getContract().hasLookupLagMs() || provider.getContract().getAbort())
         && nowNs - termStartNs
-            < MILLISECONDS.toNanos(provider.getCallTimeoutMs()) + FORMER_LEADER_MARGIN_NS
+            < MILLISECONDS.toNanos(Contracts.getMaxCallMs(provider)) + FORMER_LEADER_MARGIN_NS
         && obligation.getHistory().getAttemptsList().stream()
             .anyMatch(
                 attempt -> attempt.getOpen() && attempt.getSender().getTerm() != context.term());

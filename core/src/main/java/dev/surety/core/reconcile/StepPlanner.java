@@ -2,6 +2,7 @@ package dev.surety.core.reconcile;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.surety.core.effect.Attempts;
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.ForgottenAttempts;
@@ -14,6 +15,7 @@ import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.ReviewObligation;
@@ -60,11 +62,7 @@ final class StepPlanner {
     long nowNs = context.getMonotonicNs();
     boolean outdated = isBlockedByOutdatedSettings(obligation, provider);
     boolean inDoubt = EffectRules.isInDoubt(obligation);
-    lane.setConditions(
-        inDoubt && !obligation.getAccepted(),
-        obligation.hasRefusal(),
-        outdated,
-        isUnanswered(obligation));
+    lane.setConditions(inDoubt, obligation.hasRefusal(), outdated, isUnanswered(obligation));
 
     // A head that was never tried, which is nearly all of a backlog, needs no progress record.
     HeadProgress progress =
@@ -80,7 +78,7 @@ final class StepPlanner {
     if (progress != null && EffectRules.mayHaveEffect(obligation)) {
       progress.retention.observeObligation(obligation, nowNs);
       progress.awaitsLapse =
-          canLookupProveAbsence(obligation, contract) && !hasLapsed(obligation, lapsed);
+          canLookupProveAbsence(obligation, contract) && !Attempts.haveLapsed(obligation, lapsed);
     }
     boolean windowOver = progress != null && progress.isKeyWindowOver(obligation, contract, nowNs);
     OpenObligation current = EffectRules.advanceTime(obligation, contract, now, windowOver);
@@ -105,6 +103,10 @@ final class StepPlanner {
         && !callDelayed
         && !lookupCanProve
         && EffectRules.decideStep(current, provider, now, lapsed, lookedUp) == Step.GIVE_UP) {
+      step = Step.GIVE_UP;
+    }
+    if (state.getFeatureVersion() >= FeatureVersions.SECOND
+        && EffectRules.isDoubtFinal(current, contract, lapsed)) {
       step = Step.GIVE_UP;
     }
     if (step == Step.SETTLE_WITHDRAWN || step == Step.GIVE_UP || !current.equals(obligation)) {
@@ -187,12 +189,6 @@ final class StepPlanner {
     return Contracts.canProveAbsenceByLookup(contract)
         && !obligation.getAccepted()
         && !ForgottenAttempts.hasOpenAttempt(obligation);
-  }
-
-  private static boolean hasLapsed(OpenObligation obligation, List<Integer> lapsedAttemptNumbers) {
-    return obligation.getHistory().getAttemptsList().stream()
-        .allMatch(
-            attempt -> !attempt.getOpen() || lapsedAttemptNumbers.contains(attempt.getNumber()));
   }
 
   private boolean shouldVerifySettings(

@@ -69,7 +69,7 @@ final class GrantedPermit implements Permit {
   @Override
   public boolean tryStart() {
     long nowNs = scheduler.getNowNs();
-    if (isVoid(nowNs)) {
+    if (isPaused(nowNs) || isVoid(nowNs)) {
       cancel();
       state = State.VOID;
       return false;
@@ -86,7 +86,9 @@ final class GrantedPermit implements Permit {
       }
     }
     monitored = !innermostScope.id.hasTarget() || innermostScope.health.isHealthy();
-    if (getAccountOrProvider(nowNs).stallDetector.recordStart(target, monitored, nowNs)) {
+    if (getAccountOrProvider(nowNs)
+        .stallDetector
+        .recordStart(request.stream(), target, monitored, nowNs)) {
       getOrCreateTargetScope(nowNs); // Only a target with a scope can be suspended.
     }
     scheduler.calls.recordStart(request, nowNs);
@@ -128,6 +130,17 @@ final class GrantedPermit implements Permit {
     }
     // The target may have a scope now that it did not have at the grant.
     scheduler.handlePermitEnd(innermostScope.root.resolveScope(account, target, nowNs), nowNs);
+  }
+
+  /** Whether an operator or a Retry-After has stopped the calls since the grant. */
+  private boolean isPaused(long nowNs) {
+    Scope first = innermostScope.root.resolveScope(account, target, nowNs);
+    for (Scope scope = first; scope != null; scope = scope.parent) {
+      if (scope.getLimit().paused() || nowNs < scope.health.getRetryNs()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -186,7 +199,9 @@ final class GrantedPermit implements Permit {
 
   /** Returns whether the failure also counts for the enclosing scope. */
   private boolean recordScopeFailure(Scope scope, int weight, long nowNs) {
-    boolean propagates = scope.health.recordFailure(startNs, weight, nowNs);
+    boolean propagates =
+        scope.health.recordFailure(
+            startNs, weight, scope.id.hasTarget() ? null : request.stream(), nowNs);
     if (scope.health.hasFault()) {
       scope.dropTokens();
     }

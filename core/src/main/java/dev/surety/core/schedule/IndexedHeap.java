@@ -5,16 +5,16 @@ import java.util.Comparator;
 import java.util.List;
 
 /** A binary min-heap that removes any element in O(log n), because each stores its own index. */
-final class IndexedHeap<T extends IndexedHeap.Element> {
+public final class IndexedHeap<T extends IndexedHeap.Element> {
   /** A member of at most one heap. Its sort key must not change while it is a member. */
-  static class Element {
+  public static class Element {
     int heapIndex = -1;
   }
 
   private final Comparator<? super T> order;
   private final List<T> elements = new ArrayList<>(0);
 
-  IndexedHeap(Comparator<? super T> order) {
+  public IndexedHeap(Comparator<? super T> order) {
     this.order = order;
   }
 
@@ -22,21 +22,21 @@ final class IndexedHeap<T extends IndexedHeap.Element> {
     return elements.size();
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return elements.isEmpty();
   }
 
-  T getFirst() {
+  public T getFirst() {
     return elements.getFirst();
   }
 
-  void add(T element) {
+  public void add(T element) {
     elements.add(element);
     siftUp(element, elements.size() - 1);
   }
 
   /** Does nothing if {@code element} is in no heap. */
-  void remove(T element) {
+  public void remove(T element) {
     int index = element.heapIndex;
     if (index < 0) {
       return;

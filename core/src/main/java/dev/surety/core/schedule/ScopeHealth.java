@@ -3,6 +3,7 @@ package dev.surety.core.schedule;
 import dev.surety.protocol.ScopeFault;
 import dev.surety.protocol.ScopeGrant;
 import dev.surety.protocol.ScopeReport;
+import org.jspecify.annotations.Nullable;
 
 /** What one node knows from the replies in one scope. It reacts at once and tells the issuer. */
 final class ScopeHealth {
@@ -28,6 +29,7 @@ final class ScopeHealth {
   private long lastFirstSendNs = Timing.DISTANT_PAST;
   private long failureCount;
   private long consecutiveFailureCount;
+  private final DistinctStreams failedStreams = new DistinctStreams();
 
   /**
    * Only the failure of a call that started later than this counts towards the breaker. Timeouts
@@ -92,16 +94,26 @@ final class ScopeHealth {
     lastSuccessStartNs = Math.max(lastSuccessStartNs, startNs);
     failureCount = 0;
     consecutiveFailureCount = 0;
+    failedStreams.clear();
     if (startNs >= faultStartNs && (authorized || fault == ScopeFault.SCOPE_FAULT_CIRCUIT_OPEN)) {
       setFault(ScopeFault.SCOPE_FAULT_NONE, nowNs);
     }
   }
 
-  /** Returns whether the failure also counts for the enclosing scope. */
-  boolean recordFailure(long startNs, int weight, long nowNs) {
+  /**
+   * Returns whether the failure also counts for the enclosing scope.
+   *
+   * @param stream of the call, or null if the failures of one stream may open this breaker
+   */
+  boolean recordFailure(long startNs, int weight, @Nullable String stream, long nowNs) {
     if (startNs >= lastSuccessStartNs) {
       consecutiveFailureCount += weight;
-      if (consecutiveFailureCount >= TRIP_FAILURE_COUNT && !hasFault()) {
+      if (stream != null) {
+        failedStreams.addStream(stream);
+      }
+      if (consecutiveFailureCount >= TRIP_FAILURE_COUNT
+          && (stream == null || failedStreams.areSeveral())
+          && !hasFault()) {
         setFault(ScopeFault.SCOPE_FAULT_CIRCUIT_OPEN, nowNs);
       }
     }
@@ -149,6 +161,7 @@ final class ScopeHealth {
       fault = grant.getFault();
       faultStartNs = nowNs;
       consecutiveFailureCount = 0;
+      failedStreams.clear();
     }
     throttled = grant.getThrottled() || unreportedThrottledStartNs != Timing.DISTANT_PAST;
   }

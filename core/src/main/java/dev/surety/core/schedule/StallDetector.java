@@ -12,8 +12,6 @@ import java.util.Map;
 final class StallDetector {
   private static final int MIN_CALL_COUNT = 8;
   private static final int MIN_TARGET_COUNT = 4;
-  private static final long MIN_SILENCE_NS = 250 * Timing.MILLISECOND_NS;
-  private static final long INITIAL_SILENCE_NS = Timing.SECOND_NS;
 
   /** The calls in flight that started after the last reply. */
   private static final class UnansweredCalls {
@@ -39,14 +37,14 @@ final class StallDetector {
   /** Up to MIN_TARGET_COUNT distinct targets of {@code monitoredCalls}. */
   private final List<String> monitoredTargets = new ArrayList<>();
 
-  /** The latency estimate of TCP's retransmission timer (RFC 6298). Negative before any reply. */
-  private long smoothedLatencyNs = -1;
-
-  private long latencyVariationNs;
+  private final DistinctStreams monitoredStreams = new DistinctStreams();
+  private final LatencyEstimate latency = new LatencyEstimate();
 
   /** Returns whether new calls should wait for a reply, or for the unanswered ones to time out. */
   boolean isStalled(long nowNs) {
-    return monitoredTargets.size() >= MIN_TARGET_COUNT && isOverdue(monitoredCalls, nowNs);
+    return monitoredTargets.size() >= MIN_TARGET_COUNT
+        && monitoredStreams.areSeveral()
+        && isOverdue(monitoredCalls, nowNs);
   }
 
   /** Like {@link #isStalled}, for the calls to {@code target} alone. */
@@ -60,12 +58,14 @@ final class StallDetector {
    *
    * @param monitored whether the call also counts for {@link #isStalled}
    */
-  boolean recordStart(String target, boolean monitored, long nowNs) {
+  boolean recordStart(String stream, String target, boolean monitored, long nowNs) {
     if (monitored) {
       if (monitoredCalls.count == 0) {
         monitoredTargets.clear();
+        monitoredStreams.clear();
       }
       monitoredCalls.addCall(nowNs);
+      monitoredStreams.addStream(stream);
       if (monitoredTargets.size() < MIN_TARGET_COUNT && !monitoredTargets.contains(target)) {
         monitoredTargets.add(target);
       }
@@ -78,13 +78,7 @@ final class StallDetector {
   void recordReply(String target, long latencyNs) {
     monitoredCalls.count = 0;
     callsByTarget.remove(target);
-    if (smoothedLatencyNs < 0) {
-      smoothedLatencyNs = latencyNs;
-      latencyVariationNs = latencyNs / 2;
-    } else {
-      latencyVariationNs += (Math.abs(latencyNs - smoothedLatencyNs) - latencyVariationNs) / 4;
-      smoothedLatencyNs += (latencyNs - smoothedLatencyNs) / 8;
-    }
+    latency.recordReply(latencyNs);
   }
 
   /** Ends a call that was passed to {@link #recordStart} at {@code startNs}. */
@@ -102,10 +96,6 @@ final class StallDetector {
   }
 
   private boolean isOverdue(UnansweredCalls calls, long nowNs) {
-    long silenceNs =
-        smoothedLatencyNs < 0
-            ? INITIAL_SILENCE_NS
-            : Math.max(MIN_SILENCE_NS, smoothedLatencyNs + 4 * latencyVariationNs);
-    return calls.count >= MIN_CALL_COUNT && nowNs - calls.firstStartNs > silenceNs;
+    return calls.count >= MIN_CALL_COUNT && nowNs - calls.firstStartNs > latency.getMaxSilenceNs();
   }
 }

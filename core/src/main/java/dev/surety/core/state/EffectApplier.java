@@ -194,7 +194,9 @@ final class EffectApplier {
       return false;
     }
     List<Integer> lapsed = command.getLapsedAttemptNumbersList();
-    return EffectRules.decideStep(obligation, provider, stream.now, lapsed, true) == Step.GIVE_UP;
+    return EffectRules.decideStep(obligation, provider, stream.now, lapsed, true) == Step.GIVE_UP
+        || (stream.state.isApplyingAtLeast(FeatureVersions.SECOND)
+            && EffectRules.isDoubtFinal(obligation, provider.getContract(), lapsed));
   }
 
   /** A forced recovery reuses offsets and attempt numbers. An effect stays true for its key. */

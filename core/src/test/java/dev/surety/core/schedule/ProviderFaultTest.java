@@ -120,6 +120,36 @@ class ProviderFaultTest extends SchedulingFixture {
     assertThat(runFor(10).countCalls()).isGreaterThan(1950);
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {0.01, 10})
+  void oneStreamWithManyFailingTargetsOpensNoBreakerForOthers(double failureSeconds) {
+    startCluster(1, createProvider(200));
+    lanes.provider =
+        request ->
+            request.stream().equals("failing")
+                ? new Reply(EVIDENCE_KIND_UNKNOWN, failureSeconds)
+                : APPLIED;
+    for (int index = 0; index < 500; index++) {
+      lanes.addLane(0, "failing").target = "t" + index;
+    }
+    List<Lane> quiet = lanes.addArrivals(2, 40, 1);
+    time.runFor(60);
+
+    assertThat(SimulatedLanes.getLatencyQuantile(quiet, 1)).isLessThan(1);
+  }
+
+  @Test
+  void pauseRevokesAPermitWhoseRequestIsNotWritten() {
+    startCluster(1, createProvider());
+    var request = new PermitRequest("p", "", "s", "t", Purpose.SEND, Long.MAX_VALUE, 0, 1);
+    var permit = cluster.getNode(0).getPermits().tryAcquire(request);
+
+    cluster.setProvider(createProvider().setPaused(true).build());
+    time.runFor(1);
+
+    assertThat(permit.tryStart()).isFalse();
+  }
+
   @Test
   void providerThatBecomesSlowReturnsToTheFullRate() {
     startCluster(3, createProvider(200));

@@ -1,0 +1,62 @@
+package dev.surety.core;
+
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_APPLIED;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_UNKNOWN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.surety.protocol.Contract;
+import dev.surety.protocol.WaitReason;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** One stream has many targets that hang or fail. */
+class StreamBreakerTest extends EffectTestBase {
+  private static final int TARGET_COUNT = 2_000;
+  private static final Contract LONG_KEYS = KEYS.toBuilder().setKeyRetentionMs(3_600_000).build();
+
+  @Test
+  void hangingStreamHoldsOnlyPartOfThePermits() {
+    startPartition(LONG_KEYS, EVIDENCE_KIND_APPLIED, EVIDENCE_KIND_APPLIED);
+    fixture.stallsCall = call -> call.id().stream().equals("hanging");
+    recordTargets("hanging");
+    advanceSeconds(5);
+    recordObligation("s");
+
+    assertThat(fixture.heldPermitCount).isEqualTo(512);
+    assertThat(getState("s")).isEqualTo(FULFILLED);
+
+    fixture.stallsCall = call -> false;
+    fixture.finishStalledCalls();
+    assertThat(getStatistics().getCounts().getOpenCount()).isZero();
+  }
+
+  @Test
+  void failingStreamGetsSingleProbesUntilOneIsAnswered() {
+    startPartition(LONG_KEYS, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_UNKNOWN);
+    recordTargets("failing");
+    advanceSeconds(10);
+    fixture.calls.clear();
+    advanceSeconds(60);
+
+    assertThat(fixture.calls).hasSizeBetween(10, 60);
+    assertThat(fixture.getObligation("failing", TARGET_COUNT).getWaitReason())
+        .isEqualTo(WaitReason.WAIT_REASON_CIRCUIT_OPEN);
+
+    setReplies(EVIDENCE_KIND_APPLIED, EVIDENCE_KIND_APPLIED);
+    advanceSeconds(11);
+    assertThat(getStatistics().getCounts().getOpenCount()).isZero();
+    assertThat(fixture.heldPermitCount).isZero();
+  }
+
+  private void recordTargets(String stream) {
+    var single = fixture.processor;
+    fixture.processor =
+        event ->
+            IntStream.range(0, TARGET_COUNT / 2)
+                .mapToObj(index -> PartitionFixture.createObligation(event.getId() + index).build())
+                .toList();
+    fixture.append(
+        stream, PartitionFixture.createEvent("a", "t"), PartitionFixture.createEvent("b", "t"));
+    fixture.processor = single;
+  }
+}
