@@ -63,6 +63,7 @@ public final class RaftNode implements AutoCloseable {
 
   private final Map<String, Replica> replicas = new ConcurrentHashMap<>();
   private volatile String clusterId = "";
+  private volatile Predicate<String> hasHungDisk = _ -> false;
   private volatile RestoreRecord restores = RestoreRecord.NONE;
   private final Path snapshotsDirectory;
   private final LogStore store;
@@ -115,6 +116,7 @@ public final class RaftNode implements AutoCloseable {
             options,
             () -> clusterId,
             () -> restores,
+            nodeId -> hasHungDisk.test(nodeId),
             transport,
             BLOCKING_EXECUTOR,
             new Throttle(policy.installBytesPerSecond()));
@@ -147,6 +149,11 @@ public final class RaftNode implements AutoCloseable {
     node.timer.scheduleWithFixedDelay(
         node::scrubNextSegment, FIRST_SCRUB_MILLIS, SEGMENT_SCRUB_MILLIS, TimeUnit.MILLISECONDS);
     return node;
+  }
+
+  /** Tells a stopping replica which peers could not answer its next disk check. */
+  public void setHungDiskCheck(Predicate<String> check) {
+    hasHungDisk = check;
   }
 
   /** Names the cluster that this node's data belongs to. Disk checks fail between clusters. */

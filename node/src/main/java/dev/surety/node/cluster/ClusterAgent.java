@@ -157,6 +157,7 @@ public final class ClusterAgent implements AutoCloseable {
             this::requestGossip,
             new RebuildCheck(nodeId, view, this::exchangeStatuses),
             failures);
+    raft.setHungDiskCheck(view::hasHungDisk);
     metadata = new MetadataClient(raft.getNetwork(), view, copy, replicas);
     scrubber = new Scrubber(nodeId, raft.getNetwork(), replicas);
     var election = new MetadataElection(metadata, copy, replicas);

@@ -23,6 +23,8 @@ final class ClusterView {
   /** A node's claim to lead a group. */
   record Leader(String nodeId, ReplicaStatus replica) {}
 
+  private static final int HUNG_SYNC_MS = 1000;
+
   private final String nodeId;
   private final Predicate<String> isReachable;
   private final Map<String, NodeStatus> statuses = new ConcurrentHashMap<>();
@@ -83,6 +85,11 @@ final class ClusterView {
               && MetadataRules.getRecoveryCount(other.getMetadataVersion()) == count
               && (!other.hasRecoveryId() || other.getRecoveryId() == historyId));
     };
+  }
+
+  boolean hasHungDisk(String id) {
+    NodeStatus status = getStatus(id);
+    return status != null && status.getSignals().getSyncMs() >= HUNG_SYNC_MS;
   }
 
   List<NodeStatus> listReachable() {

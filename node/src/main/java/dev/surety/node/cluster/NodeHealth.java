@@ -170,7 +170,7 @@ final class NodeHealth implements StatusService {
     }
     String step = startupStep;
     if (step == null) {
-      step = replicas.findUnfinishedRepair(metadata);
+      step = replicas.findNotReadyReason(metadata);
     }
     if (step != null) {
       return step;

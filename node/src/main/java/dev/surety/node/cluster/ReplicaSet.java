@@ -15,6 +15,7 @@ import dev.surety.raft.ReplicatedLog;
 import dev.surety.raft.consensus.LogPositions;
 import dev.surety.raft.wal.FullDisk;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +38,7 @@ import org.slf4j.LoggerFactory;
 final class ReplicaSet implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaSet.class);
   private static final int MAX_PARALLEL_OPEN_COUNT = 16;
+  private static final Duration MAX_SYNC_TIME = Duration.ofSeconds(5);
 
   /** {@code appliedIndex} is what the replica had applied when it met the error {@code cause}. */
   private record Rebuild(long appliedIndex, String cause) {}
@@ -87,13 +89,20 @@ final class ReplicaSet implements AutoCloseable {
     return entries.values().stream().map(Entry::getStatus).toList();
   }
 
-  /** Returns a repair that the statuses of the open replicas do not show, or null. */
-  @Nullable String findUnfinishedRepair(ClusterMetadata metadata) {
+  /**
+   * Returns why a replica cannot vote or restart, if no open replica's status shows it, or null.
+   */
+  @Nullable String findNotReadyReason(ClusterMetadata metadata) {
     for (int group : Groups.listGroups(metadata)) {
       if (!entries.containsKey(group)
           && Groups.getPlacement(metadata, group).getReplicaIdsList().contains(nodeId)) {
         return "The replica of " + Groups.getName(group) + " is being opened";
       }
+    }
+    if (raft.getSyncTime().compareTo(MAX_SYNC_TIME) > 0) {
+      return "A write of the log has waited for the disk for over "
+          + MAX_SYNC_TIME.toSeconds()
+          + " s";
     }
     return raft.hasDamagedSegment() ? "A damaged segment of the log is being replaced" : null;
   }

@@ -88,10 +88,10 @@ class ReplicaSetTest {
   void reportsAReplicaThatIsClosedForItsRebuild() throws IOException {
     observer.onReplicaFailure(new CorruptStateException("first file", null));
     reconcileReplicas();
-    assertThat(replicas.findUnfinishedRepair(METADATA)).contains("partition-0");
+    assertThat(replicas.findNotReadyReason(METADATA)).contains("partition-0");
 
     reconcileReplicas();
-    assertThat(replicas.findUnfinishedRepair(METADATA)).isNull();
+    assertThat(replicas.findNotReadyReason(METADATA)).isNull();
   }
 
   private void failAndRebuild(String cause) throws IOException {

@@ -74,6 +74,11 @@ record NodeDiskPorts(
   }
 
   @Override
+  public boolean hasHungDisk(String nodeId) {
+    return context.hasHungDisk().test(nodeId);
+  }
+
+  @Override
   public void requestReport(
       String nodeId, DiskReportRequest.Builder request, Consumer<@Nullable DiskReport> onReport) {
     context

@@ -5,6 +5,7 @@ import dev.surety.raft.RestoreRecord;
 import dev.surety.raft.net.PeerTransport;
 import dev.surety.raft.snapshot.Throttle;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -16,6 +17,7 @@ public record ReplicaContext(
     RaftNodeOptions options,
     Supplier<String> clusterId,
     Supplier<RestoreRecord> restores,
+    Predicate<String> hasHungDisk,
     PeerTransport network,
     Executor blockingExecutor,
     Throttle receiveThrottle) {

@@ -34,6 +34,11 @@ public interface DiskCheckPorts {
 
   boolean isReachable(String nodeId);
 
+  /**
+   * Returns whether {@code nodeId} reports a write that does not end, so it would store no token.
+   */
+  boolean hasHungDisk(String nodeId);
+
   /** Calls {@code onReport} once, with null if the request fails. */
   void requestReport(
       String nodeId, DiskReportRequest.Builder request, Consumer<@Nullable DiskReport> onReport);

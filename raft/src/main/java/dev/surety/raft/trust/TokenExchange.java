@@ -118,9 +118,14 @@ final class TokenExchange {
 
   /** Requires that the replica has passed its check, and will never vote or acknowledge again. */
   void leaveSeal(Voters voters, Runnable onDone) {
+    boolean hasWitness = ports.getDisk().hasWitness();
     String holderId =
         DiskProofs.chooseSealHolder(
-            nodeId, voters, ports.getDisk().hasWitness(), ports::isReachable);
+            nodeId, voters, hasWitness, id -> ports.isReachable(id) && !ports.hasHungDisk(id));
+    if (holderId == null) {
+      // A disk that is only slow may still store the seal.
+      holderId = DiskProofs.chooseSealHolder(nodeId, voters, hasWitness, ports::isReachable);
+    }
     if (holderId == null) {
       onDone.run();
       return;

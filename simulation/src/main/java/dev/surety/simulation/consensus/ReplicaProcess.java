@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a replica: the production consensus core and disk check, on simulated ports. */
 final class ReplicaProcess implements DiskCheckPorts {
+  private static final long HUNG_SYNC_MS = 1_000;
   private static final long REQUEST_TIMEOUT_NS = 2_000 * Timeline.NS_PER_MS;
 
   final SimulatedGroup group;
@@ -240,6 +241,11 @@ final class ReplicaProcess implements DiskCheckPorts {
   public boolean isReachable(String nodeId) {
     return group.findConnectedProcess(machine, nodeId) != null
         && !group.network.isCut(nodeId, machine.nodeId);
+  }
+
+  @Override
+  public boolean hasHungDisk(String nodeId) {
+    return group.getMachine(nodeId).maxSyncMs > HUNG_SYNC_MS;
   }
 
   @Override

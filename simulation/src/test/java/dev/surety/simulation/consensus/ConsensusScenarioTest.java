@@ -14,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Sequences that few seeds reach. The group's invariants are checked after every step here too. */
 class ConsensusScenarioTest {
@@ -212,6 +214,19 @@ class ConsensusScenarioTest {
 
     verifyRecovery();
     assertThat(getCore("a").getVoters().getNodeIdsList()).containsExactly("a", "b", "e");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"b,c", "c,b"})
+  void cleanRebootBesideAHungDiskKeepsTheQuorum(String hungId, String healthyId) {
+    group.getMachine(hungId).maxSyncMs = HUNG_SYNC_MS;
+    group.ifRunning("a", ReplicaProcess::stopCleanly);
+    waitUntil(() -> group.getMachine("a").process == null);
+    group.cutPower(group.getMachine("a"));
+
+    startReplicas();
+
+    waitUntil(() -> getQuarantineReason("a").isEmpty() && getCore(healthyId).getLeaderId() != null);
   }
 
   @Test
