@@ -1,5 +1,7 @@
 package dev.surety.sdk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -10,6 +12,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.node.NullNode;
 import java.io.IOException;
 import java.lang.reflect.Type;
@@ -132,6 +135,14 @@ public final class Json {
   /** Returns whether the JSON of {@code value} is {@code tree}, however its numbers are spelled. */
   static boolean isWrittenAs(@Nullable Object value, JsonNode tree) {
     return decodeTree("field", encode("field", value)).equals(ValueComparison::compareLeaves, tree);
+  }
+
+  /** Returns JSON that does not depend on the iteration order of a map. */
+  static String encodeSorted(@Nullable Object value) {
+    return new String(
+        writeValue(
+            "set element", MAPPER.writer(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS), value),
+        UTF_8);
   }
 
   static BeanDescription describeWrittenClass(Class<?> type) {

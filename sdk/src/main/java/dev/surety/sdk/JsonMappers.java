@@ -31,6 +31,7 @@ final class JsonMappers {
             JsonFactory.builder().addDecorator((factory, json) -> new RawValueCheck(json)).build())
         .addModule(
             new SimpleModule("unsettable-fields").setDeserializerModifier(new UnsettableFields()))
+        .addModule(new SimpleModule("sorted-sets").setSerializerModifier(new SetOrder()))
         .build();
   }
 
@@ -54,7 +55,10 @@ final class JsonMappers {
   }
 
   private static JsonMapper.Builder createBuilder(JsonFactory factory) {
-    JsonMapper.Builder builder = JsonMapper.builder(factory);
+    // Producers choose the keys, so colliding hash codes are no error.
+    JsonMapper.Builder builder =
+        JsonMapper.builder(
+            factory.rebuild().disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW).build());
     for (Class<?> type :
         List.of(
             Date.class,

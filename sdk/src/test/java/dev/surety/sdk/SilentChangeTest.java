@@ -35,6 +35,8 @@ import java.util.TimeZone;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -332,6 +334,17 @@ class SilentChangeTest {
   void refusesATimeThatALenientParserWouldChange(String field, String inexact, String exact) {
     assertInputIsRefused("{'" + field + "':" + inexact + "}", Times.class, field);
     assertThat(decodeData("{'" + field + "':" + exact + "}", Times.class)).isNotNull();
+  }
+
+  @Test
+  void readsKeysWithOneHashCodeFromTextAndBytes() throws IOException {
+    String json =
+        IntStream.range(512, 1024)
+            .mapToObj(bits -> Integer.toBinaryString(bits).replace("0", "Ab").replace("1", "BA"))
+            .collect(Collectors.joining("\":0,\"", "{\"", "\":0}"));
+
+    assertThat(JsonMappers.createDataMapper().readTree(json)).hasSize(512);
+    assertThat(Json.decodeTree("data", json.getBytes(UTF_8))).hasSize(512);
   }
 
   private static <T> T decodeData(String json, Class<T> type) {

@@ -1,0 +1,109 @@
+package dev.surety.sdk;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.BeanProperty;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.SerializationConfig;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
+import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
+import com.fasterxml.jackson.databind.ser.ContextualSerializer;
+import com.fasterxml.jackson.databind.type.CollectionType;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.Set;
+import java.util.Spliterator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sorts a set whose order differs between JVMs, such as {@code Set.of}. The order of a JSON array
+ * is content, so the repeat of an event would otherwise conflict with its first copy.
+ */
+final class SetOrder extends BeanSerializerModifier {
+  private static final long serialVersionUID = 1;
+
+  @Override
+  public JsonSerializer<?> modifyCollectionSerializer(
+      SerializationConfig config,
+      CollectionType type,
+      BeanDescription bean,
+      JsonSerializer<?> serializer) {
+    return type.isTypeOrSubTypeOf(Set.class)
+            && !type.isTypeOrSubTypeOf(EnumSet.class)
+            && ValueFields.isOpaque(type.getRawClass())
+        ? new SortingSerializer(serializer)
+        : serializer;
+  }
+
+  private static Collection<?> sortElements(Collection<?> set) {
+    // Events that are already stored have a HashSet's own order, which is the same in every JVM
+    // if the hash codes are.
+    if (set.spliterator().hasCharacteristics(Spliterator.ORDERED)
+        || (set instanceof HashSet && set.stream().allMatch(SetOrder::hasStableHashCode))) {
+      return set;
+    }
+    record Entry(String sortKey, @Nullable Object element) {}
+    return set.stream()
+        .map(element -> new Entry(createSortKey(element), element))
+        .sorted(Comparator.comparing(Entry::sortKey))
+        .map(Entry::element)
+        .toList();
+  }
+
+  private static boolean hasStableHashCode(@Nullable Object element) {
+    return element == null
+        || ValueComparison.isLosslessScalar(element.getClass())
+        || (element instanceof Record
+            && ValueFields.getFields(element.getClass()).stream()
+                .allMatch(field -> hasStableHashCode(field.readValue(element))));
+  }
+
+  /** Constants get the order of an EnumSet, which an unmodifiable view does not declare. */
+  @SuppressWarnings("EnumOrdinal") // The order of declaration is the sort order.
+  private static String createSortKey(@Nullable Object element) {
+    return element instanceof Enum<?> constant
+        ? HexFormat.of().toHexDigits(constant.ordinal())
+        : Json.encodeSorted(element);
+  }
+
+  private static final class SortingSerializer extends JsonSerializer<Collection<?>>
+      implements ContextualSerializer {
+    private final JsonSerializer<Collection<?>> delegate;
+
+    @SuppressWarnings("unchecked") // Jackson's serializers of collections take any Collection.
+    SortingSerializer(JsonSerializer<?> delegate) {
+      this.delegate = (JsonSerializer<Collection<?>>) delegate;
+    }
+
+    @Override
+    public JsonSerializer<?> createContextual(SerializerProvider provider, BeanProperty property)
+        throws JsonMappingException {
+      return new SortingSerializer(provider.handleSecondaryContextualization(delegate, property));
+    }
+
+    @Override
+    public boolean isEmpty(SerializerProvider provider, Collection<?> set) {
+      return delegate.isEmpty(provider, set);
+    }
+
+    @Override
+    public void serialize(Collection<?> set, JsonGenerator json, SerializerProvider provider)
+        throws IOException {
+      delegate.serialize(sortElements(set), json, provider);
+    }
+
+    /** The type id names the set's own class, so the set is not replaced. */
+    @Override
+    public void serializeWithType(
+        Collection<?> set, JsonGenerator json, SerializerProvider provider, TypeSerializer types)
+        throws IOException {
+      delegate.serializeWithType(set, json, provider, types);
+    }
+  }
+}

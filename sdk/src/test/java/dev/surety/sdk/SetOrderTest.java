@@ -1,0 +1,49 @@
+package dev.surety.sdk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.time.DayOfWeek;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Equal data has the same JSON in every JVM, so that a restarted producer can repeat it. */
+class SetOrderTest {
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+  interface Item {}
+
+  @JsonTypeName("seat")
+  record Seat(int row) implements Item {}
+
+  record Order(Set<Item> items, @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> tags) {}
+
+  @Test
+  void sortsASetWhoseOrderDiffersBetweenJvms() {
+    assertThat(encodeData(Set.of("h", "c", "a", "g", "e", "b", "f", "d", "aa", "zz", "q1")))
+        .isEqualTo("['a','aa','b','c','d','e','f','g','h','q1','zz']");
+    assertThat(encodeData(new HashSet<>(List.of(DayOfWeek.values()))))
+        .isEqualTo(encodeData(EnumSet.allOf(DayOfWeek.class)))
+        .startsWith("['MONDAY','TUESDAY'");
+    assertThat(encodeData(new Order(Set.of(new Seat(2), new Seat(1)), Set.of())))
+        .isEqualTo("{'items':[{'@type':'seat','row':1},{'@type':'seat','row':2}]}");
+  }
+
+  @Test
+  void keepsAnOrderThatIsChosenOrWasAlwaysRepeatable() {
+    assertThat(encodeData(Collections.unmodifiableSet(new LinkedHashSet<>(List.of("b", "a")))))
+        .isEqualTo("['b','a']");
+    assertThat(encodeData(new HashSet<>(List.of("p", "a")))).isEqualTo("['p','a']");
+  }
+
+  private static String encodeData(Object value) {
+    return new String(Json.encodeData("data", value), UTF_8).replace('"', '\'');
+  }
+}
