@@ -4,13 +4,19 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,15 +33,36 @@ final class AppendBatcher {
       List<NewEvent> events,
       @Nullable Long expectedOffset,
       int byteCount,
-      CompletableFuture<List<Long>> result) {}
+      CompletableFuture<?> result,
+      Consumer<List<Long>> completeResult) {}
+
+  /** One stream's calls. It exists while it has a sender, a blocked call or a recent failure. */
+  private static final class StreamQueue {
+    final Deque<Call> calls = new ArrayDeque<>();
+    boolean hasSender;
+    int blockedCallCount;
+
+    /** Rises with each failure that later calls must not overtake. */
+    int failureCount;
+
+    /** The calls that the last such failure has ended. */
+    List<Call> failedCalls = List.of();
+
+    /** Until a result is complete, no caller can know of the failure, or be repeating a call. */
+    boolean hasUnreportedFailure() {
+      return !failedCalls.isEmpty() && failedCalls.stream().noneMatch(call -> call.result.isDone());
+    }
+  }
 
   private final AppendMultiplexer multiplexer;
   private final Executor executor;
   private final int maxBufferedBytes;
   private final Semaphore bufferPermits;
+  private final Set<CompletableFuture<?>> pendingResults =
+      Collections.synchronizedSet(Collections.newSetFromMap(new IdentityHashMap<>()));
 
-  /** Has an entry for each stream whose sender is running. Guarded by itself. */
-  private final Map<String, Queue<Call>> queues = new HashMap<>();
+  /** Guarded by itself, as are its values. */
+  private final Map<String, StreamQueue> queues = new HashMap<>();
 
   AppendBatcher(AppendMultiplexer multiplexer, Executor executor, int maxBufferedBytes) {
     this.multiplexer = multiplexer;
@@ -47,6 +74,15 @@ final class AppendBatcher {
   /** Blocks while the buffer is full. */
   CompletableFuture<List<Long>> submitEvents(
       String stream, List<NewEvent> events, @Nullable Long expectedOffset) {
+    return submitEvents(stream, events, expectedOffset, Function.identity());
+  }
+
+  /** Maps the offsets itself, because {@link #flushCalls} cannot wait for a dependent future. */
+  <T> CompletableFuture<T> submitEvents(
+      String stream,
+      List<NewEvent> events,
+      @Nullable Long expectedOffset,
+      Function<List<Long>, T> mapOffsets) {
     if (events.isEmpty()) {
       throw new IllegalArgumentException("events: expected at least one event");
     }
@@ -54,56 +90,82 @@ final class AppendBatcher {
     for (NewEvent event : events) {
       byteCount += event.getBytes().length;
     }
-    int permitCount = (int) Math.min(byteCount, maxBufferedBytes);
-    var call =
-        new Call(List.copyOf(events), expectedOffset, permitCount, new CompletableFuture<>());
-    acquirePermits(permitCount);
-    synchronized (queues) {
-      Queue<Call> queue = queues.get(stream);
-      if (queue == null) {
-        queue = new ArrayDeque<>();
-        queues.put(stream, queue);
-        executor.execute(() -> drainQueue(stream));
-      }
-      queue.add(call);
-    }
-    return call.result;
+    var result = new CompletableFuture<T>();
+    enqueueCall(
+        stream,
+        new Call(
+            List.copyOf(events),
+            expectedOffset,
+            (int) Math.min(byteCount, maxBufferedBytes),
+            result,
+            offsets -> result.complete(mapOffsets.apply(offsets))));
+    return result;
   }
 
-  /** Blocks until every earlier call has its result. */
+  /** Blocks until every earlier call has its result, also on an interrupted thread. */
   void flushCalls() {
-    acquirePermits(maxBufferedBytes);
+    bufferPermits.acquireUninterruptibly(maxBufferedBytes);
     bufferPermits.release(maxBufferedBytes);
+    for (CompletableFuture<?> result : new ArrayList<>(pendingResults)) {
+      result.handle((value, failure) -> true).join();
+    }
   }
 
-  private void acquirePermits(int permitCount) {
+  /** The call belongs to its stream before it blocks, so that it fails with the calls before it. */
+  private void enqueueCall(String stream, Call call) {
+    StreamQueue queue;
+    int failureCount;
+    synchronized (queues) {
+      queue = queues.computeIfAbsent(stream, name -> new StreamQueue());
+      queue.blockedCallCount++;
+      failureCount = queue.hasUnreportedFailure() ? -1 : queue.failureCount;
+    }
     try {
-      bufferPermits.acquire(permitCount);
+      bufferPermits.acquire(call.byteCount);
     } catch (InterruptedException e) {
+      changeQueue(stream, queue, () -> queue.blockedCallCount--);
       throw SuretyException.createInterrupted(e, false);
     }
+    pendingResults.add(call.result);
+    changeQueue(
+        stream,
+        queue,
+        () -> {
+          queue.blockedCallCount--;
+          if (queue.failureCount != failureCount) {
+            finishCall(call, () -> call.result.completeExceptionally(createNotSent()));
+            return;
+          }
+          queue.calls.add(call);
+          if (!queue.hasSender) {
+            queue.hasSender = true;
+            executor.execute(() -> drainQueue(stream, queue));
+          }
+        });
   }
 
-  private void drainQueue(String stream) {
-    for (List<Call> calls = takeCalls(stream); !calls.isEmpty(); calls = takeCalls(stream)) {
-      if (!sendCalls(stream, calls)) {
-        List<Call> queued;
-        synchronized (queues) {
-          queued = List.copyOf(queues.remove(stream));
-        }
-        failAsNotSent(queued);
-        return;
+  /** Runs {@code change} under the lock, and then drops the queue if nothing needs it. */
+  private void changeQueue(String stream, StreamQueue queue, Runnable change) {
+    synchronized (queues) {
+      change.run();
+      if (!queue.hasSender && queue.blockedCallCount == 0 && !queue.hasUnreportedFailure()) {
+        queues.remove(stream, queue);
       }
     }
   }
 
-  private List<Call> takeCalls(String stream) {
+  private void drainQueue(String stream, StreamQueue queue) {
+    for (var calls = takeCalls(stream, queue); !calls.isEmpty(); calls = takeCalls(stream, queue)) {
+      sendCalls(stream, queue, calls);
+    }
+  }
+
+  private List<Call> takeCalls(String stream, StreamQueue queue) {
     List<Call> calls = new ArrayList<>();
     long eventCount = 0;
     long byteCount = 0;
     synchronized (queues) {
-      Queue<Call> queue = queues.getOrDefault(stream, new ArrayDeque<>(0));
-      for (Call next; (next = queue.peek()) != null; ) {
+      for (Call next; (next = queue.calls.peek()) != null; ) {
         eventCount += next.events.size();
         byteCount += next.byteCount;
         if (!calls.isEmpty()
@@ -113,36 +175,45 @@ final class AppendBatcher {
                 || calls.getFirst().expectedOffset != null)) {
           break;
         }
-        calls.add(queue.remove());
+        calls.add(queue.calls.remove());
       }
-      if (calls.isEmpty()) {
-        queues.remove(stream);
-      }
+      changeQueue(stream, queue, () -> queue.hasSender = !calls.isEmpty());
     }
     return calls;
   }
 
   /**
-   * Gives each of {@code calls} its result. Returns false after a failure that is not the events'
-   * own: they may still be stored or be appended again, and later events must not overtake them.
+   * Gives each of {@code calls} its result. A refused request stored nothing, so bisection isolates
+   * the calls that caused the refusal.
    */
-  private boolean sendCalls(String stream, List<Call> calls) {
-    JsonNode offsets;
-    try {
-      offsets =
-          multiplexer.appendEvents(stream, encodeEvents(calls), calls.getFirst().expectedOffset);
-      if (offsets.size() != calls.stream().mapToInt(call -> call.events.size()).sum()) {
-        throw new SuretyException(200, "The response lacks an offset for each event", true, null);
+  private void sendCalls(String stream, StreamQueue queue, List<Call> calls) {
+    Deque<List<Call>> requests = new ArrayDeque<>(List.of(calls));
+    for (List<Call> request; (request = requests.poll()) != null; ) {
+      try {
+        appendCalls(stream, request);
+      } catch (RuntimeException e) {
+        boolean refused =
+            e instanceof SuretyException failure
+                && SuretyException.isContentRefused(failure.getStatus());
+        if (refused && request.size() > 1) {
+          requests.addFirst(request.subList(request.size() / 2, request.size()));
+          requests.addFirst(request.subList(0, request.size() / 2));
+        } else if (refused && !((SuretyException) e).mayHaveTakenEffect()) {
+          Call call = request.getFirst();
+          finishCall(call, () -> call.result.completeExceptionally(e));
+        } else {
+          failStream(stream, queue, request, requests, e);
+          return;
+        }
       }
-    } catch (RuntimeException e) {
-      boolean refused =
-          e instanceof SuretyException failure
-              && SuretyException.isContentRefused(failure.getStatus());
-      if (refused && calls.size() > 1) {
-        return sendHalves(stream, calls);
-      }
-      calls.forEach(call -> failCall(call, e));
-      return refused && !((SuretyException) e).mayHaveTakenEffect();
+    }
+  }
+
+  private void appendCalls(String stream, List<Call> calls) {
+    JsonNode offsets =
+        multiplexer.appendEvents(stream, encodeEvents(calls), calls.getFirst().expectedOffset);
+    if (offsets.size() != calls.stream().mapToInt(call -> call.events.size()).sum()) {
+      throw new SuretyException(200, "The response lacks an offset for each event", true, null);
     }
     int index = 0;
     for (Call call : calls) {
@@ -150,36 +221,55 @@ final class AppendBatcher {
       while (callOffsets.size() < call.events.size()) {
         callOffsets.add(offsets.get(index++).asLong());
       }
-      finishCall(call, () -> call.result.complete(callOffsets));
+      finishCall(call, () -> call.completeResult.accept(callOffsets));
     }
-    return true;
   }
 
-  /** A refused request stored nothing, so bisection isolates the calls that caused the refusal. */
-  private boolean sendHalves(String stream, List<Call> calls) {
-    List<Call> secondHalf = calls.subList(calls.size() / 2, calls.size());
-    if (sendCalls(stream, calls.subList(0, calls.size() / 2))) {
-      return sendCalls(stream, secondHalf);
+  /**
+   * Handles a failure that is not the events' own: they may still be stored or be appended again,
+   * and later events must not overtake them.
+   */
+  private void failStream(
+      String stream,
+      StreamQueue queue,
+      List<Call> sent,
+      Collection<List<Call>> unsent,
+      RuntimeException failure) {
+    List<Call> failed = new ArrayList<>(sent);
+    unsent.forEach(failed::addAll);
+    synchronized (queues) {
+      failed.addAll(queue.calls);
+      queue.calls.clear();
+      queue.failureCount++;
+      queue.failedCalls = failed;
     }
-    failAsNotSent(secondHalf);
-    return false;
+    SuretyException notSent = createNotSent();
+    for (int index = 0; index < failed.size(); index++) {
+      Call call = failed.get(index);
+      RuntimeException cause = index < sent.size() ? failure : notSent;
+      finishCall(
+          call,
+          () -> {
+            call.result.completeExceptionally(cause);
+            changeQueue(stream, queue, () -> {});
+          });
+    }
   }
 
-  private void failAsNotSent(List<Call> calls) {
-    var failure =
-        new SuretyException(
-            0, "Not sent, because an earlier append to the stream failed", false, null);
-    calls.forEach(call -> failCall(call, failure));
-  }
-
-  private void failCall(Call call, RuntimeException failure) {
-    finishCall(call, () -> call.result.completeExceptionally(failure));
+  private static SuretyException createNotSent() {
+    return new SuretyException(
+        0, "Not sent, because an earlier append to the stream failed", false, null);
   }
 
   /** Completes on another thread, so that a caller's callback can block or append again. */
+  @SuppressWarnings("CollectionUndefinedEquality") // The set compares identities.
   private void finishCall(Call call, Runnable complete) {
     bufferPermits.release(call.byteCount);
-    executor.execute(complete);
+    executor.execute(
+        () -> {
+          complete.run();
+          pendingResults.remove(call.result);
+        });
   }
 
   private static byte[] encodeEvents(List<Call> calls) {

@@ -15,17 +15,36 @@ import org.jspecify.annotations.Nullable;
  *
  * @param status the HTTP status, or 0 without a response
  * @param ambiguous whether the attempt may take effect nevertheless
+ * @param foreign whether a server other than a node refused it, which proves nothing
  */
 record AttemptFailure(
-    int status, String message, boolean ambiguous, long retryAfterMs, @Nullable Throwable cause) {
+    int status,
+    String message,
+    boolean ambiguous,
+    boolean foreign,
+    long retryAfterMs,
+    @Nullable Throwable cause) {
   private static final Pattern OFFSET_CONFLICT =
       Pattern.compile("expected_offset: expected (\\d{1,18}), .* next offset is (\\d{1,18})");
 
   static AttemptFailure fromResponse(String url, int status, HttpHeaders headers, String body) {
     String retryAfter = headers.firstValue("retry-after").orElse("");
     long retryAfterMs = retryAfter.matches("\\d{1,9}") ? 1000L * Long.parseLong(retryAfter) : 0;
+    // A proxy's body limit refuses a request before it is forwarded, and calls for a smaller one.
+    boolean foreign =
+        !SuretyException.isRetryable(status)
+            && status != 413
+            && !headers
+                .firstValue("content-type")
+                .orElse("")
+                .startsWith("application/problem+json");
     return new AttemptFailure(
-        status, describeProblem(url, status, body), status >= 500, retryAfterMs, null);
+        status,
+        describeProblem(url, status, body),
+        status >= 500 || foreign,
+        foreign,
+        retryAfterMs,
+        null);
   }
 
   static AttemptFailure fromException(String url, Throwable cause) {
@@ -33,12 +52,12 @@ record AttemptFailure(
         cause instanceof ConnectException
             || cause instanceof HttpConnectTimeoutException
             || cause instanceof SSLHandshakeException;
-    return new AttemptFailure(0, url + ": " + describeException(cause), !unsent, 0, cause);
+    return new AttemptFailure(0, url + ": " + describeException(cause), !unsent, false, 0, cause);
   }
 
   /** Returns this failure for a request that it prevented from being sent. */
   AttemptFailure asUnsent() {
-    return new AttemptFailure(status, message, false, retryAfterMs, cause);
+    return new AttemptFailure(status, message, false, foreign, retryAfterMs, cause);
   }
 
   /**
@@ -46,6 +65,9 @@ record AttemptFailure(
    * body limit differs between nodes, and a stream can still reach an expected_offset ahead of it.
    */
   boolean appliesToAllCopies() {
+    if (foreign) {
+      return false;
+    }
     if (status == 409 && message.startsWith("expected_offset")) {
       Matcher offsets = OFFSET_CONFLICT.matcher(message);
       return offsets.matches()

@@ -93,7 +93,7 @@ public final class ClientBuilder {
     return this;
   }
 
-  /** Limits one attempt on one node. Default 10 s. */
+  /** Limits how long one attempt on one node waits for the next byte. Default 10 s. */
   public ClientBuilder requestTimeout(Duration timeout) {
     requestTimeout = timeout;
     return this;
@@ -150,7 +150,7 @@ public final class ClientBuilder {
 
   private static String normalizeUrl(String url) {
     String base = url.strip().replaceFirst("/+$", "");
-    if (!base.matches("https?://[^?#\\s]+") || URI.create(base).getHost() == null) {
+    if (!NodeDirectory.isUsableUrl(base)) {
       throw new IllegalArgumentException(
           "node URL: expected http://HOST:PORT or https://HOST:PORT, actual \"" + url + '"');
     }

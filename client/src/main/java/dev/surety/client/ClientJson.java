@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The JSON of requests and responses. Values are converted by the SDK's {@link Json}. */
 final class ClientJson {
-  static final JsonFactory FACTORY = new JsonFactory();
+  /** Has no symbol table, which keys with one hash code would overflow. */
+  static final JsonFactory FACTORY =
+      JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build();
 
   private ClientJson() {}
 

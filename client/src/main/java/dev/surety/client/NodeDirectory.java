@@ -2,6 +2,8 @@ package dev.surety.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.protocol.StreamHash;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -111,7 +113,7 @@ final class NodeDirectory {
     String scheme = seedUrls.getFirst().startsWith("https:") ? "https:" : "http:";
     Set<String> known = new LinkedHashSet<>(seedUrls);
     for (JsonNode url : response.path("urls")) {
-      if (url.asText().startsWith(scheme)) {
+      if (url.asText().startsWith(scheme) && isUsableUrl(url.asText())) {
         known.add(url.asText());
       }
     }
@@ -123,6 +125,15 @@ final class NodeDirectory {
     urls = List.copyOf(known);
     leaderUrls = leaders;
     partitionCount = leaders.size();
+  }
+
+  /** Returns whether the JDK's HTTP client accepts {@code url}. It refuses "_" in a host name. */
+  static boolean isUsableUrl(String url) {
+    try {
+      return url.matches("https?://[^?#\\s]+") && new URI(url).getHost() != null;
+    } catch (URISyntaxException e) {
+      return false;
+    }
   }
 
   /** Higher is better. A suspected node is below zero, and is probed so that it can recover. */

@@ -70,10 +70,11 @@ final class NodeHealth {
         .get()
         .whenComplete(
             (status, failure) -> {
+              // A node answers 200 or 503. Any other status is that of another server.
+              finishProbe(failure != null || status != 200);
               if (failure == null) {
                 recordResponse(startNs);
               }
-              finishProbe(failure != null || status >= 500);
             });
   }
 

@@ -20,6 +20,8 @@ record Request(
     Map<String, String> headers,
     Body body,
     Repetition repetition) {
+  private static final int MAX_SMALL_BODY_BYTES = 64 << 10;
+
   /** Whether the call may be repeated while the outcome of an earlier attempt is unknown. */
   enum Repetition {
     NEVER,
@@ -95,6 +97,11 @@ record Request(
   /** Whether this is an operator's change. An append has ids, which make a late copy harmless. */
   boolean isCommand() {
     return repetition != Repetition.CONCURRENT && !target.matches("/v1/streams/[^/]+/events\\b.*");
+  }
+
+  /** Whether the upload of the body can take a large part of a timeout on a slow link. */
+  boolean isLarge() {
+    return body.bytes.length > MAX_SMALL_BODY_BYTES;
   }
 
   Request withoutRepeat() {

@@ -8,14 +8,18 @@ import dev.surety.client.Transport.Response;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,13 +39,14 @@ final class RequestExecution<T> {
       String url,
       boolean sentToLeader,
       long sentMs,
+      AtomicLong progressMs,
       CompletableFuture<HttpResponse<Reply<T>>> response) {}
 
   private final Transport transport;
   private final NodeDirectory nodes;
   private final Request request;
   private final Transport.BodyType<T> bodyType;
-  private final long startNs;
+  private long startNs;
   private final CommandDeadline deadline;
   private final List<Attempt<T>> unanswered = new ArrayList<>(1);
   private final Semaphore completions = new Semaphore(0);
@@ -49,8 +54,15 @@ final class RequestExecution<T> {
   /** By node URL: the end of the Retry-After of its 503. */
   private final Map<String, Long> retryTimesMs = new HashMap<>();
 
+  /** The nodes that have failed since the request last went round all of them. */
+  private final Set<String> failedUrls = new HashSet<>();
+
+  /** The addresses at which a server other than a node has answered. */
+  private final Set<String> foreignUrls = new HashSet<>();
+
   private @Nullable AttemptFailure failure;
   private long nextAttemptMs;
+  private long timeoutMs;
   private int failureCount;
   private boolean ambiguous;
   private boolean refused;
@@ -63,10 +75,11 @@ final class RequestExecution<T> {
     this.bodyType = bodyType;
     this.startNs = startNs;
     deadline = new CommandDeadline(transport);
+    timeoutMs = transport.getRequestTimeoutMs();
   }
 
   /** Hedges share their request's permit, because a silent node may be holding all the others. */
-  Response<T> runAttempts(Semaphore permits) throws InterruptedException {
+  Response<T> runAttempts(RequestPermits permits) throws InterruptedException {
     try {
       return repeatAttempts(permits);
     } finally {
@@ -74,12 +87,15 @@ final class RequestExecution<T> {
     }
   }
 
-  private Response<T> repeatAttempts(Semaphore permits) throws InterruptedException {
+  private Response<T> repeatAttempts(RequestPermits permits) throws InterruptedException {
     while (true) {
       if (transport.isClosed()) {
         throw new SuretyException(0, "The client is closed", ambiguous, null);
       }
-      permits.acquire();
+      permits.acquirePermits();
+      if (failureCount == 0 && request.isLarge()) {
+        startNs = System.nanoTime(); // The wait for other uploads is no failure of this request.
+      }
       try {
         sendAttempt(selectFirstNode());
         Response<T> response = waitForAttempts();
@@ -87,7 +103,7 @@ final class RequestExecution<T> {
           return response;
         }
       } finally {
-        permits.release();
+        permits.releasePermits();
         unanswered.forEach(this::cancelAttempt);
       }
       if (selectNode() == null) {
@@ -121,11 +137,17 @@ final class RequestExecution<T> {
 
   private @Nullable String selectNode() {
     long nowMs = getElapsedMs();
-    return nodes.selectNode(
-        request.stream(),
+    Predicate<String> isEligible =
         url ->
             retryTimesMs.getOrDefault(url, 0L) <= nowMs
-                && unanswered.stream().noneMatch(attempt -> attempt.url.equals(url)));
+                && unanswered.stream().noneMatch(attempt -> attempt.url.equals(url));
+    String untried =
+        nodes.selectNode(request.stream(), isEligible.and(url -> !failedUrls.contains(url)));
+    if (failedUrls.isEmpty() || (untried != null && !nodes.getHealth(untried).isSuspected())) {
+      return untried;
+    }
+    failedUrls.clear();
+    return nodes.selectNode(request.stream(), isEligible);
   }
 
   private void sendAttempt(String url) throws InterruptedException {
@@ -139,8 +161,9 @@ final class RequestExecution<T> {
       return;
     }
     boolean sentToLeader = url.equals(nodes.findLeader(request.stream()));
-    var response = transport.sendRequest(url, sent, bodyType);
-    unanswered.add(new Attempt<>(url, sentToLeader, getElapsedMs(), response));
+    var progressMs = new AtomicLong(getElapsedMs());
+    var response = transport.sendRequest(url, sent, bodyType, () -> progressMs.set(getElapsedMs()));
+    unanswered.add(new Attempt<>(url, sentToLeader, getElapsedMs(), progressMs, response));
     response.whenComplete((value, error) -> completions.release());
   }
 
@@ -150,8 +173,7 @@ final class RequestExecution<T> {
       var unused = completions.tryAcquire(CHECK_INTERVAL_MS, MILLISECONDS);
       for (Attempt<T> attempt : List.copyOf(unanswered)) {
         // HttpRequest's own timeout would not cover a stalled body.
-        if (attempt.response.isDone()
-            || getElapsedMs() - attempt.sentMs >= transport.getRequestTimeoutMs()) {
+        if (attempt.response.isDone() || getElapsedMs() - attempt.progressMs.get() >= timeoutMs) {
           unanswered.remove(attempt);
           Response<T> response = finishAttempt(attempt);
           if (response != null) {
@@ -201,6 +223,10 @@ final class RequestExecution<T> {
               url, response.statusCode(), response.headers(), response.body().problem()));
     } catch (ExecutionException | TimeoutException e) {
       cancelAttempt(attempt);
+      if (e instanceof TimeoutException && request.isLarge()) {
+        // The kernel's send buffer hides whether an upload is still moving.
+        timeoutMs *= 2;
+      }
       recordFailure(
           url, AttemptFailure.fromException(url, e.getCause() == null ? e : e.getCause()));
     }
@@ -212,12 +238,19 @@ final class RequestExecution<T> {
     if (newFailure.ambiguous()) {
       deadline.abandonAttempt();
     }
-    if (status == 0 || status >= 500) {
+    failedUrls.add(url);
+    if (newFailure.foreign()) {
+      foreignUrls.add(url);
+    }
+    if (status == 0 || status >= 500 || newFailure.foreign()) {
       nodes.getHealth(url).recordFailure();
     }
     if (failure == null || !refused) {
       failure = newFailure;
-      refused = !SuretyException.isRetryable(status);
+      refused =
+          newFailure.foreign()
+              ? nodes.selectNode(null, other -> !foreignUrls.contains(other)) == null
+              : !SuretyException.isRetryable(status);
     }
     ambiguous = (ambiguous || newFailure.ambiguous()) && !failure.appliesToAllCopies();
     long nowMs = getElapsedMs();

@@ -49,7 +49,7 @@ public final class SuretyClient implements AutoCloseable {
 
   /** Like {@link #append}, but blocks only while the client's buffer is full. */
   public CompletableFuture<Long> appendAsync(String stream, NewEvent event) {
-    return appendBatchAsync(stream, List.of(event)).thenApply(List::getFirst);
+    return batcher.submitEvents(stream, List.of(event), null, List::getFirst);
   }
 
   /** Stores all of {@code events} or none, and returns their offsets. */
@@ -158,7 +158,10 @@ public final class SuretyClient implements AutoCloseable {
     return new AdminClient(transport);
   }
 
-  /** Waits until each pending append is stored or has failed, then closes the connections. */
+  /**
+   * Waits until the future of each pending append is complete, then closes the connections. A
+   * callback of such a future runs on another thread, and may not have finished.
+   */
   @Override
   public void close() {
     try {

@@ -14,7 +14,9 @@ public final class SuretyException extends RuntimeException {
 
   SuretyException(
       int status, String message, boolean mayHaveTakenEffect, @Nullable Throwable cause) {
-    this(new AttemptFailure(status, message, mayHaveTakenEffect, 0, cause), mayHaveTakenEffect);
+    this(
+        new AttemptFailure(status, message, mayHaveTakenEffect, false, 0, cause),
+        mayHaveTakenEffect);
   }
 
   SuretyException(AttemptFailure lastFailure, boolean mayHaveTakenEffect) {

@@ -10,7 +10,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.time.Duration;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +86,7 @@ public final class Tail implements AutoCloseable {
   private long nextOffset;
   private @Nullable StreamRecord lastRecord;
   private volatile Connection connection;
+  private volatile Future<?> reconnection = new CompletableFuture<>();
   private volatile boolean closed;
 
   Tail(Transport transport, String stream, long fromOffset) {
@@ -105,10 +109,13 @@ public final class Tail implements AutoCloseable {
         lastRecord = record;
         return record;
       } catch (IOException e) {
-        Transport.closeBody(connection.body);
+        discardConnection();
         if (!closed) {
           reconnect();
         }
+      } catch (RuntimeException e) {
+        discardConnection(); // It has consumed the record, which a later call would skip.
+        throw e;
       }
     }
     Transport.closeBody(connection.body);
@@ -123,17 +130,40 @@ public final class Tail implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    reconnection.cancel(true);
     Transport.closeBody(connection.body);
   }
 
+  /** Also drops the lines that are already buffered. */
+  private void discardConnection() {
+    Transport.closeBody(connection.lines);
+  }
+
+  /** Connects on another thread, so that {@link #close} can end the wait. */
   private void reconnect() {
+    var task = new FutureTask<>(this::replaceConnection);
+    reconnection = task;
+    Thread.startVirtualThread(task);
     try {
-      Thread.sleep(RECONNECT_DELAY_MS);
-    } catch (InterruptedException e) {
-      throw SuretyException.createInterrupted(e, false);
+      if (!closed) {
+        var unused = SuretyException.waitForResult(task, false);
+      }
+    } catch (CancellationException e) {
+      // The tail is closed.
+    } finally {
+      task.cancel(true);
     }
+  }
+
+  private Connection replaceConnection() throws InterruptedException {
+    Thread.sleep(RECONNECT_DELAY_MS);
     transport.getNodes().getHealth(connection.url).recordFailure();
-    connection = openConnection();
+    Connection opened = openConnection();
+    connection = opened;
+    if (closed) {
+      Transport.closeBody(opened.body);
+    }
+    return opened;
   }
 
   private Connection openConnection() {

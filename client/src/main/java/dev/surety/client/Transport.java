@@ -3,6 +3,7 @@ package dev.surety.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -42,12 +43,16 @@ final class Transport implements AutoCloseable {
 
   private static final int MAX_CONCURRENT_REQUESTS = 256;
 
+  /** Large bodies share the link. Without a limit, all of them would time out together. */
+  private static final int MAX_UPLOAD_BYTES = 4 << 20;
+
   private final HttpClient http;
   private final NodeDirectory nodes;
   private final Supplier<String> token;
   private final Duration requestTimeout;
   private final Duration retryTimeout;
   private final Semaphore requestPermits = new Semaphore(MAX_CONCURRENT_REQUESTS, true);
+  private final Semaphore uploadPermits = new Semaphore(MAX_UPLOAD_BYTES, true);
   private volatile boolean closed;
 
   Transport(
@@ -111,6 +116,12 @@ final class Transport implements AutoCloseable {
   /** Starts one attempt, which has no timeout. */
   <T> CompletableFuture<HttpResponse<Reply<T>>> sendRequest(
       String url, Request request, BodyType<T> bodyType) {
+    return sendRequest(url, request, bodyType, () -> {});
+  }
+
+  /** Runs {@code onProgress} whenever a part of a 200 response's body arrives. */
+  <T> CompletableFuture<HttpResponse<Reply<T>>> sendRequest(
+      String url, Request request, BodyType<T> bodyType, Runnable onProgress) {
     HttpRequest.Builder builder =
         HttpRequest.newBuilder(URI.create(url + request.target()))
             .method(request.method(), BodyPublishers.ofByteArray(request.body().bytes))
@@ -122,13 +133,15 @@ final class Transport implements AutoCloseable {
         head -> {
           nodes.getHealth(url).recordResponse(sentNs);
           return head.statusCode() == 200
-              ? BodySubscribers.mapping(bodyType.createReader.get(), body -> new Reply<>(body, ""))
+              ? BodySubscribers.mapping(
+                  new ProgressSubscriber<>(bodyType.createReader.get(), onProgress),
+                  body -> new Reply<>(body, ""))
               : BodySubscribers.mapping(
                   BodySubscribers.ofString(UTF_8), text -> new Reply<T>(null, text));
         });
   }
 
-  static void closeBody(InputStream body) {
+  static void closeBody(Closeable body) {
     try {
       body.close();
     } catch (IOException e) {
@@ -137,8 +150,11 @@ final class Transport implements AutoCloseable {
   }
 
   private <T> Response<T> executeRequest(Request request, BodyType<T> bodyType, long startNs) {
+    int uploadBytes =
+        request.isLarge() ? Math.min(request.body().bytes.length, MAX_UPLOAD_BYTES) : 0;
     try {
-      return new RequestExecution<>(this, request, bodyType, startNs).runAttempts(requestPermits);
+      return new RequestExecution<>(this, request, bodyType, startNs)
+          .runAttempts(new RequestPermits(requestPermits, uploadPermits, uploadBytes));
     } catch (InterruptedException e) {
       throw SuretyException.createInterrupted(e, true);
     }

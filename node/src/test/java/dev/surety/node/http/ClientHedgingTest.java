@@ -1,22 +1,15 @@
 package dev.surety.node.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import dev.surety.client.NewEvent;
 import dev.surety.client.SuretyClient;
 import dev.surety.client.SuretyException;
+import dev.surety.node.http.MockNode.Call;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -29,52 +22,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ClientHedgingTest {
   private static final NewEvent EVENT = NewEvent.of("1", "t", 1);
   private static final String STORED = "{\"offsets\":[7]}";
-
-  /** A request that stays unanswered until the test responds to it. */
-  private record Call(HttpExchange exchange, String body) {
-    void sendResponse(int status, String json) throws IOException {
-      byte[] bytes = json.getBytes(UTF_8);
-      exchange.getResponseHeaders().add("retry-after", "1");
-      exchange.sendResponseHeaders(status, bytes.length);
-      exchange.getResponseBody().write(bytes);
-      exchange.close();
-    }
-  }
-
-  private static final class MockNode implements AutoCloseable {
-    final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
-    final Semaphore probes = new Semaphore(0);
-    final HttpServer server;
-    volatile boolean silent;
-    volatile int readinessStatus = 200;
-
-    MockNode() throws IOException {
-      server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-      server.createContext(
-          "/",
-          exchange -> {
-            var call =
-                new Call(exchange, new String(exchange.getRequestBody().readAllBytes(), UTF_8));
-            if (!exchange.getRequestURI().getPath().equals("/health/ready")) {
-              calls.add(call);
-            } else if (!silent) {
-              exchange.sendResponseHeaders(readinessStatus, -1);
-              exchange.close();
-              probes.release();
-            }
-          });
-      server.start();
-    }
-
-    String getUrl() {
-      return "http://127.0.0.1:" + server.getAddress().getPort();
-    }
-
-    @Override
-    public void close() {
-      server.stop(0);
-    }
-  }
 
   @AutoClose private final MockNode first = new MockNode();
   @AutoClose private final MockNode second = new MockNode();
@@ -91,7 +38,7 @@ class ClientHedgingTest {
       Call copy = second.calls.take();
       copy.sendResponse(200, STORED);
 
-      assertThat(copy.body).isEqualTo(first.calls.take().body);
+      assertThat(copy.body()).isEqualTo(first.calls.take().body());
       assertThat(offset.get()).isEqualTo(7);
     }
   }
@@ -127,7 +74,7 @@ class ClientHedgingTest {
               "{\"detail\":\"expected_offset: expected 5, but the stream's next offset is "
                   + nextOffset
                   + "\"}");
-      first.calls.take().exchange.close();
+      first.calls.take().exchange().close();
 
       var failure = (SuretyException) result.handle((value, error) -> error).get().getCause();
       assertThat(failure.getStatus()).isEqualTo(409);

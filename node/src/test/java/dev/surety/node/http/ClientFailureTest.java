@@ -1,0 +1,284 @@
+package dev.surety.node.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.surety.client.ClientBuilder;
+import dev.surety.client.NewEvent;
+import dev.surety.client.SuretyClient;
+import dev.surety.client.SuretyException;
+import dev.surety.client.Tail;
+import dev.surety.node.http.MockNode.Call;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The Java client after failures, foreign replies and slow transfers. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ClientFailureTest {
+  private static final NewEvent EVENT = NewEvent.of("1", "t", 1);
+  private static final String STORED = "{\"offsets\":[7]}";
+
+  @AutoClose private final MockNode first = new MockNode();
+  @AutoClose private final MockNode second = new MockNode();
+
+  ClientFailureTest() throws IOException {}
+
+  @Test
+  void failsAnAppendThatWasBlockedOnTheBufferWithThoseBeforeIt() throws Exception {
+    try (SuretyClient client = createBuilder(first.getUrl()).maxBufferedBytes(1).build()) {
+      var earlier = client.appendAsync("s", EVENT);
+      var blocked = new CompletableFuture<CompletableFuture<Long>>();
+      Thread producer =
+          Thread.ofPlatform()
+              .start(() -> blocked.complete(client.appendAsync("s", NewEvent.of("2", "t", 2))));
+      Call call = first.calls.take();
+      while (producer.getState() != Thread.State.WAITING) {
+        Thread.sleep(1);
+      }
+      call.sendResponse(403, "{}");
+
+      assertThat(getFailure(earlier).getStatus()).isEqualTo(403);
+      assertThat(getFailure(blocked.get())).hasMessageStartingWith("Not sent");
+      var repeat = client.appendAsync("s", EVENT);
+      first.calls.take().sendResponse(200, STORED);
+      assertThat(repeat.get()).isEqualTo(7);
+      assertThat(first.calls).isEmpty();
+    }
+  }
+
+  @Test
+  void acceptsARepeatFromTheCallbackOfAFailure() throws Exception {
+    try (SuretyClient client = createBuilder(first.getUrl()).build()) {
+      var repeat = client.appendAsync("s", EVENT).exceptionally(error -> client.append("s", EVENT));
+      first.calls.take().sendResponse(403, "{}");
+      first.calls.take().sendResponse(200, STORED);
+
+      assertThat(repeat.get()).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void completesEveryFutureBeforeCloseReturnsAlsoOnAnInterruptedThread() throws Exception {
+    SuretyClient client = createBuilder(first.getUrl()).build();
+    var offset = client.appendAsync("s", EVENT);
+    Call call = first.calls.take();
+    var isDoneAfterClose = new CompletableFuture<Boolean>();
+    Thread closer =
+        Thread.ofPlatform()
+            .start(
+                () -> {
+                  Thread.currentThread().interrupt();
+                  try {
+                    client.close();
+                  } finally {
+                    isDoneAfterClose.complete(offset.isDone() && Thread.interrupted());
+                  }
+                });
+    while (closer.isAlive() && closer.getState() != Thread.State.WAITING) {
+      Thread.sleep(1);
+    }
+    call.sendResponse(200, STORED);
+
+    assertThat(isDoneAfterClose.get()).isTrue();
+    assertThat(offset.get()).isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {302, 401, 404})
+  void leavesAnAddressThatIsNoNode(int status) throws Exception {
+    try (SuretyClient client = createBuilder(first.getUrl(), second.getUrl()).build()) {
+      var offset = client.appendAsync("s", EVENT);
+      first.calls.take().sendResponse(status, "text/plain", "no backend");
+      second.calls.take().sendResponse(200, STORED);
+
+      assertThat(offset.get()).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void failsAtOnceIfNoAddressIsANode() throws Exception {
+    try (SuretyClient client = createBuilder(first.getUrl()).build()) {
+      var offset = client.appendAsync("s", EVENT);
+      first.calls.take().sendResponse(404, "text/plain", "no backend");
+
+      assertThat(getFailure(offset).getStatus()).isEqualTo(404);
+    }
+  }
+
+  @Test
+  void triesAnotherNodeAfterA429() throws Exception {
+    try (SuretyClient client = createBuilder(first.getUrl(), second.getUrl()).build()) {
+      var offset = client.appendAsync("s", EVENT);
+      first.calls.take().sendResponse(429, "{}");
+      second.calls.take().sendResponse(429, "{}");
+      first.calls.take().sendResponse(200, STORED);
+
+      assertThat(offset.get()).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void ignoresAnAdvertisedUrlThatTheHttpClientCannotUse() throws Exception {
+    String leaders = "{\"leaders\":[\"a\"],\"urls\":{\"a\":\"http://surety_1:7400\"}}";
+    try (SuretyClient client = createBuilder(first.getUrl()).discoverLeaders(true).build()) {
+      first.calls.take().sendResponse(200, leaders);
+      first.calls.take().sendResponse(200, leaders); // The first response has been applied.
+      var offset = client.appendAsync("s", EVENT);
+      while (!offset.isDone()) {
+        Call call = first.calls.poll(10, TimeUnit.MILLISECONDS);
+        if (call != null) {
+          call.sendResponse(200, call.body().isEmpty() ? leaders : STORED);
+        }
+      }
+
+      assertThat(offset.get()).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void readsAPageThatArrivesMoreSlowlyThanTheRequestTimeout() throws Exception {
+    try (SuretyClient client =
+        createBuilder(first.getUrl())
+            .requestTimeout(Duration.ofSeconds(3))
+            .retryTimeout(Duration.ZERO)
+            .build()) {
+      var page = callAsync(() -> client.read("s", 0, 1));
+      Call call = first.calls.take();
+      call.exchange().sendResponseHeaders(200, 0);
+      try (OutputStream body = call.exchange().getResponseBody()) {
+        for (int count = 0; count < 40; count++) {
+          body.write(' ');
+          body.flush();
+          Thread.sleep(100);
+        }
+        body.write("{\"end_offset\":5}".getBytes(UTF_8));
+      }
+
+      assertThat(page.get().endOffset()).isEqualTo(5);
+    }
+  }
+
+  @Test
+  void givesEachRepeatOfALargeAppendMoreTime() throws Exception {
+    try (SuretyClient client =
+        createBuilder(first.getUrl()).requestTimeout(Duration.ofMillis(200)).build()) {
+      var offset = client.appendAsync("s", NewEvent.of("1", "t", "x".repeat(100_000)));
+      while (!offset.isDone()) {
+        Call call = first.calls.poll(10, TimeUnit.MILLISECONDS);
+        if (call != null) {
+          Thread.sleep(500);
+          try {
+            call.sendResponse(200, STORED);
+          } catch (IOException e) {
+            // The client has abandoned this attempt.
+          }
+        }
+      }
+
+      assertThat(offset.get()).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void limitsTheBytesOfLargeAppendsInFlight() throws Exception {
+    try (SuretyClient client = createBuilder(first.getUrl()).build()) {
+      NewEvent event = NewEvent.of("1", "t", "x".repeat(1_000_000));
+      IntStream.range(0, 5).forEach(index -> client.appendAsync("s" + index, event));
+      List<Call> calls = new ArrayList<>();
+      while (calls.size() < 4) {
+        calls.add(first.calls.take());
+      }
+      Call excess = first.calls.poll(1, TimeUnit.SECONDS);
+      for (Call call : calls) {
+        call.sendResponse(200, STORED);
+      }
+      (excess == null ? first.calls.take() : excess).sendResponse(200, STORED);
+
+      assertThat(excess).isNull();
+    }
+  }
+
+  @Test
+  void readsDataWhoseKeysHaveOneHashCode() throws Exception {
+    String data =
+        IntStream.range(512, 1024)
+            .mapToObj(bits -> Integer.toBinaryString(bits).replace("0", "Ab").replace("1", "BA"))
+            .collect(Collectors.joining("\":0,\"", "{\"", "\":0}"));
+    try (SuretyClient client = createBuilder(first.getUrl()).build()) {
+      var page = callAsync(() -> client.read("s", 0, 1));
+      first
+          .calls
+          .take()
+          .sendResponse(200, "{\"records\":[{\"offset\":0,\"event\":{\"data\":" + data + "}}]}");
+
+      assertThat(page.get().records().getFirst().dataJson()).isEqualTo(data);
+      assertThat(NewEvent.ofJson("1", "t", data).toString()).contains(data);
+    }
+  }
+
+  @Test
+  void readsAnUnreadableRecordAgainInsteadOfSkippingIt() throws Exception {
+    try (SuretyClient client = createBuilder(first.getUrl()).build()) {
+      var opening = callAsync(() -> client.tail("s", 0));
+      first.calls.take().sendResponse(200, "data: {\"offset\":0,!}\n\ndata: {\"offset\":1}\n\n");
+      try (Tail tail = opening.get()) {
+        assertThatThrownBy(tail::readNext).isInstanceOf(SuretyException.class);
+        var record = callAsync(tail::readNext);
+        while (!record.isDone()) {
+          Call call = first.calls.poll(10, TimeUnit.MILLISECONDS);
+          if (call != null) {
+            call.sendResponse(200, "data: {\"offset\":0}\n\n");
+          }
+        }
+
+        assertThat(record.get().offset()).isZero();
+      }
+    }
+  }
+
+  @Test
+  void wakesAReaderThatIsReconnectingWhenItsTailIsClosed() throws Exception {
+    try (SuretyClient client =
+        createBuilder(first.getUrl()).retryTimeout(Duration.ofHours(1)).build()) {
+      var opening = callAsync(() -> client.tail("s", 0));
+      first.calls.take().sendResponse(200, ": connected\n\n");
+      Tail tail = opening.get();
+      var record = callAsync(tail::readNext);
+      first.calls.take();
+
+      tail.close();
+
+      assertThat(record.get()).isNull();
+    }
+  }
+
+  private static <T> CompletableFuture<T> callAsync(Supplier<T> call) {
+    return CompletableFuture.supplyAsync(call, Thread::startVirtualThread);
+  }
+
+  private static SuretyException getFailure(CompletableFuture<?> future) throws Exception {
+    Throwable error = future.handle((value, failure) -> failure).get();
+    return (SuretyException) (error instanceof SuretyException ? error : error.getCause());
+  }
+
+  private static ClientBuilder createBuilder(String... urls) {
+    return SuretyClient.builder(urls)
+        .token("token")
+        .requestTimeout(Duration.ofSeconds(90))
+        .discoverLeaders(false);
+  }
+}
