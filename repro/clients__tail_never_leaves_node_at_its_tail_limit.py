@@ -20,10 +20,18 @@ with support.create_deployment() as deployment:
     responses = []
     while len(responses) < (900 if HAS_TRIGGER else 100) and all(response.status == 200 for response in responses):
         connection = http.client.HTTPConnection("127.0.0.1", support.API_PORT, timeout=10)
-        connection.request("GET", f"/v1/streams/other-{len(responses)}/events",
-                           headers={"Authorization": f"Bearer {deployment.token}", "Accept": "text/event-stream"})
+        connection.request(
+            "GET",
+            f"/v1/streams/other-{len(responses)}/events",
+            headers={"Authorization": f"Bearer {deployment.token}", "Accept": "text/event-stream"},
+        )
         responses.append(connection.getresponse())
         responses[-1].connection = connection  # keeps the socket open
-    support.require_precondition(responses[-1].status == (429 if HAS_TRIGGER else 200), "node-1 is at its limit only with the trigger")
+    support.require_precondition(
+        responses[-1].status == (429 if HAS_TRIGGER else 200), "node-1 is at its limit only with the trigger"
+    )
     result = deployment.run_command("tail", "project", "--limit", "1")
-support.report_failures([f"exit code {result.returncode}: {result.stderr.strip()}"] * ("event-1" not in result.stdout), "the tail printed the record")
+support.report_failures(
+    [f"exit code {result.returncode}: {result.stderr.strip()}"] * ("event-1" not in result.stdout),
+    "the tail printed the record",
+)

@@ -9,6 +9,7 @@ import dev.surety.cli.operator.OutcomesCommand;
 import dev.surety.cli.operator.ProcessorsCommand;
 import dev.surety.cli.operator.ProvidersCommand;
 import dev.surety.cli.operator.ReadCommand;
+import dev.surety.cli.operator.StandardOutput;
 import dev.surety.cli.operator.StreamsCommand;
 import dev.surety.cli.operator.TailCommand;
 import dev.surety.cli.operator.TokensCommand;
@@ -17,10 +18,6 @@ import dev.surety.harness.chaos.ChaosCommand;
 import dev.surety.harness.demo.DemoCommand;
 import dev.surety.harness.provider.MockProvidersCommand;
 import dev.surety.node.NodeCommand;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
-import java.io.PrintWriter;
-import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -85,9 +82,7 @@ public final class Main {
     worker.usageMessage().description("Run processors from a jar. See `surety worker --help`.");
     commandLine.addSubcommand("worker", worker);
     return commandLine
-        // Events are UTF-8 in any locale, and System.out would hide a closed pipe.
-        .setOut(
-            new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8))
+        .setOut(StandardOutput.openDescriptor())
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setParameterExceptionHandler((error, ignored) -> reportUsageError(error))

@@ -35,7 +35,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** {@code surety node}: checks the options, and runs one node until a signal or a failure. */
 @Command(
@@ -50,6 +53,21 @@ public final class NodeCommand implements Callable<Integer> {
   private static final Pattern NODE_ID = Pattern.compile("[A-Za-z0-9._-]{1,64}");
   private static final int MAX_PARTITION_COUNT = 1024;
   private static final long STOP_TIMEOUT_SECONDS = 25;
+
+  /** An argument that no later start can accept, which makes it a usage error. */
+  private static final class OptionException extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    OptionException(String message) {
+      super(message);
+    }
+
+    OptionException(String message, Throwable cause) {
+      super(message, cause);
+    }
+  }
+
+  @Spec private CommandSpec command;
 
   @Option(names = "--id", description = "This node's name. Default: ${DEFAULT-VALUE}.")
   private String id = "node-1";
@@ -153,7 +171,12 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    NodeOptions options = createOptions();
+    NodeOptions options;
+    try {
+      options = createOptions();
+    } catch (OptionException e) {
+      throw new ParameterException(command.commandLine(), e.getMessage(), e);
+    }
     Node node = Node.start(options, NodeCommand::haltProcess);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown"));
     new CountDownLatch(1).await();
@@ -172,7 +195,7 @@ public final class NodeCommand implements Callable<Integer> {
         .toAbsolutePath()
         .normalize()
         .startsWith(dataDirectory.toAbsolutePath().normalize())) {
-      throw new IllegalArgumentException(
+      throw new OptionException(
           "--witness-directory must be outside --data, but is " + witnessDirectory);
     }
     SortedMap<String, String> peerAddresses = parsePeers();
@@ -226,17 +249,16 @@ public final class NodeCommand implements Callable<Integer> {
     for (String peer : peers) {
       String[] parts = peer.strip().split("=", 2);
       if (parts.length != 2) {
-        throw new IllegalArgumentException(
-            "--peers: expected ID=HOST:PORT, but got '" + peer + "'");
+        throw new OptionException("--peers: expected ID=HOST:PORT, but got '" + peer + "'");
       }
       checkId("--peers", parts[0]);
       parseOption("--peers", () -> HostPorts.parseAddress(parts[1]));
       if (addresses.containsValue(parts[1]) || addresses.put(parts[0], parts[1]) != null) {
-        throw new IllegalArgumentException("--peers: '" + peer + "' repeats an id or an address");
+        throw new OptionException("--peers: '" + peer + "' repeats an id or an address");
       }
     }
     if (!addresses.containsKey(id) && (!addresses.isEmpty() || peerListen != null)) {
-      throw new IllegalArgumentException("--peers must list this node, '" + id + "'");
+      throw new OptionException("--peers must list this node, '" + id + "'");
     }
     return addresses;
   }
@@ -244,12 +266,11 @@ public final class NodeCommand implements Callable<Integer> {
   private List<String> parseSurvivors(Map<String, String> peerAddresses) {
     for (String survivorId : survivorIds) {
       if (!survivorId.equals(id) && !peerAddresses.containsKey(survivorId)) {
-        throw new IllegalArgumentException(
-            "--force-recovery: '" + survivorId + "' is not in --peers");
+        throw new OptionException("--force-recovery: '" + survivorId + "' is not in --peers");
       }
     }
     if (!survivorIds.isEmpty() && !survivorIds.contains(id)) {
-      throw new IllegalArgumentException("--force-recovery must list this node, '" + id + "'");
+      throw new OptionException("--force-recovery must list this node, '" + id + "'");
     }
     return survivorIds.stream().distinct().sorted().toList();
   }
@@ -258,7 +279,7 @@ public final class NodeCommand implements Callable<Integer> {
   private String chooseUrl(InetSocketAddress address, String peerAddress) {
     if (advertisedUrl != null) {
       if (!advertisedUrl.matches("https?://[^/\\s]+/?")) {
-        throw new IllegalArgumentException(
+        throw new OptionException(
             "--advertise-url: expected http(s)://HOST:PORT, but got '" + advertisedUrl + "'");
       }
       return advertisedUrl.replaceAll("/$", "");
@@ -286,13 +307,13 @@ public final class NodeCommand implements Callable<Integer> {
     try {
       return parser.get();
     } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException(option + ": " + e.getMessage(), e);
+      throw new OptionException(option + ": " + e.getMessage(), e);
     }
   }
 
   private static void checkId(String option, String value) {
     if (!NODE_ID.matcher(value).matches()) {
-      throw new IllegalArgumentException(
+      throw new OptionException(
           "%s: a node id has 1 to 64 letters, digits, dots, underscores and hyphens, but got '%s'"
               .formatted(option, value));
     }
@@ -300,7 +321,7 @@ public final class NodeCommand implements Callable<Integer> {
 
   private static void checkRange(String option, int value, int min, int max) {
     if (value < min || value > max) {
-      throw new IllegalArgumentException(
+      throw new OptionException(
           "%s: expected %d to %d, but got %d".formatted(option, min, max, value));
     }
   }

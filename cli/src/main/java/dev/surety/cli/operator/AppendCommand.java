@@ -103,15 +103,19 @@ public class AppendCommand implements Callable<Integer> {
 
   private long checkFile(ProgressReporter progress, Path path, String name) throws IOException {
     long eventCount = 0;
+    var ids = new RepeatedIds();
     try (var file = new EventFile(path, name)) {
       for (var entry = file.readEntry(); entry != null; entry = file.readEntry()) {
-        file.validateEntry(stream, entry);
+        ids.addEvent(file.validateEntry(stream, entry));
         eventCount++;
         progress.reportProgress("Checked " + eventCount + " events");
       }
     }
     if (eventCount == 0) {
       throw new IOException(name + ": expected at least one event, actual none");
+    }
+    try (var file = new EventFile(path, name)) {
+      ids.checkRepeats(file, stream);
     }
     return eventCount;
   }

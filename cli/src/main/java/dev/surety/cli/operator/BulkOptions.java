@@ -35,7 +35,7 @@ final class BulkOptions {
 
   /** Prints the refused items, or in a dry run all items, and then the totals. */
   void runAction(AdminClient.BulkAction action, Selection selected) throws IOException {
-    connection.runCommand(
+    Connection.Action body =
         (client, output) -> {
           Output.TablePrinter<JsonNode> table =
               output.createTable(
@@ -81,6 +81,11 @@ final class BulkOptions {
                               dryRun ? "Would apply" : "Applied",
                               result.appliedCount(),
                               result.refusedCount())));
-        });
+        };
+    if (dryRun) {
+      connection.runQuery(body);
+    } else {
+      connection.runCommand(body);
+    }
   }
 }

@@ -14,6 +14,7 @@ import org.bouncycastle.util.IPAddress;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -56,7 +57,7 @@ public final class CertificatesCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, GeneralSecurityException {
     var files = new CertificateFiles(outputDirectory);
-    List<NodeHosts> nodes = nodeArguments.stream().map(CertificatesCommand::parseNode).toList();
+    List<NodeHosts> nodes = nodeArguments.stream().map(this::parseNode).toList();
     for (NodeHosts node : nodes) {
       if (!renew && Files.exists(files.getKey(node.nodeId))) {
         throw new IOException(files.getKey(node.nodeId) + " exists. Use --renew to replace it");
@@ -79,19 +80,21 @@ public final class CertificatesCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static NodeHosts parseNode(String argument) {
+  private NodeHosts parseNode(String argument) {
     String[] parts = argument.split("=", 2);
     String nodeId = parts[0];
     List<String> hosts = List.of((parts.length == 2 ? parts[1] : "").split(",", -1));
     if (!NODE_ID.matcher(nodeId).matches()
         || !hosts.stream().allMatch(h -> IPAddress.isValid(h) || HOST_NAME.matcher(h).matches())) {
-      throw new IllegalArgumentException(
+      throw new ParameterException(
+          command.commandLine(),
           "expected ID=HOST,... without ports, such as node-1=10.0.0.1, actual \""
               + argument
               + '"');
     }
     if (nodeId.equalsIgnoreCase(CertificateFiles.AUTHORITY_NAME) || nodeId.endsWith("-key")) {
-      throw new IllegalArgumentException(
+      throw new ParameterException(
+          command.commandLine(),
           "node id \"" + nodeId + "\": its files would have the name of another file");
     }
     return new NodeHosts(nodeId, hosts);

@@ -57,7 +57,7 @@ public final class ClusterCommand {
       name = "status",
       description = "Show nodes, workers, and partitions that need attention.")
   void showStatus(@Mixin Connection connection) throws IOException {
-    connection.runCommand(
+    connection.runQuery(
         (client, output) -> {
           JsonNode cluster = client.getAdmin().getCluster();
           output.printResult(cluster, () -> printStatus(output, cluster));

@@ -14,6 +14,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** The options by which an operator's command reaches a cluster and formats its output. */
@@ -66,15 +67,43 @@ final class Connection {
   @Option(names = "--json", description = "Print JSON: one line for each item of a list.")
   private boolean json;
 
+  /** Runs an action that may change the cluster. It finishes even if its output fails. */
   void runCommand(Action action) throws IOException {
-    var output = new Output(command.commandLine().getOut(), command.commandLine().getErr(), json);
+    IOException failure = runAction(action, false);
+    if (failure != null) {
+      throw new IOException(
+          "the command has finished, but its output could not be written: " + failure.getMessage(),
+          failure);
+    }
+  }
+
+  /** Runs an action that only reads. It succeeds if a reader such as {@code head} exits early. */
+  void runQuery(Action action) throws IOException {
+    IOException failure = runAction(action, true);
+    if (failure != null && !getStandardOutput().isPipe()) {
+      throw new IOException("cannot write to standard output: " + failure.getMessage(), failure);
+    }
+  }
+
+  ParameterException createUsageError(String message) {
+    return new ParameterException(command.commandLine(), message);
+  }
+
+  /** Returns the failure of the output, or null. */
+  private @Nullable IOException runAction(Action action, boolean isQuery) throws IOException {
+    var output = new Output(getStandardOutput(), command.commandLine().getErr(), json, isQuery);
     try (SuretyClient client = createClient()) {
       action.runAction(client, output);
     } catch (SuretyException e) {
       throw new IOException(Output.neutralizeText(describeFailure(e)), e);
     } catch (Output.ClosedException e) {
-      // The reader of the output, such as `head`, has what it needs.
+      // The output has the cause.
     }
+    return output.getFailure();
+  }
+
+  private StandardOutput getStandardOutput() {
+    return (StandardOutput) command.commandLine().getOut();
   }
 
   static String describeFailure(SuretyException failure) {
@@ -91,10 +120,13 @@ final class Connection {
       String list = nodeUrls == null ? System.getenv("SURETY_NODES") : nodeUrls;
       urls = List.of(Objects.requireNonNullElse(list, DEFAULT_URL).split(","));
     }
-    ClientBuilder builder =
-        SuretyClient.builder(urls.toArray(String[]::new))
-            .retryTimeout(retryTimeout)
-            .discoverLeaders(false);
+    ClientBuilder builder;
+    try {
+      builder = SuretyClient.builder(urls.toArray(String[]::new));
+    } catch (IllegalArgumentException e) {
+      throw createUsageError("--nodes: " + e.getMessage());
+    }
+    builder.retryTimeout(retryTimeout).discoverLeaders(false);
     if (authorityFile != null) {
       builder.certificateAuthority(authorityFile);
     } else if (local != null && local.has("ca_file")) {

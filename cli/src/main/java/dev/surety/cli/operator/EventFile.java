@@ -10,6 +10,8 @@ import com.fasterxml.jackson.core.io.JsonEOFException;
 import dev.surety.client.NewEvent;
 import dev.surety.node.http.event.AppendParser;
 import dev.surety.node.http.event.JsonInput;
+import dev.surety.protocol.AppendRequest;
+import dev.surety.protocol.Event;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.Limits;
@@ -60,7 +62,11 @@ final class EventFile implements AutoCloseable {
   EventFile(Path path, String name) throws IOException {
     this.name = name;
     file = new DataInputStream(new BufferedInputStream(Files.newInputStream(path)));
-    parser = new JsonFactory().createParser(path.toFile());
+    parser =
+        JsonFactory.builder()
+            .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+            .build()
+            .createParser(path.toFile());
   }
 
   /** Returns null at the end of the file. */
@@ -85,12 +91,12 @@ final class EventFile implements AutoCloseable {
   }
 
   /** Applies the node's own checks, so that a bad event is found before any is sent. */
-  void validateEntry(String stream, Entry entry) throws IOException {
+  Event validateEntry(String stream, Entry entry) throws IOException {
     try {
-      InputValidator.validateAppend(
-          stream,
-          AppendParser.parseAppend(stream, AppendParser.Mode.PLAIN, NO_HEADERS, entry.json)
-              .build());
+      AppendRequest request =
+          AppendParser.parseAppend(stream, AppendParser.Mode.PLAIN, NO_HEADERS, entry.json).build();
+      InputValidator.validateAppend(stream, request);
+      return request.getEvents(0);
     } catch (InvalidInputException e) {
       throw createError(entry.line, String.valueOf(e.getMessage()));
     }
@@ -150,7 +156,7 @@ final class EventFile implements AutoCloseable {
         .array();
   }
 
-  private IOException createError(int line, String cause) {
+  IOException createError(int line, String cause) {
     return new IOException(Output.neutralizeText(name + ", line " + line + ": " + cause));
   }
 }

@@ -126,7 +126,7 @@ public final class ObligationsCommand {
               description = "Default: every one.")
           long limit)
       throws IOException {
-    connection.runCommand(
+    connection.runQuery(
         (client, output) ->
             output.printTable(
                 client
@@ -145,7 +145,7 @@ public final class ObligationsCommand {
   @Command(name = "explain", description = "Show one obligation's attempts, evidence and outcome.")
   void explainObligation(@Mixin Connection connection, @Parameters(paramLabel = "ID") String id)
       throws IOException {
-    connection.runCommand((client, output) -> printObligation(output, client.getObligation(id)));
+    connection.runQuery((client, output) -> printObligation(output, client.getObligation(id)));
   }
 
   @Command(name = "cancel", description = "Withdraw an obligation that has not taken effect.")

@@ -92,7 +92,7 @@ public final class OutcomesCommand implements Callable<Integer> {
         cursorFile == null || Files.notExists(cursorFile)
             ? null
             : Files.readString(cursorFile).strip();
-    connection.runCommand((client, output) -> printOutcomes(client, output, cursor));
+    connection.runQuery((client, output) -> printOutcomes(client, output, cursor));
     return 0;
   }
 

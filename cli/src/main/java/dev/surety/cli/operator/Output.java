@@ -1,6 +1,7 @@
 package dev.surety.cli.operator;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
 
 /** Prints tables or JSON. No text from a cluster can move the cursor or forge a line. */
 final class Output {
@@ -24,11 +26,18 @@ final class Output {
   private static final int MAX_BUFFERED_LENGTH = 64 << 10;
 
   private final StringBuilder bufferedLines = new StringBuilder();
-  private final PrintWriter out;
+  private final StandardOutput out;
   private final PrintWriter err;
   private final boolean json;
+  private final boolean stopsAtFailure;
+  private @Nullable IOException failure;
 
-  Output(PrintWriter out, PrintWriter err, boolean json) {
+  /**
+   * @param stopsAtFailure whether a failed write throws {@link ClosedException}. Otherwise the rest
+   *     of the output is dropped, so that a change is not left half done
+   */
+  Output(StandardOutput out, PrintWriter err, boolean json, boolean stopsAtFailure) {
+    this.stopsAtFailure = stopsAtFailure;
     this.out = out;
     this.err = err;
     this.json = json;
@@ -100,11 +109,22 @@ final class Output {
   }
 
   void flushLines() {
-    out.print(bufferedLines);
+    try {
+      if (failure == null) {
+        out.writeText(bufferedLines);
+      }
+    } catch (IOException e) {
+      failure = e;
+    }
     bufferedLines.setLength(0);
-    if (out.checkError()) {
+    if (failure != null && stopsAtFailure) {
       throw new ClosedException();
     }
+  }
+
+  /** Returns why the output is incomplete, or null. */
+  @Nullable IOException getFailure() {
+    return failure;
   }
 
   /** Prints to standard error, which is not part of a command's result. */

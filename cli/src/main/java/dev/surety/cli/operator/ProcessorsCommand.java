@@ -43,7 +43,7 @@ public final class ProcessorsCommand {
 
   @Command(name = "list", description = "List the registered processors.")
   void listProcessors(@Mixin Connection connection) throws IOException {
-    connection.runCommand(
+    connection.runQuery(
         (client, output) ->
             output.printTable(
                 client.getAdmin().getCluster().path("processors").iterator(),
@@ -62,19 +62,19 @@ public final class ProcessorsCommand {
       @Mixin Connection connection,
       @Parameters(paramLabel = "STREAM", converter = TextConverter.class) String stream)
       throws IOException {
-    connection.runCommand((client, output) -> printStream(output, client.getStream(stream)));
+    connection.runQuery((client, output) -> printStream(output, client.getStream(stream)));
   }
 
   @Command(name = "state", description = "Print one processor's state in one stream, as JSON.")
   void showState(@Mixin Connection connection, @Mixin Host host) throws IOException {
-    connection.runCommand(
+    connection.runQuery(
         (client, output) ->
             output.printLine(client.getProcessorState(host.stream, host.processorId).toString()));
   }
 
   @Command(name = "failures", description = "List the events that fail, parked or not yet.")
   void listFailures(@Mixin Connection connection) throws IOException {
-    connection.runCommand(
+    connection.runQuery(
         (client, output) ->
             output.printTable(
                 client.getAdmin().listFailures().iterator(),

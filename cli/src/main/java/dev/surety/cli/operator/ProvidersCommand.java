@@ -71,7 +71,7 @@ public final class ProvidersCommand {
 
   @Command(name = "list", description = "Show each provider's backlog, rate and status.")
   void listProviders(@Mixin Connection connection) throws IOException {
-    connection.runCommand(
+    connection.runQuery(
         (client, output) -> {
           JsonNode response = client.getAdmin().listProviders();
           output.printTable(
@@ -133,7 +133,7 @@ public final class ProvidersCommand {
           LimitScope scope)
       throws IOException {
     if (rate == null && concurrency == null) {
-      throw new IllegalArgumentException("--rate or --concurrency is required");
+      throw connection.createUsageError("--rate or --concurrency is required");
     }
     connection.runCommand(
         (client, output) ->

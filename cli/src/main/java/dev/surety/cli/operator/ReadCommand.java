@@ -28,7 +28,7 @@ public final class ReadCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    connection.runCommand(
+    connection.runQuery(
         (client, output) ->
             output.printTable(
                 client.listRecords(stream, fromOffset, limit).iterator(),

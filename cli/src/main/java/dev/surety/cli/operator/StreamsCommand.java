@@ -21,7 +21,7 @@ public final class StreamsCommand {
               converter = Converters.TextConverter.class)
           String prefix)
       throws IOException {
-    connection.runCommand(
+    connection.runQuery(
         (client, output) ->
             output.printTable(
                 client.listStreams(prefix).iterator(),

@@ -32,7 +32,7 @@ public final class TailCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    connection.runCommand(this::printRecords);
+    connection.runQuery(this::printRecords);
     return 0;
   }
 

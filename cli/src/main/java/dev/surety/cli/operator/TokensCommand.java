@@ -28,7 +28,7 @@ public final class TokensCommand {
 
   @Command(name = "list", description = "List the scoped tokens.")
   void listTokens(@Mixin Connection connection) throws IOException {
-    connection.runCommand((client, output) -> printTokens(output, client.getAdmin().listTokens()));
+    connection.runQuery((client, output) -> printTokens(output, client.getAdmin().listTokens()));
   }
 
   @Command(name = "create", description = "Create a token and print its secret, once.")

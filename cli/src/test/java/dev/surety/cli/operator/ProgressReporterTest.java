@@ -2,9 +2,9 @@ package dev.surety.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.io.Writer;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -25,7 +25,12 @@ class ProgressReporterTest {
 
   private static String captureErrors(boolean terminal, long... reportTimesMillis) {
     var errors = new StringWriter();
-    var output = new Output(new PrintWriter(Writer.nullWriter()), new PrintWriter(errors), false);
+    var output =
+        new Output(
+            new StandardOutput(OutputStream.nullOutputStream(), () -> false),
+            new PrintWriter(errors),
+            false,
+            false);
     var nowMillis = new AtomicLong(START_MILLIS);
     var reporter =
         new ProgressReporter(

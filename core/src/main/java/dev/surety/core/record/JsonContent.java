@@ -55,6 +55,11 @@ public final class JsonContent {
     var unused = parseDocument(field, json);
   }
 
+  /** Returns a short text that is equal for equal content. Throws as {@link #checkKeys} does. */
+  public static String getCanonicalForm(ByteString json) throws IOException {
+    return parseDocument("data", json);
+  }
+
   private static String parseDocument(String field, ByteString json) throws IOException {
     try (JsonParser parser = FACTORY.createParser(json.toStringUtf8())) {
       return parser.nextToken() == null ? "" : parseValue(field, parser);

@@ -75,6 +75,18 @@ public final class RecordEvents {
     return record.hasOriginTimeMs() ? record.getOriginTimeMs() : record.getTimeMs();
   }
 
+  /**
+   * Returns what a repeat of {@code event} must share with it, apart from the data. Each retry may
+   * belong to another trace.
+   */
+  public static Event getEnvelope(Event event) {
+    return event.toBuilder()
+        .clearData()
+        .removeAttributes("traceparent")
+        .removeAttributes("tracestate")
+        .build();
+  }
+
   public static String getSource(StreamRecord record) {
     return record.hasEvent() ? record.getEvent().getSource() : RUNTIME_SOURCE;
   }

@@ -1,6 +1,7 @@
 package dev.surety.core.state;
 
 import dev.surety.core.record.JsonContent;
+import dev.surety.core.record.RecordEvents;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.ErrorCode;
@@ -65,8 +66,11 @@ final class AppendApplier {
         newEvents.add(event);
       } else if (!isRepeat(stream.state, original.event(), event)) {
         return rejectAsConflict(
-            "id: \"%s\" is already used, at offset %d, by an event with other content"
-                .formatted(event.getId(), original.offset()));
+            original.offset() < firstOffset
+                ? "id: \"%s\" is already used, at offset %d, by an event with other content"
+                    .formatted(event.getId(), original.offset())
+                : "id: \"%s\" is already used, earlier in this append, by an event with other content"
+                    .formatted(event.getId()));
       } else if (event.getData().size() <= original.event().getData().size()) {
         original = new Original(original.offset(), event);
       }
@@ -124,22 +128,13 @@ final class AppendApplier {
   }
 
   private static boolean isRepeat(PartitionState state, Event original, Event event) {
-    if (!getEnvelope(original).equals(getEnvelope(event))) {
+    if (!RecordEvents.getEnvelope(original).equals(RecordEvents.getEnvelope(event))) {
       return false;
     }
     return original.getData().equals(event.getData())
         || (!state.isApplyingUnversionedEntry()
             && JsonContent.isJsonType(event.getDataContentType())
             && JsonContent.areEqual(original.getData(), event.getData()));
-  }
-
-  /** Omits the data, and the trace context because each retry may belong to another trace. */
-  private static Event getEnvelope(Event event) {
-    return event.toBuilder()
-        .clearData()
-        .removeAttributes("traceparent")
-        .removeAttributes("tracestate")
-        .build();
   }
 
   private static CommandResult rejectAsConflict(String message) {

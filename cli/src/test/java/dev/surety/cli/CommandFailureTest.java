@@ -1,0 +1,167 @@
+package dev.surety.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.surety.cli.operator.StandardOutput;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The exit code says what a command did, also if its output or its input is bad. */
+class CommandFailureTest {
+  private static final String PAGE =
+      "{\"records\":[{\"offset\":0,\"event\":{}}],\"next_offset\":1,\"end_offset\":1}";
+
+  private static final OutputStream FAILING_OUTPUT =
+      new OutputStream() {
+        @Override
+        public void write(int value) throws IOException {
+          throw new IOException("No space left on device");
+        }
+      };
+
+  @TempDir Path directory;
+  private final AtomicInteger requestCount = new AtomicInteger();
+  private final StringWriter errors = new StringWriter();
+  private volatile IntFunction<String> createResponse = index -> PAGE;
+  private HttpServer node;
+
+  @BeforeEach
+  void startNode() throws IOException {
+    node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext(
+        "/",
+        exchange -> {
+          exchange.getRequestBody().readAllBytes();
+          exchange.sendResponseHeaders(200, 0);
+          exchange
+              .getResponseBody()
+              .write(createResponse.apply(requestCount.getAndIncrement()).getBytes(UTF_8));
+          exchange.close();
+        });
+    node.createContext(
+        "/health",
+        exchange -> {
+          exchange.sendResponseHeaders(200, -1);
+          exchange.close();
+        });
+    node.start();
+    Files.writeString(directory.resolve("token"), "token");
+  }
+
+  @AfterEach
+  void stopNode() {
+    node.stop(0);
+  }
+
+  @Test
+  void failsIfAnExportCannotBeWritten() {
+    assertThat(runOnNode(new StandardOutput(FAILING_OUTPUT, () -> false), "read s --json")).isOne();
+    assertThat(errors.toString()).contains("No space left on device");
+  }
+
+  @Test
+  void endsAQueryQuietlyIfItsReaderHasExited() {
+    assertThat(runOnNode(new StandardOutput(FAILING_OUTPUT, () -> true), "read s --json")).isZero();
+    assertThat(errors.toString()).isEmpty();
+  }
+
+  @Test
+  void failsIfANewSecretIsLost() {
+    createResponse = index -> "{\"token\":\"secret\"}";
+
+    assertThat(
+            runOnNode(
+                new StandardOutput(FAILING_OUTPUT, () -> true), "tokens create a --scopes read"))
+        .isOne();
+  }
+
+  @Test
+  void finishesABulkActionWhoseReaderHasExited() {
+    String items =
+        IntStream.range(0, 1000)
+            .mapToObj(index -> "{\"stream\":\"s\",\"refusal\":\"fulfilled\"}")
+            .collect(Collectors.joining(","));
+    createResponse =
+        index ->
+            "{\"items\":[%s],\"next_page_token\":%s}"
+                .formatted(items, index < 4 ? "\"a\"" : "null");
+
+    int exitCode =
+        runOnNode(new StandardOutput(FAILING_OUTPUT, () -> true), "processors skip-parked billing");
+
+    assertThat(requestCount).hasValue(5);
+    assertThat(exitCode).isOne();
+    assertThat(errors.toString()).contains("has finished");
+  }
+
+  @Test
+  void sendsNothingOfAFileWhoseOwnLinesConflict() throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (int index = 0; index < 2500; index++) {
+      lines.add("{\"id\":\"%d\",\"type\":\"t\",\"data\":{\"a\":1,\"b\":2}}".formatted(index));
+    }
+    lines.add("{\"type\":\"t\",\"id\":\"6\",\"data\":{\"b\":2,\"\\u0061\":1}}");
+    lines.add("{\"id\":\"6\",\"source\":\"other\",\"type\":\"t\",\"data\":3}");
+    lines.add("{\"id\":\"7\",\"type\":\"t\",\"data\":{\"a\":1,\"b\":3}}");
+    Path file = Files.write(directory.resolve("events.jsonl"), lines);
+
+    assertThat(runOnNode(createOutput(), "append s " + file)).isOne();
+    assertThat(errors.toString()).contains("line 2503", "line 8 ");
+    assertThat(requestCount).hasValue(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "read s --nodes garbage --token-file DIR/token",
+        "providers limit payments --token-file DIR/token",
+        "certificates --output DIR bad",
+        "node --id a --data DIR/data --token-file DIR/token --threads 0",
+        "node --id a --data DIR/data --token-file DIR/token --peers garbage"
+      })
+  void exitsWith2ForABadArgument(String command) {
+    assertThat(runCommand(createOutput(), command.replace("DIR", directory.toString())))
+        .isEqualTo(2);
+    assertThat(errors.toString()).doesNotContain("Missing required", "Unknown option");
+  }
+
+  private static StandardOutput createOutput() {
+    return new StandardOutput(new ByteArrayOutputStream(), () -> false);
+  }
+
+  private int runOnNode(StandardOutput output, String command) {
+    return runCommand(
+        output,
+        "%s --nodes http://127.0.0.1:%d --token-file %s"
+            .formatted(command, node.getAddress().getPort(), directory.resolve("token")));
+  }
+
+  private int runCommand(StandardOutput output, String command) {
+    String[] arguments = command.split(" ", -1);
+    return Main.createCommandLine(arguments)
+        .setOut(output)
+        .setErr(new PrintWriter(errors, true))
+        .execute(arguments);
+  }
+}
