@@ -372,6 +372,9 @@ final class ValueComparison {
   }
 
   private static boolean areOpaqueValuesEqual(Object value, Object copy) {
+    if (value instanceof Pattern pattern && pattern.flags() != ((Pattern) copy).flags()) {
+      return false;
+    }
     boolean isComparedAsText =
         value instanceof Number
             || value instanceof AtomicBoolean

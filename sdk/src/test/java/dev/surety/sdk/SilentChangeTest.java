@@ -35,6 +35,7 @@ import java.util.TimeZone;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -281,6 +282,15 @@ class SilentChangeTest {
     assertThat(StateKey.of("key", new TypeReference<Set<Long>>() {}).encodeValue(new TreeSet<>()))
         .asString(UTF_8)
         .isEqualTo("[]");
+  }
+
+  @Test
+  void refusesAPatternWhoseFlagsAreNotInItsText() {
+    assertStateIsRefused(
+        new TypeReference<Pattern>() {}, Pattern.compile("a", Pattern.CASE_INSENSITIVE));
+    assertDataIsRefused(new Box<>(Pattern.compile("a.", Pattern.LITERAL)), "would be changed");
+    assertThat(StateKey.of("key", Pattern.class).encodeValue(Pattern.compile("(?i)a")))
+        .isNotEmpty();
   }
 
   @ParameterizedTest
