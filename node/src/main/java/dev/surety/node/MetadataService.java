@@ -12,6 +12,9 @@ public interface MetadataService {
   /** Returns the local copy, which may be slightly behind. Its version is 0 until there is one. */
   ClusterMetadata getMetadata();
 
+  /** Whether the local copy has every change that is more than a few seconds old. */
+  boolean isCopyRecent();
+
   /**
    * Calls {@code listener} with the current copy, if there is one, and then with each newer one.
    * Calls never overlap, and must not block.

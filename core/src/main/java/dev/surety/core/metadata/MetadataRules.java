@@ -109,7 +109,8 @@ public final class MetadataRules {
       case REMOVE_PROCESSOR_ID ->
           ProcessorRules.removeProcessor(next, command.getRemoveProcessorId());
       case CREATE_TOKEN -> TokenRules.createToken(next, command.getCreateToken());
-      case ROTATE_TOKEN -> TokenRules.rotateToken(next, command.getRotateToken());
+      case ROTATE_TOKEN ->
+          TokenRules.rotateToken(next, command.getRotateToken(), command.getFeatureVersion());
       case REVOKE_TOKEN_ID -> TokenRules.revokeToken(next, command.getRevokeTokenId());
       case ANNOUNCE_MEMBER -> MemberRules.announceMember(next, command.getAnnounceMember());
       case SET_MEMBER_STATE -> MemberRules.setState(next, command.getSetMemberState());

@@ -1,14 +1,18 @@
 package dev.surety.core.metadata;
 
 import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.EarlierSecret;
 import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.RotateToken;
 import dev.surety.protocol.TokenRecord;
+import java.util.List;
 
 /** Changes of scoped tokens. */
 final class TokenRules {
   private static final int MAX_TOKEN_COUNT = 10_000;
+  private static final int MAX_GRACE_SECRET_COUNT = 16;
 
   private TokenRules() {}
 
@@ -26,16 +30,40 @@ final class TokenRules {
     }
   }
 
-  static void rotateToken(ClusterMetadata.Builder state, RotateToken command) {
+  static void rotateToken(ClusterMetadata.Builder state, RotateToken command, int featureVersion) {
     TokenRecord.Builder token =
         state.getTokensBuilder(
             MetadataRules.requireIndex(
                 state.getTokensList(), TokenRecord::getId, command.getId(), "token"));
     if (!token.getSecretSha256().equals(command.getSecretSha256())) {
+      if (featureVersion >= FeatureVersions.SECOND) {
+        keepEarlierSecrets(token, command);
+      }
       token
           .setPreviousSecretSha256(token.getSecretSha256())
           .setPreviousExpiresAtMs(command.getPreviousExpiresAtMs())
           .setSecretSha256(command.getSecretSha256());
+    }
+  }
+
+  /** Each earlier secret keeps its grace, but no longer than that of {@code command}. */
+  private static void keepEarlierSecrets(TokenRecord.Builder token, RotateToken command) {
+    token
+        .addEarlierSecretsBuilder()
+        .setSha256(token.getPreviousSecretSha256())
+        .setExpiresAtMs(token.getPreviousExpiresAtMs());
+    List<EarlierSecret> secrets = List.copyOf(token.getEarlierSecretsList());
+    token.clearEarlierSecrets();
+    for (EarlierSecret secret : secrets) {
+      long expiresAtMs = Math.min(secret.getExpiresAtMs(), command.getPreviousExpiresAtMs());
+      if (expiresAtMs > command.getTimeMs()) {
+        token.addEarlierSecrets(secret.toBuilder().setExpiresAtMs(expiresAtMs));
+      }
+    }
+    if (token.getEarlierSecretsCount() >= MAX_GRACE_SECRET_COUNT) {
+      throw MetadataRules.createConflict(
+          "Token '%s' has %d secrets in their grace; wait for one to expire, or end all with a grace of 0"
+              .formatted(token.getId(), MAX_GRACE_SECRET_COUNT));
     }
   }
 

@@ -1,6 +1,8 @@
 package dev.surety.node.auth;
 
 import com.google.protobuf.ByteString;
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.EarlierSecret;
 import dev.surety.protocol.TokenRecord;
 import dev.surety.protocol.TokenScope;
 import java.util.HashMap;
@@ -20,6 +22,7 @@ public final class Authenticator {
   private final Map<Runnable, Principal> sessions = new ConcurrentHashMap<>();
   private List<String> rootTokens = List.of();
   private List<TokenRecord> scopedTokens = List.of();
+  private volatile long metadataVersion;
   private volatile Map<ByteString, Principal> principals = Map.of();
 
   public Authenticator(LongSupplier wallClockMs) {
@@ -41,10 +44,10 @@ public final class Authenticator {
     }
   }
 
-  public synchronized void setScopedTokens(List<TokenRecord> tokens) {
-    if (!tokens.equals(scopedTokens)) {
-      scopedTokens = tokens;
-      rebuildIndex();
+  /** Takes the scoped tokens of {@code metadata}, unless it has those of a later version. */
+  public void updateScopedTokens(ClusterMetadata metadata) {
+    if (metadata.getVersion() > metadataVersion) {
+      setScopedTokens(metadata);
     }
   }
 
@@ -67,6 +70,14 @@ public final class Authenticator {
         });
   }
 
+  private synchronized void setScopedTokens(ClusterMetadata metadata) {
+    if (metadata.getVersion() > metadataVersion && !metadata.getTokensList().equals(scopedTokens)) {
+      scopedTokens = metadata.getTokensList();
+      rebuildIndex();
+    }
+    metadataVersion = Math.max(metadataVersion, metadata.getVersion());
+  }
+
   private @Nullable Principal findByDigest(ByteString digest) {
     Principal principal = principals.get(digest);
     return principal != null && wallClockMs.getAsLong() < principal.expiresAtMs()
@@ -83,6 +94,10 @@ public final class Authenticator {
           token,
           token.getPreviousSecretSha256(),
           Math.min(expiresAtMs, token.getPreviousExpiresAtMs()));
+      for (EarlierSecret earlier : token.getEarlierSecretsList()) {
+        addSecret(
+            index, token, earlier.getSha256(), Math.min(expiresAtMs, earlier.getExpiresAtMs()));
+      }
       addSecret(index, token, token.getSecretSha256(), expiresAtMs);
     }
     Set<TokenScope> rootScopes = Set.of(TokenScope.TOKEN_SCOPE_ADMIN);

@@ -16,14 +16,16 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest status of each node, and the leaders that follow from them. It guides routing and
- * balancing; safety never depends on it. Thread-safe.
+ * The latest status of each node, and the leaders that follow from them. They guide routing and
+ * balancing; safety never depends on them. Thread-safe.
  */
 final class ClusterView {
   /** A node's claim to lead a group. */
   record Leader(String nodeId, ReplicaStatus replica) {}
 
   private static final int HUNG_SYNC_MS = 1000;
+
+  final MetadataLease metadataLease;
 
   private final String nodeId;
   private final Predicate<String> isReachable;
@@ -33,6 +35,7 @@ final class ClusterView {
 
   ClusterView(String nodeId, Predicate<String> isReachable) {
     this.nodeId = nodeId;
+    metadataLease = new MetadataLease(nodeId);
     this.isReachable = isReachable;
   }
 

@@ -82,11 +82,18 @@ final class Gossiper {
     for (String peerId : recipientIds) {
       if (!peerId.equals(options.getNodeId())) {
         long sentNs = clock.getMonotonicNs();
+        long leaseStartNs = System.nanoTime();
         CompletableFuture<byte[]> reply =
             network.sendRequest(peerId, PeerServices.EXCHANGE_GOSSIP, request, REPLY_TIMEOUT);
         replies.put(peerId, reply);
         exchanges.add(
-            reply.thenCompose(bytes -> readReply(peerId, sentNs, bytes)).exceptionally(_ -> null));
+            reply
+                .thenApply(bytes -> Messages.parseMessage(Gossip.parser(), bytes))
+                .thenCompose(
+                    answer ->
+                        readReply(peerId, sentNs, answer)
+                            .thenRun(() -> extendLease(peerId, leaseStartNs, answer.getStatus())))
+                .exceptionally(_ -> null));
       }
     }
     onSent.accept(replies);
@@ -99,8 +106,7 @@ final class Gossiper {
         .anyMatch(placement -> placement.getReplicaIdsList().equals(ownIds));
   }
 
-  private CompletableFuture<Void> readReply(String peerId, long sentNs, byte[] bytes) {
-    Gossip reply = Messages.parseMessage(Gossip.parser(), bytes);
+  private CompletableFuture<Void> readReply(String peerId, long sentNs, Gossip reply) {
     if (reply.hasClock()) {
       clock.recordReading(peerId, sentNs, reply.getClock());
     }
@@ -117,6 +123,15 @@ final class Gossiper {
     return hasOwnCluster
         ? copy.offerPeerMetadata(reply.getMetadata())
         : CompletableFuture.completedFuture(null);
+  }
+
+  private void extendLease(String peerId, long sentNs, NodeStatus peer) {
+    ClusterMetadata own = copy.get();
+    if (peer.getMetadataVersion() > 0
+        && peer.getMetadataVersion() <= own.getVersion()
+        && peer.getClusterId().equals(own.getConfiguration().getClusterId())) {
+      view.metadataLease.recordConfirmation(peerId, sentNs);
+    }
   }
 
   private CompletableFuture<byte[]> answerGossip(String senderId, byte[] bytes) {

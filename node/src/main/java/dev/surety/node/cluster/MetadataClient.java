@@ -49,6 +49,11 @@ final class MetadataClient implements MetadataService {
   }
 
   @Override
+  public boolean isCopyRecent() {
+    return view.metadataLease.isValid(copy.get(), System.nanoTime());
+  }
+
+  @Override
   public void addListener(Consumer<ClusterMetadata> listener) {
     copy.addListener(listener);
   }

@@ -45,9 +45,7 @@ public final class ApiServer implements AutoCloseable {
     var router = new Router(api, routes, new RequestMetrics(registry));
     Authenticator authenticator = api.authenticator();
     authenticator.setRootTokens(options.tokenFile().getTokens());
-    backend
-        .metadata()
-        .addListener(metadata -> authenticator.setScopedTokens(metadata.getTokensList()));
+    backend.metadata().addListener(authenticator::updateScopedTokens);
     port = openPort(eventLoops, options, router);
     tokenTimerId =
         vertx.setPeriodic(

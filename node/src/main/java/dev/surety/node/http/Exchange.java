@@ -90,8 +90,19 @@ final class Exchange {
     return Objects.requireNonNull(principal, "a public route has no principal");
   }
 
-  /** A token can be revoked or expire while its request's body arrives. */
+  /**
+   * Throws an ApiException unless the token is valid in a recent list. It can be revoked while a
+   * body arrives, or while this node is stopped, paused or cut off.
+   */
   void requireValidToken() {
+    if (!getPrincipal().name().equals(Principal.ROOT_NAME)) {
+      if (!api.backend().metadata().isCopyRecent()) {
+        throw new ApiException(
+            503, "This node has not heard from a majority, and cannot verify the token");
+      }
+      // The listener may not have seen the copy yet.
+      api.authenticator().updateScopedTokens(api.backend().metadata().getMetadata());
+    }
     if (!api.authenticator().isValid(getPrincipal())) {
       throw Router.createTokenRefusal();
     }

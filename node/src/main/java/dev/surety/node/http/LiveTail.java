@@ -10,6 +10,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,10 @@ final class LiveTail {
 
   private static final int POLL_PAGE_SIZE = 64;
 
+  /** Lets the line of an empty page come first. */
+  private static final long MAX_SILENCE_NS = TimeUnit.MILLISECONDS.toNanos(POLL_WAIT_MS + 100);
+
+  private static final String IDLE_LINE = ": idle\n\n";
   private static final long RETRY_DELAY_MS = 200;
 
   /** After this long without a page, another node may be the better one to ask. */
@@ -48,6 +53,9 @@ final class LiveTail {
   private long endOffset;
   private long lastPageNs = System.nanoTime();
   private int lastPageBytes;
+  private long lastWriteNs;
+  private ChannelFuture lastWrite;
+  private @Nullable Future<?> lineTimer;
   private boolean closed;
 
   /** The size of a page that the budget refused. It is read again only once it would fit. */
@@ -59,6 +67,7 @@ final class LiveTail {
     this.pageSize = pageSize;
     recoveryCount = getRecoveryCount(api);
     connection = exchange.getConnection();
+    lastWrite = connection.getChannel().newSucceededFuture();
     stream = exchange.getStream();
     writer = new RecordWriter(stream);
   }
@@ -67,14 +76,21 @@ final class LiveTail {
     nextOffset = position.getFirstOffset();
     endOffset = position.getEndOffset();
     exchange.startSession();
-    exchange.whenClosed(() -> closed = true);
     exchange
         .addHeader("cache-control", "no-store")
         .addHeader("x-accel-buffering", "no")
         .addHeader("surety-first-offset", Long.toString(nextOffset));
     connection.startStream(MEDIA_TYPE);
-    continueAfter(
-        connection.writeChunk(Json.renderContent(json -> json.writeRaw(": connected\n\n"))));
+    continueAfter(writeLines(Json.renderContent(json -> json.writeRaw(": connected\n\n"))));
+    sendLineIfSilent();
+    exchange.whenClosed(this::markClosed);
+  }
+
+  private void markClosed() {
+    closed = true;
+    if (lineTimer != null) {
+      lineTimer.cancel(false);
+    }
   }
 
   private void readNextPage() {
@@ -116,7 +132,7 @@ final class LiveTail {
       endStream();
       return;
     }
-    if (failure != null) {
+    if (failure != null || !isTokenValid()) {
       retryLater();
       return;
     }
@@ -141,10 +157,12 @@ final class LiveTail {
             byteCount < Exchange.LARGE_BODY_BYTES ? Runnable::run : Exchange.BACKGROUND)
         .whenCompleteAsync(
             (events, error) -> {
+              long excessBytes = error == null ? events.readableBytes() - reservedBytes : 0;
               ChannelFuture written =
                   error == null
-                      ? connection.writeChunk(events)
+                      ? writeLines(events)
                       : connection.getChannel().newFailedFuture(error);
+              exchange.limitUnsentBytes(written, excessBytes);
               continueAfter(
                   written.addListener(
                       _ -> {
@@ -155,11 +173,39 @@ final class LiveTail {
             exchange.getEventLoop());
   }
 
+  private boolean isTokenValid() {
+    try {
+      exchange.requireValidToken();
+      return true;
+    } catch (ApiException e) {
+      return false;
+    }
+  }
+
+  /** A read that fails or waits for memory writes no line. */
+  private void sendLineIfSilent() {
+    long delayNs = lastWriteNs + MAX_SILENCE_NS - System.nanoTime();
+    if (delayNs <= 0) {
+      delayNs = MAX_SILENCE_NS;
+      if (!closed && lastWrite.isDone()) {
+        writeLines(Json.renderContent(json -> json.writeRaw(IDLE_LINE)));
+      }
+    }
+    lineTimer =
+        exchange.getEventLoop().schedule(this::sendLineIfSilent, delayNs, TimeUnit.NANOSECONDS);
+  }
+
+  private ChannelFuture writeLines(ByteBuf lines) {
+    lastWriteNs = System.nanoTime();
+    lastWrite = connection.writeChunk(lines);
+    return lastWrite;
+  }
+
   private ByteBuf renderEvents(ReadResponse page) {
     return Json.renderContent(
         json -> {
           if (page.getRecordsCount() == 0) {
-            json.writeRaw(": idle\n\n");
+            json.writeRaw(IDLE_LINE);
           }
           for (int index = 0; index < page.getRecordsCount(); index++) {
             long offset = page.getFirstOffset() + index;
@@ -179,6 +225,7 @@ final class LiveTail {
   }
 
   private void endStream() {
+    markClosed();
     exchange.limitTransferTime(connection.endStream()).addListener(_ -> connection.abort());
   }
 

@@ -77,6 +77,13 @@ final class OutcomeFeed {
           409,
           "cursor: the cluster was restored or recovered since it was issued. Start again without it");
     }
+    int partitionCount = metadata.getPartitionsCount();
+    if (partition < 0
+        || partition >= partitionCount
+        || cursor.getPositionsCount() != partitionCount
+        || cursor.getPositionsList().stream().anyMatch(position -> position < 0)) {
+      throw Refusals.createUnexpected("cursor", "the cursor of a page", text);
+    }
   }
 
   static Route createRoute(ApiContext api) {

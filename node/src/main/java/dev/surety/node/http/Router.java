@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.TooLongHttpLineException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,10 @@ import org.jspecify.annotations.Nullable;
 final class Router implements RequestHandler {
   private static final String BEARER = "Bearer ";
   private static final Pattern URL_ORIGIN = Pattern.compile("^\\w+://[^/]*/?");
+
+  /** A node that is cut off serves these by its last list of tokens, for monitoring and routing. */
+  private static final Set<String> OUTAGE_TEMPLATES =
+      Set.of("/metrics", "/v1/cluster", "/v1/cluster/leaders");
 
   private static final class Entry {
     final Route route;
@@ -165,6 +170,9 @@ final class Router implements RequestHandler {
   private static void authorizeRequest(Route route, Exchange exchange) {
     if (route.access() == Route.Access.PUBLIC) {
       return;
+    }
+    if (!OUTAGE_TEMPLATES.contains(route.template())) {
+      exchange.requireValidToken();
     }
     Principal principal = exchange.getPrincipal();
     TokenScope scope = route.access().scope;

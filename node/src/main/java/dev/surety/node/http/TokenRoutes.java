@@ -103,14 +103,13 @@ final class TokenRoutes {
                   ? fields.getLong("grace_seconds", 0, MAX_DURATION_SECONDS)
                   : DEFAULT_GRACE_SECONDS;
           String secret = Secrets.generateToken();
+          long nowMs = api.backend().clock().getTimeRange().latestMs();
           var rotation =
               RotateToken.newBuilder()
                   .setId(getName(exchange))
                   .setSecretSha256(Secrets.computeDigest(secret))
-                  .setPreviousExpiresAtMs(
-                      graceSeconds == 0
-                          ? 0
-                          : api.backend().clock().getTimeRange().latestMs() + 1000 * graceSeconds);
+                  .setTimeMs(nowMs)
+                  .setPreviousExpiresAtMs(graceSeconds == 0 ? 0 : nowMs + 1000 * graceSeconds);
           sendSecret(
               exchange,
               rotation.getId(),

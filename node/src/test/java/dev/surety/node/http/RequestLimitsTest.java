@@ -7,16 +7,20 @@ import com.google.protobuf.ByteString;
 import dev.surety.core.memory.HeapShare;
 import dev.surety.node.ProcessLimits;
 import dev.surety.node.http.event.JsonInput;
+import dev.surety.protocol.Cause;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.ListFailuresRequest;
+import dev.surety.protocol.OutcomeCursor;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.ReadOutcomesRequest;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -233,6 +237,52 @@ class RequestLimitsTest extends NodeTestBase {
         () -> api.get("/metrics").body().contains("route=\"/v1/appends\",status="));
     assertThat(api.get("/metrics").body())
         .contains("route=\"/v1/worker\",status=\"426\"", "route=\"/v1/appends\",status=\"409\"");
+  }
+
+  @Test
+  void sendsALineWhileATailHasNoLeader() throws Exception {
+    try (ApiServer server =
+        node.startServer(
+            ApiOptions.Capacity.DEFAULT,
+            (request, real) ->
+                request.getRead().getLimit() == 0 ? real.get() : new CompletableFuture<>())) {
+      Socket tail = openSocket(connect(server), "GET /v1/streams/silent/events", ACCEPT);
+      assertThat(ApiCaller.readUntil(tail, ": idle\n\n")).contains(": connected");
+    }
+  }
+
+  @Test
+  void keepsTheGraceOfASecretThroughASecondRotation() throws Exception {
+    ApiCaller holder = api.withToken(createToken("rotated", ""));
+    api.post("/v1/tokens/rotated/rotate", "{}").json();
+    api.post("/v1/tokens/rotated/rotate", "{}").json();
+    holder.get("/v1/streams/a").json();
+
+    api.post("/v1/tokens/rotated/rotate", "{\"grace_seconds\":0}").json();
+    holder.get("/v1/streams/a").problem(401);
+  }
+
+  @Test
+  void refusesAFeedCursorWithAnInvalidPosition() throws Exception {
+    String text = api.get("/v1/outcomes?outcome=fulfilled").json().get("cursor").asText();
+    var filter =
+        ReadOutcomesRequest.newBuilder()
+            .addCauses(Cause.CAUSE_NONE)
+            .setUntilMs(Long.MAX_VALUE)
+            .build();
+    String key =
+        api.get("/v1/cluster").json().get("cluster_id").asText()
+            + HexFormat.of().formatHex(filter.toByteArray());
+    PageToken token = PageToken.parseToken(key, text);
+    OutcomeCursor cursor = OutcomeCursor.parseFrom(token.key());
+
+    for (PageToken forged :
+        List.of(
+            new PageToken(-1, token.key()),
+            new PageToken(0, cursor.toBuilder().setPositions(0, -1).build().toByteString()),
+            new PageToken(0, cursor.toBuilder().addPositions(0).build().toByteString()))) {
+      api.get("/v1/outcomes?outcome=fulfilled&cursor=" + forged.encodeToken(key)).problem(400);
+    }
   }
 
   private static String readKey() {

@@ -1,0 +1,45 @@
+package dev.surety.node.cluster;
+
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.Member;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/** Bounds the age of a node's copy of the metadata, without the group's leader. Thread-safe. */
+final class MetadataLease {
+  static final long DURATION_NS = TimeUnit.SECONDS.toNanos(3);
+
+  private final String nodeId;
+  private final Map<String, Long> confirmedNsByPeer = new ConcurrentHashMap<>();
+
+  MetadataLease(String nodeId) {
+    this.nodeId = nodeId;
+  }
+
+  /** The copy has whatever {@code peerId} knew when it answered a request from {@code sentNs}. */
+  void recordConfirmation(String peerId, long sentNs) {
+    confirmedNsByPeer.merge(peerId, sentNs, Math::max);
+  }
+
+  /**
+   * A majority of the group's voters includes one that stored each change. A majority of all
+   * members keeps the node in service while the group is down.
+   */
+  boolean isValid(ClusterMetadata copy, long nowNs) {
+    return isConfirmedByMajority(copy.getMetadataGroup().getReplicaIdsList(), nowNs)
+        || isConfirmedByMajority(copy.getMembersList().stream().map(Member::getId).toList(), nowNs);
+  }
+
+  private boolean isConfirmedByMajority(List<String> ids, long nowNs) {
+    int count = 0;
+    for (String id : ids) {
+      Long confirmedNs = confirmedNsByPeer.get(id);
+      if (id.equals(nodeId) || (confirmedNs != null && nowNs - confirmedNs < DURATION_NS)) {
+        count++;
+      }
+    }
+    return count > ids.size() / 2;
+  }
+}
