@@ -44,6 +44,7 @@ import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.Sender;
 import dev.surety.protocol.StartPosition;
+import dev.surety.protocol.StateEntry;
 import dev.surety.protocol.TimerChange;
 import dev.surety.protocol.WaitReason;
 import dev.surety.protocol.WorkerHello;
@@ -79,6 +80,9 @@ final class PartitionFixture
       event -> List.of(createObligation(event.getType()).build());
 
   Function<Event, List<TimerChange>> timerChanges = event -> List.of();
+
+  /** Are part of each result. */
+  List<StateEntry> stateChanges = List.of();
 
   /** The handle or page cursor of the provider's reply. */
   Function<ProviderCall, String> replyHandle = call -> "";
@@ -439,7 +443,8 @@ final class PartitionFixture
       DeliveryResult.Builder result =
           DeliveryResult.newBuilder()
               .setEpoch(delivery.getEpoch())
-              .setProcessedCount(delivery.getEventsCount());
+              .setProcessedCount(delivery.getEventsCount())
+              .addAllStateChanges(stateChanges);
       for (DeliveredEvent event : delivery.getEventsList()) {
         List<ObligationRequest> obligations = processor.apply(event.getEvent());
         List<TimerChange> timers = timerChanges.apply(event.getEvent());

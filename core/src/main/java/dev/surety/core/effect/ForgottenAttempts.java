@@ -2,6 +2,7 @@ package dev.surety.core.effect;
 
 import dev.surety.core.effect.EvidenceRules.Transition;
 import dev.surety.core.port.TimeRange;
+import dev.surety.protocol.Attempt;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.Evidence;
@@ -19,6 +20,9 @@ import java.util.List;
 public final class ForgottenAttempts {
   /** How far the clocks of the forgotten history may have been ahead of those of the recovery. */
   private static final long MAX_CLOCK_ERROR_MS = 600_000;
+
+  /** No clock survives a restore, so even a short doubt_timeout reserves this for their error. */
+  private static final long MIN_CLOCK_MARGIN_MS = 60_000;
 
   private static final long LOOKUP_WATCH_MS = 30_000;
 
@@ -45,6 +49,7 @@ public final class ForgottenAttempts {
     return ForgottenTime.newBuilder()
         .setEarliestMs(getEarliestTimeMs(source) + source.getForgottenTime().getDelayMs())
         .setDelayMs(Math.max(0, delayMs))
+        .setAmbiguityDepth(source.getForgottenTime().getAmbiguityDepth())
         .build();
   }
 
@@ -114,12 +119,14 @@ public final class ForgottenAttempts {
       OpenObligation settled,
       OpenObligation.Builder next,
       ProviderDefinition provider,
-      TimeRange now) {
+      TimeRange now,
+      boolean limitsStep) {
     OpenObligation head = EffectRules.advanceTime(next.build(), provider.getContract(), now, false);
     if (head.getDoubtStartedAtMs() != settled.getDoubtStartedAtMs() || !hasOpenAttempt(head)) {
       return;
     }
     Step step = EffectRules.decideStepWithoutGivingUp(head, provider, now, /* lookedUp= */ true);
+    step = limitsStep ? limitStep(head, provider.getContract(), step) : step;
     List<Evidence> evidence = settled.getHistory().getEvidenceList();
     if (step == Step.WAIT) {
       next.setDoubtWatchedMs(settled.getDoubtWatchedMs());
@@ -128,6 +135,37 @@ public final class ForgottenAttempts {
         && evidence.getLast().getKind() == EvidenceKind.EVIDENCE_KIND_ABSENT) {
       next.setDoubtWatchedMs(Math.max(0, settled.getDoubtWatchedMs() - LOOKUP_WATCH_MS));
     }
+  }
+
+  /**
+   * Replaces the first send of a withdrawn obligation after a recovery. The forgotten history may
+   * have dropped it, and gone on with its lane.
+   */
+  public static Step limitStep(OpenObligation obligation, Contract contract, Step step) {
+    boolean withdrawn =
+        EffectRules.isWithdrawn(obligation)
+            || obligation.getDeferredWithdrawalCause() != Cause.CAUSE_NONE;
+    if (step != Step.SEND || !withdrawn || !isUnsentSinceRecovery(obligation)) {
+      return step;
+    }
+    return contract.hasLookupLagMs() ? Step.LOOKUP : Step.WAIT;
+  }
+
+  /** Whether a recovery has put the obligation in doubt, and no attempt since then is open. */
+  public static boolean isUnsentSinceRecovery(OpenObligation obligation) {
+    List<Attempt> open =
+        obligation.getHistory().getAttemptsList().stream().filter(Attempt::getOpen).toList();
+    return !obligation.getAccepted() && !open.isEmpty() && open.getLast().hasRetentionEndMs();
+  }
+
+  /**
+   * Whether no absence can be proved, because the provider's retention may have ended at any time:
+   * by a forgotten cleanup, or within the error of the clocks.
+   */
+  public static boolean isRetentionUnknown(ProviderDefinition provider) {
+    return provider.getContract().getCleanup()
+        || (!provider.getContract().hasKeyRetentionMs()
+            && provider.getDoubtTimeoutMs() <= MIN_CLOCK_MARGIN_MS);
   }
 
   /** Whether an open attempt stands for forgotten ones. */

@@ -124,7 +124,7 @@ final class BulkOperation {
       BulkItem.Builder item =
           page.addItemsBuilder().setStream(stream).setOffset(offset).setObligationOffset(offset);
       OpenObligation open = state.accountForRecovery(entry.value());
-      if (!EffectRules.canCancel(open, state.getProvider(open).getContract())) {
+      if (!state.canCancel(open)) {
         item.setRefusal("too_late");
       } else if (EffectRules.isWithdrawn(open)) {
         item.setRefusal("already_withdrawn");

@@ -87,6 +87,7 @@ final class StepPlanner {
     if (progress != null) {
       step = selectProvingCall(step, progress, current, provider);
     }
+    step = ForgottenAttempts.limitStep(current, contract, step);
     if (step == Step.SEND && nowMs < obligation.getNotBeforeMs()) {
       step = Step.WAIT; // R6, for the attempt that a restore assumes.
     }

@@ -166,7 +166,7 @@ final class CheckpointApplier {
   }
 
   private static void applyOutput(StreamWriter stream, Commit commit, EventOutput output) {
-    StreamRecord source = stream.state.getRecord(stream.keys, output.getSourceOffset());
+    StreamRecord source = ForgottenOrder.readSource(stream, commit, output.getSourceOffset());
     if (source.getImported()) {
       return;
     }

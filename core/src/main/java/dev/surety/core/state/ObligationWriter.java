@@ -74,7 +74,9 @@ final class ObligationWriter {
     }
     long offset =
         stream.appendRecord(
-            stream.createRecord(recoveryCount).setObligationRecorded(recorded).build());
+            ForgottenRecords.createRecordedRecord(stream, source)
+                .setObligationRecorded(recorded)
+                .build());
     if (!request.getSupersedeKey().isEmpty()) {
       Key key = createSupersedeKey(stream, recorded.getProcessorId(), request.getSupersedeKey());
       withdrawByKey(stream, key, Cause.CAUSE_SUPERSEDED);
@@ -84,6 +86,7 @@ final class ObligationWriter {
     stream.addOpenObligationCount(1);
     ProviderCounts.Builder counts = stream.state.editCounts(request.getProvider());
     counts.setOpenCount(counts.getOpenCount() + 1);
+    ForgottenRecords.withholdIfAmbiguous(stream, offset, source);
     return offset;
   }
 
@@ -123,8 +126,7 @@ final class ObligationWriter {
             .setHistory(obligation.getHistory());
     long settledOffset =
         stream.appendRecord(
-            stream
-                .createRecord(record.getRecoveryCount())
+            ForgottenRecords.createSettledRecord(stream, record, obligation, outcome)
                 .setTimeMs(getOutcomeTimeMs(stream, obligation))
                 .setObligationSettled(settled)
                 .build());
@@ -237,7 +239,11 @@ final class ObligationWriter {
         ends.setHeadOffset(removed.getNextOffset());
         if (removed.getDoubtWatchedMs() > 0) {
           ForgottenAttempts.continueDoubtWatch(
-              removed, next, stream.state.getProvider(next.build()), stream.now);
+              removed,
+              next,
+              stream.state.getProvider(next.build()),
+              stream.now,
+              stream.state.isApplyingAtLeast(FeatureVersions.SECOND));
         }
       }
       storeObligation(stream, removed.getNextOffset(), next.build());

@@ -51,7 +51,7 @@ final class OperatorApplier {
       return rejectUnlessObligation(offset, "The obligation already has an outcome");
     }
 
-    if (!EffectRules.canCancel(obligation, stream.state.getProvider(obligation).getContract())) {
+    if (!stream.state.canCancel(obligation)) {
       return rejectAsConflict(
           "Too late to cancel: a request may have reached the provider, whose contract cannot"
               + " prove that it had no effect");

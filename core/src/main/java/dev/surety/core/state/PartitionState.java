@@ -276,11 +276,19 @@ public final class PartitionState {
         store.get(keys.createKey(Table.OPEN_OBLIGATIONS, offset), OpenObligation.parser());
     return stored == null
         ? null
-        : ProviderVersions.closeWindowOfUnknownEndpoint(this, accountForRecovery(stored));
+        : ProviderVersions.closeWindowOfUnknownEndpoint(
+            this, accountForRecovery(stored), stored.getRecoveryCount());
   }
 
   public OpenObligation getOpenObligation(StreamKeys keys, long offset) {
     return requireStored(findOpenObligation(keys, offset), "open obligation at offset", offset);
+  }
+
+  /** An operator may also stop an obligation that only a recovery has put in doubt. */
+  public boolean canCancel(OpenObligation obligation) {
+    return EffectRules.canCancel(obligation, getProvider(obligation).getContract())
+        || (isApplyingAtLeast(FeatureVersions.SECOND)
+            && ForgottenAttempts.isUnsentSinceRecovery(obligation));
   }
 
   /** Whether a forgotten history may also have done the work that has {@code recoveryCount}. */

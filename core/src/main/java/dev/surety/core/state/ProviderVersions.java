@@ -6,19 +6,26 @@ import dev.surety.core.effect.ForgottenAttempts;
 import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.AccountDefinition;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored versions of providers, to which obligations are pinned. A version omits its accounts,
  * which can take megabytes. Instead, each change of an account stores its former definition.
  */
 final class ProviderVersions {
-  /** Its entry names the version that the latest restore or forced recovery started from. */
+  /**
+   * Its entry names the version that the latest restore or forced recovery started from. Minus the
+   * count of an earlier recovery, it does so for that one.
+   */
   private static final long RECOVERED_VERSION = -1;
 
   private ProviderVersions() {}
@@ -109,7 +116,13 @@ final class ProviderVersions {
     if (state.isApplyingUnversionedEntry()) {
       return;
     }
+    int previousCount = state.getConfiguration().getRecoveryCount();
     for (ProviderDefinition provider : state.getConfiguration().getProvidersList()) {
+      ProviderDefinition previous = findRecovered(state, provider.getName(), 0);
+      if (previous != null && state.isApplyingAtLeast(FeatureVersions.SECOND)) {
+        state.store.put(
+            createVersionKey(provider.getName(), RECOVERED_VERSION - previousCount), previous);
+      }
       state.store.put(
           createVersionKey(provider.getName(), RECOVERED_VERSION),
           ProviderDefinition.newBuilder().setVersion(provider.getVersion()).build());
@@ -117,11 +130,13 @@ final class ProviderVersions {
   }
 
   /**
-   * A forgotten attempt may have used the recovered settings or the current ones. If they differ,
+   * A forgotten attempt may have used the pinned, recovered or current settings. If they differ,
    * neither endpoint can deduplicate a resend or prove absence, so this closes the key window.
+   *
+   * @param accountedCount the recoveries up to this count were considered when it was stored
    */
   static OpenObligation closeWindowOfUnknownEndpoint(
-      PartitionState state, OpenObligation obligation) {
+      PartitionState state, OpenObligation obligation, int accountedCount) {
     if (state.getConfiguration().getRecoveryCount() == 0
         || obligation.getKeyWindowClosed()
         || !ForgottenAttempts.hasOpenAttempt(obligation)) {
@@ -129,15 +144,35 @@ final class ProviderVersions {
     }
     String name = obligation.getProvider();
     String account = obligation.getAccount();
-    ProviderDefinition recovered =
-        state.store.get(createVersionKey(name, RECOVERED_VERSION), ProviderDefinition.parser());
-    return recovered == null
-            || ProviderSettings.haveSameSettings(
-                loadVersion(state, name, recovered.getVersion(), account),
-                state.getCurrentProvider(name),
-                account)
-        ? obligation
-        : obligation.toBuilder().setKeyWindowClosed(true).build();
+    List<@Nullable ProviderDefinition> recovered = new ArrayList<>();
+    recovered.add(findRecovered(state, name, 0));
+    for (int count = accountedCount + 1;
+        count < state.getConfiguration().getRecoveryCount();
+        count++) {
+      recovered.add(findRecovered(state, name, count));
+    }
+    ProviderDefinition current = state.getCurrentProvider(name);
+    boolean isProvable =
+        recovered.stream()
+                .filter(Objects::nonNull)
+                .allMatch(
+                    entry ->
+                        ProviderSettings.haveSameSettings(
+                            loadVersion(state, name, entry.getVersion(), account),
+                            current,
+                            account))
+            && (!state.isApplyingAtLeast(FeatureVersions.SECOND)
+                || (ProviderSettings.haveSameSettings(
+                        state.getProvider(obligation), current, account)
+                    && !ForgottenAttempts.isRetentionUnknown(state.getProvider(obligation))));
+    return isProvable ? obligation : obligation.toBuilder().setKeyWindowClosed(true).build();
+  }
+
+  /** A {@code recoveryCount} of 0 selects the latest recovery. */
+  private static @Nullable ProviderDefinition findRecovered(
+      PartitionState state, String name, int recoveryCount) {
+    return state.store.get(
+        createVersionKey(name, RECOVERED_VERSION - recoveryCount), ProviderDefinition.parser());
   }
 
   private static Map<String, AccountDefinition> selectAccount(

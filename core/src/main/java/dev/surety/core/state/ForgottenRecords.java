@@ -1,0 +1,95 @@
+package dev.surety.core.state;
+
+import dev.surety.core.effect.EffectRules;
+import dev.surety.core.effect.ForgottenAttempts;
+import dev.surety.protocol.Cause;
+import dev.surety.protocol.FeatureVersions;
+import dev.surety.protocol.ForgottenTime;
+import dev.surety.protocol.OpenObligation;
+import dev.surety.protocol.Outcome;
+import dev.surety.protocol.OutcomeKind;
+import dev.surety.protocol.StreamRecord;
+
+/**
+ * Passes the doubt of a recovery on through the records of an obligation, which a forgotten history
+ * may have written earlier, to the work that processors derive from them.
+ */
+final class ForgottenRecords {
+  /**
+   * Beyond it, a processor that answers each failure with an obligation waits for doubt_timeout.
+   */
+  private static final int MAX_SETTLED_AMBIGUITY_DEPTH = 16;
+
+  private ForgottenRecords() {}
+
+  /** Starts the record of an obligation that {@code source} causes. */
+  static StreamRecord.Builder createRecordedRecord(StreamWriter stream, StreamRecord source) {
+    StreamRecord.Builder record = stream.createRecord(source.getRecoveryCount());
+    return mayBeRepeated(stream, source)
+        ? record.setForgottenTime(
+            source.getForgottenTime().toBuilder()
+                .setEarliestMs(ForgottenAttempts.getEarliestTimeMs(source)))
+        : record;
+  }
+
+  /** Starts the record of an outcome. One that no forgotten history can have reached is new. */
+  static StreamRecord.Builder createSettledRecord(
+      StreamWriter stream, StreamRecord recorded, OpenObligation obligation, Outcome outcome) {
+    if (!mayBeRepeated(stream, recorded)) {
+      return stream.createRecord(recorded.getRecoveryCount());
+    }
+    ForgottenTime.Builder time = boundOutcome(recorded, obligation, outcome);
+    if (outcome.getCause() == Cause.CAUSE_OUTCOME_UNKNOWN
+        && ForgottenAttempts.hasOpenAttempt(obligation)) {
+      // The forgotten history probably had another outcome, under the same event id.
+      time.setAmbiguityDepth(time.getAmbiguityDepth() + 1);
+    }
+    return ForgottenAttempts.mayHaveReached(
+            time.getEarliestMs(), stream.state.getHeader().getRecoveredAtMs())
+        ? stream.createRecord(recorded.getRecoveryCount()).setForgottenTime(time)
+        : stream.createRecord();
+  }
+
+  /** No reply proves anything about an obligation with an ambiguous key, so none is requested. */
+  static void withholdIfAmbiguous(StreamWriter stream, long offset, StreamRecord source) {
+    int depth = source.getForgottenTime().getAmbiguityDepth();
+    if (depth == 0 || !mayBeRepeated(stream, source)) {
+      return;
+    }
+    OpenObligation obligation =
+        stream.state.getOpenObligation(stream.keys, offset).toBuilder()
+            .setKeyWindowClosed(true)
+            .build();
+    if (depth > MAX_SETTLED_AMBIGUITY_DEPTH) {
+      ObligationWriter.updateObligation(stream, offset, obligation);
+      return;
+    }
+    String message =
+        "A restore may have forgotten the same request under another key, or another request under this key";
+    ObligationWriter.settleObligation(
+        stream,
+        offset,
+        obligation,
+        EffectRules.createFailure(Cause.CAUSE_OUTCOME_UNKNOWN, message));
+  }
+
+  static boolean mayBeRepeated(StreamWriter stream, StreamRecord record) {
+    return stream.state.isApplyingAtLeast(FeatureVersions.SECOND)
+        && stream.state.mayRepeatForgottenWork(record.getRecoveryCount());
+  }
+
+  /** Only a withdrawal can settle an obligation before its not-before time. */
+  private static ForgottenTime.Builder boundOutcome(
+      StreamRecord recorded, OpenObligation obligation, Outcome outcome) {
+    long notBeforeMs =
+        outcome.getKind() == OutcomeKind.OUTCOME_KIND_EXPIRED ? 0 : obligation.getNotBeforeMs();
+    ForgottenTime.Builder time = recorded.getForgottenTime().toBuilder();
+    if (!obligation.getRecordedAgain()) {
+      return time.setEarliestMs(
+          Math.max(Math.min(recorded.getTimeMs(), obligation.getRecordedAtMs()), notBeforeMs));
+    }
+    return recorded.hasForgottenTime() && notBeforeMs > recorded.getTimeMs()
+        ? ForgottenAttempts.boundTimer(recorded, notBeforeMs - recorded.getTimeMs()).toBuilder()
+        : time.setEarliestMs(obligation.getSourceTimeMs());
+  }
+}

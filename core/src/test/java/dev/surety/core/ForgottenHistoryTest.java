@@ -1,0 +1,304 @@
+package dev.surety.core;
+
+import static dev.surety.core.PartitionFixture.KEYS_ONLY;
+import static dev.surety.core.PartitionFixture.createEvent;
+import static dev.surety.core.PartitionFixture.createObligation;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.surety.core.port.ProviderCall;
+import dev.surety.core.state.StreamKeys;
+import dev.surety.protocol.CallKind;
+import dev.surety.protocol.Cause;
+import dev.surety.protocol.Contract;
+import dev.surety.protocol.Event;
+import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.ObligationSettled;
+import dev.surety.protocol.OperatorRequest;
+import dev.surety.protocol.StateEntry;
+import dev.surety.protocol.StreamRecord;
+import dev.surety.protocol.TimerChange;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** After a restore, nothing is sent that the forgotten history may have sent or dropped. */
+class ForgottenHistoryTest {
+  private static final String SETTLED = "surety.obligation.settled";
+  private static final Contract LOOKUP_ONLY =
+      Contract.newBuilder().setLookupLagMs(0).setRequestLifetimeMs(1_000).build();
+  private static final Contract KEYS_AND_LOOKUP =
+      LOOKUP_ONLY.toBuilder().mergeFrom(KEYS_ONLY).build();
+
+  private PartitionFixture fixture;
+  private int recoveryCount;
+
+  @ParameterizedTest
+  @CsvSource({
+    "surety.obligation.settled, 10, 1",
+    "surety.obligation.settled, 61, 0",
+    "surety.obligation.recorded, 61, 0"
+  })
+  void chainedEffectIsSentOnlyWithinTheKeyWindowOfItsOrigin(
+      String type, int copyAgeSeconds, int expectedCount) {
+    createChain(KEYS_AND_LOOKUP, type, "first");
+    fixture.workerResponds = type.equals(SETTLED);
+    long appendedAtMs = fixture.getWallMs();
+    fixture.append("s", createEvent("a", "order"));
+    fixture.provider = call -> answerCall(call, "first");
+    fixture.workerResponds = true;
+
+    restoreAfter(Duration.ofSeconds(copyAgeSeconds));
+
+    assertThat(listSentTargets()).filteredOn("next"::equals).hasSize(expectedCount);
+    assertThat(fixture.calls)
+        .filteredOn(call -> getTarget(call).equals("next"))
+        .isNotEmpty()
+        .allMatch(call -> call.recordedAtMs() <= appendedAtMs);
+  }
+
+  @Test
+  void outcomeThatNoForgottenHistoryCanHaveReachedPassesNoDoubtOn() {
+    createChain(KEYS_ONLY, SETTLED, "first");
+    var chain = fixture.processor;
+    long notBeforeMs = fixture.getWallMs() + 3_600_000;
+    fixture.processor =
+        event ->
+            event.getType().equals("order")
+                ? List.of(createObligation("first").setNotBeforeMs(notBeforeMs).build())
+                : chain.apply(event);
+    fixture.append("s", createEvent("a", "order"));
+
+    restoreAfter(Duration.ofMinutes(5));
+    fixture.advanceTime(Duration.ofHours(1));
+
+    assertThat(listSentTargets()).containsExactly("first", "next");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true, false", "true, false, true", "false, true, true"})
+  void effectOfOneOfTwoOutcomesIsWithheldIfTheirOrderCanMatter(
+      boolean hasState, boolean hasTwo, boolean isSent) {
+    createChain(
+        KEYS_ONLY, SETTLED, hasTwo ? new String[] {"first", "second"} : new String[] {"second"});
+    fixture.stateChanges = hasState ? List.of(createState()) : List.of();
+    fixture.append("s", createEvent("a", "order"));
+
+    restoreAfter(Duration.ofSeconds(1));
+
+    assertThat(listSentTargets().contains("next")).isEqualTo(isSent);
+    assertThat(getCause("next")).isEqualTo(isSent ? Cause.CAUSE_NONE : Cause.CAUSE_OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void effectOfAnOutcomeThatRacesATimerIsWithheld() {
+    createChain(KEYS_ONLY, SETTLED, "first");
+    fixture.stateChanges = List.of(createState());
+    var timer =
+        TimerChange.newBuilder().setName("timeout").setDueAtMs(fixture.getWallMs() + 20_000);
+    fixture.timerChanges =
+        event -> event.getType().equals("order") ? List.of(timer.build()) : List.of();
+    fixture.append("s", createEvent("a", "order"));
+
+    restoreAfter(Duration.ofSeconds(1));
+
+    assertThat(listSentTargets()).containsExactly("first");
+    assertThat(getCause("next")).isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void effectOfAnUnknownOutcomeIsNotFulfilledByAnotherRequestWithItsKey() {
+    createChain(KEYS_AND_LOOKUP, SETTLED, "first");
+    fixture.append("s", createEvent("a", "order"));
+    fixture.provider = call -> answerCall(call, "next");
+
+    restoreAfter(Duration.ofSeconds(61));
+
+    assertThat(getCause("first")).isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
+    assertThat(getCause("next")).isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void processorThatAnswersEveryFailureDoesNotLoopWithoutDelay() {
+    createChain(KEYS_ONLY, SETTLED, "first");
+    fixture.processor = event -> List.of(createObligation("first").build());
+    fixture.append("s", createEvent("a", "order"));
+
+    restoreAfter(Duration.ofSeconds(61));
+    fixture.advanceTime(Duration.ofMinutes(5));
+
+    assertThat(listSentTargets()).isEmpty();
+    assertThat(listOutcomes()).hasSizeBetween(2, 40);
+  }
+
+  @Test
+  void cancelStopsAnObligationThatOnlyTheRestoreHasPutInDoubt() {
+    createFixture(KEYS_ONLY);
+    fixture.append("s", createEvent("a", "t"));
+    recordRestore(Duration.ofSeconds(1));
+
+    assertThat(fixture.operate("s", OperatorRequest.newBuilder().setCancelOffset(1)).hasError())
+        .isFalse();
+    fixture.grantPermits();
+    fixture.advanceTime(Duration.ofMinutes(5));
+
+    assertThat(listSentTargets()).isEmpty();
+    assertThat(getCause("t")).isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiredOrSupersededObligationIsNotSentAfterItsSuccessorMayHaveBeen(boolean isSuperseded) {
+    createFixture(KEYS_ONLY);
+    fixture.processor =
+        event ->
+            List.of(
+                (isSuperseded
+                        ? createObligation("t").setSupersedeKey("key")
+                        : createObligation("t")
+                            .setTtlMs(event.getId().equals("a") ? 2_000 : 600_000))
+                    .build());
+    fixture.workerResponds = false;
+    fixture.append("s", createEvent("a", "t"), createEvent("b", "t"));
+    fixture.workerResponds = true;
+
+    recordRestore(Duration.ofSeconds(3));
+    fixture.grantPermits();
+    fixture.advanceTime(Duration.ofMinutes(5));
+
+    assertThat(fixture.calls).noneMatch(call -> call.id().offset() == 2);
+    assertThat(getCause("t")).isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void secondRecoveryDoesNotHideASettingThatChangedSinceTheBackup() {
+    createFixture(KEYS_ONLY);
+    fixture.append("s", createEvent("a", "t"));
+    recordRestore(Duration.ofSeconds(1));
+    fixture.changeProvider(provider -> provider.putSettings("url", "new"));
+
+    restoreAfter(Duration.ofSeconds(1));
+
+    assertThat(listSentTargets()).isEmpty();
+  }
+
+  @Test
+  void absenceAtAFormerUrlDoesNotAllowASendToTheCurrentOne() {
+    createFixture(LOOKUP_ONLY);
+    fixture.permitsAvailable = true;
+    fixture.stallsCall = call -> true;
+    fixture.append("s", createEvent("a", "t"));
+    fixture.changeProvider(provider -> provider.putSettings("url", "new"));
+    fixture.calls.clear();
+    fixture.stallsCall = call -> false;
+
+    restoreAfter(Duration.ofSeconds(1));
+
+    assertThat(listSentTargets()).isEmpty();
+    assertThat(getCause("t")).isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void absenceProvesNothingAfterAForgottenCleanupOrWithinTheClockError(boolean hasCleanup) {
+    createFixture(hasCleanup ? KEYS_AND_LOOKUP.toBuilder().setCleanup(true).build() : LOOKUP_ONLY);
+    if (!hasCleanup) {
+      fixture.changeProvider(provider -> provider.setDoubtTimeoutMs(60_000));
+    }
+    fixture.append("s", createEvent("a", "t"));
+
+    restoreAfter(Duration.ofSeconds(1));
+
+    assertThat(listSentTargets()).isEmpty();
+    assertThat(getCause("t")).isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
+  }
+
+  /** The provider knows of no earlier request, and nothing is sent before the restore. */
+  private void createFixture(Contract contract) {
+    fixture = new PartitionFixture(contract);
+    fixture.permitsAvailable = false;
+    fixture.provider = call -> answerCall(call, "");
+  }
+
+  /**
+   * An order has an obligation for each target. The last one's record of {@code type} has "next".
+   */
+  private void createChain(Contract contract, String type, String... targets) {
+    createFixture(contract);
+    fixture.configure(
+        next ->
+            next.setProcessors(
+                0, next.getProcessors(0).toBuilder().addEventTypes("order").addEventTypes(type)));
+    String lastTarget = '"' + targets[targets.length - 1] + '"';
+    fixture.processor =
+        event ->
+            (event.getType().equals("order")
+                    ? List.of(targets)
+                    : mentions(event, lastTarget) ? List.of("next") : List.<String>of())
+                .stream().map(target -> createObligation(target).build()).toList();
+  }
+
+  private static boolean mentions(Event event, String text) {
+    return event.getData().toStringUtf8().contains(text);
+  }
+
+  private static StateEntry createState() {
+    return StateEntry.newBuilder()
+        .setKey("count")
+        .setValueJson(ByteString.copyFromUtf8("1"))
+        .build();
+  }
+
+  private static EvidenceKind answerCall(ProviderCall call, String appliedTarget) {
+    return call.kind() == CallKind.CALL_KIND_LOOKUP && !getTarget(call).equals(appliedTarget)
+        ? EvidenceKind.EVIDENCE_KIND_ABSENT
+        : EvidenceKind.EVIDENCE_KIND_APPLIED;
+  }
+
+  private void recordRestore(Duration copyAge) {
+    fixture.partition.stopLeading();
+    fixture.advanceTime(copyAge);
+    fixture.configure(configuration -> configuration.setRecoveryCount(++recoveryCount));
+    fixture.restart();
+  }
+
+  private void restoreAfter(Duration copyAge) {
+    recordRestore(copyAge);
+    fixture.grantPermits();
+    fixture.advanceTime(Duration.ofSeconds(15));
+  }
+
+  private List<String> listSentTargets() {
+    return fixture.calls.stream()
+        .filter(call -> call.kind() == CallKind.CALL_KIND_SEND)
+        .map(ForgottenHistoryTest::getTarget)
+        .toList();
+  }
+
+  private static String getTarget(ProviderCall call) {
+    return call.obligation().getRequest().getTarget();
+  }
+
+  private List<ObligationSettled> listOutcomes() {
+    var keys = new StreamKeys("s");
+    var state = fixture.partition.getState();
+    return LongStream.range(0, state.getHead(keys).getNextOffset())
+        .mapToObj(offset -> state.getRecord(keys, offset))
+        .filter(StreamRecord::hasObligationSettled)
+        .map(StreamRecord::getObligationSettled)
+        .toList();
+  }
+
+  private Cause getCause(String target) {
+    return listOutcomes().stream()
+        .filter(settled -> settled.getTarget().equals(target))
+        .findFirst()
+        .orElseThrow()
+        .getOutcome()
+        .getCause();
+  }
+}
