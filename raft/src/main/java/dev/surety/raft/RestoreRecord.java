@@ -1,5 +1,6 @@
 package dev.surety.raft;
 
+import dev.surety.raft.proto.LogPosition;
 import java.util.List;
 import java.util.Map;
 
@@ -10,11 +11,14 @@ import java.util.Map;
  * @param recoveryCount grows with each restore and forced recovery
  * @param diskIds by node id, the disk with which the node last took part in a restore
  * @param placedIds by group id, the nodes that hold a replica or are about to
+ * @param voterChanges by group id, the present {@link KnownVoters#committed}, which a restore
+ *     resets
  */
 public record RestoreRecord(
     String recordingGroupId,
     int recoveryCount,
     Map<String, Long> diskIds,
-    Map<String, List<String>> placedIds) {
-  public static final RestoreRecord NONE = new RestoreRecord("", 0, Map.of(), Map.of());
+    Map<String, List<String>> placedIds,
+    Map<String, LogPosition> voterChanges) {
+  public static final RestoreRecord NONE = new RestoreRecord("", 0, Map.of(), Map.of(), Map.of());
 }

@@ -24,6 +24,8 @@ class SimulationTest {
             "failed/invalid",
             "failed/outcome_unknown",
             "restore/timer_in_doubt",
+            "restore/chained_effect_in_doubt",
+            "restore/second",
             "deploy/rollback",
             "deploy/rebuild",
             "deploy/inherited_event",

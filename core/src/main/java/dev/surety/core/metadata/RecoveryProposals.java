@@ -12,9 +12,12 @@ import dev.surety.protocol.RecordRecovery;
 import dev.surety.protocol.RecordRestore;
 import dev.surety.protocol.Recovery;
 import dev.surety.protocol.SurvivorDisk;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * Completes the commands that concern a recovery, on the metadata leader. A backup can have any
@@ -96,25 +99,38 @@ public final class RecoveryProposals {
     }
     ClusterMetadata.Builder next = addRecovery(base, recovery, drawId);
     for (int partition = 0; partition < next.getPartitionsCount(); partition++) {
-      addFormerReplicas(next.getPartitionsBuilder(partition), partition, command);
+      selectVoters(next.getPartitionsBuilder(partition), partition, command);
     }
     command.setNewestMetadata(next);
   }
 
   /**
-   * Unless most of a partition's replicas survive, a replica that was replaced but not deleted may
-   * have its newest log. The recovery makes each surviving target a voter.
+   * Leaves those survivors in {@code placement} that may have its newest log. Unless most of its
+   * replicas survive, that includes one that was replaced but not deleted.
    */
-  private static void addFormerReplicas(
+  private static void selectVoters(
       Placement.Builder placement, int partition, RecordRecovery.Builder command) {
-    List<String> storingIds =
-        command.getSurvivorIdsList().stream()
-            .filter(id -> getDisk(command, id).getStoredPartitionsList().contains(partition))
+    List<String> holderIds =
+        Groups.listHolderIds(placement.build()).stream()
+            .filter(command.getSurvivorIdsList()::contains)
             .toList();
-    long placedCount = storingIds.stream().filter(placement.getReplicaIdsList()::contains).count();
-    if (placedCount <= placement.getReplicaIdsCount() / 2) {
-      placement.addAllTargetIds(storingIds);
+    Predicate<String> hasLog =
+        id -> getDisk(command, id).getStoredPartitionsList().contains(partition);
+    // A release without recovery ids reports no disk.
+    Set<String> voterIds =
+        new LinkedHashSet<>(
+            holderIds.stream()
+                .filter(hasLog.or(id -> getDisk(command, id).getDiskId() == 0))
+                .toList());
+    if (voterIds.stream().filter(placement.getReplicaIdsList()::contains).count()
+        <= placement.getReplicaIdsCount() / 2) {
+      command.getSurvivorIdsList().stream().filter(hasLog).forEach(voterIds::add);
     }
+    voterIds.addAll(holderIds);
+    placement
+        .clearTargetIds()
+        .clearReplicaIds()
+        .addAllReplicaIds(voterIds.stream().limit(PlacementPolicy.REPLICA_COUNT).toList());
   }
 
   private static SurvivorDisk getDisk(RecordRecovery.Builder command, String nodeId) {

@@ -8,9 +8,12 @@ import dev.surety.protocol.CreateCluster;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.Placement;
 import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.RecordRecovery;
 import dev.surety.protocol.RecordRestore;
 import dev.surety.protocol.SetProviderPaused;
+import dev.surety.protocol.SurvivorDisk;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -67,6 +70,25 @@ class RecoveryProposalsTest {
     assertThat(isAddedPaused(restored, false)).isTrue();
     assertThat(isAddedPaused(resumed, true)).isTrue();
     assertThat(isAddedPaused(resumed, false)).isFalse();
+  }
+
+  @Test
+  void forcedRecoveryPrefersAReplacedLogToAnEmptyReplicaAndHasAtMostThreeVoters() {
+    var placement = Placement.newBuilder().addAllReplicaIds(List.of("a", "b", "c"));
+    RecordRecovery.Builder recovery = RecordRecovery.newBuilder().setRecoveryCount(1);
+    for (String id : List.of("a", "b", "c", "d")) {
+      SurvivorDisk.Builder disk = SurvivorDisk.newBuilder().setDiskId(1);
+      recovery
+          .addSurvivorIds(id)
+          .putSurvivorDisks(id, (id.equals("d") ? disk.addStoredPartitions(0) : disk).build());
+    }
+
+    ClusterMetadata recovered =
+        applyCommand(
+            backup.toBuilder().addPartitions(placement).build(),
+            MetadataCommand.newBuilder().setRecordRecovery(recovery));
+
+    assertThat(recovered.getPartitions(0).getReplicaIdsList()).containsExactly("a", "b", "d");
   }
 
   private boolean isAddedPaused(ClusterMetadata state, boolean followsRecovery) {

@@ -6,13 +6,15 @@ import dev.surety.protocol.Member;
 import dev.surety.protocol.MemberState;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.NodeStatus;
+import dev.surety.protocol.Placement;
 import dev.surety.protocol.RecordRestore;
 import dev.surety.raft.RaftNode;
 import dev.surety.raft.RestoreRecord;
+import dev.surety.raft.consensus.LogPositions;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,7 +45,11 @@ final class RestoreRecorder {
             Groups.getName(Groups.METADATA),
             stored.getConfiguration().getRecoveryCount(),
             stored.getRestoredDiskIdsMap(),
-            listPlacedIds(stored)));
+            mapGroups(stored, Groups::listHolderIds),
+            mapGroups(
+                stored,
+                placement ->
+                    LogPositions.of(placement.getVotersTerm(), placement.getVotersIndex()))));
     int voterCount = stored.getMetadataGroup().getReplicaIdsCount();
     if (voterCount > 1) {
       raft.getDiskIdentity().recordVoterCount(voterCount);
@@ -100,13 +106,13 @@ final class RestoreRecorder {
                 });
   }
 
-  private static Map<String, List<String>> listPlacedIds(ClusterMetadata stored) {
+  private static <T> Map<String, T> mapGroups(
+      ClusterMetadata stored, Function<Placement, T> getValue) {
     return stored.getVersion() == 0
         ? Map.of()
         : Groups.listGroups(stored).stream()
             .collect(
                 Collectors.toMap(
-                    Groups::getName,
-                    group -> Groups.listHolderIds(Groups.getPlacement(stored, group))));
+                    Groups::getName, group -> getValue.apply(Groups.getPlacement(stored, group))));
   }
 }

@@ -335,7 +335,9 @@ public final class DiskCheck {
     contactIds.addAll(placed.awaitedIds());
     DiskVerdict verdict = placed.verdict();
     // After a restore, no disk may have that entry.
+    LogPosition change = ports.getRestores().voterChanges().getOrDefault(groupId, knownCommit);
     if (verdict.quarantineReason() != null
+        || LogPositions.isOlder(change, knownCommit)
         || !verdict.restoredDiskIds().isEmpty()
         || allReports.values().stream()
             .anyMatch(each -> !LogPositions.isOlder(each.getLastLog(), knownCommit))) {

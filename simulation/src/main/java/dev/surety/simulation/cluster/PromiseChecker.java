@@ -1,6 +1,7 @@
 package dev.surety.simulation.cluster;
 
 import dev.surety.core.effect.Contracts;
+import dev.surety.core.effect.EffectRules;
 import dev.surety.core.port.ProviderCall;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StateMachine;
@@ -64,12 +65,15 @@ final class PromiseChecker {
   final List<MemoryStore> stores = new ArrayList<>();
   final List<StateMachine> machines = new ArrayList<>();
   final DeployChecker deploys = new DeployChecker();
+  final RerunChecker reruns = new RerunChecker();
+  final RestoreChecker restores = new RestoreChecker();
 
   private final Scenario scenario;
-  private final RerunChecker reruns = new RerunChecker();
+
   private final Map<String, List<StreamRecord>> streams = new HashMap<>();
   private final Map<ObligationId, Tracked> obligations = new HashMap<>();
   private final Map<String, Deque<Long>> recentCalls = new HashMap<>();
+  private final Set<ObligationId> withdrawnIds = new HashSet<>();
   private final Set<String> idempotencyKeys = new HashSet<>();
 
   /** Also has the obligations that a restore has forgotten. */
@@ -77,9 +81,6 @@ final class PromiseChecker {
 
   private final Map<List<String>, Long> lastEffectOffsets = new HashMap<>();
   private final Map<String, Long> acknowledgedEndOffsets = new HashMap<>();
-
-  private boolean isRestored;
-  private boolean isRestoredLate;
 
   PromiseChecker(Scenario scenario, TimeChecker time) {
     this.time = time;
@@ -125,6 +126,15 @@ final class PromiseChecker {
             batch,
             new StateObserver() {
               @Override
+              public void onObligationSettled(
+                  String stream, long offset, OpenObligation obligation) {
+                if (EffectRules.isWithdrawn(obligation)
+                    || obligation.getDeferredWithdrawalCause() != Cause.CAUSE_NONE) {
+                  withdrawnIds.add(new ObligationId(stream, offset));
+                }
+              }
+
+              @Override
               public void onStreamChanged(String stream, boolean behind) {
                 changedStreams.add(stream);
                 deploys.recordBacklog(stream, machine.getState());
@@ -150,8 +160,7 @@ final class PromiseChecker {
    * @param isLate key windows may have ended meanwhile
    */
   void restoreLogs(List<List<CommandBatch>> logs, boolean isLate) {
-    isRestored = true;
-    isRestoredLate = isLate;
+    restores.recordRestore(isLate);
     for (int partition = 0; partition < logs.size(); partition++) {
       stores.set(partition, new MemoryStore());
       var machine = new StateMachine(stores.get(partition), /* hashSeed= */ 0);
@@ -161,6 +170,7 @@ final class PromiseChecker {
       machines.set(partition, machine);
     }
     obligations.clear();
+    withdrawnIds.clear();
     idempotencyKeys.clear();
     lastEffectOffsets.clear();
     acknowledgedEndOffsets.clear();
@@ -170,6 +180,7 @@ final class PromiseChecker {
   private void restoreStream(String stream, List<StreamRecord> records) {
     long endOffset = getState(stream).getHead(new StreamKeys(stream)).getNextOffset();
     reruns.forgetRecords(records.subList((int) endOffset, records.size()));
+    restores.forgetRecords(records.subList((int) endOffset, records.size()));
     records.subList((int) endOffset, records.size()).clear();
     for (int offset = 0; offset < endOffset; offset++) {
       StreamRecord record = records.get(offset);
@@ -201,6 +212,7 @@ final class PromiseChecker {
     Tracked tracked = getTracked(call.id());
     if (call.kind() == CallKind.CALL_KIND_SEND) {
       time.checkSend(call);
+      restores.checkSend(call, time);
       OpenObligation open =
           getState(call.id().stream())
               .findOpenObligation(new StreamKeys(call.id().stream()), call.id().offset());
@@ -340,8 +352,11 @@ final class PromiseChecker {
           case CAUSE_OUTCOME_UNKNOWN ->
               (!tracked.pendingForLong || isAbortedAfterRestore(settled))
                   && (!scenario.resolvable()
-                      || isRestoredLate
-                      || !canResolveDoubt(settled.getProvider()));
+                      || (hasAssumedAttempt(settled)
+                          && restores.explainsUnknown(
+                              getRecords(id.stream()).get((int) id.offset()),
+                              withdrawnIds.contains(id)))
+                      || !canResolveDoubt(settled));
           case UNRECOGNIZED -> false;
         };
     require(justified, "unjustified outcome", settled);
@@ -352,19 +367,24 @@ final class PromiseChecker {
 
   /** Such an abort ends the pending work, but may come too late to disprove a forgotten effect. */
   private boolean isAbortedAfterRestore(ObligationSettled settled) {
-    return isRestored
+    return hasAssumedAttempt(settled)
         && settled.getHistory().getEvidenceList().stream()
             .anyMatch(evidence -> evidence.getKind() == EvidenceKind.EVIDENCE_KIND_ABORTED);
   }
 
-  private boolean canResolveDoubt(String providerName) {
+  private static boolean hasAssumedAttempt(ObligationSettled settled) {
+    return settled.getHistory().getAttemptsList().stream()
+        .anyMatch(attempt -> attempt.getOpen() && attempt.hasRetentionEndMs());
+  }
+
+  private boolean canResolveDoubt(ObligationSettled settled) {
     Contract contract =
         scenario.providers().stream()
-            .filter(provider -> provider.getName().equals(providerName))
+            .filter(provider -> provider.getName().equals(settled.getProvider()))
             .findFirst()
             .orElseThrow()
             .getContract();
-    boolean mayLackHandle = isRestored && contract.getPrepare();
+    boolean mayLackHandle = hasAssumedAttempt(settled) && contract.getPrepare();
     return contract.hasKeyRetentionMs()
         || (Contracts.canProveAbsenceByLookup(contract) && !mayLackHandle);
   }

@@ -5,11 +5,9 @@ import static dev.surety.simulation.cluster.PromiseChecker.require;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.StreamRecord;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 
 /** Checks that at most one run of each event has effects, and no run of an imported event. */
 final class RerunChecker {
@@ -24,8 +22,8 @@ final class RerunChecker {
   /** By event id. A restore does not make the provider forget them. */
   private final Map<String, Run> effectiveRuns = new HashMap<>();
 
-  /** Events with a rerun that a restore has forgotten. No copy can know of its effects. */
-  private final Set<String> forgottenEventIds = new HashSet<>();
+  /** By event id, its last rerun that a restore has forgotten. The operator knows of it. */
+  private final Map<String, Run> forgottenReruns = new HashMap<>();
 
   /** Must precede the addition of {@code record} to its stream's {@code records}. */
   void checkRecord(List<StreamRecord> records, StreamRecord record) {
@@ -50,18 +48,30 @@ final class RerunChecker {
   void forgetRecords(List<StreamRecord> records) {
     for (StreamRecord record : records) {
       if (record.getObligationRecorded().getRerun()) {
-        forgottenEventIds.add(getRun(record.getObligationRecorded()).eventId());
+        Run run = getRun(record.getObligationRecorded());
+        forgottenReruns.put(run.eventId(), run);
       }
     }
+  }
+
+  boolean hasForgottenReruns() {
+    return !forgottenReruns.isEmpty();
+  }
+
+  boolean hasForgottenRerun(String eventId) {
+    return forgottenReruns.containsKey(eventId);
+  }
+
+  /** Whether a rerun that a restore has forgotten had replaced the obligation. */
+  boolean isReplaced(String idempotencyKey) {
+    Run run = Objects.requireNonNull(runs.get(idempotencyKey));
+    return !forgottenReruns.getOrDefault(run.eventId(), run).equals(run);
   }
 
   void checkEffect(ObligationRecorded recorded) {
     Run run = getRun(recorded);
     Run other = effectiveRuns.put(run.eventId(), run);
-    require(
-        other == null || other.equals(run) || forgottenEventIds.contains(run.eventId()),
-        "two runs of one event have effects",
-        run);
+    require(other == null || other.equals(run), "two runs of one event have effects", run);
   }
 
   private Run getRun(ObligationRecorded recorded) {

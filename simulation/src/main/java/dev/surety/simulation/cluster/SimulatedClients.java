@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Clients that append until they are acknowledged and read, and an operator. */
 final class SimulatedClients {
@@ -45,8 +46,8 @@ final class SimulatedClients {
     }
   }
 
-  void abandonAppends() {
-    unacknowledged.clear();
+  void abandonAppends(Predicate<AppendRequest> filter) {
+    unacknowledged.removeIf(filter);
   }
 
   boolean hasUnacknowledgedAppend() {

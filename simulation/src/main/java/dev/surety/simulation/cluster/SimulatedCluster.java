@@ -62,6 +62,7 @@ public final class SimulatedCluster {
 
   private final List<SimulatedWorker> workers = new ArrayList<>();
 
+  private final int restoreCount;
   private final boolean rebuilds;
   private final boolean removesProcessor;
   private final boolean replacesMachines;
@@ -83,6 +84,7 @@ public final class SimulatedCluster {
     removesProcessor = seed >= FIRST_REMOVAL_SEED;
     changesDeclarations = seed % 3 == 0;
     restoresCopies = seed % 5 == 2 && !changesDeclarations;
+    restoreCount = restoresCopies ? 1 + (int) (seed % 2) : 0;
     configuration =
         ClusterConfiguration.newBuilder()
             .setFeatureVersion(FeatureVersions.LATEST)
@@ -148,6 +150,23 @@ public final class SimulatedCluster {
     publishConfiguration(configuration.toBuilder().addRemovedProcessorIds(id));
   }
 
+  void recordRecovery(boolean pausesProviders) {
+    publishConfiguration(
+        setProvidersPaused(pausesProviders).setRecoveryCount(configuration.getRecoveryCount() + 1));
+  }
+
+  void resumeProviders() {
+    publishConfiguration(setProvidersPaused(false));
+  }
+
+  private ClusterConfiguration.Builder setProvidersPaused(boolean paused) {
+    ClusterConfiguration.Builder changed = configuration.toBuilder();
+    changed.getProvidersBuilderList().stream()
+        .filter(provider -> provider.getPaused() != paused)
+        .forEach(provider -> provider.setPaused(paused).setVersion(provider.getVersion() + 1));
+    return changed;
+  }
+
   SimulatedNode getNode(String id) {
     return nodes.stream().filter(node -> node.id.equals(id)).findFirst().orElseThrow();
   }
@@ -174,11 +193,8 @@ public final class SimulatedCluster {
       var _ = new SimulatedRemoval(this, clients);
     }
     runWithFaults();
-    if (restoresCopies) {
-      // A client that repeated a forgotten event would request its effects again.
-      clients.abandonAppends();
-      restore.restoreCopies();
-      publishConfiguration(configuration.toBuilder().setRecoveryCount(1));
+    for (int count = 0; count < restoreCount; count++) {
+      restore.restoreCopies(clients);
       reconnectNodes();
       faults = true;
       clients.startRequests();
@@ -286,19 +302,21 @@ public final class SimulatedCluster {
   }
 
   private void changeProviderSettings() {
-    if (restoresCopies) {
-      return; // A copy cannot know the endpoint of an attempt that it has forgotten.
-    }
+
     ClusterConfiguration.Builder changed = configuration.toBuilder();
     ProviderDefinition.Builder provider =
         changed.getProvidersBuilder(timeline.random.nextInt(changed.getProvidersCount()));
+    checker.restores.recordSettingsChange(provider.getName());
     endpoints.changeSettings(provider.setVersion(provider.getVersion() + 1));
     publishConfiguration(changed);
   }
 
   void deployRelease(int newRelease) {
     List<LoadedProcessor> processors =
-        SimulatedProcessors.loadRelease(newRelease, rebuilds, timeline);
+        new ArrayList<>(SimulatedProcessors.loadRelease(newRelease, rebuilds, timeline));
+    if (restoresCopies) {
+      processors.add(SimulatedProcessors.loadChain());
+    }
     MetadataCommand registration =
         RegistrationPolicy.createRegistration(
             processors.stream().map(LoadedProcessor::definition).toList());
@@ -327,8 +345,18 @@ public final class SimulatedCluster {
         if (record.getObligationRecorded().getRerun()) {
           counts.merge("rerun/obligation", 1L, Long::sum);
         }
-        if (record.hasForgottenTime()) {
+        if (record.hasForgottenTime() && record.hasTimerFired()) {
           counts.merge("restore/timer_in_doubt", 1L, Long::sum);
+        }
+        if (record.hasForgottenTime()
+            && record
+                .getObligationRecorded()
+                .getProcessorId()
+                .equals(SimulatedProcessors.CHAIN_ID)) {
+          counts.merge("restore/chained_effect_in_doubt", 1L, Long::sum);
+        }
+        if (record.getRecoveryCount() > 1) {
+          counts.merge("restore/second", 1L, Long::sum);
         }
         if (record.hasObligationSettled()) {
           Outcome outcome = record.getObligationSettled().getOutcome();

@@ -19,6 +19,7 @@ import java.util.List;
 final class SimulatedProcessors {
   static final String MAIN_ID = "main";
   static final String FOLLOWER_ID = "follower";
+  static final String CHAIN_ID = "chain";
   static final String ORDER_TYPE = "order";
   static final String ECHO_TYPE = "echo";
   static final int LAST_RELEASE = 3;
@@ -81,6 +82,24 @@ final class SimulatedProcessors {
                 .build(),
             SimulatedProcessors::countEvent);
     return release == 1 ? List.of(main) : List.of(main, follower);
+  }
+
+  /** Follows each fulfilled obligation of an order with one of its own. It has no state. */
+  static LoadedProcessor loadChain() {
+    return new LoadedProcessor(
+        ProcessorDefinition.newBuilder()
+            .setId(CHAIN_ID)
+            .setVersion(1)
+            .setStateVersion(1)
+            .setStartPosition(StartPosition.START_POSITION_EARLIEST)
+            .addEventTypes(Outcome.EVENT_TYPE)
+            .build(),
+        (event, context) -> {
+          if (event.outcome().orElseThrow() instanceof Outcome.Fulfilled fulfilled
+              && !fulfilled.obligation().target().equals(CHAIN_ID)) {
+            context.recordObligation(Obligation.of(fulfilled.obligation().provider(), CHAIN_ID, 0));
+          }
+        });
   }
 
   private static void countEvent(Event event, ProcessorContext context) {

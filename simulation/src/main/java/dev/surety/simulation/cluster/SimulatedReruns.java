@@ -66,7 +66,10 @@ record SimulatedReruns(SimulatedCluster cluster, SimulatedClients clients) {
 
   private void resubmitObligations(String stream) {
     for (StreamRecord record : cluster.checker.getRecords(stream)) {
-      if (record.hasObligationSettled() && cluster.timeline.drawChance(0.3)) {
+      if (record.hasObligationSettled()
+          && cluster.timeline.drawChance(0.3)
+          && !cluster.checker.reruns.isReplaced(
+              record.getObligationSettled().getIdempotencyKey())) {
         clients.sendRequest(
             PartitionRequest.newBuilder()
                 .setStream(stream)

@@ -53,6 +53,11 @@ final class TimeChecker {
     requireReached(call.obligation().getRequest().getNotBeforeMs(), "early send");
   }
 
+  void requireNotPassed(long timeMs, String message) {
+    long elapsedMs = timeline.getWallMs() - timeMs;
+    require(elapsedMs <= TOLERANCE_MS + 2 * majorityErrorMs, message, elapsedMs);
+  }
+
   private void requireReached(long timeMs, String message) {
     long remainingMs = timeMs - timeline.getWallMs();
     require(remainingMs <= TOLERANCE_MS + majorityErrorMs, message, remainingMs);
