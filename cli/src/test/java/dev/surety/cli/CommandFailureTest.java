@@ -97,6 +97,29 @@ class CommandFailureTest {
   }
 
   @Test
+  void repinsPausedObligationsAndContinuesPastOneThatHasSettled() {
+    String open =
+        "{\"obligation_id\":\"%s\",\"waiting_reason\":\"paused\",\"outdated_settings\":true}";
+    List<String> responses =
+        List.of(
+            "{\"obligations\":[%s,%s]}"
+                .formatted(open.formatted("settled"), open.formatted("open")),
+            "{\"obligation_id\":\"settled\",\"state\":\"settled\"}",
+            "{\"obligation_id\":\"open\"}");
+    createResponse = responses::get;
+    node.createContext(
+        "/v1/obligations/settled/repin",
+        exchange -> {
+          exchange.getRequestBody().readAllBytes();
+          exchange.sendResponseHeaders(409, -1);
+          exchange.close();
+        });
+
+    assertThat(runOnNode(createOutput(), "providers repin payments")).isZero();
+    assertThat(requestCount).hasValue(3);
+  }
+
+  @Test
   void finishesABulkActionWhoseReaderHasExited() {
     String items =
         IntStream.range(0, 1000)

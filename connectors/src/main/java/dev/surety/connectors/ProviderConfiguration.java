@@ -67,7 +67,7 @@ public final class ProviderConfiguration {
   private ProviderConfiguration() {}
 
   /** Returns the providers of {@code file} in its order, with defaults filled in and version 0. */
-  public static List<ProviderDefinition> read(Path file, ConnectorRegistry registry) {
+  public static ConfigurationFile read(Path file, ConnectorRegistry registry) {
     try (InputStream input = Files.newInputStream(file)) {
       return parseProviders(new UnicodeReader(input), registry);
     } catch (NoSuchFileException e) {
@@ -81,7 +81,7 @@ public final class ProviderConfiguration {
 
   /** Like {@link #read}, for the text of a file. */
   public static List<ProviderDefinition> parse(String yaml, ConnectorRegistry registry) {
-    return parseProviders(new StringReader(yaml), registry);
+    return parseProviders(new StringReader(yaml), registry).providers();
   }
 
   /** Parses the value of one entry of {@code provider}'s accounts. */
@@ -102,12 +102,16 @@ public final class ProviderConfiguration {
     // An account that sets only one of the two limits keeps the other from per_account.
     parseLimit(
         account,
-        limit -> definition.setLimit(provider.getAccountLimit().toBuilder().mergeFrom(limit)));
+        limit ->
+            definition.setLimit(
+                provider.getAccountLimit().toBuilder()
+                    .mergeFrom(limit)
+                    .setInheritsRate(!limit.hasRate())
+                    .setInheritsConcurrency(limit.getConcurrency() == 0)));
     return definition.build();
   }
 
-  private static List<ProviderDefinition> parseProviders(
-      Reader reader, ConnectorRegistry registry) {
+  private static ConfigurationFile parseProviders(Reader reader, ConnectorRegistry registry) {
     YamlMapping document = YamlMapping.parseDocument(reader);
     document.rejectUnknownKeys(List.of("providers"));
     if (document.getKeys().isEmpty()) {
@@ -115,11 +119,13 @@ public final class ProviderConfiguration {
     }
     YamlMapping providers = document.getMapping("providers");
     List<ProviderDefinition> definitions = new ArrayList<>();
+    Map<String, String> digests = new TreeMap<>();
     for (String name : providers.getKeys()) {
       validateName(providers, name);
       definitions.add(parseProvider(name, providers.getMapping(name), registry));
+      digests.put(name, providers.computeDigest(name));
     }
-    return List.copyOf(definitions);
+    return new ConfigurationFile(List.copyOf(definitions), digests);
   }
 
   private static ProviderDefinition parseProvider(

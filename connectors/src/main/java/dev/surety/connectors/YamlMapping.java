@@ -1,17 +1,22 @@
 package dev.surety.connectors;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.surety.protocol.Limits;
 import java.io.Reader;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.yaml.snakeyaml.DumperOptions.FlowStyle;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.Yaml;
@@ -118,6 +123,29 @@ final class YamlMapping {
     } catch (IllegalArgumentException e) {
       throw createError(key, String.valueOf(e.getMessage()));
     }
+  }
+
+  /** Covers the value of {@code key}, apart from comments, quoting and the order of keys. */
+  String computeDigest(String key) {
+    Node value = Objects.requireNonNull(entries.get(key)).getValueNode();
+    return UUID.nameUUIDFromBytes(formatCanonically(value).getBytes(UTF_8)).toString();
+  }
+
+  private static String formatCanonically(Node node) {
+    return switch (node) {
+      case ScalarNode scalar -> scalar.getValue().length() + ":" + scalar.getValue();
+      case SequenceNode sequence ->
+          sequence.getValue().stream().map(YamlMapping::formatCanonically).toList().toString();
+      case MappingNode mapping ->
+          mapping.getValue().stream()
+              .map(
+                  entry ->
+                      formatCanonically(entry.getKeyNode())
+                          + formatCanonically(entry.getValueNode()))
+              .sorted()
+              .collect(Collectors.joining(",", "{", "}"));
+      default -> throw new IllegalArgumentException("node: unexpected " + node.getNodeId());
+    };
   }
 
   ConfigurationException createError(String key, String problem) {

@@ -77,7 +77,8 @@ class ProviderConfigurationTest {
     assertThat(provider.getAccountsOrThrow("007").getSettingsMap())
         .isEqualTo(Map.of("token", "env:TOKEN"));
     assertThat(provider.getAccountsOrThrow("007").getLimit())
-        .isEqualTo(provider.getAccountLimit().toBuilder().setConcurrency(9).build());
+        .isEqualTo(
+            provider.getAccountLimit().toBuilder().setConcurrency(9).setInheritsRate(true).build());
     assertThat(provider.getAccountsOrThrow("no").hasLimit()).isFalse();
   }
 
@@ -98,9 +99,11 @@ class ProviderConfigurationTest {
     Path file = directory.resolve("providers.yaml");
 
     assertThat(parse(windows)).isEqualTo(parse(MINIMAL));
-    assertThat(ProviderConfiguration.read(Files.writeString(file, windows), REGISTRY))
+    assertThat(ProviderConfiguration.read(Files.writeString(file, windows), REGISTRY).providers())
         .containsExactly(parse(MINIMAL));
-    assertThat(ProviderConfiguration.read(Files.writeString(file, MINIMAL, UTF_16), REGISTRY))
+    assertThat(
+            ProviderConfiguration.read(Files.writeString(file, MINIMAL, UTF_16), REGISTRY)
+                .providers())
         .containsExactly(parse(MINIMAL));
     Files.writeString(file, "# é\n" + MINIMAL, ISO_8859_1);
     assertThatThrownBy(() -> ProviderConfiguration.read(file, REGISTRY))

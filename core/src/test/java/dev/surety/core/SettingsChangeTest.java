@@ -63,6 +63,23 @@ class SettingsChangeTest extends EffectTestBase {
   }
 
   @Test
+  void reportsOutdatedSettingsWhileTheProviderIsPaused() {
+    startPartition(KEYS, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_UNKNOWN);
+    fixture.stallsCall = call -> true;
+    recordObligation("s");
+    fixture.permitsAvailable = false;
+    fixture.changeProvider(provider -> provider.setPaused(true));
+    fixture.restart();
+    assertThat(fixture.getObligation("s", 1).getOutdatedSettings()).isFalse();
+
+    replaceSetting("url", EVIDENCE_KIND_ABSENT);
+    assertThat(fixture.getObligation("s", 1).getOutdatedSettings()).isTrue();
+
+    repinObligation();
+    assertThat(fixture.getObligation("s", 1).getOutdatedSettings()).isFalse();
+  }
+
+  @Test
   void sendsAPreparedObjectThatTheNewSecretFinds() {
     startPartition(
         KEYS_AND_LOOKUP.toBuilder().setPrepare(true).build(),

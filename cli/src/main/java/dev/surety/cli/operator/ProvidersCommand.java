@@ -6,12 +6,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.cli.operator.Converters.TextConverter;
 import dev.surety.cli.operator.Output.Column;
 import dev.surety.client.ObligationStatus;
+import dev.surety.client.SuretyClient;
+import dev.surety.client.SuretyException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -102,16 +105,34 @@ public final class ProvidersCommand {
             output.printTable(
                 client
                     .listObligations(null, ObligationStatus.Filter.OPEN, scope.provider)
-                    .filter(open -> open.waitingReason().orElse("").equals("outdated_settings"))
+                    .filter(ProvidersCommand::awaitsRepin)
                     .filter(
                         open ->
                             scope.account == null
                                 || scope.account.equals(open.json().path("account").textValue()))
-                    .map(open -> client.getAdmin().repinObligation(open.id(), "").json())
+                    .flatMap(open -> repinIfOutdated(client, open.id()).stream())
                     .iterator(),
                 List.of(
                     createColumn("REPINNED", "obligation_id"), createColumn("STREAM", "stream")),
                 "No obligation waits with outdated settings"));
+  }
+
+  /** A node of release 0.2.0 reports only the reason. */
+  private static boolean awaitsRepin(ObligationStatus obligation) {
+    return obligation.json().path("outdated_settings").asBoolean()
+        || obligation.waitingReason().orElse("").equals("outdated_settings");
+  }
+
+  /** Returns nothing for an obligation that has settled or been repinned since it was listed. */
+  private static Optional<JsonNode> repinIfOutdated(SuretyClient client, String obligationId) {
+    try {
+      return Optional.of(client.getAdmin().repinObligation(obligationId, "").json());
+    } catch (SuretyException e) {
+      if (e.getStatus() == 409 && !awaitsRepin(client.getObligation(obligationId))) {
+        return Optional.empty();
+      }
+      throw e;
+    }
   }
 
   @Command(name = "limit", description = "Change a provider's rate or concurrency limit.")

@@ -1,8 +1,10 @@
 package dev.surety.core.metadata;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.ApplyConfigurationFile;
+import dev.surety.protocol.CallLimit;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.ErrorCode;
@@ -16,25 +18,40 @@ import dev.surety.protocol.SetProviderPaused;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 
 /** Changes of providers, by configuration files and by operators. */
 final class ProviderRules {
   private static final int MAX_PAUSED_ACCOUNT_COUNT = 1000;
 
+  private static final List<FieldDescriptor> LIMIT_FIELDS =
+      Stream.of("limit", "account_limit", "target_limit")
+          .map(ProviderDefinition.getDescriptor()::findFieldByName)
+          .toList();
+
   private ProviderRules() {}
 
   /** A three-way merge: an operator's change stays unless the file changed the same setting. */
   static void applyFile(ClusterMetadata.Builder state, ApplyConfigurationFile file) {
-    if (!file.getNodeId().isEmpty() && !recordDigest(state, file)) {
+    if (!file.getNodeId().isEmpty() && !file.hasProviderDigests() && !recordDigest(state, file)) {
       return;
     }
+    List<ProviderDefinition> changes = FileChanges.listChanges(state, file);
+    List<String> removals = new ArrayList<>(FileChanges.listRemovals(state, file));
+    removals.removeAll(file.getRetainedProvidersList());
+    // Only commands of feature version 2 have this field.
+    boolean isSecondVersion = file.hasRemovableProviders();
+    if (isSecondVersion && !file.getRemovableProviders().getNamesList().containsAll(removals)) {
+      throw new InvalidInputException(
+          ErrorCode.ERROR_CODE_UNAVAILABLE,
+          "A provider that the configuration omits was added meanwhile. Try again");
+    }
     List<ProviderDefinition> declaredBefore = List.copyOf(state.getDeclaredProvidersList());
-    List<ProviderDefinition> declared = new ArrayList<>(file.getProvidersList());
     ClusterConfiguration.Builder configuration = state.getConfigurationBuilder();
-    for (ProviderDefinition provider : file.getProvidersList()) {
+    for (ProviderDefinition provider : changes) {
       int index = findProvider(configuration.getProvidersList(), provider.getName());
       int baseIndex = findProvider(declaredBefore, provider.getName());
       if (index < 0) {
@@ -43,17 +60,17 @@ final class ProviderRules {
         ProviderDefinition base =
             baseIndex < 0 ? ProviderDefinition.getDefaultInstance() : declaredBefore.get(baseIndex);
         configuration.setProviders(
-            index, mergeProvider(base, provider, configuration.getProviders(index)));
+            index,
+            mergeProvider(base, provider, configuration.getProviders(index), isSecondVersion));
       }
     }
-    for (ProviderDefinition omitted : declaredBefore) {
-      if (file.getRetainedProvidersList().contains(omitted.getName())) {
-        declared.add(omitted);
-      } else if (findProvider(file.getProvidersList(), omitted.getName()) < 0) {
-        getProvider(state, omitted.getName()).setRemoved(true);
-      }
-    }
-    state.clearDeclaredProviders().addAllDeclaredProviders(declared);
+    removals.forEach(name -> getProvider(state, name).setRemoved(true));
+    state.clearDeclaredProviders().addAllDeclaredProviders(changes);
+    declaredBefore.stream()
+        .filter(provider -> findProvider(changes, provider.getName()) < 0)
+        .filter(provider -> !removals.contains(provider.getName()))
+        .forEach(state::addDeclaredProviders);
+    FileChanges.recordDigests(state, file, changes, removals);
   }
 
   static void setPaused(ClusterMetadata.Builder state, SetProviderPaused command) {
@@ -83,13 +100,15 @@ final class ProviderRules {
   static void setLimits(ClusterMetadata.Builder state, SetProviderLimits command) {
     ProviderDefinition.Builder provider = getProvider(state, command.getProvider());
     if (command.hasLimit()) {
-      provider.setLimit(command.getLimit());
+      provider.setLimit(LimitRules.resolveLimit(command.getLimit(), provider.getLimit()));
     }
     if (command.hasAccountLimit()) {
-      provider.setAccountLimit(command.getAccountLimit());
+      provider.setAccountLimit(
+          LimitRules.resolveLimit(command.getAccountLimit(), provider.getAccountLimit()));
     }
     if (command.hasTargetLimit()) {
-      provider.setTargetLimit(command.getTargetLimit());
+      provider.setTargetLimit(
+          LimitRules.resolveLimit(command.getTargetLimit(), provider.getTargetLimit()));
     }
   }
 
@@ -121,7 +140,10 @@ final class ProviderRules {
   }
 
   private static ProviderDefinition mergeProvider(
-      ProviderDefinition base, ProviderDefinition declared, ProviderDefinition current) {
+      ProviderDefinition base,
+      ProviderDefinition declared,
+      ProviderDefinition current,
+      boolean isSecondVersion) {
     if (declared.equals(base)) {
       return current;
     }
@@ -129,21 +151,28 @@ final class ProviderRules {
         declared.toBuilder()
             .setVersion(current.getVersion())
             .setPaused(current.getPaused())
+            .setResumeCount(isSecondVersion ? current.getResumeCount() : 0)
             .clearPausedAccounts()
             .addAllPausedAccounts(current.getPausedAccountsList());
     if (current.getRemoved()) {
       return merged.build();
     }
     mergeAccounts(
-        base.getAccountsMap(), declared.getAccountsMap(), current.getAccountsMap(), merged);
-    if (current.hasLimit() && declared.getLimit().equals(base.getLimit())) {
-      merged.setLimit(current.getLimit());
-    }
-    if (current.hasAccountLimit() && declared.getAccountLimit().equals(base.getAccountLimit())) {
-      merged.setAccountLimit(current.getAccountLimit());
-    }
-    if (current.hasTargetLimit() && declared.getTargetLimit().equals(base.getTargetLimit())) {
-      merged.setTargetLimit(current.getTargetLimit());
+        base.getAccountsMap(),
+        declared.getAccountsMap(),
+        current.getAccountsMap(),
+        isSecondVersion ? LimitRules::declareSameValues : AccountDefinition::equals,
+        merged);
+    for (FieldDescriptor field : LIMIT_FIELDS) {
+      var baseLimit = (CallLimit) base.getField(field);
+      var declaredLimit = (CallLimit) declared.getField(field);
+      if (current.hasField(field) && (isSecondVersion || declaredLimit.equals(baseLimit))) {
+        CallLimit limit =
+            LimitRules.mergeLimit(baseLimit, declaredLimit, (CallLimit) current.getField(field));
+        if (declaredLimit.equals(baseLimit) || !limit.equals(declaredLimit)) {
+          merged.setField(field, limit);
+        }
+      }
     }
     return merged.build();
   }
@@ -153,16 +182,23 @@ final class ProviderRules {
       Map<String, AccountDefinition> base,
       Map<String, AccountDefinition> declared,
       Map<String, AccountDefinition> current,
+      BiPredicate<AccountDefinition, AccountDefinition> isSame,
       ProviderDefinition.Builder merged) {
     declared.forEach(
         (name, account) -> {
-          if (Objects.equals(account, base.get(name)) && !current.containsKey(name)) {
-            merged.removeAccounts(name);
+          AccountDefinition before = base.get(name);
+          AccountDefinition actual = current.get(name);
+          if (before != null && isSame.test(account, before)) {
+            if (actual == null) {
+              merged.removeAccounts(name);
+            } else if (!actual.equals(before)) {
+              merged.putAccounts(name, actual);
+            }
           }
         });
     current.forEach(
         (name, account) -> {
-          if (Objects.equals(declared.get(name), base.get(name))) {
+          if (!declared.containsKey(name) && !base.containsKey(name)) {
             merged.putAccounts(name, account);
           }
         });

@@ -204,7 +204,11 @@ final class ObligationQueries {
                 .anyMatch(
                     attempt ->
                         !inFlight || attempt.getCallClosed() || attempt.getNumber() != lastNumber);
-    return view.setOpen(open).setWaitReason(reason).setInDoubt(inDoubt).build();
+    return view.setOpen(open)
+        .setWaitReason(reason)
+        .setInDoubt(inDoubt)
+        .setOutdatedSettings(reconciler.awaitsRepin(open))
+        .build();
   }
 
   private static boolean isRecordKey(StreamKeys keys, Key key) {

@@ -185,6 +185,11 @@ public final class Reconciler {
         : WaitReason.WAIT_REASON_READY;
   }
 
+  /** A pause keeps the calls from failing, so it must not hide that a repin is due. */
+  public boolean awaitsRepin(OpenObligation obligation) {
+    return EffectRules.isPinned(obligation) && planner.awaitsRepin(obligation);
+  }
+
   public void addStatistics(String provider, ProviderStatistics.Builder statistics) {
     lanes.addStatistics(provider, statistics);
     statistics.setOldestOpenAgeMs(

@@ -154,6 +154,14 @@ final class StepPlanner {
             obligation, pinned, EffectRules.getPinnedFingerprint(obligation));
   }
 
+  boolean awaitsRepin(OpenObligation obligation) {
+    return (isPaused(obligation) || ProviderSettings.hasLatestCallFailed(obligation))
+        && context.areSettingsOutdated(
+            obligation,
+            state.getProvider(obligation),
+            EffectRules.getPinnedFingerprint(obligation));
+  }
+
   private boolean hasLookedUp(
       HeadProgress progress, OpenObligation obligation, ProviderDefinition provider) {
     if (obligation.getAccepted()) {

@@ -1,6 +1,7 @@
 package dev.surety.core.schedule;
 
 import dev.surety.core.effect.ProviderSettings;
+import dev.surety.core.metadata.LimitRules;
 import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.CallLimit;
 import dev.surety.protocol.PermitScope;
@@ -28,7 +29,9 @@ record ScopeLimit(double ratePerSecond, int concurrency, boolean paused) {
     AccountDefinition account =
         definition.getAccountsOrDefault(scope.getAccount(), AccountDefinition.getDefaultInstance());
     return of(
-        account.hasLimit() ? account.getLimit() : definition.getAccountLimit(),
+        account.hasLimit()
+            ? LimitRules.resolveLimit(account.getLimit(), definition.getAccountLimit())
+            : definition.getAccountLimit(),
         definition.getPausedAccountsList().contains(scope.getAccount()));
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.core.schedule.SimulatedLanes.Lane;
 import dev.surety.protocol.AccountDefinition;
+import dev.surety.protocol.PermitScope;
 import dev.surety.protocol.WaitReason;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,18 @@ class NestedLimitTest extends SchedulingFixture {
     assertThat(smallCalls.countCalls()).isGreaterThan(195);
     assertThat(smallCalls.getPeakCount(1)).isLessThanOrEqualTo(20);
     assertThat(newcomer.getLatencySeconds()).isLessThan(0.6);
+  }
+
+  @Test
+  void accountInheritsTheCurrentConcurrencyBesideItsOwnRate() {
+    var ownLimit = createRateLimit(100, 1000).setConcurrency(8).setInheritsConcurrency(true);
+    var definition =
+        createProvider()
+            .setAccountLimit(createConcurrencyLimit(1))
+            .putAccounts("a", AccountDefinition.newBuilder().setLimit(ownLimit).build());
+
+    assertThat(ScopeLimit.of(definition.build(), PermitScope.newBuilder().setAccount("a").build()))
+        .isEqualTo(new ScopeLimit(100, 1, false));
   }
 
   @Test

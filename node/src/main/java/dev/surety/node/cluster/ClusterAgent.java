@@ -1,6 +1,8 @@
 package dev.surety.node.cluster;
 
+import dev.surety.connectors.ConfigurationFile;
 import dev.surety.core.control.ClusterController;
+import dev.surety.core.effect.Contracts;
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.LocalProcess;
@@ -25,7 +27,6 @@ import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.NodeStatus;
-import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.ReplicaStatus;
 import dev.surety.protocol.WorkerStatus;
 import dev.surety.raft.RaftNode;
@@ -99,6 +100,7 @@ public final class ClusterAgent implements AutoCloseable {
   // These belong to the supervisor thread.
   private boolean joined;
   private CompletableFuture<Boolean> announcement = CompletableFuture.completedFuture(false);
+  private CompletableFuture<Boolean> digestRecording = CompletableFuture.completedFuture(false);
   private @Nullable String loggedReason = "";
   private long startNs;
   private long nextReadinessLogNs;
@@ -272,7 +274,7 @@ public final class ClusterAgent implements AutoCloseable {
   public void awaitCalls() {
     long longestTimeoutMs =
         copy.get().getConfiguration().getProvidersList().stream()
-            .mapToLong(ProviderDefinition::getCallTimeoutMs)
+            .mapToLong(Contracts::getMaxCallMs)
             .max()
             .orElse(0);
     if (partitions.getOpenCallCount() > 0) {
@@ -365,14 +367,25 @@ public final class ClusterAgent implements AutoCloseable {
     }
     if (announcement.getNow(false)) {
       health.setStartupStep(null);
+      recordFileDigests();
     }
   }
 
   private CompletableFuture<Boolean> applyConfigurationFile(boolean announced) {
-    List<ProviderDefinition> providers = options.providers();
-    return announced && providers != null
-        ? new ProviderUpdater(metadata, router).applyFile(options.getNodeId(), providers)
+    ConfigurationFile file = options.configurationFile();
+    return announced && file != null
+        ? new ProviderUpdater(metadata, router).applyFile(options.getNodeId(), file)
         : CompletableFuture.completedFuture(announced);
+  }
+
+  /** The cluster can reach the feature version that stores them long after this node's start. */
+  private void recordFileDigests() {
+    ConfigurationFile file = options.configurationFile();
+    if (file != null
+        && digestRecording.isDone()
+        && new ProviderUpdater(metadata, router).lacksDigests(options.getNodeId(), file)) {
+      digestRecording = applyConfigurationFile(true);
+    }
   }
 
   /** Logs readiness at once, and a reason against it only if it lasts. */

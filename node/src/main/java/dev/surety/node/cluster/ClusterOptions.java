@@ -1,10 +1,10 @@
 package dev.surety.node.cluster;
 
+import dev.surety.connectors.ConfigurationFile;
 import dev.surety.core.control.ControllerOptions;
 import dev.surety.protocol.CreateCluster;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.Member;
-import dev.surety.protocol.ProviderDefinition;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param member this node
  * @param peerAddresses HOST:PORT by node id, this node included; empty for a node that runs alone
  * @param partitionCount of a new cluster; null for the default
- * @param providers the configuration file's, or null without a file
+ * @param configurationFile null without a file
  * @param survivorIds the nodes of a forced recovery; empty in a normal start
  * @param replaceAfter how long a member is unreachable before its replicas are rebuilt elsewhere
  */
@@ -26,7 +26,7 @@ public record ClusterOptions(
     Member member,
     SortedMap<String, String> peerAddresses,
     @Nullable Integer partitionCount,
-    @Nullable List<ProviderDefinition> providers,
+    @Nullable ConfigurationFile configurationFile,
     List<String> survivorIds,
     Duration replaceAfter) {
   public ClusterOptions {
@@ -47,7 +47,7 @@ public record ClusterOptions(
         CreateCluster.newBuilder()
             .setClusterId(UUID.randomUUID().toString())
             .setPartitionCount(Objects.requireNonNullElse(partitionCount, 0))
-            .addAllProviders(Objects.requireNonNullElse(providers, List.of()))
+            .addAllProviders(configurationFile == null ? List.of() : configurationFile.providers())
             .build();
     return new ControllerOptions(
         getNodeId(), List.copyOf(peerAddresses.keySet()), creation, replaceAfter);

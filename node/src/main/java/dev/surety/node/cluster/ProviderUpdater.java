@@ -1,27 +1,27 @@
 package dev.surety.node.cluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.protobuf.ByteString;
-import com.google.protobuf.TextFormat;
+import dev.surety.connectors.ConfigurationFile;
+import dev.surety.core.metadata.FileChanges;
 import dev.surety.core.metadata.MetadataRules;
 import dev.surety.node.MetadataService;
 import dev.surety.node.RequestRouter;
+import dev.surety.node.cluster.LegacyFileDigests.Comparison;
 import dev.surety.protocol.ApplyConfigurationFile;
+import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.GetStatisticsRequest;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.MetadataResponse;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.ProviderDigests;
 import dev.surety.protocol.ProviderStatistics;
-import java.util.Comparator;
 import java.util.List;
-import java.util.UUID;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,62 +33,107 @@ public record ProviderUpdater(MetadataService metadata, RequestRouter router) {
   /** Applies an operator's configuration, or refuses all of it. */
   public CompletableFuture<MetadataResponse> replaceProviders(
       List<ProviderDefinition> providers, long deadlineMs) {
-    return checkOmitted(
-        providers,
-        inUse ->
-            inUse.isEmpty()
-                ? submitFile(
-                    ApplyConfigurationFile.newBuilder().addAllProviders(providers), deadlineMs)
-                : CompletableFuture.completedFuture(
-                    MetadataRules.createError(
-                        ErrorCode.ERROR_CODE_CONFLICT,
-                        "The configuration omits providers that have open obligations: " + inUse)));
+    return withCurrentMetadata(
+        current ->
+            submitFile(
+                current,
+                ApplyConfigurationFile.newBuilder().addAllProviders(providers),
+                deadlineMs));
   }
 
-  /** Applies a node's file if it has changed. Completes with whether it is now committed. */
-  CompletableFuture<Boolean> applyFile(String nodeId, List<ProviderDefinition> providers) {
-    ByteString digest = computeDigest(providers);
-    if (digest.equals(metadata.getMetadata().getConfigurationFileDigestsMap().get(nodeId))) {
-      return CompletableFuture.completedFuture(true);
+  /** Whether the cluster can store the digests of {@code file}, and lacks them. */
+  boolean lacksDigests(String nodeId, ConfigurationFile file) {
+    ClusterMetadata local = metadata.getMetadata();
+    return hasSecondVersion(local)
+        && !Objects.equals(getDigests(file), local.getNodeProviderDigestsMap().get(nodeId));
+  }
+
+  /** Applies what has changed in a node's file. Completes with whether that is now committed. */
+  CompletableFuture<Boolean> applyFile(String nodeId, ConfigurationFile file) {
+    ClusterMetadata local = metadata.getMetadata();
+    boolean isRecorded =
+        hasSecondVersion(local)
+            ? !lacksDigests(nodeId, file)
+            : LegacyFileDigests.computeDigest(file.providers())
+                .equals(local.getConfigurationFileDigestsMap().get(nodeId));
+    return isRecorded
+        ? CompletableFuture.completedFuture(true)
+        : withCurrentMetadata(current -> submitNodeFile(current, nodeId, file))
+            .thenApply(MetadataResponse::hasMetadata);
+  }
+
+  private CompletableFuture<MetadataResponse> submitNodeFile(
+      ClusterMetadata current, String nodeId, ConfigurationFile file) {
+    Comparison comparison =
+        current.containsNodeProviderDigests(nodeId)
+            ? Comparison.CHANGED
+            : LegacyFileDigests.compareFile(current, nodeId, file.providers());
+    ApplyConfigurationFile.Builder command =
+        ApplyConfigurationFile.newBuilder().setNodeId(nodeId).addAllProviders(file.providers());
+    if (comparison == Comparison.UNKNOWN) {
+      LOG.warn(
+          "The configuration file may have changed during the upgrade. It replaces no provider, so"
+              + " that `surety providers apply` is not undone. Use that command to apply it");
     }
-    return checkOmitted(
-            providers,
-            inUse -> {
-              if (!inUse.isEmpty()) {
-                LOG.atWarn()
-                    .addKeyValue("providers", inUse)
-                    .log("Keeping providers that the file omits: they have open obligations");
-              }
-              return submitFile(
-                  ApplyConfigurationFile.newBuilder()
-                      .setNodeId(nodeId)
-                      .setDigest(digest)
-                      .addAllProviders(providers)
-                      .addAllRetainedProviders(inUse),
-                  /* deadlineMs= */ 0);
-            })
-        .thenApply(MetadataResponse::hasMetadata);
+    if (hasSecondVersion(current)) {
+      command.setProviderDigests(getDigests(file)).setAddsOnly(comparison != Comparison.CHANGED);
+    } else if (comparison == Comparison.CHANGED) {
+      command.setDigest(LegacyFileDigests.computeDigest(file.providers()));
+    } else {
+      return CompletableFuture.completedFuture(
+          MetadataResponse.newBuilder().setMetadata(current).build());
+    }
+    return submitFile(current, command, /* deadlineMs= */ 0);
+  }
+
+  private CompletableFuture<MetadataResponse> withCurrentMetadata(
+      Function<ClusterMetadata, CompletableFuture<MetadataResponse>> next) {
+    return metadata
+        .readCurrentMetadata()
+        .thenCompose(
+            response ->
+                response.hasError()
+                    ? CompletableFuture.completedFuture(response)
+                    : next.apply(response.getMetadata()));
   }
 
   private CompletableFuture<MetadataResponse> submitFile(
-      ApplyConfigurationFile.Builder file, long deadlineMs) {
-    return metadata.submitCommand(
-        MetadataCommand.newBuilder()
-            .setApplyConfigurationFile(file)
-            .setDeadlineMs(deadlineMs)
-            .build());
+      ClusterMetadata current, ApplyConfigurationFile.Builder file, long deadlineMs) {
+    List<String> omitted = FileChanges.listRemovals(current, file.build());
+    List<ProviderDefinition> declared = current.getDeclaredProvidersList();
+    if (hasSecondVersion(current)) {
+      file.getRemovableProvidersBuilder().addAllNames(omitted);
+    } else if (LegacyFileDigests.clearInheritance(declared).equals(declared)) {
+      // The old rule would take an account's new fields for a change of that account.
+      List<ProviderDefinition> providers =
+          LegacyFileDigests.clearInheritance(file.getProvidersList());
+      file.clearProviders().addAllProviders(providers);
+    }
+    return checkOmitted(
+        omitted,
+        inUse -> {
+          if (!inUse.isEmpty() && file.getNodeId().isEmpty()) {
+            return CompletableFuture.completedFuture(
+                MetadataRules.createError(
+                    ErrorCode.ERROR_CODE_CONFLICT,
+                    "The configuration omits providers that have open obligations: " + inUse));
+          }
+          if (!inUse.isEmpty()) {
+            LOG.atWarn()
+                .addKeyValue("providers", inUse)
+                .log("Keeping providers that the file omits: they have open obligations");
+          }
+          return metadata.submitCommand(
+              MetadataCommand.newBuilder()
+                  .setApplyConfigurationFile(file.addAllRetainedProviders(inUse))
+                  .setDeadlineMs(deadlineMs)
+                  .build());
+        });
   }
 
-  /** Passes {@code next} the providers that {@code providers} omits although they are in use. */
+  /** Passes {@code next} those of the {@code omitted} providers that are in use. */
   private CompletableFuture<MetadataResponse> checkOmitted(
-      List<ProviderDefinition> providers,
-      Function<List<String>, CompletableFuture<MetadataResponse>> next) {
-    List<String> names = providers.stream().map(ProviderDefinition::getName).toList();
-    List<String> omitted =
-        metadata.getMetadata().getDeclaredProvidersList().stream()
-            .map(ProviderDefinition::getName)
-            .filter(name -> !names.contains(name))
-            .toList();
+      List<String> omitted, Function<List<String>, CompletableFuture<MetadataResponse>> next) {
     PartitionRequest request =
         PartitionRequest.newBuilder()
             .setGetStatistics(GetStatisticsRequest.getDefaultInstance())
@@ -118,13 +163,11 @@ public record ProviderUpdater(MetadataService metadata, RequestRouter router) {
         .anyMatch(statistics -> statistics.getCounts().getOpenCount() > 0);
   }
 
-  /** Covers the meaning of the file, so that its comments and its order do not count. */
-  private static ByteString computeDigest(List<ProviderDefinition> providers) {
-    String text =
-        providers.stream()
-            .sorted(Comparator.comparing(ProviderDefinition::getName))
-            .map(provider -> TextFormat.printer().printToString(provider))
-            .collect(Collectors.joining("\n"));
-    return ByteString.copyFromUtf8(UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).toString());
+  private static boolean hasSecondVersion(ClusterMetadata metadata) {
+    return FeatureVersions.getCommitted(metadata.getConfiguration()) >= FeatureVersions.SECOND;
+  }
+
+  private static ProviderDigests getDigests(ConfigurationFile file) {
+    return ProviderDigests.newBuilder().putAllDigests(file.digests()).build();
   }
 }

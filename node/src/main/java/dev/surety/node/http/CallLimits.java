@@ -13,12 +13,15 @@ final class CallLimits {
 
   private CallLimits() {}
 
-  /** Returns {@code current} with the rate and concurrency that {@code field} gives. */
-  static CallLimit mergeLimit(CallLimit current, RequestFields body, String field) {
+  /** Returns a limit that inherits each half that {@code field} does not give. */
+  static CallLimit parseChange(RequestFields body, String field) {
     RequestFields change =
         RequestFields.parseFields(
             field, body.getJson(field).toByteArray(), List.of("rate", "concurrency"));
-    CallLimit.Builder limit = current.toBuilder();
+    CallLimit.Builder limit =
+        CallLimit.newBuilder()
+            .setInheritsRate(!change.hasField("rate"))
+            .setInheritsConcurrency(!change.hasField("concurrency"));
     if (change.getText("rate").equals(UNLIMITED)) {
       limit.clearRate();
     } else if (change.hasField("rate")) {

@@ -30,6 +30,7 @@ final class ObligationJson {
     json.writeBooleanField("in_doubt", view.getInDoubt());
     OpenObligation open = view.getOpen();
     json.writeBooleanField("accepted", open.getAccepted());
+    json.writeBooleanField("outdated_settings", view.getOutdatedSettings());
     Cause withdrawal = open.getWithdrawalCause();
     Json.writeText(
         json, "withdrawn", withdrawal == Cause.CAUSE_NONE ? "" : WireNames.getName(withdrawal));

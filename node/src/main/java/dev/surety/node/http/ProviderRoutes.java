@@ -3,11 +3,14 @@ package dev.surety.node.http;
 import com.google.protobuf.ByteString;
 import dev.surety.connectors.ConfigurationException;
 import dev.surety.connectors.ProviderConfiguration;
+import dev.surety.core.metadata.LimitRules;
 import dev.surety.core.schedule.ProviderStatus;
 import dev.surety.node.http.Route.Access;
 import dev.surety.node.http.event.Refusals;
 import dev.surety.protocol.AccountDefinition;
+import dev.surety.protocol.CallLimit;
 import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.MetadataResponse;
@@ -17,6 +20,7 @@ import dev.surety.protocol.SetProviderLimits;
 import dev.surety.protocol.SetProviderPaused;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** Describes providers, pauses them and changes their limits. */
@@ -87,7 +91,7 @@ final class ProviderRoutes {
                       Exchange.BACKGROUND)
                   .thenCompose(response -> response);
           exchange.sendJson(
-              api.auditChange(exchange, change),
+              awaitPartitions(api.auditChange(exchange, change)),
               (json, metadata) ->
                   Json.writeObjects(
                       json,
@@ -102,25 +106,35 @@ final class ProviderRoutes {
   }
 
   private void setAccount(Exchange exchange) {
-    ProviderDefinition provider = getProvider(exchange, api.getMetadata());
     exchange.readBody(
         MAX_ACCOUNT_BYTES,
-        body -> {
-          AccountDefinition account =
-              parseYaml(
-                  body,
-                  yaml ->
-                      ProviderConfiguration.parseAccount(
-                          provider, yaml, api.backend().connectors()));
-          changeAccount(exchange, SetProviderAccount.newBuilder().setDefinition(account));
-        });
+        body ->
+            exchange.whenComplete(
+                api.readCurrentMetadata(),
+                metadata -> {
+                  ProviderDefinition provider = getProvider(exchange, metadata);
+                  AccountDefinition account =
+                      parseYaml(
+                          body,
+                          yaml ->
+                              ProviderConfiguration.parseAccount(
+                                  provider, yaml, api.backend().connectors()));
+                  changeAccount(exchange, SetProviderAccount.newBuilder().setDefinition(account));
+                }));
   }
 
   private void changeAccount(Exchange exchange, SetProviderAccount.Builder command) {
     command
         .setProvider(exchange.getParameter("provider"))
         .setAccount(exchange.getParameter("account"));
-    changeProvider(exchange, MetadataCommand.newBuilder().setSetProviderAccount(command));
+    var change = MetadataCommand.newBuilder().setSetProviderAccount(command);
+    sendProvider(exchange, awaitPartitions(api.submitCommand(exchange, change)));
+  }
+
+  /** A partition starts attempts under its old configuration until it has applied the change. */
+  private CompletableFuture<ClusterMetadata> awaitPartitions(
+      CompletableFuture<ClusterMetadata> change) {
+    return change.thenCompose(metadata -> ConfigurationBarrier.awaitPartitions(api, metadata));
   }
 
   private static <T> T parseYaml(byte[] body, Function<String, T> parser) {
@@ -144,11 +158,7 @@ final class ProviderRoutes {
             .setEndsRetryAfter(!paused);
     CompletableFuture<ClusterMetadata> change =
         api.submitCommand(exchange, MetadataCommand.newBuilder().setSetProviderPaused(command));
-    if (paused) {
-      // A partition starts attempts until it has applied the pause.
-      change = change.thenCompose(metadata -> ConfigurationBarrier.awaitPartitions(api, metadata));
-    }
-    sendProvider(exchange, change);
+    sendProvider(exchange, paused ? awaitPartitions(change) : change);
   }
 
   private void setLimits(Exchange exchange) {
@@ -159,25 +169,33 @@ final class ProviderRoutes {
           if (LIMIT_FIELDS.stream().noneMatch(body::hasField)) {
             throw Refusals.createInvalid("body", "expected at least one of " + LIMIT_FIELDS);
           }
-          ProviderDefinition provider = getProvider(exchange, api.getMetadata());
-          var command = SetProviderLimits.newBuilder().setProvider(provider.getName());
-          if (body.hasField("limit")) {
-            command.setLimit(CallLimits.mergeLimit(provider.getLimit(), body, "limit"));
-          }
-          if (body.hasField("account_limit")) {
-            command.setAccountLimit(
-                CallLimits.mergeLimit(provider.getAccountLimit(), body, "account_limit"));
-          }
-          if (body.hasField("target_limit")) {
-            command.setTargetLimit(
-                CallLimits.mergeLimit(provider.getTargetLimit(), body, "target_limit"));
-          }
-          changeProvider(exchange, MetadataCommand.newBuilder().setSetProviderLimits(command));
+          exchange.whenComplete(
+              api.readCurrentMetadata(), metadata -> submitLimits(exchange, body, metadata));
         });
   }
 
-  private void changeProvider(Exchange exchange, MetadataCommand.Builder command) {
-    sendProvider(exchange, api.submitCommand(exchange, command));
+  private void submitLimits(Exchange exchange, RequestFields body, ClusterMetadata metadata) {
+    ProviderDefinition provider = getProvider(exchange, metadata);
+    // Merging when the command is applied keeps a concurrent change of the other half.
+    boolean mergesOnCommit =
+        FeatureVersions.getCommitted(metadata.getConfiguration()) >= FeatureVersions.SECOND;
+    BiFunction<String, CallLimit, CallLimit> parseChange =
+        (field, current) -> {
+          CallLimit change = CallLimits.parseChange(body, field);
+          return mergesOnCommit ? change : LimitRules.resolveLimit(change, current);
+        };
+    var command = SetProviderLimits.newBuilder().setProvider(provider.getName());
+    if (body.hasField("limit")) {
+      command.setLimit(parseChange.apply("limit", provider.getLimit()));
+    }
+    if (body.hasField("account_limit")) {
+      command.setAccountLimit(parseChange.apply("account_limit", provider.getAccountLimit()));
+    }
+    if (body.hasField("target_limit")) {
+      command.setTargetLimit(parseChange.apply("target_limit", provider.getTargetLimit()));
+    }
+    var change = MetadataCommand.newBuilder().setSetProviderLimits(command);
+    sendProvider(exchange, api.submitCommand(exchange, change));
   }
 
   private static void sendProvider(Exchange exchange, CompletableFuture<ClusterMetadata> change) {

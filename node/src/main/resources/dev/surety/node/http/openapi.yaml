@@ -203,6 +203,7 @@ components:
         resubmitted_as: {type: [string, "null"]}
         in_doubt: {type: boolean}
         accepted: {type: boolean, description: The provider answered pending}
+        outdated_settings: {type: boolean, description: "It is pinned to settings that are no longer current, and its last call failed or its provider is paused"}
         withdrawn: {type: [string, "null"], description: The cause for which an open obligation was withdrawn}
         waiting_reason:
           enum: [behind_earlier_obligation, not_before, rate_limit, concurrency_limit, paused, circuit_open, misconfigured,

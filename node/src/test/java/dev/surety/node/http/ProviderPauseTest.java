@@ -4,12 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.protocol.PartitionResponse;
 import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 /** A pause is acknowledged only after every partition has applied it. */
 class ProviderPauseTest extends NodeTestBase {
+  @Test
+  void aChangeOfAnAccountWaitsToo() throws Exception {
+    String path = "/v1/providers/applied/accounts/a";
+    var staleResponseCount = new AtomicInteger(9);
+    try (ApiServer server = startServer(() -> staleResponseCount.getAndDecrement() > 0)) {
+      new ApiCaller(server.getPort(), TestNode.TOKEN)
+          .send("PUT", path, BodyPublishers.ofString("concurrency: 1"))
+          .json();
+
+      assertThat(staleResponseCount).hasNegativeValue();
+    } finally {
+      api.send("DELETE", path, BodyPublishers.noBody()).json();
+    }
+  }
+
   @Test
   void waitsForLaggingPartitions() throws Exception {
     var staleResponseCount = new AtomicInteger(9);
