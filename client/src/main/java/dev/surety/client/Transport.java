@@ -3,6 +3,7 @@ package dev.surety.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.surety.protocol.RequestChecksum;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -127,6 +128,11 @@ final class Transport implements AutoCloseable {
             .method(request.method(), BodyPublishers.ofByteArray(request.body().bytes))
             .header("authorization", "Bearer " + token.get());
     request.headers().forEach(builder::header);
+    if (request.body().bytes.length > 0) {
+      builder.header(
+          RequestChecksum.HEADER,
+          RequestChecksum.computeChecksum(request.target(), request.body().bytes));
+    }
     long sentNs = System.nanoTime();
     return http.sendAsync(
         builder.build(),

@@ -1,8 +1,10 @@
 package dev.surety.node.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.surety.client.ClientBuilder;
 import dev.surety.client.NewEvent;
 import dev.surety.client.ObligationStatus;
@@ -10,7 +12,10 @@ import dev.surety.client.StreamRecord;
 import dev.surety.client.SuretyClient;
 import dev.surety.client.SuretyException;
 import dev.surety.client.Tail;
+import dev.surety.protocol.RequestChecksum;
 import java.math.BigDecimal;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
@@ -18,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -56,6 +62,34 @@ class JavaClientTest extends NodeTestBase {
       assertThatThrownBy(() -> records.get(1).dataAs(Charge.class))
           .hasMessageContaining("field \"cents\"");
     }
+  }
+
+  @Test
+  void sendsAChecksumWithEachAppendAndRepeatsOneThatArrivedCorrupted() throws Exception {
+    List<Boolean> matches = new CopyOnWriteArrayList<>();
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/v1/streams/",
+        exchange -> {
+          String expected =
+              RequestChecksum.computeChecksum(
+                  exchange.getRequestURI().toString(), exchange.getRequestBody().readAllBytes());
+          matches.add(
+              expected.equals(exchange.getRequestHeaders().getFirst(RequestChecksum.HEADER)));
+          byte[] reply = "{\"offsets\":[7]}".getBytes(UTF_8);
+          exchange.sendResponseHeaders(matches.size() == 1 ? 408 : 200, reply.length);
+          exchange.getResponseBody().write(reply);
+          exchange.close();
+        });
+    server.start();
+    try (SuretyClient client = createBuilder(server.getAddress().getPort()).build()) {
+      assertThat(client.appendBatch("a/b+c é", List.of(NewEvent.ofJson("1", "t", "1000")), 7))
+          .containsExactly(7L);
+    } finally {
+      server.stop(0);
+    }
+
+    assertThat(matches).hasSizeGreaterThan(1).containsOnly(true);
   }
 
   @Test
