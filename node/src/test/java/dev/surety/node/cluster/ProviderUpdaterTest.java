@@ -202,6 +202,11 @@ class ProviderUpdaterTest implements MetadataService, RequestRouter {
   }
 
   @Override
+  public boolean isCopyRecent() {
+    return true;
+  }
+
+  @Override
   public long getLeaderTerm() {
     return 1;
   }
