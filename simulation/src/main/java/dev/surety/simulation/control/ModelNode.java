@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A production {@link ClusterController}, and a model of the node that it observes and controls.
@@ -37,6 +38,9 @@ final class ModelNode {
   ClusterController controller;
   NodeFault fault = NodeFault.NONE;
   double speed = 1;
+
+  /** If set, the node announces this leader penalty instead of the one that it measures. */
+  @Nullable Integer fixedPenalty;
 
   /** When each replica ends its disk check. */
   private final Map<Integer, Long> checkEndsMs = new HashMap<>();
@@ -129,6 +133,9 @@ final class ModelNode {
             .setControl(controller.getStatus())
             .setClockOutlier(fault == NodeFault.CLOCK_OUTLIER)
             .setDiskFull(fault == NodeFault.DISK_FULL);
+    if (fixedPenalty != null) {
+      status.getControlBuilder().setLeaderPenalty(fixedPenalty);
+    }
     status
         .getSignalsBuilder()
         .setStallMs(fault == NodeFault.STARVED ? 300 : 0)

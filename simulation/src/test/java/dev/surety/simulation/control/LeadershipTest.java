@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.surety.core.metadata.Groups;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -165,13 +166,59 @@ class LeadershipTest {
 
   @ParameterizedTest
   @CsvSource({"3,0", "4,1", "12,1"})
-  void balancesLeadersFromAnyStart(int nodeCount, int tolerance) {
-    for (int seed = 0; seed < 10; seed++) {
-      cluster = new ModelCluster(seed, nodeCount, 0, 4 * nodeCount);
+  void balancesLeadersFromAnyStartAndThenStops(int nodeCount, int tolerance) {
+    int partitionCount = 4 * nodeCount;
+    for (int seed = 0; seed < 200; seed++) {
+      cluster = new ModelCluster(seed, nodeCount, 0, partitionCount);
       cluster.runFor(50);
+      int transferCount = cluster.transferCount;
+      assertThat(listLeaderCounts())
+          .as("seed %d", seed)
+          .allMatch(count -> Math.abs(count - 4) <= tolerance);
 
-      assertThat(listLeaderCounts()).allMatch(count -> Math.abs(count - 4) <= tolerance);
+      assertThat(transferCount).as("seed %d", seed).isLessThan(3 * partitionCount);
+      cluster.runFor(5);
+      assertThat(cluster.transferCount).as("seed %d", seed).isEqualTo(transferCount);
     }
+  }
+
+  @Test
+  void transfersEndWithAnyPenalties() {
+    startCluster(12);
+    var random = new SplittableRandom(1);
+    for (int round = 0; round < 100; round++) {
+      cluster.nodes.values().forEach(node -> node.fixedPenalty = random.nextInt(5));
+      cluster.transferCount = 0;
+      runUntilTransfersEnd(96);
+
+      assertThat(cluster.transferCount).as("round %d", round).isLessThan(96);
+    }
+  }
+
+  @Test
+  void movesOneLeaderForEachStepOfAPenaltyAndBack() {
+    startCluster(12);
+    cluster.groups.stream().skip(1).forEach(group -> group.startElection(cluster.metadata.getPartitions(group.index).getReplicaIds(0), cluster.nowMs));
+    runUntilTransfersEnd(1);
+    for (int penalty = 2; penalty <= 4; penalty++) {
+      cluster.getNode("n0").fixedPenalty = penalty;
+      runUntilTransfersEnd(100);
+      assertThat(cluster.transferCount).isEqualTo(penalty - 1);
+      assertThat(cluster.countLedPartitions("n0")).isEqualTo(5 - penalty);
+    }
+    cluster.getNode("n0").fixedPenalty = 0;
+    runUntilTransfersEnd(100);
+    assertThat(cluster.transferCount).isEqualTo(6);
+    assertThat(listLeaderCounts()).containsOnly(4L);
+  }
+
+  /** Returns after 5 s without a transfer, or at {@code maxTransferCount}. */
+  private void runUntilTransfersEnd(int maxTransferCount) {
+    int previousCount;
+    do {
+      previousCount = cluster.transferCount;
+      cluster.runFor(5);
+    } while (cluster.transferCount > previousCount && cluster.transferCount < maxTransferCount);
   }
 
   /** Returns once the leaders are balanced. */
