@@ -45,7 +45,7 @@ import picocli.CommandLine.Spec;
     name = "node",
     sortOptions = false,
     footer =
-        "%n`surety node --prepare` builds a cache, once for each installation, that halves the start-up time.",
+        "%n`surety node --prepare` builds a cache, once for each installation, that shortens a restart by about a third.",
     description =
         "Run one node. The same command restarts it, also with an emptied data directory.")
 public final class NodeCommand implements Callable<Integer> {

@@ -11,7 +11,10 @@ public interface Event {
 
   long offset();
 
-  /** The commit time, from which TTLs count. An emitted event has the time of its source event. */
+  /**
+   * The commit time, from which TTLs count. An emitted event has the time of its source event, and
+   * an imported one its {@code time} attribute, if it has one.
+   */
   Instant time();
 
   String id();

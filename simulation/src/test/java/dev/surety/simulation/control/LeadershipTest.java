@@ -198,7 +198,12 @@ class LeadershipTest {
   @Test
   void movesOneLeaderForEachStepOfAPenaltyAndBack() {
     startCluster(12);
-    cluster.groups.stream().skip(1).forEach(group -> group.startElection(cluster.metadata.getPartitions(group.index).getReplicaIds(0), cluster.nowMs));
+    cluster.groups.stream()
+        .skip(1)
+        .forEach(
+            group ->
+                group.startElection(
+                    cluster.metadata.getPartitions(group.index).getReplicaIds(0), cluster.nowMs));
     runUntilTransfersEnd(1);
     for (int penalty = 2; penalty <= 4; penalty++) {
       cluster.getNode("n0").fixedPenalty = penalty;
