@@ -9,6 +9,6 @@ Script: `clients__bulk_cancel_takes_effect_and_answers_429`. Found by the tester
 **Fix.** Overload is checked before the first partition acts. After that, the response is reserved unconditionally, and a partition's 4xx ends the page with its
 items and a token.
 
-**Test.** `OperatorCommandTest.answersAPageThatExceedsTheResponseBudgetAfterItsChanges` and `endsAPageAtAnOverloadedPartitionAfterAnotherHasActed`.
+**Test.** `OperatorCommandTest.refusesABulkActionBeforeItsFirstChangeIfResponsesAreAtTheirLimit` and `endsAPageAtAnOverloadedPartitionAfterAnotherHasActed`.
 
 **Cost.** The pages of bulk actions that are already running can exceed the response budget. Speed not measured.

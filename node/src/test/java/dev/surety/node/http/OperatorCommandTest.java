@@ -1,5 +1,6 @@
 package dev.surety.node.http;
 
+import java.net.Socket;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -75,12 +76,29 @@ class OperatorCommandTest extends NodeTestBase {
   }
 
   @Test
-  void answersAPageThatExceedsTheResponseBudgetAfterItsChanges() throws Exception {
-    var capacity = new ApiOptions.Capacity(1 << 20, 200 << 10, 1, Duration.ofSeconds(60));
-    try (ApiServer server = node.startServer(capacity, (_, _) -> createPage(300))) {
-      JsonNode page = connect(server).post(PROCESSOR_PATH + "/skip?limit=300", "{}").json();
+  void refusesABulkActionBeforeItsFirstChangeIfResponsesAreAtTheirLimit() throws Exception {
+    // No socket buffer takes this page, so its reader holds the budget.
+    var largePage = createPage("x".repeat(1_000_000), 32);
+    var changeCount = new AtomicInteger();
+    var capacity = new ApiOptions.Capacity(1 << 20, 1 << 20, 1, Duration.ofSeconds(120));
+    try (ApiServer server =
+            node.startServer(
+                capacity,
+                (request, _) -> {
+                  if (request.getBulk().getDryRun()) {
+                    return largePage;
+                  }
+                  changeCount.incrementAndGet();
+                  return createPage("s", 300);
+                });
+        Socket slowReader =
+            connect(server)
+                .openSocket("POST " + PROCESSOR_PATH + "/skip?dry_run=true", "content-length: 0")) {
+      ApiCaller.readUntil(slowReader, "200 OK");
 
-      assertThat(page.get("items")).hasSize(300);
+      connect(server).post(PROCESSOR_PATH + "/skip?limit=300", "{}").problem(429);
+
+      assertThat(changeCount).hasValue(0);
     }
   }
 
@@ -90,7 +108,7 @@ class OperatorCommandTest extends NodeTestBase {
     try (ApiServer server =
         node.startServer(
             ApiOptions.Capacity.DEFAULT,
-            (_, _) -> requestCount.getAndIncrement() == 0 ? createPage(1) : OVERLOADED)) {
+            (_, _) -> requestCount.getAndIncrement() == 0 ? createPage("s", 1) : OVERLOADED)) {
       JsonNode page = connect(server).post(PROCESSOR_PATH + "/skip", "{}").json();
 
       assertThat(page.get("items")).hasSize(1);
@@ -107,7 +125,7 @@ class OperatorCommandTest extends NodeTestBase {
                 ApiOptions.Capacity.DEFAULT,
                 (request, _) ->
                     requestCount.getAndIncrement() == 0
-                        ? createPage(request.getBulk().getLimit())
+                        ? createPage("s", request.getBulk().getLimit())
                         : refusal);
         SuretyClient client = createClient(server)) {
       assertThatThrownBy(() -> cancelObligations(client, Selection.ALL))
@@ -122,8 +140,8 @@ class OperatorCommandTest extends NodeTestBase {
         .runBulkAction(BulkAction.CANCEL, TestNode.PROCESSOR, selection, false, "", _ -> {});
   }
 
-  private static CompletableFuture<PartitionResponse> createPage(int itemCount) {
-    BulkItem item = BulkItem.newBuilder().setStream("s").build();
+  private static CompletableFuture<PartitionResponse> createPage(String stream, int itemCount) {
+    BulkItem item = BulkItem.newBuilder().setStream(stream).build();
     return completedFuture(
         PartitionResponse.newBuilder()
             .setBulk(BulkPage.newBuilder().addAllItems(Collections.nCopies(itemCount, item)))
