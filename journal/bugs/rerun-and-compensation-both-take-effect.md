@@ -18,4 +18,6 @@ is marked too, and the rerun refuses its source as `followed_up`.
 **Cost.** A rerun refuses more events, even if the follow-up was only a notice. It takes up to one commit for each replaced outcome. Two stored fields of
 feature version 2. Speed not measured.
 
-**Still open.** Entries from before feature version 2 stored no such mark (`RerunTest.refusesAnEventWhoseCompensationPredatesFeatureVersion2`, expected to fail).
+**Older data.** An outcome that had its turn before feature version 2 has no mark, so the rerun's page searches the next 1,024 records for its obligation or emitted
+event, and refuses the event if that does not decide it (`refusesAnEventWhoseCompensationPredatesFeatureVersion2`). A timer of such an outcome is
+[not found](rerun-ignores-effect-of-emitted-event.md).

@@ -15,3 +15,4 @@ records `skip_rerun` instead. If it keeps them all, the new code intends both, a
 feature version 2. Speed not measured.
 
 **Still open.** Entries from before feature version 2 stored no such mark (`RerunTest.refusesAnEventWhoseTimerPredatesFeatureVersion2`, expected to fail).
+Their timers can fire at any later offset and name no source, so a search would read the rest of the stream for each event. That was not built.

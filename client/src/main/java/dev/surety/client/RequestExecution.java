@@ -252,7 +252,10 @@ final class RequestExecution<T> {
               ? nodes.selectNode(null, other -> !foreignUrls.contains(other)) == null
               : !SuretyException.isRetryable(status);
     }
-    ambiguous = (ambiguous || newFailure.ambiguous()) && !failure.appliesToAllCopies();
+    // An operator's command can be refused because of a change that followed its earlier attempt.
+    ambiguous =
+        (ambiguous || newFailure.ambiguous())
+            && (request.isCommand() || !failure.appliesToAllCopies());
     long nowMs = getElapsedMs();
     long retryMs = nowMs + addJitter(newFailure.retryAfterMs());
     retryTimesMs.put(url, retryMs);

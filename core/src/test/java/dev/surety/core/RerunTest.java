@@ -282,7 +282,6 @@ class RerunTest extends OperatorTestBase {
   }
 
   @Test
-  @ExpectedToFail("Entries before feature version 2 did not mark an outcome as followed up")
   void refusesAnEventWhoseCompensationPredatesFeatureVersion2() {
     assertRerunAfterUpgradeHasNoEffect(/* compensates= */ true);
   }
@@ -293,10 +292,26 @@ class RerunTest extends OperatorTestBase {
     assertRerunAfterUpgradeHasNoEffect(/* compensates= */ false);
   }
 
-  private void assertRerunAfterUpgradeHasNoEffect(boolean compensates) {
+  @Test
+  void runsAnEventWhoseOutcomeHadNoFollowUpBeforeFeatureVersion2() {
+    startAtFirstFeatureVersion();
+    recordCompensatedObligation();
+    code = (event, output) -> {};
+    runAction(BULK_ACTION_CANCEL);
+    runWorker();
+    fixture.configure(next -> next.setFeatureVersion(FeatureVersions.SECOND));
+
+    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("", "");
+  }
+
+  private void startAtFirstFeatureVersion() {
     fixture.configure(next -> next.setFeatureVersion(FeatureVersions.SECOND - 1));
     fixture.clearStore();
     fixture.restart();
+  }
+
+  private void assertRerunAfterUpgradeHasNoEffect(boolean compensates) {
+    startAtFirstFeatureVersion();
     if (compensates) {
       recordCompensatedObligation();
       runAction(BULK_ACTION_CANCEL);

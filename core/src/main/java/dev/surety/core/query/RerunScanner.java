@@ -6,6 +6,7 @@ import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.RerunRules;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
+import dev.surety.core.state.UnmarkedFollowUps;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.BulkItem;
 import dev.surety.protocol.BulkPage;
@@ -144,6 +145,9 @@ final class RerunScanner {
       BulkItem.Builder item = page.addItemsBuilder().setStream(keys.getStream()).setOffset(offset);
       RerunRules.Refusal refusal = rules.findRefusal(event, processor.getVersion());
       if (refusal == null) {
+        refusal = findUnmarkedFollowUp(keys, event, endOffset);
+      }
+      if (refusal == null) {
         rerun.addEvents(event);
         items.add(item);
         position.setHasMarks(true);
@@ -160,6 +164,18 @@ final class RerunScanner {
       submitter.submitRerun(keys.getStream(), rerun, items);
     }
     return offset >= endOffset;
+  }
+
+  private RerunRules.@Nullable Refusal findUnmarkedFollowUp(
+      StreamKeys keys, RerunEvent event, long endOffset) {
+    var followUps =
+        new UnmarkedFollowUps(state, keys, processor.getId(), offset -> readRecord(keys, offset));
+    for (long offset : event.getObligationOffsetsList()) {
+      if (followUps.mayExist(offset, endOffset)) {
+        return new RerunRules.Refusal("followed_up", offset);
+      }
+    }
+    return null;
   }
 
   /** Returns null if the page is full before the event's obligations are known. */

@@ -1,6 +1,5 @@
 package dev.surety.node.http;
 
-import java.net.Socket;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +14,7 @@ import dev.surety.protocol.BulkItem;
 import dev.surety.protocol.BulkPage;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.PartitionResponse;
+import java.net.Socket;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.Collections;
@@ -80,7 +80,7 @@ class OperatorCommandTest extends NodeTestBase {
     // No socket buffer takes this page, so its reader holds the budget.
     var largePage = createPage("x".repeat(1_000_000), 32);
     var changeCount = new AtomicInteger();
-    var capacity = new ApiOptions.Capacity(1 << 20, 1 << 20, 1, Duration.ofSeconds(120));
+    var capacity = new ApiOptions.Capacity(1 << 20, 1 << 20, 1, Duration.ofMinutes(2));
     try (ApiServer server =
             node.startServer(
                 capacity,
@@ -127,6 +127,22 @@ class OperatorCommandTest extends NodeTestBase {
                     requestCount.getAndIncrement() == 0
                         ? createPage("s", request.getBulk().getLimit())
                         : refusal);
+        SuretyClient client = createClient(server)) {
+      assertThatThrownBy(() -> cancelObligations(client, Selection.ALL))
+          .isInstanceOfSatisfying(
+              SuretyException.class, failure -> assertThat(failure.mayHaveTakenEffect()).isTrue());
+    }
+  }
+
+  @Test
+  void refusalOfARepeatDoesNotDenyTheEffectOfAnEarlierAttempt() throws Exception {
+    var requestCount = new AtomicInteger();
+    var refusal = completedFuture(Responses.createError(ErrorCode.ERROR_CODE_CONFLICT, "Refused"));
+    try (ApiServer server =
+            node.startServer(
+                ApiOptions.Capacity.DEFAULT,
+                (_, _) ->
+                    requestCount.getAndIncrement() == 0 ? FlowControlTest.UNAVAILABLE : refusal);
         SuretyClient client = createClient(server)) {
       assertThatThrownBy(() -> cancelObligations(client, Selection.ALL))
           .isInstanceOfSatisfying(
