@@ -175,6 +175,42 @@ class ForgottenHistoryTest {
   }
 
   @Test
+  void withheldObligationReleasesItsLaneWithinTheKeyWindow() {
+    createFixture(Contract.newBuilder().setKeyRetentionMs(600_000).build());
+    fixture.changeProvider(provider -> provider.setDoubtTimeoutMs(600_000));
+    fixture.append("s", createEvent("a", "t"), createEvent("b", "t"));
+    recordRestore(Duration.ofSeconds(1));
+    fixture.operate("s", OperatorRequest.newBuilder().setCancelOffset(2));
+
+    fixture.grantPermits();
+    fixture.advanceTime(Duration.ofMinutes(2));
+    assertThat(fixture.calls).isEmpty();
+    fixture.advanceTime(Duration.ofMinutes(2));
+
+    assertThat(fixture.calls).extracting(call -> call.id().offset()).containsExactly(3L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, CAUSE_NONE", "2, 2, CAUSE_NONE", "1, 2, CAUSE_OUTCOME_UNKNOWN"})
+  void backlogIsSentOnlyIfItsProcessorHasTheVersionOfTheBackup(
+      int backupVersion, int version, Cause expected) {
+    createFixture(KEYS_ONLY);
+    fixture.configure(
+        next -> next.setProcessors(0, next.getProcessors(0).toBuilder().setVersion(backupVersion)));
+    fixture.workerResponds = false;
+    fixture.append("s", createEvent("a", "t"));
+    recordRestore(Duration.ofSeconds(1));
+    fixture.configure(
+        next -> next.setProcessors(0, next.getProcessors(0).toBuilder().setVersion(version)));
+    fixture.workerResponds = true;
+
+    restoreAfter(Duration.ofSeconds(1));
+
+    assertThat(getCause("t")).isEqualTo(expected);
+    assertThat(listSentTargets()).hasSize(expected == Cause.CAUSE_NONE ? 1 : 0);
+  }
+
+  @Test
   void secondRecoveryDoesNotHideASettingThatChangedSinceTheBackup() {
     createFixture(KEYS_ONLY);
     fixture.append("s", createEvent("a", "t"));

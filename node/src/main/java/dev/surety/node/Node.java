@@ -12,6 +12,7 @@ import dev.surety.node.cluster.ProviderUpdater;
 import dev.surety.node.http.ApiBackend;
 import dev.surety.node.http.ApiServer;
 import dev.surety.node.partition.EventLoops;
+import dev.surety.node.process.HoldoverFile;
 import dev.surety.node.process.LinuxKillTimer;
 import dev.surety.node.process.ProcessHistory;
 import dev.surety.node.storage.DataDirectory;
@@ -56,6 +57,7 @@ public final class Node implements AutoCloseable {
     var clock = new ClusterClock(localClock);
     DataDirectory directory = registerResource(DataDirectory.open(options.dataDirectory(), nodeId));
     DiskMonitor disk = registerResource(new DiskMonitor(options.dataDirectory()));
+    registerResource(new HoldoverFile(directory.getClockFile(), clock));
     ProcessHistory history = ProcessHistory.recordStart(directory, bootId);
     RocksResources storage =
         registerResource(

@@ -20,6 +20,8 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class ClockSkewTest {
@@ -45,6 +47,16 @@ class ClockSkewTest {
     stepFirstClock();
     cluster.stopNode("c");
     stepFirstClock();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void ignoresAWrongClockAfterItsNodeRestartsWithAnotherNodeDown() throws IOException {
+    cluster.stopNode("c");
+    cluster.stopNode("a");
+    cluster.startNodes("a");
+
+    assertEventDates(0);
   }
 
   @Test

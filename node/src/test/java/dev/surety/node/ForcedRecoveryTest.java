@@ -84,6 +84,58 @@ class ForcedRecoveryTest {
     cluster.checkEvents("b");
   }
 
+  @Test
+  void rebuildsTheMetadataIfNoSurvivorHasItsFile() throws IOException {
+    cluster.startCluster("a", "b", "c");
+    cluster.appendEvents("a", 12);
+    cluster.stopAll();
+    for (String id : List.of("a", "b")) {
+      Files.writeString(cluster.getDataDirectory(id).resolve("metadata"), "garbage");
+    }
+
+    forceRecovery("a", "b");
+    cluster.waitUntilReady();
+
+    cluster.checkEvents("a");
+  }
+
+  @Test
+  void keepsTheOneDatabaseThatIsAheadOfEveryLog() throws IOException {
+    cluster.startCluster("a", "b", "c");
+    cluster.appendEvents("a", 12);
+    cluster.stopNode("a");
+    cluster.appendEvents("b", 60);
+    cluster.waitUntil(
+        "b has applied every entry",
+        () -> cluster.listAppliedIndexes("b").equals(cluster.listAppliedIndexes("c")));
+    cluster.stopAll();
+    damageRaftFiles("b");
+
+    forceRecovery("a", "b");
+    cluster.waitUntilReady();
+
+    cluster.checkEvents("a");
+    cluster.waitUntilReplicated("a", 2);
+  }
+
+  @Test
+  void resumesTheRecoveryOfASurvivorThatWasKilledAfterItsCommit() throws Exception {
+    cluster.startCluster("a", "b");
+    cluster.appendEvents("a", 12);
+    cluster.stopAll();
+    forceRecovery("a", "b");
+    cluster.waitUntilReady();
+    cluster.stopNode("b");
+    Files.writeString(cluster.getDataDirectory("b").resolve("recovery"), "started\n");
+
+    cluster.startNode("b", "--force-recovery=a,b");
+    cluster.waitUntilReady();
+
+    assertThat(cluster.getNode("b").metadata().getMetadata().getConfiguration().getRecoveryCount())
+        .isOne();
+    cluster.checkEvents("b");
+  }
+
   private void forceRecovery(String... survivorIds) throws IOException {
     for (String id : survivorIds) {
       cluster.startNode(id, "--force-recovery=" + String.join(",", survivorIds));

@@ -152,8 +152,8 @@ class RecoveryHistoryTest {
     cluster.waitUntil(
         "c has every entry",
         () ->
-            listAppliedIndexes("c").equals(listAppliedIndexes("a"))
-                && listAppliedIndexes("c").equals(listAppliedIndexes("b")));
+            cluster.listAppliedIndexes("c").equals(cluster.listAppliedIndexes("a"))
+                && cluster.listAppliedIndexes("c").equals(cluster.listAppliedIndexes("b")));
     cluster.stopNode("c");
     cluster.startNodes("d");
     drainNode("c", "a");
@@ -216,7 +216,7 @@ class RecoveryHistoryTest {
     cluster.waitUntil(
         "c has deleted its replicas",
         () ->
-            listAppliedIndexes("c").isEmpty()
+            cluster.listAppliedIndexes("c").isEmpty()
                 && !cluster.getNode("c").status().getLocalStatus().hasMetadataReplica());
     cluster.stopAll();
 
@@ -240,12 +240,6 @@ class RecoveryHistoryTest {
     cluster.startNodes("a");
 
     assertThat(getMetadata("a").getConfiguration().getRecoveryCount()).isEqualTo(2);
-  }
-
-  private List<Long> listAppliedIndexes(String id) {
-    return cluster.getNode(id).status().getLocalStatus().getReplicasList().stream()
-        .map(replica -> replica.getAppliedIndex())
-        .toList();
   }
 
   /** The client fetches one page ahead, so the third is the first that it reads after a pause. */

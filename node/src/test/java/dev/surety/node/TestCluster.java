@@ -169,6 +169,12 @@ final class TestCluster implements AutoCloseable {
     return nodes.get(id).getContext();
   }
 
+  List<Long> listAppliedIndexes(String id) {
+    return getNode(id).status().getLocalStatus().getReplicasList().stream()
+        .map(replica -> replica.getAppliedIndex())
+        .toList();
+  }
+
   Path getDataDirectory(String id) {
     return directory.resolve(id);
   }

@@ -16,6 +16,7 @@ import dev.surety.raft.wal.GroupLog;
 import dev.surety.raft.wal.LogStore;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -31,6 +32,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -359,6 +361,14 @@ public final class RaftNode implements AutoCloseable {
   public void markLostIfEmpty(String groupId) throws IOException {
     try (var _ = claimClosedGroup(groupId)) {
       openStorage(groupId).markLostIfEmpty();
+    }
+  }
+
+  /** Passes the snapshot of a closed replica, and then its entries, committed or not. */
+  public void readLog(String groupId, Consumer<Path> onSnapshot, Consumer<ByteBuffer> onEntry)
+      throws IOException {
+    try (var _ = claimClosedGroup(groupId)) {
+      openStorage(groupId).readContents(onSnapshot, onEntry);
     }
   }
 

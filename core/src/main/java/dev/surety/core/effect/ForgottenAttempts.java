@@ -142,13 +142,53 @@ public final class ForgottenAttempts {
    * have dropped it, and gone on with its lane.
    */
   public static Step limitStep(OpenObligation obligation, Contract contract, Step step) {
-    boolean withdrawn =
-        EffectRules.isWithdrawn(obligation)
-            || obligation.getDeferredWithdrawalCause() != Cause.CAUSE_NONE;
-    if (step != Step.SEND || !withdrawn || !isUnsentSinceRecovery(obligation)) {
+    if (step != Step.SEND || !isWithheld(obligation)) {
       return step;
     }
     return contract.hasLookupLagMs() ? Step.LOOKUP : Step.WAIT;
+  }
+
+  /**
+   * Whether an obligation that {@link #limitStep} withholds can get no further evidence, and no
+   * forgotten request can still arrive. Waiting for doubt_timeout would cost its lane's key
+   * windows.
+   */
+  public static boolean isWithheldForGood(
+      OpenObligation obligation,
+      Contract contract,
+      TimeRange now,
+      List<Integer> lapsedAttemptNumbers) {
+    if (!isWithheld(obligation)
+        || obligation.hasPreviousOffset()
+        || contract.getAbort()
+        || Contracts.canProveAbsenceByLookup(contract)
+        || !contract.hasKeyRetentionMs()) {
+      return false;
+    }
+    // No request is delayed by more than a quarter of key_retention.
+    long lapsedAtMs =
+        obligation.getHistory().getAttemptsList().stream()
+                .filter(Attempt::getOpen)
+                .mapToLong(Attempt::getStartedAtMs)
+                .max()
+                .orElseThrow()
+            + contract.getKeyRetentionMs() / 4;
+    if (contract.hasRequestLifetimeMs()) {
+      return Attempts.haveLapsed(obligation, lapsedAttemptNumbers);
+    }
+    return contract.hasLookupLagMs()
+        ? obligation.getHistory().getEvidenceList().stream()
+            .anyMatch(
+                evidence ->
+                    evidence.getKind() == EvidenceKind.EVIDENCE_KIND_ABSENT
+                        && evidence.getTimeMs() >= lapsedAtMs)
+        : now.earliestMs() >= lapsedAtMs;
+  }
+
+  private static boolean isWithheld(OpenObligation obligation) {
+    return (EffectRules.isWithdrawn(obligation)
+            || obligation.getDeferredWithdrawalCause() != Cause.CAUSE_NONE)
+        && isUnsentSinceRecovery(obligation);
   }
 
   /** Whether a recovery has put the obligation in doubt, and no attempt since then is open. */

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Completes the commands that concern a recovery, on the metadata leader. A backup can have any
@@ -110,6 +111,12 @@ public final class RecoveryProposals {
    */
   private static void selectVoters(
       Placement.Builder placement, int partition, RecordRecovery.Builder command) {
+    String stateHolderId = findNewestState(partition, command);
+    if (stateHolderId != null) {
+      // Only a sole voter can turn its database into a snapshot.
+      placement.clearTargetIds().clearReplicaIds().addReplicaIds(stateHolderId);
+      return;
+    }
     List<String> holderIds =
         Groups.listHolderIds(placement.build()).stream()
             .filter(command.getSurvivorIdsList()::contains)
@@ -131,6 +138,26 @@ public final class RecoveryProposals {
         .clearTargetIds()
         .clearReplicaIds()
         .addAllReplicaIds(voterIds.stream().limit(PlacementPolicy.REPLICA_COUNT).toList());
+  }
+
+  /** Returns the survivor whose database is ahead of every log and other database, or null. */
+  private static @Nullable String findNewestState(int partition, RecordRecovery.Builder command) {
+    long newestIndex = 0;
+    for (String id : command.getSurvivorIdsList()) {
+      // A release without recovery ids reports no log, which may be the newest.
+      newestIndex =
+          Math.max(
+              newestIndex, getDisk(command, id).getLogIndexesOrDefault(partition, Long.MAX_VALUE));
+    }
+    String holderId = null;
+    for (String id : command.getSurvivorIdsList()) {
+      long stateIndex = getDisk(command, id).getStateIndexesOrDefault(partition, 0);
+      if (stateIndex > newestIndex) {
+        newestIndex = stateIndex;
+        holderId = id;
+      }
+    }
+    return holderId;
   }
 
   private static SurvivorDisk getDisk(RecordRecovery.Builder command, String nodeId) {

@@ -107,7 +107,8 @@ final class StepPlanner {
       step = Step.GIVE_UP;
     }
     if (state.getFeatureVersion() >= FeatureVersions.SECOND
-        && EffectRules.isDoubtFinal(current, contract, lapsed)) {
+        && (EffectRules.isDoubtFinal(current, contract, lapsed)
+            || ForgottenAttempts.isWithheldForGood(current, contract, now, lapsed))) {
       step = Step.GIVE_UP;
     }
     if (step == Step.SETTLE_WITHDRAWN || step == Step.GIVE_UP || !current.equals(obligation)) {

@@ -38,6 +38,10 @@ final class ConfigurationApplier {
     if (offered.getRecoveryCount() > old.getRecoveryCount()) {
       header.setRecoveredAtMs(nowMs);
       ProviderVersions.storeRecoveredVersions(state);
+      // The entry that raises the feature version has the old one, but no old release applies it.
+      if (configuration.getFeatureVersion() >= FeatureVersions.SECOND) {
+        header.setRecoveredProcessors(ForgottenVersions.recordRecovery(state.getHeader()));
+      }
     }
     if (old.getFeatureVersion() < FeatureVersions.SECOND
         && configuration.getFeatureVersion() >= FeatureVersions.SECOND) {

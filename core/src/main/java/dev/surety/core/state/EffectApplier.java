@@ -196,7 +196,9 @@ final class EffectApplier {
     List<Integer> lapsed = command.getLapsedAttemptNumbersList();
     return EffectRules.decideStep(obligation, provider, stream.now, lapsed, true) == Step.GIVE_UP
         || (stream.state.isApplyingAtLeast(FeatureVersions.SECOND)
-            && EffectRules.isDoubtFinal(obligation, provider.getContract(), lapsed));
+            && (EffectRules.isDoubtFinal(obligation, provider.getContract(), lapsed)
+                || ForgottenAttempts.isWithheldForGood(
+                    obligation, provider.getContract(), stream.now, lapsed)));
   }
 
   /** A forced recovery reuses offsets and attempt numbers. An effect stays true for its key. */

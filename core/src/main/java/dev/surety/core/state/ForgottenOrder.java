@@ -41,15 +41,21 @@ final class ForgottenOrder {
   /** Returns the record at {@code offset}, marked if the keys of its outputs are ambiguous. */
   static StreamRecord readSource(StreamWriter stream, Commit commit, long offset) {
     StreamRecord source = stream.state.getRecord(stream.keys, offset);
-    if (!source.hasForgottenTime()
-        || source.getForgottenTime().getAmbiguityDepth() > 0
-        || !(source.hasObligationSettled() || source.hasTimerFired())
-        || !ForgottenRecords.mayBeRepeated(stream, source)
-        || !new ForgottenOrder(stream).isAmbiguous(commit, offset, source)) {
+    if (!ForgottenRecords.mayBeRepeated(stream, source)
+        || source.getForgottenTime().getAmbiguityDepth() > 0) {
+      return source;
+    }
+    boolean mayRace =
+        source.hasForgottenTime() && (source.hasObligationSettled() || source.hasTimerFired());
+    if (!ForgottenVersions.mayDiffer(stream.state, commit, source)
+        && !(mayRace && new ForgottenOrder(stream).isAmbiguous(commit, offset, source))) {
       return source;
     }
     return source.toBuilder()
-        .setForgottenTime(source.getForgottenTime().toBuilder().setAmbiguityDepth(1))
+        .setForgottenTime(
+            source.getForgottenTime().toBuilder()
+                .setEarliestMs(ForgottenAttempts.getEarliestTimeMs(source))
+                .setAmbiguityDepth(1))
         .build();
   }
 

@@ -45,6 +45,7 @@ public final class ClusterClock implements Clock {
   private @Nullable Sample localSample;
   private long holdoverOffsetMs;
   private long startupDeadlineMs = Long.MAX_VALUE;
+  private boolean continuesHoldover;
   private boolean soleVoter;
   private volatile @Nullable Estimate estimate;
   private volatile boolean outlier;
@@ -102,6 +103,12 @@ public final class ClusterClock implements Clock {
     return outlier;
   }
 
+  /** Continues the holdover clock of an earlier process, which now reads {@code holdoverMs}. */
+  public synchronized void continueHoldover(long holdoverMs) {
+    holdoverOffsetMs = holdoverMs - toMillis(local.getMonotonicNs());
+    continuesHoldover = true;
+  }
+
   /** Returns the reply to a peer's request. */
   public synchronized ClockReading readLocalClocks() {
     ClockReading.Builder reading = ClockReading.newBuilder().setWallMs(local.getWallMs());
@@ -135,7 +142,7 @@ public final class ClusterClock implements Clock {
       return;
     }
     if (!isConfirmed()) {
-      holdoverOffsetMs = own.wall().minMs();
+      holdoverOffsetMs = continuesHoldover ? holdoverOffsetMs : own.wall().minMs();
       startupDeadlineMs = Math.min(startupDeadlineMs, nowMs + STARTUP_TIMEOUT_MS);
     }
     OffsetRange wall = combineSamples(own.wall(), Sample::wall);

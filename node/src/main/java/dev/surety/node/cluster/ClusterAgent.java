@@ -140,13 +140,16 @@ public final class ClusterAgent implements AutoCloseable {
                 raft::descendsFromDisk,
                 group -> raft.getStoredGroupIds().contains(Groups.getName(group))),
             failures);
+    if (options.isForcedRecovery() && copy.get().getVersion() == 0) {
+      copy.offerMetadata(MetadataReplay.replayLog(raft)).join();
+    }
     marker.loadStartCount(copy.get(), options.survivorIds());
     var usedCounts =
         new UsedRecoveryCounts(directory.getRecoveryFile().resolveSibling("recoveries"));
     NodeStatus.Builder recoveryFields =
         NodeStatus.newBuilder().setUsedRecoveryCount(usedCounts.getHighestCount());
     if (options.isForcedRecovery()) {
-      recoveryFields.mergeFrom(ForcedRecovery.describeSurvivor(marker, raft));
+      recoveryFields.setRecoveringFromCount(marker.getStartCount());
     }
     copy.addListener(next -> raft.setClusterId(next.getConfiguration().getClusterId()));
     // Each recovery uses terms and indexes again, so logs are comparable only within one history.
@@ -178,7 +181,8 @@ public final class ClusterAgent implements AutoCloseable {
             probes,
             this::countUnfinishedCalls,
             clock);
-    forcedRecovery = new ForcedRecovery(options, marker, view, copy, metadata, replicas);
+    forcedRecovery =
+        new ForcedRecovery(options, marker, raft, health, view, copy, metadata, replicas);
 
     partitions =
         new LocalPartitions(

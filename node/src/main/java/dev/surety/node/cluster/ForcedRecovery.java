@@ -26,28 +26,39 @@ import org.slf4j.LoggerFactory;
 record ForcedRecovery(
     ClusterOptions options,
     RecoveryMarker marker,
+    RaftNode raft,
+    NodeHealth health,
     ClusterView view,
     MetadataCopy copy,
     MetadataClient metadata,
     ReplicaSet replicas) {
   private static final Logger LOG = LoggerFactory.getLogger(ForcedRecovery.class);
 
-  /** Returns the fields of this node's status from which every survivor plans the recovery. */
-  static NodeStatus describeSurvivor(RecoveryMarker marker, RaftNode raft) {
+  /** Describes the closed replicas, from which every survivor plans the recovery. */
+  private SurvivorDisk readDisk() throws IOException {
     SurvivorDisk.Builder disk =
         SurvivorDisk.newBuilder().setDiskId(raft.getDiskIdentity().getMarker().getDiskId());
-    raft.getStoredGroupIds().stream()
-        .map(Groups::parseName)
-        .filter(group -> group != Groups.METADATA)
-        .forEach(disk::addStoredPartitions);
-    return NodeStatus.newBuilder()
-        .setRecoveringFromCount(marker.getStartCount())
-        .setSurvivorDisk(disk)
-        .build();
+    for (int partition = 0;
+        partition < copy.getAfterListeners().getPartitionsCount();
+        partition++) {
+      if (replicas.isStored(partition)) {
+        disk.addStoredPartitions(partition);
+      }
+      long logIndex = raft.readLastIndex(Groups.getName(partition));
+      disk.putLogIndexes(partition, logIndex);
+      long stateIndex = replicas.readStateIndexBeyond(partition, logIndex);
+      if (stateIndex > 0) {
+        disk.putStateIndexes(partition, stateIndex);
+      }
+    }
+    return disk.build();
   }
 
   /** Takes the next step. Returns what the node waits for, or null once its replicas are open. */
   @Nullable String advanceRecovery() throws IOException {
+    if (!health.hasSurvivorDisk() && copy.get().getVersion() > 0) {
+      health.setSurvivorDisk(readDisk());
+    }
     int recoveryCount = 0;
     Map<String, SurvivorDisk> disks = new HashMap<>();
     for (String id : options.survivorIds()) {
@@ -61,6 +72,9 @@ record ForcedRecovery(
       if (!view.matchRecoveries(copy.get()).test(id)) {
         return "The forced recovery waits for node '%s', whose data has another history of recoveries"
             .formatted(id);
+      }
+      if (copy.get().getVersion() > 0 && survivor.hasRecoveryId() && !survivor.hasSurvivorDisk()) {
+        return "The forced recovery waits for node '" + id + "' to read its replicas";
       }
       disks.put(id, survivor.getSurvivorDisk());
       recoveryCount = Math.max(recoveryCount, survivor.getRecoveringFromCount() + 1);
@@ -119,11 +133,14 @@ record ForcedRecovery(
   private static void logEmptyPartitions(ClusterMetadata current, Map<String, SurvivorDisk> disks) {
     Set<Integer> partitions = new TreeSet<>(Groups.listGroups(current));
     partitions.remove(Groups.METADATA);
-    disks.values().forEach(disk -> disk.getStoredPartitionsList().forEach(partitions::remove));
+    for (SurvivorDisk disk : disks.values()) {
+      disk.getStoredPartitionsList().forEach(partitions::remove);
+      partitions.removeAll(disk.getStateIndexesMap().keySet());
+    }
     if (!partitions.isEmpty()) {
       LOG.atError()
           .addKeyValue("partitions", partitions)
-          .log("No survivor reports a log of these partitions");
+          .log("No survivor reports any data of these partitions");
     }
   }
 

@@ -228,12 +228,16 @@ final class MetadataReplica implements Replica {
   @Override
   public void loadSnapshot(Path directory, long index) throws IOException {
     try {
-      Path file = directory.resolve(SNAPSHOT_FILE);
-      setState(StorageFiles.readMessage(file, MetadataResponse.parser()).getMetadata(), index);
+      setState(readSnapshot(directory), index);
     } catch (IOException | RuntimeException e) {
       onFailure(e);
       throw e;
     }
+  }
+
+  static ClusterMetadata readSnapshot(Path directory) throws IOException {
+    return StorageFiles.readMessage(directory.resolve(SNAPSHOT_FILE), MetadataResponse.parser())
+        .getMetadata();
   }
 
   @Override

@@ -11,10 +11,12 @@ import dev.surety.protocol.ControlStatus;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.NodeStatus;
 import dev.surety.protocol.ReplicaStatus;
+import dev.surety.protocol.SurvivorDisk;
 import dev.surety.protocol.WorkerStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -35,6 +37,7 @@ final class NodeHealth implements StatusService {
   private volatile @Nullable String startupStep = "The node is starting";
   private volatile ControlStatus control = ControlStatus.getDefaultInstance();
   private volatile Map<String, String> sickReasons = Map.of();
+  private volatile @Nullable SurvivorDisk survivorDisk;
   private volatile boolean joined;
   private volatile boolean stopping;
   private long sequenceNumber;
@@ -83,6 +86,14 @@ final class NodeHealth implements StatusService {
     sickReasons = nextSickReasons;
   }
 
+  boolean hasSurvivorDisk() {
+    return survivorDisk != null;
+  }
+
+  void setSurvivorDisk(SurvivorDisk description) {
+    survivorDisk = description;
+  }
+
   void markJoined() {
     joined = true;
   }
@@ -127,6 +138,7 @@ final class NodeHealth implements StatusService {
             .setLastSoleStartId(RestoreRules.getLastSoleStartId(metadata))
             .setMetadataLeaderId(Objects.requireNonNullElse(view.getLeaderId(Groups.METADATA), ""))
             .addAllWorkers(workers.get());
+    Optional.ofNullable(survivorDisk).ifPresent(status::setSurvivorDisk);
     for (ReplicaStatus replica : statuses) {
       if (replica.getPartition() == Groups.METADATA) {
         status.setMetadataReplica(replica);

@@ -158,6 +158,27 @@ final class ReplicaSet implements AutoCloseable {
     runInParallel(openings);
   }
 
+  /**
+   * Returns the applied index of a closed replica's database if that is intact and beyond {@code
+   * logIndex}, and otherwise 0.
+   */
+  long readStateIndexBeyond(int group, long logIndex) throws IOException {
+    Replica replica = new Entry(group).replica;
+    try {
+      replica.openState();
+      long appliedIndex = replica.getStatus().getAppliedIndex();
+      if (appliedIndex <= logIndex) {
+        return 0;
+      }
+      replica.verifyState();
+      return appliedIndex;
+    } catch (CorruptStateException e) {
+      return 0;
+    } finally {
+      replica.closeState();
+    }
+  }
+
   /** Opens {@code groups} with only the replicas of {@code metadata} as their voters. */
   void forceReplicas(ClusterMetadata metadata, List<Integer> groups) {
     List<Runnable> openings = new ArrayList<>();

@@ -45,7 +45,7 @@ final class ProcessTable {
         && Files.notExists(procDirectory.resolve(Long.toString(sender.getPid())));
   }
 
-  private static @Nullable UUID readKernelBootId(Path procDirectory) {
+  static @Nullable UUID readKernelBootId(Path procDirectory) {
     try {
       return UUID.fromString(
           Files.readString(procDirectory.resolve("sys/kernel/random/boot_id")).strip());

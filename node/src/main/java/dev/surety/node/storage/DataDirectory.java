@@ -99,6 +99,11 @@ public final class DataDirectory implements AutoCloseable {
     return root.resolve("recovery");
   }
 
+  /** Returns the file with the last confirmed time. */
+  public Path getClockFile() {
+    return root.resolve("clock");
+  }
+
   /** Returns the file that records the latest process, and the earlier ones that have exited. */
   public Path getProcessFile() {
     return root.resolve("process");

@@ -16,6 +16,7 @@ import dev.surety.raft.wal.GroupLog;
 import dev.surety.raft.wal.LogRecord;
 import dev.surety.raft.wal.LogStore;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -163,6 +165,20 @@ public record ReplicaStorage(LogStore store, GroupLog log, SnapshotStore snapsho
     boolean hasEntries = log.getLastIndex() > 0 || snapshots.getNewest() != null;
     if (store.describeDisk().getCondition(log.getState(), hasEntries) == DiskCondition.EMPTY) {
       log.updateState(_ -> NodeDisk.LOST_STATE.toBuilder());
+    }
+  }
+
+  public void readContents(Consumer<Path> onSnapshot, Consumer<ByteBuffer> onEntry)
+      throws IOException {
+    long snapshotIndex = snapshots.getNewestPosition().getIndex();
+    if (snapshotIndex > 0) {
+      onSnapshot.accept(snapshots.getFilesDirectory(snapshotIndex));
+    }
+    for (long index = snapshotIndex + 1; index <= log.getLastIndex(); index++) {
+      LogRecord entry = Objects.requireNonNull(log.readEntry(index));
+      if (entry.type() == LogRecord.Type.DATA && entry.payload().hasRemaining()) {
+        onEntry.accept(entry.payload());
+      }
     }
   }
 
