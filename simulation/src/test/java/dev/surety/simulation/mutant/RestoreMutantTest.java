@@ -30,6 +30,18 @@ class RestoreMutantTest extends MutantTest {
             Detector.runTest(
                 "core.ForgottenAttemptTest#recurringTimerRepeatsNoForgottenTickAndThenLosesItsDoubt")),
         new Mutant(
+            "CHAINED_EFFECT_GETS_A_NEW_KEY_WINDOW",
+            "core.state.ForgottenRecords",
+            ".setForgottenTime(time)",
+            "",
+            Detector.simulate(Detector.WRONG_RESULT)),
+        new Mutant(
+            "EXPIRED_OBLIGATION_IS_SENT_AFTER_A_RESTORE",
+            RULES,
+            "step != Step.SEND || !isWithheld(obligation)",
+            "true",
+            Detector.simulate("had expired before the restore")),
+        new Mutant(
             "EACH_RESTORED_DOUBT_IS_WATCHED_IN_TURN",
             RULES,
             "next.setDoubtWatchedMs(settled.getDoubtWatchedMs());",
