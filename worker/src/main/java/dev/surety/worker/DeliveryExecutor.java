@@ -64,6 +64,9 @@ final class DeliveryExecutor {
 
   private static final int THREAD_KEEP_ALIVE_MS = 10_000;
 
+  /** Deliveries that cannot start soon go back to their node at this interval. */
+  private static final int DECLINE_INTERVAL_MS = 200;
+
   private final HostRunner runner;
   private final Duration eventTimeout;
   private final Consumer<String> onFatalError;
@@ -71,7 +74,8 @@ final class DeliveryExecutor {
   private final ClassLoader classLoader = Thread.currentThread().getContextClassLoader();
   private final Map<String, ProcessorPool> pools = new ConcurrentHashMap<>();
   private final Map<HostId, DeliveryTask> tasksByHost = new HashMap<>();
-  private final SuspectGate suspects = new SuspectGate(this::queueTask);
+  private final ExclusiveGate exclusiveGate = new ExclusiveGate(this::queueTask);
+  private final SuspectGate suspects = new SuspectGate(exclusiveGate::addTask);
   private final Set<ProcessorThread> abandonedThreads = ConcurrentHashMap.newKeySet();
   private final List<ResultSink> unflushedSinks = new ArrayList<>();
   private final AtomicInteger loggedFailureCount = new AtomicInteger();
@@ -117,6 +121,9 @@ final class DeliveryExecutor {
       loggedFailureCount.set(0);
     }
     suspects.advanceTime(tickMs);
+    if (tickMs % DECLINE_INTERVAL_MS == 0 && exclusiveGate.hasExclusiveTask()) {
+      declineWaitingTasks();
+    }
     for (ProcessorPool pool : pools.values()) {
       pool.wakeThread();
       while (!pool.idleThreads.isEmpty()
@@ -148,7 +155,7 @@ final class DeliveryExecutor {
     } else if (task.isSuspect()) {
       suspects.addTask(task);
     } else {
-      queueTask(task);
+      exclusiveGate.addTask(task);
     }
   }
 
@@ -162,6 +169,30 @@ final class DeliveryExecutor {
     thread.task = null;
     thread.run = null;
     thread.pool.runningCount--;
+    exclusiveGate.completeTask(task);
+    removeTask(task);
+  }
+
+  private void declineWaitingTasks() {
+    try {
+      exclusiveGate.removeHeldTasks().forEach(this::declineTask);
+      for (ProcessorPool pool : pools.values()) {
+        for (DeliveryTask task : pool.removeBlockedTasks()) {
+          exclusiveGate.completeTask(task);
+          declineTask(task);
+        }
+      }
+    } catch (OutOfMemoryError e) {
+      onFatalError.accept("Out of memory while declining a delivery");
+    }
+  }
+
+  private void declineTask(DeliveryTask task) {
+    removeTask(task);
+    task.sendDecline();
+  }
+
+  private void removeTask(DeliveryTask task) {
     tasksByHost.remove(task.host);
     if (task.isSuspect()) {
       suspects.completeTask(task);
@@ -297,6 +328,10 @@ final class DeliveryExecutor {
 
   private void runTask(ProcessorThread thread, DeliveryTask task) {
     Delivery delivery = task.delivery;
+    if (task.isExclusive()) {
+      // Otherwise the node would repeat completed deliveries as suspects after a crash.
+      task.sink.writeResults();
+    }
     if (delivery.getTraced()) {
       task.sink.writeStarted(
           DeliveryStarted.newBuilder()
@@ -378,6 +413,17 @@ final class DeliveryExecutor {
       return !(tasks.isEmpty() && suspectTasks.isEmpty())
           && runningCount < maxConcurrency
           && busyCount < MAX_BUSY_COUNT;
+    }
+
+    /** Removes the tasks that have to wait for a running event. */
+    List<DeliveryTask> removeBlockedTasks() {
+      if (canStartTask()) {
+        return List.of();
+      }
+      List<DeliveryTask> blocked = Stream.concat(suspectTasks.stream(), tasks.stream()).toList();
+      suspectTasks.clear();
+      tasks.clear();
+      return blocked;
     }
 
     void wakeThread() {

@@ -1,6 +1,7 @@
 package dev.surety.worker;
 
 import dev.surety.protocol.Delivery;
+import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.Isolation;
 import dev.surety.worker.host.HostId;
 import java.util.List;
@@ -24,6 +25,20 @@ final class DeliveryTask {
         delivery.getTraced() && delivery.getIsolation() == Isolation.ISOLATION_UNSPECIFIED
             ? Isolation.ISOLATION_SERIAL
             : delivery.getIsolation();
+  }
+
+  void sendDecline() {
+    sink.queueResult(
+        DeliveryResult.newBuilder()
+            .setPartition(delivery.getPartition())
+            .setEpoch(delivery.getEpoch())
+            .setDeclined(true)
+            .build());
+    sink.flushResults();
+  }
+
+  boolean isExclusive() {
+    return isolation == Isolation.ISOLATION_EXCLUSIVE;
   }
 
   boolean isSuspect() {

@@ -8,8 +8,10 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -23,6 +25,9 @@ final class NodeConnections {
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
   private static final Duration REFUSAL_DELAY = Duration.ofSeconds(1);
 
+  /** While a listed node has no session, any URL that has none is dialed at this interval. */
+  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
+
   private final List<URI> configuredUrls;
   private final Credentials credentials;
   private final CompletableFuture<WorkerHello> hello;
@@ -32,13 +37,15 @@ final class NodeConnections {
   // Guarded by this.
   private final Map<URI, Dialer> dialers = new HashMap<>();
   private final Map<String, NodeSession> sessions = new HashMap<>();
+  private final Set<URI> refusingUrls = new HashSet<>();
+  private Set<String> listedNodeIds = Set.of();
   private boolean stopping;
 
   private volatile boolean everAccepted;
 
   /**
-   * @param onRefused called with the reason if a node refuses the worker's hello, or refuses its
-   *     token before any node has accepted it
+   * @param onRefused called with the reason if a node refuses the worker's hello, or if every
+   *     configured URL refuses its token before any node has accepted it
    */
   NodeConnections(
       List<URI> configuredUrls,
@@ -101,13 +108,25 @@ final class NodeConnections {
           }
         });
     dialers.keySet().retainAll(listedUrls);
+    listedNodeIds = Set.copyOf(nodeUrls.keySet());
     notifyAll();
   }
 
-  /** Blocks while another dialer is connected to the node. Returns whether to dial. */
+  /**
+   * Blocks while another dialer is connected to the node that the URL last reached. The URL may
+   * since belong to a node that has no session, which ends the wait too. Returns whether to dial.
+   */
   private synchronized boolean awaitTurn(Dialer dialer) throws InterruptedException {
+    long probeNs = System.nanoTime() + PROBE_INTERVAL.toNanos();
     while (isNeeded(dialer) && sessions.containsKey(dialer.nodeId)) {
-      wait();
+      long remainingNs = probeNs - System.nanoTime();
+      if (sessions.keySet().containsAll(listedNodeIds)) {
+        wait();
+      } else if (remainingNs > 0) {
+        TimeUnit.NANOSECONDS.timedWait(this, remainingNs);
+      } else {
+        break;
+      }
     }
     return isNeeded(dialer);
   }
@@ -123,6 +142,12 @@ final class NodeConnections {
   private synchronized void removeSession(String nodeId) {
     sessions.remove(nodeId);
     notifyAll();
+  }
+
+  /** Returns whether every configured URL has now refused the token. */
+  private synchronized boolean recordTokenRefusal(URI url) {
+    refusingUrls.add(url);
+    return refusingUrls.containsAll(configuredUrls);
   }
 
   private synchronized boolean isStopping() {
@@ -176,19 +201,28 @@ final class NodeConnections {
         }
       } catch (RefusedException e) {
         String message = url + " refused this worker: " + e.getMessage();
-        if (everAccepted && !helloRefused) {
-          logError(message); // The token file may be in the middle of a rotation.
-        } else {
+        if (helloRefused || (!everAccepted && recordTokenRefusal(url))) {
           onRefused.accept(message);
+        } else {
+          logError(message); // The token may be in rotation, or the URL may be another cluster's.
         }
         return REFUSAL_DELAY;
       } catch (IOException | RuntimeException e) {
-        String cause = e instanceof EOFException ? "closed by the node" : e.toString();
+        String cause = e instanceof EOFException ? "closed by the node" : describeError(e);
         logError("No connection to " + url + ", retrying: " + cause);
       } catch (LinkageError e) {
         onRefused.accept("Cannot load a library for " + url + ": " + e + ", " + e.getCause());
       }
       return RECONNECT_DELAY;
+    }
+
+    /** The reason for a certificate's rejection is only in the innermost cause. */
+    private static String describeError(Exception error) {
+      Throwable cause = error;
+      while (cause.getCause() != null) {
+        cause = cause.getCause();
+      }
+      return error.getCause() == null ? error.toString() : error + ", caused by " + cause;
     }
 
     private void handleControlMessage(NodeMessage message) {

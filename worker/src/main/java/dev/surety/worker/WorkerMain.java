@@ -3,6 +3,7 @@ package dev.surety.worker;
 import dev.surety.worker.host.LoadedProcessor;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -30,6 +31,7 @@ public final class WorkerMain {
       System.exit(USAGE_EXIT_CODE);
       return;
     }
+    limitAddressCache();
     try {
       WarmUp.startTls(options);
       CompletableFuture<Void> warmUp = WarmUp.start();
@@ -45,6 +47,15 @@ public final class WorkerMain {
       haltProcess(String.valueOf(e.getMessage()));
     }
     new CountDownLatch(1).await();
+  }
+
+  /** A restarted node can have a new address, and the JVM would keep the old one for 30 s. */
+  private static void limitAddressCache() {
+    if (System.getProperty("sun.net.inetaddr.ttl") == null
+        && Security.getProperty("networkaddress.cache.ttl") == null) {
+      Security.setProperty("networkaddress.cache.ttl", "1");
+      Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    }
   }
 
   static Worker startWorker(

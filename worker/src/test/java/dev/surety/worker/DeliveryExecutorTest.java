@@ -131,6 +131,32 @@ class DeliveryExecutorTest implements ResultSink {
   }
 
   @Test
+  void exclusiveDeliveryRunsBesideNoOther() throws Exception {
+    submit(createDelivery("earlier", 1, "block").setProcessorId("limited"));
+    assertStartedCount(1);
+    submit(createDelivery("suspect", 2, "block").setIsolation(Isolation.ISOLATION_EXCLUSIVE));
+    assertStartedCount(0);
+    releases.release();
+    assertStartedCount(1);
+
+    submit(createDelivery("later", 3, "block"));
+    assertStartedCount(0);
+    releases.release();
+    assertStartedCount(1);
+  }
+
+  @Test
+  void declinesWhatWaitsForASlowExclusiveDelivery() throws Exception {
+    submit(createDelivery("suspect", 1, "block").setIsolation(Isolation.ISOLATION_EXCLUSIVE));
+    assertStartedCount(1);
+    submit(createDelivery("other", 2, "ok"));
+
+    runTicks(100);
+
+    assertThat(results.take().getDeclined()).isTrue();
+  }
+
+  @Test
   void blockedStreamsDoNotStarveOthers() throws Exception {
     for (int index = 0; index < 100; index++) {
       submit(createDelivery("blocked-" + index, index, "block").setTraced(index == 0));

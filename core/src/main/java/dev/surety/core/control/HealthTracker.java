@@ -6,6 +6,7 @@ import dev.surety.protocol.Member;
 import dev.surety.protocol.NodeStatus;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
@@ -30,6 +31,9 @@ final class HealthTracker {
   /** Longer than the nodes disagree about the metadata leader during an election. */
   private static final long MAX_TIME_WITHOUT_LEADER_NS = TimeUnit.SECONDS.toNanos(3);
 
+  /** Longer than a new worker takes to connect to all nodes. */
+  private static final long MAX_TIME_WITHOUT_WORKER_NS = TimeUnit.SECONDS.toNanos(2);
+
   private static final class Health {
     long bootId;
     double score;
@@ -37,6 +41,8 @@ final class HealthTracker {
     String sickReason = "";
     long sickSinceNs;
     long timeWithoutLeaderNs;
+    long timeWithoutWorkerNs;
+    Set<String> missingProcessorIds = Set.of();
     long probationNs = RECOVERY_NS;
     long relapseEndNs;
     long probationEndNs = Long.MAX_VALUE;
@@ -58,6 +64,7 @@ final class HealthTracker {
     nodes.keySet().removeAll(metadata.getRemovedMemberIdsList());
     boolean hasMetadataLeader =
         observed.nodes().values().stream().anyMatch(node -> !node.getMetadataLeaderId().isEmpty());
+    var coverage = new WorkerCoverage(metadata.getConfiguration(), observed);
     for (Member member : metadata.getMembersList()) {
       String id = member.getId();
       NodeStatus node = observed.getNode(id);
@@ -76,6 +83,9 @@ final class HealthTracker {
       boolean lacksLeader =
           isContinuing && hasMetadataLeader && node.getMetadataLeaderId().isEmpty();
       health.timeWithoutLeaderNs = lacksLeader ? health.timeWithoutLeaderNs + stepNs : 0;
+      health.missingProcessorIds = coverage.listMissingProcessorIds(id);
+      boolean lacksWorker = isContinuing && !health.missingProcessorIds.isEmpty();
+      health.timeWithoutWorkerNs = lacksWorker ? health.timeWithoutWorkerNs + stepNs : 0;
       if (health.sickReason.isEmpty()) {
         health.sickSinceNs = nowNs;
       }
@@ -100,7 +110,9 @@ final class HealthTracker {
   /** Whether the node has been healthy for long enough to get more leaders. */
   boolean isSteady(String nodeId, long nowNs) {
     Health health = getHealth(nodeId);
-    return nowNs >= health.probationEndNs && health.score == 0;
+    return nowNs >= health.probationEndNs
+        && health.score == 0
+        && health.missingProcessorIds.isEmpty();
   }
 
   Map<String, String> getSickReasons() {
@@ -170,6 +182,10 @@ final class HealthTracker {
     }
     if (health.timeWithoutLeaderNs > MAX_TIME_WITHOUT_LEADER_NS) {
       return "It cannot reach the metadata leader, which issues the permits for calls";
+    }
+    if (health.timeWithoutWorkerNs > MAX_TIME_WITHOUT_WORKER_NS) {
+      return "The workers of %s are connected only to other nodes. Check that they can reach %s"
+          .formatted(health.missingProcessorIds, node.getMember().getUrl());
     }
     return node.getControl().getProviderFault();
   }

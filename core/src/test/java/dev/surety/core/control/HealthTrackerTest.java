@@ -2,12 +2,17 @@ package dev.surety.core.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.NodeStatus;
+import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.WorkerStatus;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The view of node b, which reaches c. */
@@ -18,10 +23,50 @@ class HealthTrackerTest {
           .addMembers(Member.newBuilder().setId("a"))
           .addMembers(Member.newBuilder().setId("b"))
           .addMembers(Member.newBuilder().setId("c"))
+          .setConfiguration(ClusterConfiguration.newBuilder().addProcessors(createProcessor(2)))
           .build();
 
   private final HealthTracker tracker = new HealthTracker();
+  private Map<String, Integer> workerVersions = Map.of();
   private long nowNs;
+
+  @Test
+  void nodeThatAloneHasNoWorkerOfTheRegisteredVersionIsSick() {
+    workerVersions = Map.of("c", 2);
+    observeFor(10, "a", "a");
+    assertThat(tracker.getSickReasons()).containsOnlyKeys("b");
+    assertThat(tracker.getSickReasons().get("b")).contains("billing");
+
+    workerVersions = Map.of("b", 1, "c", 2);
+    observeFor(10, "a", "a");
+    assertThat(tracker.getSickReasons()).containsOnlyKeys("b");
+
+    workerVersions = Map.of("b", 2, "c", 2);
+    observeFor(6, "a", "a");
+    assertThat(tracker.isSteady("b", nowNs)).isTrue();
+  }
+
+  @Test
+  void deployMakesNoNodeSickButOneWithoutAWorkerGetsNoLeader() {
+    observeFor(60, "a", "a");
+    assertThat(tracker.isSteady("b", nowNs)).isTrue();
+
+    workerVersions = Map.of("c", 2);
+    observeFor(1, "a", "a");
+
+    assertThat(tracker.getSickReasons()).isEmpty();
+    assertThat(tracker.isSteady("b", nowNs)).isFalse();
+  }
+
+  private static ProcessorDefinition createProcessor(int version) {
+    return ProcessorDefinition.newBuilder().setId("billing").setVersion(version).build();
+  }
+
+  private List<WorkerStatus> listWorkers(String nodeId) {
+    return Stream.ofNullable(workerVersions.get(nodeId))
+        .map(version -> WorkerStatus.newBuilder().addProcessors(createProcessor(version)).build())
+        .toList();
+  }
 
   @Test
   void nodeThatAloneCannotReachTheMetadataLeaderIsSick() {
@@ -52,6 +97,7 @@ class HealthTrackerTest {
                     NodeStatus.newBuilder()
                         .setNodeId(id)
                         .setJoined(true)
+                        .addAllWorkers(listWorkers(id))
                         .setMetadataLeaderId(leaderId)
                         .build()));
     for (int step = 0; step < 10 * seconds; step++) {

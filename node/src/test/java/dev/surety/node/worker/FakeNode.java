@@ -23,6 +23,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /** A real gateway on a real HTTP server, in front of a registry that records its calls. */
@@ -41,16 +42,29 @@ final class FakeNode implements WorkerRegistry, AutoCloseable {
   final Queue<RuntimeException> registrationErrors = new ConcurrentLinkedQueue<>();
   final BlockingQueue<Object> calls = new LinkedBlockingQueue<>();
 
+  final Semaphore refusals = new Semaphore(0);
+
+  /** If positive, the status of the response to every request. */
+  volatile int refusalStatus;
+
   FakeNode(String id, Vertx vertx, SslContext tls) {
+    this(id, vertx, tls, 0);
+  }
+
+  FakeNode(String id, Vertx vertx, SslContext tls, int requestedPort) {
     gateway = new WorkerGateway(id, this);
     try {
       server =
           new HttpPort(
               List.of(vertx.getOrCreateContext()),
-              new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+              new InetSocketAddress(InetAddress.getLoopbackAddress(), requestedPort),
               tls,
               (connection, request) -> {
-                if (("Bearer " + TOKEN).equals(request.headers().get("Authorization"))) {
+                int status = refusalStatus;
+                if (status > 0) {
+                  connection.sendResponse(status, "text/plain", Unpooled.EMPTY_BUFFER);
+                  refusals.release();
+                } else if (("Bearer " + TOKEN).equals(request.headers().get("Authorization"))) {
                   gateway.handleRequest(connection, request);
                 } else {
                   connection.sendResponse(401, "text/plain", Unpooled.EMPTY_BUFFER);

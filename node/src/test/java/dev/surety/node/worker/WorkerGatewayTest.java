@@ -43,6 +43,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -163,6 +164,42 @@ class WorkerGatewayTest {
     assertThat(node.calls.poll(WorkerProtocol.READ_TIMEOUT_MS + 1500, TimeUnit.MILLISECONDS))
         .isNull();
     assertThat(other.calls).isEmpty();
+  }
+
+  @Test
+  void workerDialsANodeAtTheFormerAddressOfAnother() throws Exception {
+    FakeNode moved = startNode("node-1", null);
+    node.gateway.updateNodeUrls(createMembers(Map.of("node-1", moved.getUrl())));
+    startWorker(FakeNode.TOKEN, node.getUrl());
+    node.takeCall(FakeNode.Added.class);
+    node.close();
+    moved.takeCall(FakeNode.Added.class);
+
+    var successor = new FakeNode("node-2", vertx, null, node.port);
+    nodes.add(successor);
+    moved.gateway.updateNodeUrls(
+        createMembers(Map.of("node-1", moved.getUrl(), "node-2", successor.getUrl())));
+
+    successor.takeCall(FakeNode.Added.class);
+  }
+
+  @Test
+  void refusalOfTheTokenByOneSeedIsNotFatal() throws Exception {
+    FakeNode stale = startNode("node-2", null);
+    stale.refusalStatus = 401;
+    node.refusalStatus = 503;
+    startWorker(FakeNode.TOKEN, stale.getUrl() + "," + node.getUrl());
+    stale.refusals.acquire(2);
+    node.refusalStatus = 0;
+
+    node.takeCall(FakeNode.Added.class);
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  private static ClusterMetadata createMembers(Map<String, String> urls) {
+    ClusterMetadata.Builder metadata = ClusterMetadata.newBuilder();
+    urls.forEach((id, url) -> metadata.addMembersBuilder().setId(id).setUrl(url));
+    return metadata.build();
   }
 
   @Test
