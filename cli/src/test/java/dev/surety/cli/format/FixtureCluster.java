@@ -60,6 +60,7 @@ final class FixtureCluster implements AutoCloseable {
   static void archiveDirectory(Path directory, int nodeCount, Path archive) {
     // RocksDB's LOG files are diagnostics, with the paths of this machine.
     var command = new ArrayList<>(List.of("tar", "-czf", archive.toString(), "--exclude=LOG*"));
+    command.add("--exclude=reserve");
     command.addAll(List.of("-C", directory.toString(), EXPECTED_FILE_NAME));
     IntStream.range(0, nodeCount).mapToObj(LocalCluster::getNodeId).forEach(command::add);
     Commands.run(command.toArray(String[]::new));

@@ -49,6 +49,7 @@ final class ReleaseCluster implements AutoCloseable {
       node.getSpec()
           .setOption("--partitions", 3)
           .setOption("--connectors", fixture.resolve("connector.jar").toAbsolutePath())
+          .setOption("--witness-directory", directory.toAbsolutePath())
           .setEnvironment("LEDGER_TOKEN", "ledger-test-token");
     }
     processes.limitCompilersOnFewCores();

@@ -9,33 +9,38 @@ import dev.surety.cli.format.ReleaseCluster.Append;
 import dev.surety.cli.format.ReleaseCluster.Observations;
 import dev.surety.harness.cluster.Commands;
 import dev.surety.harness.cluster.PortRange;
+import dev.surety.raft.wal.FixtureMarkers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Starts this build on the directories of three nodes of a release that were killed under load,
  * with a processor jar and a connector jar of that release. See docs/storage-format.md.
  */
 class ReleaseUpgradeIT {
-  private static final Path FIXTURE = Path.of("src/test/resources/releases/f51b94a");
-
-  @Test
-  void keepsAllDataAndSettlesOpenWorkExactlyOnce(@TempDir Path directory) throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"f51b94a", "c278b74"})
+  void keepsAllDataAndSettlesOpenWorkExactlyOnce(String release, @TempDir Path directory) throws IOException {
+    Path fixture = Path.of("src/test/resources/releases", release);
     Commands.run(
         "tar",
         "-xzf",
-        FIXTURE.resolve(ReleaseCluster.ARCHIVE_NAME).toString(),
+        fixture.resolve(ReleaseCluster.ARCHIVE_NAME).toString(),
         "-C",
         directory.toString());
     Observations expected =
         MockLedger.MAPPER.readValue(
             directory.resolve(FixtureCluster.EXPECTED_FILE_NAME).toFile(), Observations.class);
     try (var ledger = new MockLedger(expected.ledger(), false);
-        var cluster = new ReleaseCluster(FIXTURE, directory, PortRange.findFreeRange())) {
+        var cluster = new ReleaseCluster(fixture, directory, PortRange.findFreeRange())) {
+      for (int index = 0; index < cluster.processes.getNodes().size(); index++) {
+        FixtureMarkers.updateFileId(cluster.processes.getDataDirectory(index));
+      }
       cluster.processes.start();
       assertDataIsComplete(cluster, expected);
 

@@ -66,9 +66,9 @@ final class ChaosRun {
             .withStreamPrefix(streamPrefix)
             .withClockTolerance(target.measureClockLag())
             .withExpiryScope(
-                (stream, recordedAtMs) ->
+                (stream, provider, recordedAtMs) ->
                     !ChaosWorkload.hasShortTtls(stream)
-                        && !outages.affectsObligation(recordedAtMs));
+                        && !outages.affectsObligation(provider, recordedAtMs));
     try (SendLog sendLog = new SendLog(directory.resolve("sent-events.log"))) {
       try (LoadGenerator generator = new LoadGenerator(target.getClient());
           ReadProbes probes = new ReadProbes(target.getClient(), streamPrefix, sendLog, findings)) {

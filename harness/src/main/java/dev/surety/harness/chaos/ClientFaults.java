@@ -31,7 +31,7 @@ final class ClientFaults implements FaultInjector {
   }
 
   @Override
-  public void injectFault(Fault fault, Random random) throws IOException {
+  public void injectFault(Fault fault, Random random, Outages outages) throws IOException {
     if (fault == Fault.LARGE_PAYLOADS) {
       timeline.record(fault + ": " + LARGE_EVENT_COUNT + " events");
       StreamSet streams = StreamSet.createUniform(streamPrefix + "-large", LARGE_EVENT_COUNT);

@@ -60,30 +60,6 @@ enum Fault {
     this.track = track;
   }
 
-  /** Returns whether the fault may keep most obligations waiting, so that their TTLs pass. */
-  boolean causesOutage() {
-    return switch (this) {
-      case KILL_TWO_NODES,
-          KILL_ALL_NODES,
-          PAUSE_TWO_NODES,
-          PAUSE_ALL_NODES,
-          ISOLATE_ALL_NODES,
-          SLOW_DISK,
-          FULL_DISK,
-          WIPED_DISK_WITH_LAGGING_REPLICA,
-          OLD_DISK_WITH_LAGGING_REPLICA,
-          DEPLOY,
-          PAUSE_ALL_WORKERS,
-          LEADER_CHURN,
-          REPLACEMENT_DIES,
-          PROVIDER_OUTAGE,
-          PROVIDER_REFUSALS,
-          PROVIDER_THROTTLING ->
-          true;
-      default -> false;
-    };
-  }
-
   @JsonValue
   @Override
   public String toString() {

@@ -7,13 +7,12 @@ import java.util.Random;
 
 /** Injects the faults of one track. */
 interface FaultInjector {
-  /** Injects {@code fault}, holds it for a while, and removes it. */
-  void injectFault(Fault fault, Random random) throws IOException;
-
-  /** Returns false if the last fault was removed without a wait for the recovery from it. */
-  default boolean hasRecovered() {
-    return true;
-  }
+  /**
+   * Injects {@code fault}, holds it for a while, and removes it.
+   *
+   * @param outages is told for how long the fault keeps obligations from being sent
+   */
+  void injectFault(Fault fault, Random random, Outages outages) throws IOException;
 
   static void sleepBetween(long minMs, long maxMs, Random random) {
     Waits.sleep(Duration.ofMillis(random.nextLong(minMs, maxMs + 1)));

@@ -64,18 +64,12 @@ final class FaultSchedule {
         Collections.shuffle(round, random);
       }
       Fault fault = round.get(index % round.size());
-      injectionCounts.merge(fault, 1, Integer::sum);
-      if (fault.causesOutage()) {
-        outages.startOutage(track, System.currentTimeMillis());
-      }
       try {
-        injector.injectFault(fault, new Random(random.nextLong()));
+        injector.injectFault(fault, new Random(random.nextLong()), outages);
       } catch (IOException e) {
         throw new UncheckedIOException(fault + ": " + e.getMessage(), e);
       }
-      if (injector.hasRecovered()) {
-        outages.endOutage(track, System.currentTimeMillis());
-      }
+      injectionCounts.merge(fault, 1, Integer::sum);
     }
   }
 }

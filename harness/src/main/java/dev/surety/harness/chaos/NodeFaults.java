@@ -4,6 +4,7 @@ import static dev.surety.harness.chaos.FaultInjector.sleepBetween;
 
 import dev.surety.harness.check.Findings;
 import dev.surety.harness.check.Violation.Kind;
+import dev.surety.harness.cluster.ClusterException;
 import dev.surety.harness.cluster.Directories;
 import dev.surety.harness.cluster.LocalCluster;
 import dev.surety.harness.cluster.ManagedProcess;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,18 @@ import org.jspecify.annotations.Nullable;
  * a time, so every node must be ready before and after a fault that damages one.
  */
 final class NodeFaults implements FaultInjector {
+  /** These take the majority from every group. No fault of one node at a time is an outage. */
+  private static final Set<Fault> MAJORITY_FAULTS =
+      Set.of(
+          Fault.KILL_TWO_NODES,
+          Fault.KILL_ALL_NODES,
+          Fault.PAUSE_TWO_NODES,
+          Fault.PAUSE_ALL_NODES,
+          Fault.ISOLATE_ALL_NODES,
+          Fault.WIPED_DISK_WITH_LAGGING_REPLICA,
+          Fault.OLD_DISK_WITH_LAGGING_REPLICA);
+
+  private static final int MAX_TABLE_ATTEMPT_COUNT = 5;
 
   private final LocalCluster cluster;
   private final PeerLinks links;
@@ -35,7 +49,6 @@ final class NodeFaults implements FaultInjector {
   private final Timeline timeline;
   private final Findings findings;
   private final ReplacementFault replacements;
-  private boolean recovered;
 
   NodeFaults(
       LocalCluster cluster,
@@ -52,12 +65,15 @@ final class NodeFaults implements FaultInjector {
   }
 
   @Override
-  public void injectFault(Fault fault, Random random) throws IOException {
+  public void injectFault(Fault fault, Random random, Outages outages) throws IOException {
     List<Integer> order = new ArrayList<>(List.of(0, 1, 2));
     Collections.shuffle(order, random);
     int victim = order.getFirst();
     restartCrashedNodes();
     timeline.record(fault + ": order " + order.stream().map(LocalCluster::getNodeId).toList());
+    if (MAJORITY_FAULTS.contains(fault)) {
+      outages.startOutage(fault.track, System.currentTimeMillis());
+    }
     switch (fault) {
       case KILL_NODE -> killNodes(order.subList(0, 1), random);
       case KILL_TWO_NODES -> killNodes(order.subList(0, 2), random);
@@ -81,8 +97,8 @@ final class NodeFaults implements FaultInjector {
       case PAUSE_ALL_NODES -> pauseNodes(order, random);
       case ISOLATE_NODE, ISOLATE_NODE_ONE_WAY, CUT_LINK, ISOLATE_ALL_NODES ->
           partitionNetwork(fault, order, random);
-      case SLOW_DISK -> slowDisks(order.subList(0, 1 + random.nextInt(3)), random);
-      case FULL_DISK -> fillDisks(order.subList(0, 1 + random.nextInt(3)), random);
+      case SLOW_DISK -> slowDisks(selectDisks(order, random, outages), random);
+      case FULL_DISK -> fillDisks(selectDisks(order, random, outages), random);
       default -> {
         waitForRecovery();
         damageDisk(fault, order, random);
@@ -90,15 +106,10 @@ final class NodeFaults implements FaultInjector {
       }
     }
     // Without a wait, the next fault hits a cluster that is still recovering.
-    recovered = random.nextInt(3) > 0;
-    if (recovered) {
+    if (random.nextInt(3) > 0) {
       waitForRecovery();
+      outages.endOutage(fault.track, System.currentTimeMillis());
     }
-  }
-
-  @Override
-  public boolean hasRecovered() {
-    return recovered;
   }
 
   /** Throws ClusterException unless every node becomes ready. */
@@ -191,6 +202,15 @@ final class NodeFaults implements FaultInjector {
     links.healLinks(random.nextBoolean());
   }
 
+  /** Returns one to three nodes, and starts an outage if they are a majority. */
+  private static List<Integer> selectDisks(List<Integer> order, Random random, Outages outages) {
+    List<Integer> indexes = order.subList(0, 1 + random.nextInt(3));
+    if (indexes.size() > 1) {
+      outages.startOutage(Fault.Track.NODES, System.currentTimeMillis());
+    }
+    return indexes;
+  }
+
   private void slowDisks(List<Integer> indexes, Random random) throws IOException {
     DiskShim shim = Objects.requireNonNull(diskShim);
     for (int index : indexes) {
@@ -247,14 +267,55 @@ final class NodeFaults implements FaultInjector {
     }
   }
 
-  /** Damages a table file of a running node, and waits until the node has discarded the replica. */
+  /** Damages table files of a running node until it has discarded a replica. */
   private void damageTable(Fault fault, int index, Random random) throws IOException {
-    Path data = cluster.getDataDirectory(index);
-    Path table = DiskDamage.findNewestTable(data).orElse(null);
-    if (table == null) {
-      timeline.record(fault + ": there is no table file yet");
-      return;
+    for (int attempt = 0; attempt < MAX_TABLE_ATTEMPT_COUNT; attempt++) {
+      Path table = waitForTable(index);
+      long rebuildCount = readRebuildCount(index);
+      damageTableFile(fault, index, table, random);
+      // A compaction can delete the file without another read.
+      if (Waits.waitUntil(Duration.ofSeconds(10), () -> readRebuildCount(index) > rebuildCount)) {
+        return;
+      }
     }
+    throw new ClusterException(
+        "%s: %s rebuilt no replica after %d damaged table files"
+            .formatted(fault, getNode(index).getName(), MAX_TABLE_ATTEMPT_COUNT));
+  }
+
+  /** A node without a table file is restarted, because a clean stop flushes its databases. */
+  private Path waitForTable(int index) {
+    Path data = cluster.getDataDirectory(index);
+    if (DiskDamage.findNewestTable(data).isEmpty()) {
+      timeline.record(getNode(index).getName() + " restarts to write a table file");
+      restartNode(index);
+      waitForRecovery();
+      Waits.waitUntil(RecoveryWait.TIMEOUT, () -> DiskDamage.findNewestTable(data).isPresent());
+    }
+    return DiskDamage.findNewestTable(data)
+        .orElseThrow(() -> new ClusterException("no table file (*.sst) in " + data));
+  }
+
+  /** Asks the node itself, because its peers may still have the count of its previous process. */
+  private long readRebuildCount(int index) {
+    try {
+      return cluster
+          .getClient()
+          .getJson(cluster.getNodeUrl(index), "/v1/cluster", RecoveryWait.TIMEOUT)
+          .path("nodes")
+          .valueStream()
+          .filter(node -> node.path("id").asText().equals(LocalCluster.getNodeId(index)))
+          .mapToLong(node -> node.path("rebuild_count").asLong())
+          .sum();
+    } catch (IOException e) {
+      throw new ClusterException(getNode(index).getName() + ": GET /v1/cluster failed: " + e);
+    }
+  }
+
+  /** Returns once {@code table} has been deleted or replaced. */
+  private void damageTableFile(Fault fault, int index, Path table, Random random)
+      throws IOException {
+    Path data = cluster.getDataDirectory(index);
     long writtenAtMs;
     try {
       if (fault == Fault.READ_ERROR) {

@@ -15,6 +15,8 @@ import java.util.Random;
 final class ProviderFaults implements FaultInjector {
   private static final List<Outage> OUTAGES =
       List.of(Outage.STATUS_503, Outage.CONNECTION_CLOSED, Outage.NO_REPLY);
+  private static final List<Fault> OUTAGE_FAULTS =
+      List.of(Fault.PROVIDER_OUTAGE, Fault.PROVIDER_REFUSALS, Fault.PROVIDER_THROTTLING);
 
   private final MockProviders mocks;
   private final List<MockStatus> providers;
@@ -27,15 +29,19 @@ final class ProviderFaults implements FaultInjector {
   }
 
   @Override
-  public void injectFault(Fault fault, Random random) throws IOException {
+  public void injectFault(Fault fault, Random random, Outages outages) throws IOException {
     List<MockStatus> victims =
         random.nextBoolean() ? providers : List.of(providers.get(random.nextInt(providers.size())));
     Outage outage = OUTAGES.get(random.nextInt(OUTAGES.size()));
+    List<String> victimNames = victims.stream().map(MockStatus::name).toList();
     timeline.record(
         fault
             + (fault == Fault.PROVIDER_OUTAGE ? " " + outage : "")
             + ": "
-            + victims.stream().map(MockStatus::name).toList());
+            + victimNames);
+    if (OUTAGE_FAULTS.contains(fault)) {
+      outages.startOutage(fault.track, System.currentTimeMillis(), victimNames::contains);
+    }
     for (MockStatus victim : victims) {
       mocks.updateBehavior(victim.name(), behavior -> applyFault(behavior, fault, outage));
     }
@@ -43,6 +49,7 @@ final class ProviderFaults implements FaultInjector {
     for (MockStatus victim : victims) {
       mocks.updateBehavior(victim.name(), _ -> victim.behavior());
     }
+    outages.endOutage(fault.track, System.currentTimeMillis());
     sleepBetween(3_000, 9_000, random);
   }
 

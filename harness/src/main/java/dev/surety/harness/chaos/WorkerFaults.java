@@ -24,7 +24,7 @@ final class WorkerFaults implements FaultInjector {
   }
 
   @Override
-  public void injectFault(Fault fault, Random random) {
+  public void injectFault(Fault fault, Random random, Outages outages) {
     ManagedProcess victim = workers.get(random.nextInt(workers.size()));
     restartCrashedWorkers();
     timeline.record(fault + ": first " + victim.getName());
@@ -47,7 +47,11 @@ final class WorkerFaults implements FaultInjector {
       }
       case KILL_WORKER -> killWorkers(List.of(victim), random);
       case PAUSE_WORKER -> pauseWorkers(List.of(victim), random);
-      case PAUSE_ALL_WORKERS -> pauseWorkers(workers, random);
+      case PAUSE_ALL_WORKERS -> {
+        outages.startOutage(fault.track, System.currentTimeMillis());
+        pauseWorkers(workers, random);
+        outages.endOutage(fault.track, System.currentTimeMillis());
+      }
       default -> throw new IllegalArgumentException("fault: not a worker fault: " + fault);
     }
     sleepBetween(1_000, 6_000, random);

@@ -32,13 +32,13 @@ public record CheckOptions(
 
   /** Selects the obligations that no outage and no deliberately short TTL affects. */
   public interface ExpiryScope {
-    boolean contains(String stream, long recordedAtMs);
+    boolean contains(String stream, String provider, long recordedAtMs);
   }
 
   /** For a run on one machine with no provider outage. */
   public static final CheckOptions DEFAULT =
       new CheckOptions(
-          Duration.ofMinutes(2), Set.of(), (_, _) -> true, Duration.ofMillis(2), Map.of(), "");
+          Duration.ofMinutes(2), Set.of(), (_, _, _) -> true, Duration.ofMillis(2), Map.of(), "");
 
   public CheckOptions withSettleTimeout(Duration timeout) {
     return new CheckOptions(

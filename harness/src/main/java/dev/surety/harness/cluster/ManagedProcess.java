@@ -120,9 +120,22 @@ public final class ManagedProcess {
     start();
   }
 
-  /** Sends SIGSTOP. */
+  /** Sends SIGSTOP and, on Linux, waits until it has taken effect. */
   public void pause() {
     sendSignal("STOP");
+    if (!Waits.waitUntil(Duration.ofMinutes(1), () -> !isAlive() || !isStopPending())) {
+      throw new ClusterException(name + " is still running 60 s after SIGSTOP");
+    }
+  }
+
+  /** The other threads keep running until one thread has been scheduled and taken the signal. */
+  private boolean isStopPending() {
+    try {
+      String stat = Files.readString(Path.of("/proc/" + getPid() + "/stat"));
+      return "RSD".indexOf(stat.charAt(stat.lastIndexOf(')') + 2)) >= 0;
+    } catch (IOException e) {
+      return false; // The process has ended, or this is not Linux.
+    }
   }
 
   /** Sends SIGCONT. */

@@ -79,11 +79,35 @@ class ChaosRunTest {
     var outages = new Outages();
     outages.startOutage(Fault.Track.NODES, 20_000);
     outages.endOutage(Fault.Track.WORKERS, 25_000);
-    assertThat(outages.affectsObligation(90_000)).isTrue();
+    assertThat(outages.affectsObligation("chat", 90_000)).isTrue();
 
     outages.endOutage(Fault.Track.NODES, 30_000);
-    assertThat(IntStream.of(14_999, 15_000, 35_000, 35_001).filter(outages::affectsObligation))
+    assertThat(IntStream.of(14_999, 15_000, 35_000, 35_001).filter(timeMs -> outages.affectsObligation("chat", timeMs)))
         .containsExactly(15_000, 35_000);
+  }
+
+  @Test
+  void providerOutageAffectsOnlyItsOwnObligations() {
+    var outages = new Outages();
+    outages.startOutage(Fault.Track.PROVIDERS, 20_000, "chat"::equals);
+    outages.endOutage(Fault.Track.PROVIDERS, 30_000);
+
+    assertThat(outages.affectsObligation("chat", 25_000)).isTrue();
+    assertThat(outages.affectsObligation("payments", 25_000)).isFalse();
+  }
+
+  @Test
+  void faultThatCouldNotBeInjectedIsNotCounted() {
+    var schedule = new FaultSchedule(1, List.of(Fault.READ_ERROR));
+    FaultInjector injector =
+        (_, _, _) -> {
+          throw new ClusterException("no table file");
+        };
+
+    assertThatThrownBy(
+            () -> schedule.runTracks(Map.of(Fault.Track.NODES, injector), Duration.ofHours(1)))
+        .hasMessage("no table file");
+    assertThat(schedule.getInjectionCounts()).isEmpty();
   }
 
   /** The first probe ends after 110 s with a problem, and the second without one. */

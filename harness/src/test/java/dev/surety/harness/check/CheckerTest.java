@@ -231,9 +231,9 @@ class CheckerTest {
   void findsTooManyExpiries() throws IOException {
     run.options = CheckOptions.DEFAULT;
     assertViolations(Kind.TOO_MANY_EXPIRED);
-    run.options = run.options.withExpiryScope((_, timeMs) -> timeMs != getTimeMs(0));
+    run.options = run.options.withExpiryScope((_, _, timeMs) -> timeMs != getTimeMs(0));
     assertViolations(Kind.TOO_MANY_EXPIRED);
-    run.options = run.options.withExpiryScope((_, timeMs) -> timeMs != getTimeMs(3));
+    run.options = run.options.withExpiryScope((_, _, timeMs) -> timeMs != getTimeMs(3));
     assertViolations();
   }
 

@@ -43,7 +43,7 @@ final class RecordedRun implements Checker.Providers {
   final List<Stall> stalls = new ArrayList<>();
   final ObjectNode state = JSON.createObjectNode().put("event_count", 4).put("padding", "s3");
   CheckOptions options =
-      CheckOptions.DEFAULT.withSettleTimeout(Duration.ZERO).withExpiryScope((_, _) -> false);
+      CheckOptions.DEFAULT.withSettleTimeout(Duration.ZERO).withExpiryScope((_, _, _) -> false);
   Function<String, JsonNode> api = this::serveRequest;
 
   RecordedRun() {
