@@ -25,7 +25,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReleaseUpgradeIT {
   @ParameterizedTest
   @ValueSource(strings = {"f51b94a", "c278b74"})
-  void keepsAllDataAndSettlesOpenWorkExactlyOnce(String release, @TempDir Path directory) throws IOException {
+  void keepsAllDataAndSettlesOpenWorkExactlyOnce(String release, @TempDir Path directory)
+      throws IOException {
     Path fixture = Path.of("src/test/resources/releases", release);
     Commands.run(
         "tar",

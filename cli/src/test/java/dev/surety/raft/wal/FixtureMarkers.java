@@ -15,7 +15,8 @@ public final class FixtureMarkers {
     Path file = dataDirectory.resolve("raft/marker");
     if (Files.exists(file)) {
       DiskIdentity.writeMarker(
-          file, DiskMarker.parseFrom(Objects.requireNonNull(DurableFiles.readChecksummedFile(file))));
+          file,
+          DiskMarker.parseFrom(Objects.requireNonNull(DurableFiles.readChecksummedFile(file))));
     }
   }
 }

@@ -35,10 +35,7 @@ final class ProviderFaults implements FaultInjector {
     Outage outage = OUTAGES.get(random.nextInt(OUTAGES.size()));
     List<String> victimNames = victims.stream().map(MockStatus::name).toList();
     timeline.record(
-        fault
-            + (fault == Fault.PROVIDER_OUTAGE ? " " + outage : "")
-            + ": "
-            + victimNames);
+        fault + (fault == Fault.PROVIDER_OUTAGE ? " " + outage : "") + ": " + victimNames);
     if (OUTAGE_FAULTS.contains(fault)) {
       outages.startOutage(fault.track, System.currentTimeMillis(), victimNames::contains);
     }

@@ -137,7 +137,8 @@ final class StreamCheck {
     JsonNode data = record.at("/event/data");
     RecordedObligation obligation = new RecordedObligation(stream, offset, data);
     long recordedAtMs = RecordedObligation.parseTimeMs(record.path("committed_at"));
-    obligation.inExpiryScope = context.options().expiryScope().contains(stream, obligation.provider, recordedAtMs);
+    obligation.inExpiryScope =
+        context.options().expiryScope().contains(stream, obligation.provider, recordedAtMs);
     outcomes.addObligation(data.path("obligation_id").asText(), obligation);
     ProcessorCheck processor = processors.get(data.path("processor").asText());
     if (processor == null) {

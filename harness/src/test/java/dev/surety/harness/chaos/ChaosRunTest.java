@@ -82,7 +82,9 @@ class ChaosRunTest {
     assertThat(outages.affectsObligation("chat", 90_000)).isTrue();
 
     outages.endOutage(Fault.Track.NODES, 30_000);
-    assertThat(IntStream.of(14_999, 15_000, 35_000, 35_001).filter(timeMs -> outages.affectsObligation("chat", timeMs)))
+    assertThat(
+            IntStream.of(14_999, 15_000, 35_000, 35_001)
+                .filter(timeMs -> outages.affectsObligation("chat", timeMs)))
         .containsExactly(15_000, 35_000);
   }
 
