@@ -1,5 +1,7 @@
 package dev.surety.core;
 
+import dev.surety.protocol.ErrorCode;
+import java.util.ArrayList;
 import static dev.surety.core.PartitionFixture.createEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -125,6 +127,22 @@ class EntryCostTest {
 
     assertThat(page.getSerializedSize()).isBetween(comment.length(), 5 << 20);
     assertThat(page.getNextPageToken()).isNotEmpty();
+  }
+
+  @Test
+  void refusesAppendsWhileTheQueueIsSecondsLong() {
+    fixture.commitsStalled = true;
+    List<ErrorCode> codes = new ArrayList<>();
+    for (int index = 0; index < 6; index++) {
+      PartitionRequest.Builder request = PartitionRequest.newBuilder().setStream("s");
+      request.getAppendBuilder().addEvents(createEvent("" + index, "t"));
+      fixture.partition.handleRequest(request.build(), response -> codes.add(response.getError().getCode()));
+      fixture.advanceTime(Duration.ofSeconds(1));
+    }
+    assertThat(codes).isNotEmpty().containsOnly(ErrorCode.ERROR_CODE_OVERLOADED);
+
+    fixture.resumeCommits();
+    assertThat(fixture.append("s", createEvent("later", "t")).hasAppend()).isTrue();
   }
 
   private List<Long> countCommands(Predicate<Command> isCounted) {

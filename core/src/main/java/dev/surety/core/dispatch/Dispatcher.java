@@ -1,5 +1,6 @@
 package dev.surety.core.dispatch;
 
+import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.core.leader.IndexScanner;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.WorkerLink;
@@ -388,7 +389,11 @@ public final class Dispatcher {
       while (!load.isComplete()) {
         load.readPage(state);
       }
-      builder.addAllState(load.getEntries());
+      if (slot.worker.acceptsEncodedState() && !load.getEncodedEntries().isEmpty()) {
+        builder.setEncodedState(load.getEncodedEntries());
+      } else {
+        builder.addAllState(load.getEntries());
+      }
     }
     host.stateNeeded = false;
     Delivery delivery =
@@ -406,7 +411,7 @@ public final class Dispatcher {
     deliveries.put(
         delivery.getEpoch(), new PendingDelivery(host, slot, condition, delivery, range));
     return delivery.getSerializedSize() / BYTES_PER_RECORD
-        + (load == null ? 0 : load.getEntries().size())
+        + (load == null ? 0 : checkpoint.getSpilledEntryCount())
         + range.endOffset()
         - cursor;
   }
@@ -456,8 +461,13 @@ public final class Dispatcher {
             .setCondition(delivery.condition)
             .setNewEpoch(result.getEpoch())
             .setProcessorVersion(delivery.slot.processor.getVersion())
-            .addAllStateChanges(result.getStateChangesList())
             .addAllOutputs(result.getOutputsList());
+    if (state.getFeatureVersion() >= FeatureVersions.SECOND
+        && !result.getEncodedStateChanges().isEmpty()) {
+      commit.setEncodedStateChanges(result.getEncodedStateChanges());
+    } else {
+      commit.addAllStateChanges(EncodedStateEntries.listChanges(result));
+    }
     String stream = delivery.host.id.stream();
     submitCommand(
         Command.newBuilder().setStream(stream).setCommit(commit),

@@ -1,5 +1,6 @@
 package dev.surety.core.dispatch;
 
+import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.CheckpointCondition;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
@@ -85,7 +86,7 @@ final class PendingDelivery {
           .formatted(2 * Limits.MAX_BATCH_BYTES, result.getSerializedSize());
     }
     try {
-      result.getStateChangesList().forEach(InputValidator::validateStateChange);
+      EncodedStateEntries.listChanges(result).forEach(InputValidator::validateStateChange);
       for (EventOutput output : result.getOutputsList()) {
         InputValidator.validateOutput(output);
         if (Arrays.binarySearch(eventOffsets, 0, processedCount, output.getSourceOffset()) < 0) {

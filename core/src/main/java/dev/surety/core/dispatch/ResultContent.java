@@ -1,5 +1,6 @@
 package dev.surety.core.dispatch;
 
+import dev.surety.protocol.EncodedStateEntries;
 import com.google.protobuf.ByteString;
 import dev.surety.core.record.JsonContent;
 import dev.surety.core.record.StoredJson;
@@ -22,7 +23,7 @@ final class ResultContent {
 
   /** Throws {@link InvalidInputException}. */
   static void validateResult(DeliveryResult result) {
-    result.getStateChangesList().forEach(change -> checkJson("state value", change.getValueJson()));
+    EncodedStateEntries.listChanges(result).forEach(change -> checkJson("state value", change.getValueJson()));
     for (EventOutput output : result.getOutputsList()) {
       output.getObligationsList().forEach(ResultContent::validateObligation);
       output.getEmittedEventsList().forEach(ResultContent::validateEvent);

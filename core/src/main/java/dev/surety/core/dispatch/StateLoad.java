@@ -1,5 +1,7 @@
 package dev.surety.core.dispatch;
 
+import dev.surety.protocol.EncodedStateEntries;
+import com.google.protobuf.ByteString;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
@@ -12,11 +14,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the spilled entries of one checkpoint in pages, so that no task of a partition is long. */
-final class StateLoad {
+public final class StateLoad {
   private static final int PAGE_ENTRY_COUNT = 1024;
   private static final int PAGE_BYTES = 1 << 20;
 
   private final int pageEntryCount;
+
+  /** The entries read so far start with these, and continue with {@link #entries}. */
+  private ByteString encodedEntries = ByteString.EMPTY;
+
   private final List<StateEntry> entries = new ArrayList<>();
   private final Key prefix;
   private @Nullable Key nextKey;
@@ -33,6 +39,18 @@ final class StateLoad {
     nextKey = unreadCount == 0 ? null : prefix;
   }
 
+  /** Reads the inline entries, and then all spilled ones. */
+  public static ByteString readEncodedState(
+      PartitionState state, StreamKeys keys, Checkpoint checkpoint) {
+    var load = new StateLoad(keys, checkpoint);
+    while (!load.isComplete()) {
+      load.readPage(state);
+    }
+    return EncodedStateEntries.encodeEntries(checkpoint.getInlineStateList())
+        .concat(load.encodedEntries)
+        .concat(EncodedStateEntries.encodeEntries(load.entries));
+  }
+
   static boolean fitsOnePage(Checkpoint checkpoint) {
     return checkpoint.getSpilledEntryCount() <= PAGE_ENTRY_COUNT
         && checkpoint.getStateBytes() <= PAGE_BYTES;
@@ -46,6 +64,7 @@ final class StateLoad {
   /** Continues with the checkpoint that results from deleting the entries read so far. */
   void discardEntries(long newEpoch) {
     epoch = newEpoch;
+    encodedEntries = ByteString.EMPTY;
     entries.clear();
     byteCount = 0;
   }
@@ -55,7 +74,14 @@ final class StateLoad {
   }
 
   List<StateEntry> getEntries() {
-    return entries;
+    return EncodedStateEntries.selectEntries(entries, getEncodedEntries());
+  }
+
+  /** Returns all entries read so far, or nothing while they are few. */
+  ByteString getEncodedEntries() {
+    return encodedEntries.isEmpty()
+        ? encodedEntries
+        : encodedEntries.concat(EncodedStateEntries.encodeEntries(entries));
   }
 
   long getByteCount() {
@@ -71,6 +97,10 @@ final class StateLoad {
     for (BufferedStore.Entry<StateEntry> entry : page.entries()) {
       entries.add(entry.value());
       byteCount += entry.value().getSerializedSize();
+    }
+    if (entries.size() > PAGE_ENTRY_COUNT) {
+      encodedEntries = encodedEntries.concat(EncodedStateEntries.encodeEntries(entries));
+      entries.clear();
     }
     unreadCount -= page.entries().size();
     nextKey = unreadCount == 0 ? null : page.nextKey();

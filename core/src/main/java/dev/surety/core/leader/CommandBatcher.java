@@ -32,11 +32,12 @@ public final class CommandBatcher {
 
   private static final int OVERLOAD_BYTES = 32 << 20;
   private static final int OVERLOAD_COMMAND_COUNT = 32_768;
+  private static final long OVERLOAD_DELAY_NS = 2_000_000_000;
 
   /** Smaller commands are bounded by their count, and skip the shared counter. */
   private static final int MIN_BUDGETED_BYTES = 4 << 10;
 
-  private record Submission(Command command, long costBytes, Consumer<CommandResult> onResult) {}
+  private record Submission(Command command, long costBytes, long queuedNs, Consumer<CommandResult> onResult) {}
 
   private final LeaderLog log;
   private final Clock clock;
@@ -82,7 +83,7 @@ public final class CommandBatcher {
     }
     Command command = normalizeText(builder.build());
     long costBytes = command.getSerializedSize() + estimateWrittenBytes.applyAsLong(command);
-    queue.addLast(new Submission(command, costBytes, onResult));
+    queue.addLast(new Submission(command, costBytes, clock.getMonotonicNs(), onResult));
     queuedCostBytes += costBytes;
     queuedBytes += command.getSerializedSize();
     if (isBudgeted(command)) {
@@ -98,6 +99,12 @@ public final class CommandBatcher {
   /** Whether clients must be refused. Workers and providers are bounded by credits and permits. */
   public boolean isOverloaded() {
     return queuedBytes >= OVERLOAD_BYTES || queue.size() >= OVERLOAD_COMMAND_COUNT;
+  }
+
+  /** Whether a client's command would probably wait past the client's timeout. */
+  public boolean isQueueDelayed() {
+    return !queue.isEmpty()
+        && clock.getMonotonicNs() - queue.getFirst().queuedNs() >= OVERLOAD_DELAY_NS;
   }
 
   /** Whether a full entry is waiting, so that background work should hold back. */

@@ -1,5 +1,6 @@
 package dev.surety.core.leader;
 
+import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Command;
@@ -60,6 +61,6 @@ public final class CommandCosts {
               + output.getCancelledSupersedeKeysCount()
               + output.getTimerChangesCount();
     }
-    return commit.getStateChangesCount() + KEYS_PER_OUTPUT * outputCount;
+    return EncodedStateEntries.listChanges(commit).size() + KEYS_PER_OUTPUT * outputCount;
   }
 }

@@ -13,6 +13,11 @@ public interface WorkerLink {
     return false;
   }
 
+  /** Whether a delivery may have {@code encoded_state}. */
+  default boolean acceptsEncodedState() {
+    return false;
+  }
+
   /** Queues {@code deliveries} without blocking. The caller bounds what is unanswered. */
   void sendDeliveries(List<Delivery> deliveries);
 }

@@ -1,5 +1,7 @@
 package dev.surety.core.query;
 
+import dev.surety.core.dispatch.StateLoad;
+import dev.surety.protocol.GetStreamRequest;
 import dev.surety.core.dispatch.Dispatcher;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.LeaderLog;
@@ -138,7 +140,7 @@ public final class RequestHandler {
       Function<List<Long>, PartitionResponse> createResponse,
       Consumer<PartitionResponse> onResponse) {
     boolean isBulk = BulkAppendQueue.isBulk(command.getAppend());
-    if (context.batcher().isOverloaded() || (isBulk && bulkAppends.isFull())) {
+    if (context.batcher().isOverloaded() || (command.hasAppend() && context.batcher().isQueueDelayed()) || (isBulk && bulkAppends.isFull())) {
       onResponse.accept(OVERLOADED);
       return;
     }
@@ -189,7 +191,7 @@ public final class RequestHandler {
     } else if (request.hasGetObligation()) {
       onResponse.accept(obligations.getObligation(keys, request.getGetObligation().getOffset()));
     } else if (request.hasGetStream()) {
-      onResponse.accept(getStream(keys, request.getGetStream().getStateProcessorId()));
+      onResponse.accept(getStream(keys, request.getGetStream()));
     } else if (request.hasBulk()) {
       new BulkOperation(context, dispatcher, request.getBulk(), onResponse).runPage(keys);
     } else if (request.hasListStreams()) {
@@ -211,16 +213,18 @@ public final class RequestHandler {
     }
     var keys = new StreamKeys(stream);
     return offsets.isEmpty()
-        ? getStream(keys, "")
+        ? getStream(keys, GetStreamRequest.getDefaultInstance())
         : obligations.getObligation(keys, offsets.getFirst());
   }
 
-  private PartitionResponse getStream(StreamKeys keys, String stateProcessorId) {
+  private PartitionResponse getStream(StreamKeys keys, GetStreamRequest request) {
     StreamView.Builder view =
         StreamView.newBuilder()
             .setHead(HeadUpdater.describeHead(state, keys, dispatcher::findSuccessor));
-    Checkpoint checkpoint = state.findCheckpoint(keys, stateProcessorId);
-    if (checkpoint != null) {
+    Checkpoint checkpoint = state.findCheckpoint(keys, request.getStateProcessorId());
+    if (checkpoint != null && request.getAcceptsEncodedState()) {
+      view.setEncodedState(StateLoad.readEncodedState(state, keys, checkpoint));
+    } else if (checkpoint != null) {
       view.addAllState(state.getProcessorState(keys, checkpoint));
     }
     return PartitionResponse.newBuilder().setStream(view).build();

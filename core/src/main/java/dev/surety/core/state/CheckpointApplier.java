@@ -1,5 +1,6 @@
 package dev.surety.core.state;
 
+import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.core.record.RecordEvents;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Commit;
@@ -50,7 +51,7 @@ final class CheckpointApplier {
         }
       }
     }
-    var changes = new StateChanges(stream, checkpoint, commit.getStateChangesList());
+    var changes = new StateChanges(stream, checkpoint, EncodedStateEntries.listChanges(commit));
     if (changes.getStateBytes() > Limits.MAX_STATE_BYTES) {
       return rejectAsInvalid(
           "state: the limit is %d bytes, actual %d"

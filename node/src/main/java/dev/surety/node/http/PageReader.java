@@ -1,5 +1,6 @@
 package dev.surety.node.http;
 
+import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.core.memory.HeapShare;
 import dev.surety.core.query.Responses;
 import dev.surety.node.ProcessLimits;
@@ -95,7 +96,9 @@ final class PageReader {
               response.getStream().getHead().getCheckpointsList().stream()
                   .filter(current -> current.getProcessorId().equals(checkpoint.getProcessorId()))
                   .forEach(PageReader::requireWholeState);
-              return response.getStream().getStateList();
+              // A leader of an earlier release sends parsed entries.
+              return EncodedStateEntries.selectEntries(
+                  response.getStream().getStateList(), response.getStream().getEncodedState());
             });
   }
 
@@ -142,7 +145,7 @@ final class PageReader {
   private static PartitionRequest createGetStream(String stream, String stateProcessorId) {
     return PartitionRequest.newBuilder()
         .setStream(stream)
-        .setGetStream(GetStreamRequest.newBuilder().setStateProcessorId(stateProcessorId))
+        .setGetStream(GetStreamRequest.newBuilder().setStateProcessorId(stateProcessorId).setAcceptsEncodedState(true))
         .build();
   }
 }

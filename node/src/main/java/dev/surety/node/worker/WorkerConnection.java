@@ -139,6 +139,11 @@ final class WorkerConnection implements WorkerLink {
   }
 
   @Override
+  public boolean acceptsEncodedState() {
+    return true;
+  }
+
+  @Override
   public void sendDeliveries(List<Delivery> deliveries) {
     int index = 0;
     while (index < deliveries.size()) {
@@ -146,8 +151,12 @@ final class WorkerConnection implements WorkerLink {
       long byteCount = 0;
       while (index < deliveries.size() && byteCount < WorkerProtocol.TARGET_MESSAGE_BYTES) {
         Delivery delivery = deliveries.get(index++);
-        byteCount += delivery.getSerializedSize();
-        message.addDeliveries(delivery);
+        if (delivery.getEncodedState().isEmpty()) {
+          byteCount += delivery.getSerializedSize();
+          message.addDeliveries(delivery);
+        } else {
+          writeMessage(LargeStateMessages.createMessage(delivery));
+        }
       }
       writeMessage(message);
     }
@@ -341,7 +350,7 @@ final class WorkerConnection implements WorkerLink {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
       try {
-        handleMessage(receivedFrames.parseMessage(WorkerMessage.parser(), frame.nioBuffer()));
+        handleMessage(LargeStateMessages.parseMessage(receivedFrames, frame.nioBuffer()));
       } catch (IOException e) {
         close("invalid message: " + e.getMessage());
       }

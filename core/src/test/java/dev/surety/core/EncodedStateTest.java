@@ -1,0 +1,106 @@
+package dev.surety.core;
+
+import dev.surety.protocol.StreamView;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import static dev.surety.core.PartitionFixture.createEvent;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.surety.core.port.WorkerLink;
+import dev.surety.core.state.StreamKeys;
+import dev.surety.protocol.Delivery;
+import dev.surety.protocol.DeliveryResult;
+import dev.surety.protocol.EncodedStateEntries;
+import dev.surety.protocol.GetStreamRequest;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.StateEntry;
+import dev.surety.protocol.WorkerHello;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A leader holds no object for each key of a large state. */
+class EncodedStateTest {
+  private static final List<StateEntry> ENTRIES =
+      IntStream.range(10_000, 15_000)
+          .mapToObj(
+              index ->
+                  StateEntry.newBuilder()
+                      .setKey("k" + index)
+                      .setValueJson(ByteString.copyFromUtf8("1"))
+                      .build())
+          .toList();
+
+  private record Connection(WorkerHello getHello, List<Delivery> deliveries) implements WorkerLink {
+    @Override
+    public boolean acceptsEncodedState() {
+      return true;
+    }
+
+    @Override
+    public void sendDeliveries(List<Delivery> batch) {
+      deliveries.addAll(batch);
+    }
+  }
+
+  private final PartitionFixture fixture = new PartitionFixture(PartitionFixture.KEYS_ONLY);
+
+  @Test
+  void commitsDeliversAndReadsALargeStateEncoded() {
+    sendResult(EncodedStateEntries.encodeEntries(ENTRIES));
+    assertThat(fixture.entries.getLast().getCommands(0).getCommit().getStateChangesList()).isEmpty();
+
+    var worker = new Connection(fixture.getHello().toBuilder().setWorkerId("other").build(), new ArrayList<>());
+    fixture.partition.addWorker(worker);
+    fixture.partition.removeWorker(fixture);
+    fixture.append("s", createEvent("b", "t"));
+    Delivery delivery = worker.deliveries().getLast();
+    List<StateEntry> delivered = new ArrayList<>(delivery.getStateList());
+    assertThat(delivered).hasSizeLessThan(200);
+    delivered.addAll(new EncodedStateEntries(delivery.getEncodedState()));
+    assertThat(delivered).isEqualTo(ENTRIES);
+
+    var request = GetStreamRequest.newBuilder().setStateProcessorId("main").setAcceptsEncodedState(true);
+    StreamView view =
+        fixture.send(PartitionRequest.newBuilder().setStream("s").setGetStream(request)).getStream();
+    assertThat(new EncodedStateEntries(view.getEncodedState())).isEqualTo(ENTRIES);
+  }
+
+  @Test
+  void failsTheEventOfMalformedChanges() {
+    sendResult(EncodedStateEntries.encodeEntries(ENTRIES).substring(0, 1000));
+
+    assertThat(fixture.partition.getState().findCheckpoint(new StreamKeys("s"), "main").getFailure().getError())
+        .startsWith("state: expected valid entries");
+  }
+
+  @Test
+  @ExpectedToFail("A state is read in one task of its partition")
+  void answersAnAppendWhileALargeStateIsRead() {
+    sendResult(EncodedStateEntries.encodeEntries(ENTRIES));
+    List<String> answered = new ArrayList<>();
+    PartitionRequest.Builder request = PartitionRequest.newBuilder().setStream("s");
+
+    request.setGetStream(GetStreamRequest.newBuilder().setStateProcessorId("main"));
+    fixture.partition.handleRequest(request.build(), response -> answered.add("state"));
+    request.getAppendBuilder().addEvents(createEvent("b", "t"));
+    fixture.partition.handleRequest(request.build(), response -> answered.add("append"));
+    fixture.runUntilIdle();
+
+    assertThat(answered).containsExactly("append", "state");
+  }
+
+  private void sendResult(ByteString changes) {
+    fixture.workerResponds = false;
+    fixture.append("s", createEvent("a", "t"));
+    fixture.partition.handleDeliveryResult(
+        fixture,
+        DeliveryResult.newBuilder()
+            .setEpoch(fixture.deliveries.getLast().getEpoch())
+            .setProcessedCount(1)
+            .setEncodedStateChanges(changes)
+            .build());
+    fixture.runUntilIdle();
+  }
+}

@@ -1,0 +1,68 @@
+package dev.surety.node.worker;
+
+import com.google.protobuf.Empty;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnknownFieldSet;
+import com.google.protobuf.WireFormat;
+import dev.surety.protocol.Delivery;
+import dev.surety.protocol.DeliveryResult;
+import dev.surety.protocol.NodeMessage;
+import dev.surety.protocol.WorkerFrames;
+import dev.surety.protocol.WorkerMessage;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** Converts between the worker protocol and messages whose state entries stay encoded. */
+final class LargeStateMessages {
+  /** The entries of a smaller message are few enough to be parsed. */
+  private static final int MIN_LARGE_BYTES = 64 << 10;
+
+  private LargeStateMessages() {}
+
+  /** Returns a message that a worker parses as {@code delivery} with its whole state. */
+  static NodeMessage.Builder createMessage(Delivery delivery) {
+    ByteString bytes =
+        delivery.toBuilder().clearEncodedState().build().toByteString()
+            .concat(delivery.getEncodedState());
+    var field = UnknownFieldSet.Field.newBuilder().addLengthDelimited(bytes).build();
+    return NodeMessage.newBuilder()
+        .setUnknownFields(
+            UnknownFieldSet.newBuilder().addField(NodeMessage.DELIVERIES_FIELD_NUMBER, field).build());
+  }
+
+  static WorkerMessage parseMessage(WorkerFrames frames, ByteBuffer frame) throws IOException {
+    if (frame.remaining() < MIN_LARGE_BYTES) {
+      return frames.parseMessage(WorkerMessage.parser(), frame);
+    }
+    // Every field of an Empty is unknown, and so stays encoded.
+    UnknownFieldSet fields = frames.parseMessage(Empty.parser(), frame).getUnknownFields();
+    int number = WorkerMessage.RESULTS_FIELD_NUMBER;
+    WorkerMessage.Builder message =
+        WorkerMessage.newBuilder()
+            .mergeFrom(fields.toBuilder().clearField(number).build().toByteString());
+    for (ByteString result : fields.getField(number).getLengthDelimitedList()) {
+      message.addResults(
+          result.size() < MIN_LARGE_BYTES ? DeliveryResult.parseFrom(result) : parseResult(result));
+    }
+    return message.build();
+  }
+
+  private static DeliveryResult parseResult(ByteString result) throws IOException {
+    ByteString.Output changes = ByteString.newOutput();
+    ByteString.Output rest = ByteString.newOutput();
+    CodedInputStream input = result.newCodedInput();
+    for (int start = 0; !input.isAtEnd(); start = input.getTotalBytesRead()) {
+      int tag = input.readTag();
+      input.skipField(tag);
+      boolean isChange =
+          WireFormat.getTagFieldNumber(tag) == DeliveryResult.STATE_CHANGES_FIELD_NUMBER
+              && WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED;
+      result.substring(start, input.getTotalBytesRead()).writeTo(isChange ? changes : rest);
+    }
+    return DeliveryResult.newBuilder()
+        .mergeFrom(rest.toByteString())
+        .setEncodedStateChanges(changes.toByteString())
+        .build();
+  }
+}

@@ -1,0 +1,74 @@
+package dev.surety.protocol;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import java.io.IOException;
+import java.util.AbstractList;
+import java.util.List;
+import java.util.RandomAccess;
+import java.util.stream.IntStream;
+
+/**
+ * State entries that stay in the encoding of a repeated field, and are parsed at each access. A
+ * state can have millions, and a parsed one takes ten times its size.
+ */
+public final class EncodedStateEntries extends AbstractList<StateEntry> implements RandomAccess {
+  private final ByteString encoded;
+
+  /** Where the length of each entry starts. */
+  private final int[] positions;
+
+  /** Throws {@link InvalidInputException} for a malformed encoding, as {@link #get} does. */
+  public EncodedStateEntries(ByteString encoded) {
+    this.encoded = encoded;
+    IntStream.Builder found = IntStream.builder();
+    try {
+      for (CodedInputStream input = encoded.newCodedInput(); input.readTag() != 0; ) {
+        found.add(input.getTotalBytesRead());
+        input.skipRawBytes(input.readRawVarint32());
+      }
+    } catch (IOException e) {
+      throw createMalformed(e);
+    }
+    positions = found.build().toArray();
+  }
+
+  /** Returns {@code entries} as the field {@code state} of a Delivery. Results concatenate. */
+  public static ByteString encodeEntries(List<StateEntry> entries) {
+    return Delivery.newBuilder().addAllState(entries).build().toByteString();
+  }
+
+  public static List<StateEntry> listChanges(DeliveryResult result) {
+    return selectEntries(result.getStateChangesList(), result.getEncodedStateChanges());
+  }
+
+  public static List<StateEntry> listChanges(Commit commit) {
+    return selectEntries(commit.getStateChangesList(), commit.getEncodedStateChanges());
+  }
+
+  /** Returns the entries of {@code encoded}, or {@code parsed} if that is empty. */
+  public static List<StateEntry> selectEntries(List<StateEntry> parsed, ByteString encoded) {
+    return encoded.isEmpty() ? parsed : new EncodedStateEntries(encoded);
+  }
+
+  @Override
+  public StateEntry get(int index) {
+    int end = index + 1 < positions.length ? positions[index + 1] : encoded.size();
+    try {
+      CodedInputStream input = encoded.substring(positions[index], end).newCodedInput();
+      input.pushLimit(input.readRawVarint32());
+      return StateEntry.parseFrom(input);
+    } catch (IOException e) {
+      throw createMalformed(e);
+    }
+  }
+
+  @Override
+  public int size() {
+    return positions.length;
+  }
+
+  private static InvalidInputException createMalformed(IOException cause) {
+    return new InvalidInputException("state: expected valid entries: " + cause.getMessage());
+  }
+}
