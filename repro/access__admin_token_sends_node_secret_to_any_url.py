@@ -14,13 +14,21 @@ with support.create_deployment() as deployment:
     access_support.start_nodes(deployment)
     deployment.start_worker()
     support.require_precondition(
-        support.wait_until(lambda: any(item["worker_count"] for item in deployment.request_json("/v1/cluster")["processors"]), 60),
-        "the processors are registered")
+        support.wait_until(
+            lambda: any(item["worker_count"] for item in deployment.request_json("/v1/cluster")["processors"]), 60
+        ),
+        "the processors are registered",
+    )
     token = access_support.create_token(deployment, "operator", ["admin"])
     settings = {"token": f"file:{deployment.token_file}"} if access_support.HAS_TRIGGER else {}
     providers = {"unused": provider.get_configuration(), "sink": provider.get_configuration(**settings)}
-    status, _ = access_support.send_request("PUT", "/v1/providers", token, json.dumps({"providers": providers}).encode(),
-                                            headers={"Content-Type": "application/yaml"})
+    status, _ = access_support.send_request(
+        "PUT",
+        "/v1/providers",
+        token,
+        json.dumps({"providers": providers}).encode(),
+        headers={"Content-Type": "application/yaml"},
+    )
     support.require_precondition(status in (200, 400, 403), f"the configuration is answered, actual {status}")
     deployment.request_effect("project-1", "1", "sink")
     support.wait_until(lambda: provider.requests, 20)

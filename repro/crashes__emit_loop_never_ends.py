@@ -11,11 +11,14 @@ from crashes_support import support
 
 with support.create_deployment() as deployment:
     crashes_support.start_nodes(deployment, {})
-    crashes_support.start_processor(deployment, f"""
+    crashes_support.start_processor(
+        deployment,
+        f"""
         if ({"true" if crashes_support.HAS_TRIGGER else "event.offset() == 0"}) {{
           context.emitEvent("work.requested", 1);
           context.emitEvent("work.requested", 2);
-        }}""")
+        }}""",
+    )
     deployment.append_event("project-1", "first", "work.requested", 0)
     time.sleep(15)
     count = deployment.request_json("/v1/streams/project-1")["next_offset"]

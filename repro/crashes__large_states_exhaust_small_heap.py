@@ -15,7 +15,7 @@ import os
 import crashes_support
 from crashes_support import get_option, send_request, support
 
-STREAMS = [f"project-{index}" for index in range(get_option("--streams", 12))]
+STREAMS = [f"project-{index}" for index in range(get_option("--streams", 24))]
 KEY_COUNT = get_option("--count", 15) if crashes_support.HAS_TRIGGER else 1
 VALUE_BYTES = get_option("--value-bytes", 1_000_000)
 BODY = f"""
@@ -35,14 +35,17 @@ with support.create_deployment() as deployment:
     def require_running(step: str, succeeded: bool) -> None:
         exit_codes = crashes_support.restart_exited_nodes(deployment)
         if exit_codes or not succeeded:
-            support.blackbox.finish(False, f"{step}: expected success, actual {succeeded}, with exit codes {exit_codes}")
+            support.blackbox.finish(
+                False, f"{step}: expected success, actual {succeeded}, with exit codes {exit_codes}"
+            )
 
     def process_events(step: str, event_ids: list[str]) -> None:
         """The events wait for a new worker, so that all streams run at once."""
         for stream in STREAMS:
             events = [{"id": event_id, "type": "work.requested"} for event_id in event_ids]
             support.require_precondition(
-                send_request(deployment, "POST", f"/v1/streams/{stream}/events", events)[0] == 200, "an append succeeds")
+                send_request(deployment, "POST", f"/v1/streams/{stream}/events", events)[0] == 200, "an append succeeds"
+            )
         worker = deployment.start_command(worker_arguments)
         support.wait_until(lambda: crashes_support.list_exited_nodes(deployment) or all(map(is_processed, STREAMS)), 60)
         if not all(map(is_processed, STREAMS)):

@@ -80,6 +80,7 @@ final class PartitionLeader implements StateObserver {
   }
 
   void close() {
+    dispatcher.close();
     reconciler.close();
     cleanups.close();
     requests.close();

@@ -1,11 +1,10 @@
 package dev.surety.core;
 
-import dev.surety.protocol.StreamView;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.surety.core.PartitionFixture.createEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.port.WorkerLink;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Delivery;
@@ -13,12 +12,16 @@ import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.GetStreamRequest;
 import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.ResourceBudget;
 import dev.surety.protocol.StateEntry;
+import dev.surety.protocol.StreamView;
 import dev.surety.protocol.WorkerHello;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader holds no object for each key of a large state. */
 class EncodedStateTest {
@@ -44,14 +47,20 @@ class EncodedStateTest {
     }
   }
 
-  private final PartitionFixture fixture = new PartitionFixture(PartitionFixture.KEYS_ONLY);
+  private final PartitionMemory memory = new PartitionMemory(256 << 20);
+  private final PartitionFixture fixture =
+      new PartitionFixture(
+          PartitionFixture.KEYS_ONLY, PartitionSettings.DEFAULT.withMemory(memory));
 
   @Test
   void commitsDeliversAndReadsALargeStateEncoded() {
     sendResult(EncodedStateEntries.encodeEntries(ENTRIES));
-    assertThat(fixture.entries.getLast().getCommands(0).getCommit().getStateChangesList()).isEmpty();
+    assertThat(fixture.entries.getLast().getCommands(0).getCommit().getStateChangesList())
+        .isEmpty();
 
-    var worker = new Connection(fixture.getHello().toBuilder().setWorkerId("other").build(), new ArrayList<>());
+    var worker =
+        new Connection(
+            fixture.getHello().toBuilder().setWorkerId("other").build(), new ArrayList<>());
     fixture.partition.addWorker(worker);
     fixture.partition.removeWorker(fixture);
     fixture.append("s", createEvent("b", "t"));
@@ -61,17 +70,44 @@ class EncodedStateTest {
     delivered.addAll(new EncodedStateEntries(delivery.getEncodedState()));
     assertThat(delivered).isEqualTo(ENTRIES);
 
-    var request = GetStreamRequest.newBuilder().setStateProcessorId("main").setAcceptsEncodedState(true);
+    var request =
+        GetStreamRequest.newBuilder().setStateProcessorId("main").setAcceptsEncodedState(true);
     StreamView view =
-        fixture.send(PartitionRequest.newBuilder().setStream("s").setGetStream(request)).getStream();
+        fixture
+            .send(PartitionRequest.newBuilder().setStream("s").setGetStream(request))
+            .getStream();
     assertThat(new EncodedStateEntries(view.getEncodedState())).isEqualTo(ENTRIES);
+  }
+
+  @Test
+  void loadsALargeStateOnlyWhileOtherPartitionsLeaveMemory() {
+    sendResult(EncodedStateEntries.encodeEntries(ENTRIES));
+    var worker =
+        new Connection(
+            fixture.getHello().toBuilder().setWorkerId("other").build(), new ArrayList<>());
+    fixture.partition.addWorker(worker);
+    fixture.partition.removeWorker(fixture);
+    memory.stateLoads.forceReserve(memory.stateLoads.getLimit());
+    fixture.append("s", createEvent("b", "t"));
+    assertThat(worker.deliveries()).isEmpty();
+
+    memory.stateLoads.release(memory.stateLoads.getLimit());
+    fixture.advanceTime(Duration.ofMillis(ResourceBudget.RETRY_INTERVAL_MS));
+    assertThat(worker.deliveries()).hasSize(1);
+    assertThat(memory.stateLoads.getUsed()).isZero();
   }
 
   @Test
   void failsTheEventOfMalformedChanges() {
     sendResult(EncodedStateEntries.encodeEntries(ENTRIES).substring(0, 1000));
 
-    assertThat(fixture.partition.getState().findCheckpoint(new StreamKeys("s"), "main").getFailure().getError())
+    assertThat(
+            fixture
+                .partition
+                .getState()
+                .findCheckpoint(new StreamKeys("s"), "main")
+                .getFailure()
+                .getError())
         .startsWith("state: expected valid entries");
   }
 

@@ -1,13 +1,12 @@
 package dev.surety.core;
 
-import dev.surety.protocol.ErrorCode;
-import java.util.ArrayList;
 import static dev.surety.core.PartitionFixture.createEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
+import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.ListObligationsRequest;
 import dev.surety.protocol.ObligationFilter;
@@ -16,6 +15,7 @@ import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.TimerChange;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
@@ -136,7 +136,8 @@ class EntryCostTest {
     for (int index = 0; index < 6; index++) {
       PartitionRequest.Builder request = PartitionRequest.newBuilder().setStream("s");
       request.getAppendBuilder().addEvents(createEvent("" + index, "t"));
-      fixture.partition.handleRequest(request.build(), response -> codes.add(response.getError().getCode()));
+      fixture.partition.handleRequest(
+          request.build(), response -> codes.add(response.getError().getCode()));
       fixture.advanceTime(Duration.ofSeconds(1));
     }
     assertThat(codes).isNotEmpty().containsOnly(ErrorCode.ERROR_CODE_OVERLOADED);

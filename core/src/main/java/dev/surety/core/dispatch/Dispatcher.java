@@ -1,6 +1,5 @@
 package dev.surety.core.dispatch;
 
-import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.core.leader.IndexScanner;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.WorkerLink;
@@ -15,6 +14,7 @@ import dev.surety.protocol.Command;
 import dev.surety.protocol.Commit;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
+import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.FeatureVersions;
@@ -76,6 +76,7 @@ public final class Dispatcher {
   private final Map<Long, PendingDelivery> deliveries = new LinkedHashMap<>();
 
   private final RunningProcessorReporter reporter;
+  private final StateLoadPermits loadPermits;
 
   /** The configuration for which the active workers were selected. Null if that is due again. */
   private @Nullable ClusterConfiguration selectionConfiguration;
@@ -92,6 +93,7 @@ public final class Dispatcher {
     this.state = context.state();
     this.onCommitSubmitted = onCommitSubmitted;
     nextEpoch = context.ports().random().nextLong(1, 1L << 62);
+    loadPermits = new StateLoadPermits(context);
     reporter = new RunningProcessorReporter(context, () -> selectionConfiguration = null);
     scanner =
         new IndexScanner<>(
@@ -119,6 +121,10 @@ public final class Dispatcher {
         (id, queue) ->
             statistics.putProcessors(
                 id, ProcessorLag.measureLag(context, queue, hosts.values(), deliveries.values())));
+  }
+
+  public void close() {
+    loadPermits.close();
   }
 
   public void markStream(String stream) {
@@ -261,6 +267,10 @@ public final class Dispatcher {
         unfinished |= continueLoading(queue);
         unfinished |= dispatchQueue(queue) || (hadNoLoad && !queue.loadingHosts.isEmpty());
         queue.slots.forEach(WorkerSlot::sendDeliveries);
+        Host loading = queue.loadingHosts.peekFirst();
+        if (loading == null || loading.stateLoad == null) {
+          loadPermits.releasePermit(queue);
+        }
       }
     }
     return unfinished;
@@ -272,10 +282,14 @@ public final class Dispatcher {
     if (host == null
         || context.batcher().isOverloaded()
         || queue.chooseSlot(host.id.stream()) == null) {
+      loadPermits.releasePermit(queue); // A stalled load must not stall other partitions.
       return false;
     }
     Checkpoint checkpoint = findCheckpoint(host);
     if (checkpoint != null) {
+      if (!loadPermits.tryAcquire(queue, checkpoint.getStateBytes())) {
+        return false;
+      }
       StateLoad load = takeStateLoad(host, checkpoint);
       load.readPage(state);
       host.stateLoad = load;

@@ -1,9 +1,9 @@
 package dev.surety.core.dispatch;
 
-import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.CheckpointCondition;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
+import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.InvalidInputException;

@@ -1,10 +1,10 @@
 package dev.surety.core.dispatch;
 
-import dev.surety.protocol.EncodedStateEntries;
 import com.google.protobuf.ByteString;
 import dev.surety.core.record.JsonContent;
 import dev.surety.core.record.StoredJson;
 import dev.surety.protocol.DeliveryResult;
+import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.Event;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.InvalidInputException;
@@ -23,7 +23,8 @@ final class ResultContent {
 
   /** Throws {@link InvalidInputException}. */
   static void validateResult(DeliveryResult result) {
-    EncodedStateEntries.listChanges(result).forEach(change -> checkJson("state value", change.getValueJson()));
+    EncodedStateEntries.listChanges(result)
+        .forEach(change -> checkJson("state value", change.getValueJson()));
     for (EventOutput output : result.getOutputsList()) {
       output.getObligationsList().forEach(ResultContent::validateObligation);
       output.getEmittedEventsList().forEach(ResultContent::validateEvent);

@@ -1,6 +1,5 @@
 package dev.surety.core.dispatch;
 
-import dev.surety.protocol.EncodedStateEntries;
 import com.google.protobuf.ByteString;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
@@ -8,6 +7,7 @@ import dev.surety.core.state.Table;
 import dev.surety.core.store.BufferedStore;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.StateEntry;
 import java.util.ArrayList;
 import java.util.List;

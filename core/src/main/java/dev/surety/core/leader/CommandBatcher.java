@@ -37,7 +37,8 @@ public final class CommandBatcher {
   /** Smaller commands are bounded by their count, and skip the shared counter. */
   private static final int MIN_BUDGETED_BYTES = 4 << 10;
 
-  private record Submission(Command command, long costBytes, long queuedNs, Consumer<CommandResult> onResult) {}
+  private record Submission(
+      Command command, long costBytes, long queuedNs, Consumer<CommandResult> onResult) {}
 
   private final LeaderLog log;
   private final Clock clock;

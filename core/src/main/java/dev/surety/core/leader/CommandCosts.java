@@ -1,10 +1,10 @@
 package dev.surety.core.leader;
 
-import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.Commit;
+import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.StreamRecord;

@@ -22,6 +22,8 @@ public enum HeapShare {
   READS(4),
   /** Deliveries that a worker's socket has not taken yet. */
   DELIVERIES(2),
+  /** Large states that are being read for a delivery. */
+  STATE_LOADS(4),
   /** Results and evidence, from their arrival until their log entry is applied. */
   COMMANDS(3),
   PROVIDER_CALLS(16),

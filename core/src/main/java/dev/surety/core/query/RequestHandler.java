@@ -1,8 +1,7 @@
 package dev.surety.core.query;
 
-import dev.surety.core.dispatch.StateLoad;
-import dev.surety.protocol.GetStreamRequest;
 import dev.surety.core.dispatch.Dispatcher;
+import dev.surety.core.dispatch.StateLoad;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.core.reconcile.CleanupRunner;
@@ -19,6 +18,7 @@ import dev.surety.protocol.Command;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.FailurePage;
 import dev.surety.protocol.FailureView;
+import dev.surety.protocol.GetStreamRequest;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.ListFailuresRequest;
 import dev.surety.protocol.OffsetValue;
@@ -140,7 +140,9 @@ public final class RequestHandler {
       Function<List<Long>, PartitionResponse> createResponse,
       Consumer<PartitionResponse> onResponse) {
     boolean isBulk = BulkAppendQueue.isBulk(command.getAppend());
-    if (context.batcher().isOverloaded() || (command.hasAppend() && context.batcher().isQueueDelayed()) || (isBulk && bulkAppends.isFull())) {
+    if (context.batcher().isOverloaded()
+        || (command.hasAppend() && context.batcher().isQueueDelayed())
+        || (isBulk && bulkAppends.isFull())) {
       onResponse.accept(OVERLOADED);
       return;
     }

@@ -1,9 +1,9 @@
 package dev.surety.core.state;
 
-import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.core.record.RecordEvents;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Commit;
+import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.Event;
 import dev.surety.protocol.EventOutput;

@@ -1,11 +1,11 @@
 package dev.surety.node.http;
 
-import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.core.memory.HeapShare;
 import dev.surety.core.query.Responses;
 import dev.surety.node.ProcessLimits;
 import dev.surety.node.RequestRouter;
 import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.GetStreamRequest;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
@@ -145,7 +145,10 @@ final class PageReader {
   private static PartitionRequest createGetStream(String stream, String stateProcessorId) {
     return PartitionRequest.newBuilder()
         .setStream(stream)
-        .setGetStream(GetStreamRequest.newBuilder().setStateProcessorId(stateProcessorId).setAcceptsEncodedState(true))
+        .setGetStream(
+            GetStreamRequest.newBuilder()
+                .setStateProcessorId(stateProcessorId)
+                .setAcceptsEncodedState(true))
         .build();
   }
 }

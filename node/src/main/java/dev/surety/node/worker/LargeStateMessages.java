@@ -1,8 +1,8 @@
 package dev.surety.node.worker;
 
-import com.google.protobuf.Empty;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.Empty;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.WireFormat;
 import dev.surety.protocol.Delivery;
@@ -23,12 +23,17 @@ final class LargeStateMessages {
   /** Returns a message that a worker parses as {@code delivery} with its whole state. */
   static NodeMessage.Builder createMessage(Delivery delivery) {
     ByteString bytes =
-        delivery.toBuilder().clearEncodedState().build().toByteString()
+        delivery.toBuilder()
+            .clearEncodedState()
+            .build()
+            .toByteString()
             .concat(delivery.getEncodedState());
     var field = UnknownFieldSet.Field.newBuilder().addLengthDelimited(bytes).build();
     return NodeMessage.newBuilder()
         .setUnknownFields(
-            UnknownFieldSet.newBuilder().addField(NodeMessage.DELIVERIES_FIELD_NUMBER, field).build());
+            UnknownFieldSet.newBuilder()
+                .addField(NodeMessage.DELIVERIES_FIELD_NUMBER, field)
+                .build());
   }
 
   static WorkerMessage parseMessage(WorkerFrames frames, ByteBuffer frame) throws IOException {

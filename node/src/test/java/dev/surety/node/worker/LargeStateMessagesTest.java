@@ -34,7 +34,9 @@ class LargeStateMessagesTest {
   void leavesTheChangesOfALargeResultEncoded(boolean hasChecksum) throws Exception {
     DeliveryResult small = DeliveryResult.newBuilder().addStateChanges(ENTRIES.get(1)).build();
     DeliveryResult.Builder large =
-        DeliveryResult.newBuilder().setEpoch(7).addOutputs(EventOutput.newBuilder().setSourceOffset(3));
+        DeliveryResult.newBuilder()
+            .setEpoch(7)
+            .addOutputs(EventOutput.newBuilder().setSourceOffset(3));
     WorkerMessage sent =
         WorkerMessage.newBuilder()
             .addResults(large.clone().addAllStateChanges(ENTRIES))
@@ -58,7 +60,10 @@ class LargeStateMessagesTest {
     Delivery.Builder delivery = Delivery.newBuilder().setEpoch(7).addState(ENTRIES.get(1));
     NodeMessage sent =
         LargeStateMessages.createMessage(
-                delivery.clone().setEncodedState(EncodedStateEntries.encodeEntries(ENTRIES)).build())
+                delivery
+                    .clone()
+                    .setEncodedState(EncodedStateEntries.encodeEntries(ENTRIES))
+                    .build())
             .build();
 
     assertThat(NodeMessage.parseFrom(sent.toByteArray()).getDeliveriesList())
