@@ -2,7 +2,7 @@
 
 import assert from 'node:assert/strict';
 import { after, before, test } from 'node:test';
-import type { Browser, Page } from 'playwright-core';
+import type { Browser, Page, Route } from 'playwright-core';
 import { type Fixture, launchBrowser, startFixture, TIMEOUT_MS, TOKEN } from './fixture.ts';
 
 const MARKUP = '<img src=x onerror="document.title=1"><b>bold</b>';
@@ -343,3 +343,116 @@ test('counts that lack a partition, and a full disk, are not shown as zero or ok
     assert.match(await page.locator('.tiles').innerText(), /Needs attention\s+unknown/);
     assert.equal(await page.getByText('ok', { exact: true }).count(), 0);
   }));
+
+/** Answers each request for `path` with its present response, as `change` rewrites it. */
+async function rewriteResponse(page: Page, path: string, change: (body: string) => string): Promise<void> {
+  const response = await fetch(fixture.url + path, { headers: { authorization: `Bearer ${TOKEN}` } });
+  const body = change(await response.text());
+  await page.route(`**${path}?*`, (route) => route.fulfill({ body }));
+}
+
+test('an incomplete backlog is unknown, and a paused or removed processor says so', () =>
+  usePage(async (page) => {
+    await getPanel(page, 'Processors').getByText('charge', { exact: true }).waitFor();
+    await rewriteResponse(page, '/v1/providers', (body) =>
+      body.replaceAll('"complete":true', '"complete":false').replace(/_count":\d+/g, '_count":0'),
+    );
+    await rewriteResponse(page, '/v1/cluster', (body) => {
+      const cluster = JSON.parse(body) as { processors: object[] };
+      const processors = ['paused', 'removed'].map((state, index) => ({ ...cluster.processors[index], state }));
+      return JSON.stringify({ ...cluster, processors });
+    });
+    await getPanel(page, 'Processors').getByText('paused').waitFor();
+    await getPanel(page, 'Processors').getByText('removed').waitFor();
+    await getPanel(page, 'chat').locator('figure', { hasText: 'Backlog' }).getByText('unknown').waitFor();
+  }));
+
+test('a chart has a gap for the time in which the page took no samples', () =>
+  usePage(async (page) => {
+    const lines = getPanel(page, 'chat').locator('figure', { hasText: 'Backlog' }).locator('polyline.line');
+    await lines.first().waitFor({ state: 'attached' });
+    await page.evaluate('{ const now = performance.now.bind(performance); performance.now = () => now() + 45_000; }');
+    await lines.nth(1).waitFor({ state: 'attached' });
+  }));
+
+test('a decision whose reply is lost is not offered again, and a late refusal is shown', async () => {
+  await appendEvent('lost', 'charge.requested', '{"target":"lost","amount_cents":100,"currency":"usd"}');
+  await usePage(async (page) => {
+    await openStream(page, 'lost');
+    await page.getByRole('link', { name: 'payments → lost' }).click();
+    await page.route('**/cancel?*', (route) => route.abort());
+    await page.getByRole('button', { name: 'Cancel obligation' }).click();
+    await page.getByRole('button', { name: 'Confirm' }).click();
+    await page.getByRole('dialog').getByText('may have taken effect').waitFor();
+    assert.ok(await page.getByRole('button', { name: 'Confirm' }).isDisabled());
+    await page.getByRole('button', { name: 'Close' }).click();
+
+    await page.unroute('**/cancel?*');
+    const pendingRoute = new Promise<Route>((resolve) => void page.route('**/cancel?*', resolve));
+    await page.getByRole('button', { name: 'Cancel obligation' }).click();
+    await page.getByRole('button', { name: 'Confirm' }).click();
+    const route = await pendingRoute;
+    assert.match(route.request().headers()['surety-deadline'] ?? '', /^\d+$/);
+    await page.getByRole('button', { name: 'Close' }).click();
+    await page.getByRole('dialog').waitFor({ state: 'detached' });
+    await route.fulfill({ status: 409, body: '{"detail":"It is already settled"}' });
+    await page.getByRole('dialog').getByText('It is already settled').waitFor();
+  });
+});
+
+test('data keeps its order of keys, and no text changes the direction of its neighbors', async () => {
+  const data = '{"target":"a\\u202e100","text":"hi","b":1,"10":"ten"," 2":["אב","גד"],"n":9007199254740993}';
+  await appendEvent('bidi', 'message.requested', data);
+  await usePage(async (page) => {
+    await openStream(page, 'bidi');
+    await page.getByRole('link', { name: 'chat → a\\u202e100' }).first().waitFor();
+    const content = page.locator('pre', { hasText: 'ten' }).first();
+    assert.equal(await content.textContent(), data);
+    const [first, second] = await Promise.all(['אב', 'גד'].map((text) => content.getByText(text).boundingBox()));
+    assert.ok(first && second && (first.y < second.y || first.x < second.x));
+  });
+});
+
+test('names that differ in whitespace look different, and an unknown provider is an error', async () => {
+  for (const stream of ['space a', 'space  a', 'space a ', 'space\u00a0a']) {
+    await appendEvent(stream, 'noted', '1');
+  }
+  await usePage(async (page) => {
+    await page.evaluate('location.hash = "#/streams?prefix=space"');
+    await page.getByRole('columnheader', { name: 'Records' }).waitFor();
+    const names = await page.locator('td:first-child').allInnerTexts();
+    assert.deepEqual(names.sort(), ['space \\u0020a', 'space a', 'space a\\u0020', 'space\\u00a0a']);
+    await page.evaluate('location.hash = "#/obligations?provider=paymnts"');
+    await page.getByRole('alert').getByText('no provider is named "paymnts"').waitFor();
+  });
+});
+
+test('a slow page says that it is loading, and an error stays in view', () =>
+  usePage(async (page) => {
+    await appendRecords('scrolled', 0, 50);
+    const pendingRoute = new Promise<Route>((resolve) => void page.route('**/scrolled/events?*', resolve));
+    await openStream(page, 'scrolled');
+    const route = await pendingRoute;
+    await page.getByText('Loading').waitFor();
+    await route.continue();
+    await page.getByText('of 50 records').waitFor();
+    await page.evaluate('scrollTo(0, document.documentElement.scrollHeight)');
+    await page.route('**/streams/scrolled?*', (failing) => failing.abort());
+    await page.getByRole('alert').waitFor();
+    assert.ok(await page.evaluate('scrollY > 0 && document.getElementById("error").getBoundingClientRect().top >= 0'));
+  }));
+
+test('an obligation that a rerun has replaced cannot be resubmitted', async () => {
+  await appendEvent('replaced', 'charge.requested', '{"target":"replaced","amount_cents":100,"currency":"usd"}');
+  await usePage(async (page) => {
+    await openStream(page, 'replaced');
+    await page.getByRole('link', { name: 'payments → replaced' }).click();
+    await page.getByText('It waits for proof').waitFor();
+    await confirmAction(page, 'Resolve', 4);
+    await page.getByRole('button', { name: 'Resubmit' }).waitFor();
+    await rewriteResponse(page, '/v1/obligations/cmVwbGFjZWQ.1', (body) =>
+      JSON.stringify({ ...JSON.parse(body), replaced_by_rerun: true }),
+    );
+    await page.getByRole('button', { name: 'Resubmit' }).waitFor({ state: 'detached' });
+  });
+});

@@ -1,7 +1,7 @@
 // An operator's actions. Each is confirmed in a dialog that says what it does.
 
-import { createPath, postJson } from './api.js';
-import { createButton, createElement, formatError, setKey } from './dom.js';
+import { AmbiguousError, createPath, postJson } from './api.js';
+import { createButton, createElement, createSentence, formatError, setKey } from './dom.js';
 
 /** @import { Obligation, Provider } from "./types.js" */
 
@@ -19,7 +19,8 @@ const FINDINGS = {
 /** @param {Obligation} obligation */
 export function createObligationActions(obligation) {
   const { obligation_id, stream, provider, target } = obligation;
-  const subject = `Obligation ${obligation_id}: ${provider} → ${target}, in stream ${stream}.`;
+  const createSubject = () =>
+    createSentence`Obligation ${obligation_id}: ${provider} → ${target}, in stream ${stream}. `;
   /**
    * @param {string} label
    * @param {string} action
@@ -27,7 +28,12 @@ export function createObligationActions(obligation) {
    * @param {ActionOptions} [options]
    */
   const createDecision = (label, action, detail, options) =>
-    createAction(label, `${subject} ${detail}`, ['obligations', obligation_id, action], options);
+    createAction(
+      label,
+      createElement('span', '', createSubject(), detail),
+      ['obligations', obligation_id, action],
+      options,
+    );
   const open = obligation.outcome === null;
   const findings = [obligation, ...obligation.notes];
   const unknown = findings.every((item) => item.reason === 'outcome_unknown');
@@ -42,7 +48,7 @@ export function createObligationActions(obligation) {
   if (open && obligation.withdrawn === null) {
     buttons.push(createDecision('Cancel obligation', 'cancel', 'It expires unless it has already taken effect.'));
   }
-  if (!open && !tookEffect && !obligation.resubmitted_as) {
+  if (!open && !tookEffect && !obligation.resubmitted_as && !obligation.replaced_by_rerun) {
     const risk = unknown ? ' The first request may have taken effect, so this can duplicate it.' : '';
     buttons.push(createDecision('Resubmit', 'resubmit', `It is recorded again under a new key.${risk}`));
   }
@@ -61,12 +67,22 @@ export function closeDialog() {
 export function createParkedActions(stream, processor, offset) {
   const path = ['streams', stream, 'processors', processor];
   const options = { body: { event_offset: offset } };
-  const subject = `the event at offset ${String(offset)} of ${stream}`;
+  const index = String(offset);
   return createElement(
     'div',
     'row',
-    createAction('Retry', `${processor} runs ${subject} again.`, [...path, 'retry'], options),
-    createAction('Skip', `${processor} never processes ${subject}.`, [...path, 'skip'], options),
+    createAction(
+      'Retry',
+      createSentence`${processor} runs the event at offset ${index} of ${stream} again.`,
+      [...path, 'retry'],
+      options,
+    ),
+    createAction(
+      'Skip',
+      createSentence`${processor} never processes the event at offset ${index} of ${stream}.`,
+      [...path, 'skip'],
+      options,
+    ),
   );
 }
 
@@ -74,10 +90,15 @@ export function createParkedActions(stream, processor, offset) {
 export function createPauseAction({ name, paused }) {
   const options = { recorded: false };
   return paused
-    ? createAction('Resume', `Calls to ${name} start again, within its limits.`, ['providers', name, 'resume'], options)
+    ? createAction(
+        'Resume',
+        createSentence`Calls to ${name} start again, within its limits.`,
+        ['providers', name, 'resume'],
+        options,
+      )
     : createAction(
         'Pause',
-        `Calls to ${name} stop. Its obligations stay open, and can expire.`,
+        createSentence`Calls to ${name} stop. Its obligations stay open, and can expire.`,
         ['providers', name, 'pause'],
         options,
       );
@@ -92,7 +113,7 @@ export function createPauseAction({ name, paused }) {
 
 /**
  * @param {string} label
- * @param {string} detail
+ * @param {HTMLElement} detail
  * @param {string[]} segments
  * @param {ActionOptions} options
  */
@@ -100,13 +121,13 @@ function createAction(label, detail, segments, options = {}) {
   const button = createButton(label, () => {
     openDialog(label, detail, segments, options);
   });
-  button.title = detail;
-  return setKey(button, detail);
+  button.title = detail.textContent ?? '';
+  return setKey(button, button.title);
 }
 
 /**
  * @param {string} label
- * @param {string} detail
+ * @param {HTMLElement} detail
  * @param {string[]} segments
  * @param {ActionOptions} options
  */
@@ -138,13 +159,24 @@ function openDialog(label, detail, segments, { body = {}, findings, recorded = t
       dialog.close();
       dispatchEvent(new Event(CHANGE_EVENT));
     } catch (failure) {
-      error.textContent = formatError(failure);
-      submit.disabled = false;
+      error.replaceChildren(createElement('span', '', formatError(failure)));
+      submit.disabled = failure instanceof AmbiguousError;
+      if (!dialog.open) {
+        showDialog(dialog);
+      }
     }
   };
   dialog.onclose = () => {
-    dialog.remove();
+    // The event is queued, so a failure may have opened the dialog again.
+    if (!dialog.open) {
+      dialog.remove();
+    }
   };
+  showDialog(dialog);
+}
+
+/** @param {HTMLDialogElement} dialog */
+function showDialog(dialog) {
   document.body.append(dialog);
   dialog.showModal();
 }

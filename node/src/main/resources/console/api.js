@@ -3,6 +3,12 @@
 const TOKEN_KEY = 'surety-token';
 const REQUEST_TIMEOUT_MS = 15_000;
 
+/** Matches a JSON string. */
+export const STRING_PATTERN = String.raw`"[^"\\]*(?:\\.[^"\\]*)*"`;
+
+/** JavaScript moves an object's integer keys to its front, so these get one more leading space. */
+const INTEGER_KEY = /^" *\d+"$/;
+
 export class ApiError extends Error {
   /**
    * @param {number} status
@@ -11,6 +17,15 @@ export class ApiError extends Error {
   constructor(status, message) {
     super(message);
     this.status = status;
+  }
+}
+
+/** A command failed without a refusal. */
+export class AmbiguousError extends Error {
+  /** @param {unknown} cause */
+  constructor(cause) {
+    const detail = cause instanceof Error ? cause.message : String(cause);
+    super(`The action may have taken effect. Check the page before you repeat it. ${detail}`);
   }
 }
 
@@ -48,20 +63,44 @@ export async function getJson(path) {
 }
 
 /**
- * Like getJson, for documents with users' data: a number that a double would change stays text.
+ * Like getJson, for documents with users' data: a number that a double would change stays text, and
+ * keys keep their order. {@link restoreKey} gives their spelling.
  * @param {string} path
  * @returns {Promise<unknown>}
  */
 export async function getExactJson(path) {
-  return /** @type {unknown} */ (JSON.parse(await sendRequest(path, {}), keepNumberText));
+  const text = (await sendRequest(path, {})).replace(new RegExp(`(${STRING_PATTERN})(\\s*:)?`, 'g'), protectKey);
+  return /** @type {unknown} */ (JSON.parse(text, keepNumberText));
+}
+
+/** @param {string} key a key of getExactJson's result, as a JSON string */
+export function restoreKey(key) {
+  return INTEGER_KEY.test(key) ? key.replace(' ', '') : key;
 }
 
 /**
+ * @param {string} match
+ * @param {string} string
+ * @param {string | undefined} colon
+ */
+function protectKey(match, string, colon) {
+  return colon !== undefined && INTEGER_KEY.test(string) ? `" ${match.slice(1)}` : match;
+}
+
+/**
+ * Sends a command with a deadline, so that a paused node cannot apply it after the operator's next one.
  * @param {string} path
  * @param {object} body
  */
 export async function postJson(path, body) {
-  await sendRequest(path, { method: 'POST', body: JSON.stringify(body) });
+  const timeMs = (await fetchResponse('/health/ready', {})).headers.get('surety-time');
+  /** @type {Record<string, string>} */
+  const headers = timeMs === null ? {} : { 'surety-deadline': String(Number(timeMs) + REQUEST_TIMEOUT_MS) };
+  try {
+    await sendRequest(path, { method: 'POST', body: JSON.stringify(body), headers });
+  } catch (error) {
+    throw error instanceof ApiError && error.status >= 400 && error.status < 500 ? error : new AmbiguousError(error);
+  }
 }
 
 /**
@@ -79,15 +118,23 @@ function keepNumberText(_key, value, context) {
  * @param {string} path
  * @param {RequestInit} options
  */
-async function sendRequest(path, options) {
-  const response = await fetch(path, {
+function fetchResponse(path, options) {
+  return fetch(path, {
     ...options,
-    headers: { authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY) ?? ''}` },
+    headers: { ...options.headers, authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY) ?? ''}` },
     cache: 'no-store',
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   }).catch(() => {
     throw new ApiError(0, 'This node does not answer. Every other node serves the console too.');
   });
+}
+
+/**
+ * @param {string} path
+ * @param {RequestInit} options
+ */
+async function sendRequest(path, options) {
+  const response = await fetchResponse(path, options);
   if (response.ok) {
     return response.text();
   }

@@ -8,6 +8,9 @@ export const HISTORY_MS = 5 * 60_000;
 const MIN_SCALE = 10;
 const MIN_SPAN_MS = 20_000;
 
+/** A longer time between two points is a gap, since nothing is known about it. */
+const MAX_STEP_MS = 10_000;
+
 /**
  * @param {object} chart
  * @param {string} chart.title
@@ -55,9 +58,11 @@ function splitAtGaps(points) {
   /** @type {Point[][]} */
   const segments = [[]];
   for (const point of points) {
-    if (point.value === null) {
+    const previous = segments.at(-1)?.at(-1) ?? point;
+    if (point.value === null || point.timeMs - previous.timeMs > MAX_STEP_MS) {
       segments.push([]);
-    } else {
+    }
+    if (point.value !== null) {
       segments.at(-1)?.push(point);
     }
   }

@@ -1,5 +1,8 @@
 // Builds elements. Every string becomes a text node, and nothing is parsed as HTML.
 
+import { restoreKey, STRING_PATTERN } from './api.js';
+import { escapeControls, escapeName } from './text.js';
+
 /** @typedef {Node | string | null} Child */
 /** @typedef {"good" | "warning" | "bad" | "muted"} Severity */
 
@@ -14,8 +17,27 @@ const MAX_JSON_LENGTH = 20_000;
 export function createElement(tag, className = '', ...children) {
   const element = document.createElement(tag);
   element.className = className;
-  element.append(...children.filter((child) => child !== null));
+  element.append(
+    ...children
+      .filter((child) => child !== null)
+      .map((child) => (typeof child === 'string' ? escapeControls(child) : child)),
+  );
   return element;
+}
+
+/** @param {string} name a stream, target or other name that a user chose */
+export function createName(name) {
+  return createElement('bdi', '', escapeName(name));
+}
+
+/**
+ * A template tag that isolates the direction of each inserted name.
+ * @param {TemplateStringsArray} parts
+ * @param {string[]} names
+ */
+export function createSentence(parts, ...names) {
+  const children = parts.flatMap((part, index) => [part, index < names.length ? createName(names[index] ?? '') : null]);
+  return createElement('span', '', ...children);
 }
 
 /**
@@ -78,7 +100,7 @@ export function createButton(label, onClick) {
 }
 
 /**
- * @param {string} text
+ * @param {Child} text
  * @param {Severity} severity
  */
 export function createBadge(text, severity) {
@@ -131,7 +153,15 @@ export function createJson(value, indent = 0) {
   const text = value === undefined ? '' : JSON.stringify(value, null, indent);
   const omittedLength = text.length - MAX_JSON_LENGTH;
   const suffix = omittedLength > 0 ? `… and ${formatCount(omittedLength)} more characters` : '';
-  return createElement('pre', '', text.slice(0, MAX_JSON_LENGTH) + suffix);
+  // The odd parts are strings. Two that run from right to left would otherwise swap places.
+  const parts = text.slice(0, MAX_JSON_LENGTH).split(new RegExp(`(${STRING_PATTERN})`));
+  const children = parts.map((part, index) => {
+    if (index % 2 === 0) {
+      return part;
+    }
+    return createElement('bdi', '', parts[index + 1]?.startsWith(':') ? restoreKey(part) : part);
+  });
+  return createElement('pre', '', ...children, suffix);
 }
 
 /** @param {string} timestamp */

@@ -7,6 +7,7 @@ import {
   createElement,
   createFilterForm,
   createLink,
+  createName,
   createPanel,
   createTable,
   createTime,
@@ -15,7 +16,7 @@ import {
 } from './dom.js';
 import { createStateBadge } from './obligation.js';
 
-/** @import { FailurePage, Obligation, ObligationPage, OutcomePage, StreamPage } from "./types.js" */
+/** @import { FailurePage, Obligation, ObligationPage, OutcomePage, Providers, StreamPage } from "./types.js" */
 
 const PAGE_SIZE = '50';
 const OBLIGATION_HEADINGS = ['Obligation', 'Stream', 'Provider', 'Target', 'State'];
@@ -52,7 +53,7 @@ export async function renderStreams(parameters) {
   const path = createPath(['streams'], { ...filter, limit: PAGE_SIZE, page_token: parameters.get('page') ?? '' });
   const page = /** @type {StreamPage} */ (await getExactJson(path));
   const rows = page.streams.map(({ stream, next_offset, open_obligation_count }) => [
-    createLink(stream, 'stream', { name: stream }),
+    createLink(createName(stream), 'stream', { name: stream }),
     formatCount(next_offset),
     formatCount(open_obligation_count),
   ]);
@@ -77,6 +78,9 @@ export async function renderOutcomes(parameters) {
   };
   const path = createPath(['outcomes'], { ...filter, limit: PAGE_SIZE, cursor: parameters.get('page') ?? '' });
   const page = /** @type {OutcomePage} */ (await getExactJson(path));
+  if (page.outcomes.length === 0) {
+    await requireProvider(parameters.get('provider'));
+  }
   const rows = page.outcomes.map((obligation) => [
     ...createObligationCells(obligation),
     obligation.settled_at && createTime(obligation.settled_at),
@@ -143,6 +147,9 @@ export async function renderObligationPage(filter, pageToken = '', limit = PAGE_
     page_token: pageToken,
   });
   const page = /** @type {ObligationPage} */ (await getExactJson(path));
+  if (page.obligations.length === 0) {
+    await requireProvider(filter.provider);
+  }
   const rows = page.obligations.map((obligation) => [
     ...createObligationCells(obligation),
     createTime(obligation.recorded_at),
@@ -157,13 +164,30 @@ export async function renderObligationPage(filter, pageToken = '', limit = PAGE_
   );
 }
 
+/**
+ * Throws for a mistyped filter, whose empty result would look like good news.
+ * @param {string | null | undefined} name
+ */
+async function requireProvider(name) {
+  if (!name) {
+    return;
+  }
+  // A token with a stream prefix may not list the providers.
+  const listing = /** @type {Providers | null} */ (
+    await getExactJson(createPath(['providers'], { partial: 'true' })).catch(() => null)
+  );
+  if (listing?.providers.every((provider) => provider.name !== name)) {
+    throw new Error(`provider: no provider is named "${name}"`);
+  }
+}
+
 /** @param {Obligation} obligation */
 function createObligationCells(obligation) {
   return [
     createLink(obligation.obligation_id, 'obligation', { id: obligation.obligation_id }),
-    createLink(obligation.stream, 'stream', { name: obligation.stream }),
+    createLink(createName(obligation.stream), 'stream', { name: obligation.stream }),
     obligation.provider,
-    obligation.target,
+    createName(obligation.target),
     createStateBadge(obligation),
   ];
 }
@@ -173,7 +197,7 @@ async function renderFailurePage(pageToken) {
   const path = createPath(['failures'], { limit: PAGE_SIZE, page_token: pageToken });
   const page = /** @type {FailurePage} */ (await getExactJson(path));
   const rows = page.failures.map(({ stream, processor, event_offset, parked, error }) => [
-    createLink(stream, 'stream', { name: stream, offset: String(event_offset) }),
+    createLink(createName(stream), 'stream', { name: stream, offset: String(event_offset) }),
     processor,
     String(event_offset),
     parked ? createBadge('parked', 'bad') : createBadge('retrying', 'warning'),

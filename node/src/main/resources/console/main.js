@@ -9,6 +9,7 @@ import { renderObligation } from './obligation.js';
 import { renderOverview } from './overview.js';
 import { patchChildren } from './patch.js';
 import { renderStream } from './stream.js';
+import { escapeControls } from './text.js';
 
 /** @import { Child } from "./dom.js" */
 
@@ -45,7 +46,8 @@ function getElement(id) {
 
 /** @param {string} message empty if there is no error */
 function showError(message) {
-  errorBanner.textContent = message;
+  getElement('loading').hidden = true;
+  errorBanner.textContent = escapeControls(message);
   errorBanner.hidden = message === '';
   showDataAge();
 }
@@ -136,6 +138,7 @@ function showContent(content) {
 function reloadView() {
   closeDialog();
   view.replaceChildren();
+  getElement('loading').hidden = !hasToken();
   void refreshView();
 }
 

@@ -8,7 +8,9 @@ import {
   createFields,
   createJson,
   createLink,
+  createName,
   createPanel,
+  createSentence,
   createTime,
   formatName,
 } from './dom.js';
@@ -61,13 +63,13 @@ function createSummary(obligation) {
   /** @param {string | null} id */
   const linkObligation = (id) => (id === null ? null : createLink(id, 'obligation', { id }));
   return createFields({
-    Stream: createLink(obligation.stream, 'stream', {
+    Stream: createLink(createName(obligation.stream), 'stream', {
       name: obligation.stream,
       offset: String(obligation.source_offset),
     }),
     Provider: obligation.provider,
-    Account: obligation.account,
-    Target: obligation.target,
+    Account: obligation.account === null ? null : createName(obligation.account),
+    Target: createName(obligation.target),
     'Idempotency key': obligation.idempotency_key,
     Attempts: String(obligation.attempt_count),
     Expires: obligation.expires_at === null ? 'never' : createTime(obligation.expires_at),
@@ -106,7 +108,7 @@ function listSteps(obligation, sourceRecords) {
   return [
     ...sourceRecords.map(({ committed_at, offset, event }) => ({
       time: committed_at,
-      title: `Event ${event.type} at offset ${String(offset)}`,
+      title: createSentence`Event ${event.type} at offset ${String(offset)}`,
       detail: createJson(event.data),
     })),
     {

@@ -3,7 +3,15 @@
 import { createPauseAction } from './actions.js';
 import { createPath, getJson } from './api.js';
 import { createChart, formatDuration, HISTORY_MS } from './chart.js';
-import { createBadge, createElement, createLink, createPanel, createTable, formatCount } from './dom.js';
+import {
+  createBadge,
+  createElement,
+  createLink,
+  createPanel,
+  createSentence,
+  createTable,
+  formatCount,
+} from './dom.js';
 
 /** @import { Cluster, Provider, Providers } from "./types.js" */
 
@@ -32,8 +40,7 @@ export async function renderOverview() {
 function createTiles(cluster, { providers, complete }) {
   const exact = complete && cluster.complete;
   /** @param {number} count */
-  const formatTotal = (count) =>
-    exact ? formatCount(count) : count > 0 ? `at least ${formatCount(count)}` : 'unknown';
+  const formatTotal = (count) => formatPartialCount(count, exact);
   /** @param {"open_count" | "outcome_unknown_count"} field */
   const sumField = (field) => providers.reduce((sum, provider) => sum + provider[field], 0);
   const attentionCount = sumField('outcome_unknown_count') + cluster.parked_host_count;
@@ -53,6 +60,14 @@ function createTiles(cluster, { providers, complete }) {
       createElement('div', 'panel muted', title, createElement('div', 'figure', value)),
     ),
   );
+}
+
+/**
+ * @param {number} count
+ * @param {boolean} complete whether every partition is counted
+ */
+function formatPartialCount(count, complete) {
+  return complete ? formatCount(count) : count > 0 ? `at least ${formatCount(count)}` : 'unknown';
 }
 
 /** @param {boolean[]} flags */
@@ -100,7 +115,9 @@ function createCharts(provider) {
    * @param {number} count
    * @param {string} state
    */
-  const linkCount = (count, state) => createLink(formatCount(count), 'obligations', { provider: provider.name, state });
+  const linkCount = (count, state) =>
+    createLink(formatPartialCount(count, provider.complete), 'obligations', { provider: provider.name, state });
+  const drainTime = provider.drain_seconds === null ? 'no calls' : formatDuration(provider.drain_seconds);
   return [
     createChart({
       title: 'Backlog',
@@ -123,7 +140,7 @@ function createCharts(provider) {
     }),
     createChart({
       title: 'Time to drain',
-      current: provider.drain_seconds === null ? 'no calls' : formatDuration(provider.drain_seconds),
+      current: provider.complete ? drainTime : 'unknown',
       points: listPoints((sample) => sample.drain_seconds),
       formatValue: formatDuration,
     }),
@@ -150,8 +167,8 @@ function createConditions(provider) {
       createBadge(`Retry-After: ${formatCount(Math.ceil(provider.retry_after_ms / 1000))} s`, 'warning'),
     limit < 0.99 * (provider.limit.per_second ?? Infinity) &&
       createBadge(`throttled to ${formatCount(limit)}/s`, 'warning'),
-    ...provider.paused_accounts.map((account) => createBadge(`${account} paused`, 'warning')),
-    ...provider.misconfigured_accounts.map((account) => createBadge(`${account} misconfigured`, 'bad')),
+    ...provider.paused_accounts.map((account) => createBadge(createSentence`${account} paused`, 'warning')),
+    ...provider.misconfigured_accounts.map((account) => createBadge(createSentence`${account} misconfigured`, 'bad')),
   ].filter((badge) => badge !== false);
   return badges.length > 0 ? badges : [createBadge('ok', 'good')];
 }
@@ -199,11 +216,12 @@ function createProcessorPanel(cluster) {
   const rows = cluster.processors.map((processor) => [
     processor.id,
     String(processor.version),
+    createBadge(processor.state, processor.state === 'active' ? 'good' : 'warning'),
     processor.worker_count > 0 ? String(processor.worker_count) : createBadge('no worker', 'bad'),
     cluster.complete ? formatDuration(processor.lag_ms / 1000) : 'unknown',
   ]);
   return createPanel(
     'Processors',
-    createTable(['Processor', 'Version', 'Workers', 'Lag'], rows, 'No worker has registered a processor.'),
+    createTable(['Processor', 'Version', 'State', 'Workers', 'Lag'], rows, 'No worker has registered a processor.'),
   );
 }

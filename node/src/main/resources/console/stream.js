@@ -2,7 +2,15 @@
 
 import { createParkedActions } from './actions.js';
 import { createPath, getExactJson } from './api.js';
-import { createBadge, createElement, createLink, createPanel, createTable, formatCount } from './dom.js';
+import {
+  createBadge,
+  createElement,
+  createLink,
+  createPanel,
+  createSentence,
+  createTable,
+  formatCount,
+} from './dom.js';
 import { renderObligationPage } from './listings.js';
 import { renderTimeline } from './timeline.js';
 
@@ -16,7 +24,7 @@ export async function renderStream(parameters) {
   const stream = /** @type {Stream} */ (await getExactJson(createPath(['streams', name])));
   if (stream.next_offset === 0) {
     return [
-      createElement('h1', '', `No stream is named "${name}"`),
+      createElement('h1', '', createSentence`No stream is named "${name}"`),
       createElement(
         'p',
         'panel',
@@ -31,7 +39,7 @@ export async function renderStream(parameters) {
   ]);
   const unknown = createLink('Unknown outcomes', 'obligations', { state: 'outcome_unknown', stream: name });
   return [
-    createElement('h1', '', `Stream ${name}`),
+    createElement('h1', '', createSentence`Stream ${name}`),
     createProcessorPanel(name, stream),
     createPanel(
       'Open obligations',

@@ -6,7 +6,9 @@ import {
   createFilterForm,
   createJson,
   createLink,
+  createName,
   createPanel,
+  createSentence,
   createTable,
   createTime,
   formatCount,
@@ -114,7 +116,7 @@ async function readRange(name, startOffset, endOffset) {
 
 /** @param {StreamRecord} record */
 function createRecordRow({ offset, committed_at, event }) {
-  return [String(offset), createTime(committed_at), event.type, createContent(event)];
+  return [String(offset), createTime(committed_at), createName(event.type), createContent(event)];
 }
 
 /** @param {StreamRecord["event"]} event */
@@ -122,10 +124,11 @@ function createContent(event) {
   // Only the runtime can append this prefix, so only its records become links.
   if (!event.type.startsWith('surety.obligation.')) {
     const data = event.data_base64 === undefined ? createJson(event.data) : 'Binary data';
-    return createElement('div', '', createElement('div', 'muted small', event.id), data);
+    return createElement('div', '', createElement('div', 'muted small', createName(event.id)), data);
   }
   const data = /** @type {Obligation} */ (event.data);
-  const label = event.type === 'surety.obligation.note' ? data.obligation_id : `${data.provider} → ${data.target}`;
+  const label =
+    event.type === 'surety.obligation.note' ? data.obligation_id : createSentence`${data.provider} → ${data.target}`;
   const link = createLink(label, 'obligation', { id: data.obligation_id });
   return event.type === 'surety.obligation.recorded'
     ? createElement('div', '', link, createJson(data.payload))

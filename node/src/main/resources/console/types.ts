@@ -54,7 +54,7 @@ export interface Cluster {
   }[];
   partitions: { available: boolean; replicas: { node: string; damage: string | null }[] }[];
   workers: { id: string }[];
-  processors: { id: string; version: number; worker_count: number; lag_ms: number }[];
+  processors: { id: string; version: number; state: string; worker_count: number; lag_ms: number }[];
   behind_host_count: number;
   parked_host_count: number;
   complete: boolean;
@@ -98,6 +98,7 @@ export interface Obligation extends Outcome {
   notes: (Outcome & { time: string })[];
   decisions: { time: string; action: string; operator: string; comment: string | null }[];
   accepts_finding: boolean;
+  replaced_by_rerun: boolean;
 }
 
 export interface OutcomePage {

@@ -108,8 +108,8 @@ public final class ClusterCommand {
             new Column<>(
                 "Partitions", c -> availableCount + " of " + partitions.size() + " available"),
             new Column<>("Workers", c -> Integer.toString(c.path("workers").size())),
-            createColumn("Hosts behind", "behind_host_count"),
-            createColumn("Hosts parked", "parked_host_count")));
+            new Column<>("Hosts behind", c -> formatCount(c, "behind_host_count")),
+            new Column<>("Hosts parked", c -> formatCount(c, "parked_host_count"))));
     output.printSection(cluster.path("nodes"), NODE_COLUMNS);
     output.printSection(
         cluster.path("workers"),
@@ -122,6 +122,15 @@ public final class ClusterCommand {
     output.printSection(
         partitions.valueStream().filter(ClusterCommand::needsAttention).toList(),
         PARTITION_COLUMNS);
+  }
+
+  /** A count lacks the partitions that have not answered. */
+  private static String formatCount(JsonNode cluster, String field) {
+    long count = cluster.path(field).asLong();
+    if (cluster.path("complete").asBoolean()) {
+      return Long.toString(count);
+    }
+    return count == 0 ? "unknown" : "at least " + count;
   }
 
   private static boolean needsAttention(JsonNode partition) {
