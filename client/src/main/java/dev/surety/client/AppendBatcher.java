@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -28,13 +27,17 @@ final class AppendBatcher {
   private static final int MAX_MERGED_BYTES = 1 << 20;
   private static final int CALL_OVERHEAD_BYTES = 256;
 
-  /** One caller's events, which are stored all or not at all. */
+  /**
+   * One caller's events, which are stored all or not at all.
+   *
+   * @param result the future that the caller holds, which completes with {@code offsets}
+   */
   private record Call(
       List<NewEvent> events,
       @Nullable Long expectedOffset,
       int byteCount,
-      CompletableFuture<?> result,
-      Consumer<List<Long>> completeResult) {}
+      CompletableFuture<List<Long>> offsets,
+      CompletableFuture<?> result) {}
 
   /** One stream's calls. It exists while it has a sender, a blocked call or a recent failure. */
   private static final class StreamQueue {
@@ -77,12 +80,12 @@ final class AppendBatcher {
     return submitEvents(stream, events, expectedOffset, Function.identity());
   }
 
-  /** Maps the offsets itself, because {@link #flushCalls} cannot wait for a dependent future. */
+  /** Derives the result itself, so that {@link #flushCalls} can wait for it. */
   <T> CompletableFuture<T> submitEvents(
       String stream,
       List<NewEvent> events,
       @Nullable Long expectedOffset,
-      Function<List<Long>, T> mapOffsets) {
+      Function<CompletableFuture<List<Long>>, CompletableFuture<T>> deriveResult) {
     if (events.isEmpty()) {
       throw new IllegalArgumentException("events: expected at least one event");
     }
@@ -90,15 +93,16 @@ final class AppendBatcher {
     for (NewEvent event : events) {
       byteCount += event.getBytes().length;
     }
-    var result = new CompletableFuture<T>();
+    var offsets = new CompletableFuture<List<Long>>();
+    CompletableFuture<T> result = deriveResult.apply(offsets);
     enqueueCall(
         stream,
         new Call(
             List.copyOf(events),
             expectedOffset,
             (int) Math.min(byteCount, maxBufferedBytes),
-            result,
-            offsets -> result.complete(mapOffsets.apply(offsets))));
+            offsets,
+            result));
     return result;
   }
 
@@ -133,7 +137,7 @@ final class AppendBatcher {
         () -> {
           queue.blockedCallCount--;
           if (queue.failureCount != failureCount) {
-            finishCall(call, () -> call.result.completeExceptionally(createNotSent()));
+            finishCall(call, () -> call.offsets.completeExceptionally(createNotSent()));
             return;
           }
           queue.calls.add(call);
@@ -200,7 +204,7 @@ final class AppendBatcher {
           requests.addFirst(request.subList(0, request.size() / 2));
         } else if (refused && !((SuretyException) e).mayHaveTakenEffect()) {
           Call call = request.getFirst();
-          finishCall(call, () -> call.result.completeExceptionally(e));
+          finishCall(call, () -> call.offsets.completeExceptionally(e));
         } else {
           failStream(stream, queue, request, requests, e);
           return;
@@ -221,7 +225,7 @@ final class AppendBatcher {
       while (callOffsets.size() < call.events.size()) {
         callOffsets.add(offsets.get(index++).asLong());
       }
-      finishCall(call, () -> call.completeResult.accept(callOffsets));
+      finishCall(call, () -> call.offsets.complete(callOffsets));
     }
   }
 
@@ -250,7 +254,7 @@ final class AppendBatcher {
       finishCall(
           call,
           () -> {
-            call.result.completeExceptionally(cause);
+            call.offsets.completeExceptionally(cause);
             changeQueue(stream, queue, () -> {});
           });
     }

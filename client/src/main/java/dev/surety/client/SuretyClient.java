@@ -49,7 +49,8 @@ public final class SuretyClient implements AutoCloseable {
 
   /** Like {@link #append}, but blocks only while the client's buffer is full. */
   public CompletableFuture<Long> appendAsync(String stream, NewEvent event) {
-    return batcher.submitEvents(stream, List.of(event), null, List::getFirst);
+    return batcher.submitEvents(
+        stream, List.of(event), null, offsets -> offsets.thenApply(List::getFirst));
   }
 
   /** Stores all of {@code events} or none, and returns their offsets. */
