@@ -156,11 +156,13 @@ class CommandFailureTest {
 
   @Test
   void printsNoZeroForCountsThatLackAPartition() {
-    createResponse = index -> "{\"complete\":false,\"behind_host_count\":2,\"parked_host_count\":0}";
+    createResponse =
+        index -> "{\"complete\":false,\"behind_host_count\":2,\"parked_host_count\":0}";
     var text = new ByteArrayOutputStream();
 
     assertThat(runOnNode(new StandardOutput(text, () -> false), "cluster status")).isZero();
-    assertThat(text.toString(UTF_8)).containsPattern("behind: +at least 2\\s+Hosts parked: +unknown");
+    assertThat(text.toString(UTF_8))
+        .containsPattern("behind: +at least 2\\s+Hosts parked: +unknown");
   }
 
   @ParameterizedTest
