@@ -185,6 +185,20 @@ class RerunTest extends OperatorTestBase {
   }
 
   @Test
+  void showsThatARerunHasReplacedAnObligation() {
+    recordCompensatedObligation();
+    fixture.configure(next -> next.addPausedProcessorIds("main"));
+    runAction(BULK_ACTION_CANCEL);
+    assertThat(fixture.getObligation("s", 1).getReplacedByRerun()).isFalse();
+
+    runAction(BULK_ACTION_RERUN);
+    fixture.configure(ClusterConfiguration.Builder::clearPausedProcessorIds);
+    runWorker();
+
+    assertThat(fixture.getObligation("s", 1).getReplacedByRerun()).isTrue();
+  }
+
+  @Test
   void processorDoesNotCompensateForAReplacedObligation() {
     recordCompensatedObligation();
     fixture.configure(next -> next.addPausedProcessorIds("main"));

@@ -5,6 +5,7 @@ import dev.surety.core.effect.EffectRules;
 import dev.surety.core.reconcile.Reconciler;
 import dev.surety.core.state.Findings;
 import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.RerunRules;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
 import dev.surety.core.store.BufferedStore;
@@ -20,6 +21,7 @@ import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ObligationView;
 import dev.surety.protocol.OffsetValue;
 import dev.surety.protocol.OpenObligation;
+import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.WaitReason;
@@ -181,6 +183,11 @@ final class ObligationQueries {
                   != Cause.CAUSE_OUTCOME_UNKNOWN;
       return view.setSettled(settled.getObligationSettled())
           .setAcceptsFinding(!isFinal && Findings.acceptsFinding(state, keys, offset))
+          .setReplacedByRerun(
+              settled.getObligationSettled().getOutcome().getKind()
+                      != OutcomeKind.OUTCOME_KIND_FULFILLED
+                  && new RerunRules(state, keys.getStream(), recorded.getProcessorId())
+                      .isReplaced(recorded, offset))
           .setSettledAtMs(settled.getTimeMs())
           .build();
     }

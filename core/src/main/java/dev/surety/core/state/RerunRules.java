@@ -114,7 +114,7 @@ public final class RerunRules {
     return null;
   }
 
-  boolean isReplaced(ObligationRecorded recorded, long offset) {
+  public boolean isReplaced(ObligationRecorded recorded, long offset) {
     RerunMark mark = findMark(recorded.getSourceOffset());
     return mark != null && offset < mark.getReplacedUntilOffset();
   }

@@ -49,6 +49,7 @@ final class ObligationJson {
       json.writeNullField("outcome");
     }
     json.writeBooleanField("accepts_finding", view.getAcceptsFinding());
+    json.writeBooleanField("replaced_by_rerun", view.getReplacedByRerun());
     Json.writeObjects(json, "decisions", view.getDecisionsList(), ObligationJson::writeDecision);
     Json.writeObjects(
         json,

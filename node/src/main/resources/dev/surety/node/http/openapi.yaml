@@ -245,6 +245,7 @@ components:
         operator: {type: string}
         notes: {type: array, items: {$ref: "#/components/schemas/Note"}}
         accepts_finding: {type: boolean, description: It is settled and resolving it adds a note}
+        replaced_by_rerun: {type: boolean, description: A rerun of its event has replaced it and it cannot be resubmitted}
         decisions:
           type: array
           items:
