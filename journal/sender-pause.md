@@ -36,7 +36,7 @@ No check in the process can close the gap, because the pause can follow the last
   `CLOCK_BOOTTIME`, and refuses such a lease. Reading `CLOCK_BOOTTIME` everywhere would have put a foreign call on every hot path.
 
 A virtual machine whose clocks all stop cannot know that it was suspended. That remains an assumption, as does any pause on a system other than Linux.
-A real system suspension and a cgroup freeze were not tested.
+A real system suspension was not tested. [A cgroup freeze was](bugs/suspended-machine-sends-duplicate.md).
 
 ## Cost
 

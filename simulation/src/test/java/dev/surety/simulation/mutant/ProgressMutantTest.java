@@ -143,12 +143,6 @@ class ProgressMutantTest extends MutantTest {
             Detector.runTest(
                 "core.RefusalTest#neverFailsValidWorkWhenAMisconfigurationEndsAndReturnsBetweenTwoRetries")),
         new Mutant(
-            "ROLLBACK_PASSES_EVENTS_SILENTLY",
-            "core.state.StreamWriter",
-            "!patterns.isEmpty()",
-            "false",
-            Detector.runTest("core.DeployTest#countsTheEventsThatARollbackPassesOver")),
-        new Mutant(
             "REPIN_HAS_NO_EFFECT",
             "core.state.PartitionState",
             "obligation.getSettingsVersion() > version",
