@@ -3,7 +3,7 @@ import { createHash } from 'node:crypto';
 import { createReadStream, openSync, writeSync } from 'node:fs';
 import { createInterface } from 'node:readline';
 
-export type EffectPayload = { effect_id: string; refusal?: 'declined' | 'invalid' };
+export type EffectPayload = { effect_id: string; refusal?: 'declined' | 'invalid' | 'bare_rejection' };
 export type Effect = {
   provider: string;
   target: string;
@@ -95,7 +95,8 @@ export type ProviderBody = { stream: string; target: string; payload: RelayPaylo
 
 /** A provider's decision about one request. `receipt` numbers the decisions in the order in which they were made. */
 export type ProviderDecision = {
-  kind: 'applied' | 'declined' | 'invalid';
+  /** `refused` is temporary, and justifies no outcome. */
+  kind: 'applied' | 'declined' | 'invalid' | 'refused';
   provider: string;
   key: string;
   body: ProviderBody;

@@ -12,6 +12,10 @@ const CALL_TIMEOUT_MS = 2000;
 const REQUEST_LIFETIME_MS = 5000;
 /** No run may pause a node for this long. The default of 10 minutes would outlast a run. */
 const MAX_SENDER_PAUSE = '45s';
+/** Ends a bare rejection that no later success confirms. The default of 24 hours would outlast a run. */
+const REFUSAL_TIMEOUT = '60s';
+/** A provider refuses every send at these times after its first one, as it would while a signing secret is wrong. */
+const REFUSAL_PERIOD = { startMs: 15_000, durationMs: 6000, intervalMs: 300_000 };
 const AMBIGUOUS_SHARE = 0.01;
 const TICK_INTERVAL_MS = 5;
 /** The event loop accepts a connection and reads its request within this many ticks. */
@@ -51,6 +55,7 @@ export function formatConfiguration(baseUrl: string, burstBaseUrl = baseUrl): st
       rate_limit: contract.isUnlimited ? undefined : `${RATE_LIMIT_PER_SECOND}/s`,
       call_timeout: `${CALL_TIMEOUT_MS}ms`,
       max_sender_pause: MAX_SENDER_PAUSE,
+      refusal_timeout: REFUSAL_TIMEOUT,
       contract: {
         key_retention: contract.hasKeys && '24h',
         abort: contract.hasAbort,
@@ -74,6 +79,7 @@ class Provider {
   readonly #states = new Map<string, KeyState>();
   readonly #lookupStates = new Map<string, KeyState>();
   #nextReceipt = 0;
+  #firstSendAtMs: number | undefined;
   #tokenCount = RATE_LIMIT_PER_SECOND;
   #refilledAtMs = performance.now();
 
@@ -121,14 +127,25 @@ class Provider {
     return true;
   }
 
+  #isRefusing(): boolean {
+    this.#firstSendAtMs ??= performance.now();
+    const elapsedMs = performance.now() - this.#firstSendAtMs - REFUSAL_PERIOD.startMs;
+    return elapsedMs >= 0 && elapsedMs % REFUSAL_PERIOD.intervalMs < REFUSAL_PERIOD.durationMs;
+  }
+
   #send(key: string, body: ProviderBody, notAfterMs: number): Reply {
+    if (this.#isRefusing()) {
+      this.#logDecision('refused', key, body);
+      return { status: 400, body: { message: 'the signature is wrong' } };
+    }
     let state = this.#contract.hasKeys ? this.#states.get(key) : undefined;
     if (state) return { status: SEND_STATUSES[state.state], body: state };
     if (this.#contract.enforcesDeadline && Date.now() > notAfterMs) return { status: 408, body: {} };
     const refusal = body.payload.payload.refusal;
-    if (refusal === 'invalid') {
+    if (refusal === 'invalid' || refusal === 'bare_rejection') {
       this.#logDecision('invalid', key, body);
-      return { status: 422, body: { state: 'invalid', message: 'the payload asks for a rejection' } };
+      const state = refusal === 'invalid' ? refusal : undefined;
+      return { status: 422, body: { state, message: 'the payload asks for a rejection' } };
     }
     const decide = () => {
       const decision = refusal ?? 'applied';

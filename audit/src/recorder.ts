@@ -10,6 +10,7 @@ import {
   digestRecord,
   type Obligation,
   RECORDED_TYPE,
+  type RelayPayload,
   type StreamRecord,
 } from './history.ts';
 import { KEY_ONLY_PROVIDER } from './providers.ts';
@@ -22,7 +23,7 @@ const LATE_EFFECT_WAIT_MS = 16_000;
 const RETRYABLE_STATUSES = [0, 408, 429, 503];
 
 type Listing = {
-  obligations: { obligation_id: string; evidence: { kind: string }[] }[];
+  obligations: { obligation_id: string; payload: RelayPayload; evidence: { kind: string }[] }[];
   next_page_token: string | null;
 };
 
@@ -236,8 +237,9 @@ export class Recorder {
       const reply = await this.#client.sendRequest(path + query);
       if (reply.status !== 200) return;
       const listing: Listing = JSON.parse(reply.body);
-      for (const { obligation_id, evidence } of listing.obligations) {
-        if (!evidence.some(({ kind }) => kind === 'invalid')) continue;
+      for (const { obligation_id, payload, evidence } of listing.obligations) {
+        const rejectionKind = payload.payload.refusal === 'bare_rejection' ? 'refused' : 'invalid';
+        if (!evidence.some(({ kind }) => kind === rejectionKind)) continue;
         await this.#client.sendRequest(`/v1/obligations/${obligation_id}/resolve`, {
           outcome: 'failed',
           reason: 'invalid',

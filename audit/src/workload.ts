@@ -82,7 +82,8 @@ function drawEventData(eventId: string): EventData {
 }
 
 function drawEffect(effectId: string): Effect {
-  const refusal = drawChance(0.01) ? 'declined' : drawChance(0.005) ? 'invalid' : undefined;
+  const rejection = drawChance(0.5) ? 'invalid' : 'bare_rejection';
+  const refusal = drawChance(0.01) ? 'declined' : drawChance(0.005) ? rejection : undefined;
   return {
     provider: PROVIDERS[drawInteger(PROVIDERS.length)],
     target: `target-${drawInteger(TARGETS_PER_PROVIDER)}`,

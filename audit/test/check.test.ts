@@ -216,6 +216,19 @@ test('counts a resolved doubt and the obligations behind it as not settled by th
   assert.deepEqual(summary.outcomes, { fulfilled: 1 });
 });
 
+test('reports a failure that only a temporary refusal explains', () => {
+  const run = createValidRun();
+  run.settlements[3].reason = 'invalid';
+  Object.assign(run.tail[11], digestRecord(run.records[11]));
+  run.decisions[3].kind = 'invalid';
+  assert.deepEqual(checkHistory(run.history), []);
+  run.decisions[3].kind = 'refused';
+  assert.deepEqual(
+    checkHistory(run.history).map(({ kind }) => kind),
+    ['unjustified_failure'],
+  );
+});
+
 test('accepts a valid history', () => {
   assert.deepEqual(checkHistory(createValidRun().history), []);
 });
