@@ -1,6 +1,7 @@
 package dev.surety.core;
 
 import com.google.protobuf.ByteString;
+import dev.surety.core.dispatch.EncodedChangesValidator;
 import dev.surety.core.follower.DeferredEntries;
 import dev.surety.core.leader.CommandBatcher;
 import dev.surety.core.leader.CommandCosts;
@@ -228,8 +229,13 @@ public final class Partition {
   }
 
   public void handleDeliveryResult(WorkerLink worker, DeliveryResult result) {
-    if (leader != null) {
-      leader.dispatcher.handleResult(worker, result);
+    PartitionLeader current = leader;
+    if (current != null && result.getEncodedStateChanges().isEmpty()) {
+      current.dispatcher.handleResult(worker, result);
+    } else if (current != null) {
+      new EncodedChangesValidator(
+              current.context, result, checked -> current.dispatcher.handleResult(worker, checked))
+          .validateChanges();
     }
   }
 

@@ -98,6 +98,20 @@ class EncodedStateTest {
   }
 
   @Test
+  void validatesManyChangesOverSeveralTasks() {
+    ByteString valid = EncodedStateEntries.encodeEntries(ENTRIES);
+    StateEntry invalid =
+        ENTRIES.getFirst().toBuilder().setValueJson(ByteString.copyFromUtf8("{")).build();
+    sendResult(valid.concat(valid).concat(EncodedStateEntries.encodeEntries(List.of(invalid))));
+    var keys = new StreamKeys("s");
+    assertThat(fixture.partition.getState().findCheckpoint(keys, "main").hasFailure()).isFalse();
+
+    fixture.advanceTime(Duration.ofMillis(1));
+    assertThat(fixture.partition.getState().findCheckpoint(keys, "main").getFailure().getError())
+        .startsWith("state value: expected exactly one JSON value");
+  }
+
+  @Test
   void failsTheEventOfMalformedChanges() {
     sendResult(EncodedStateEntries.encodeEntries(ENTRIES).substring(0, 1000));
 
@@ -108,7 +122,7 @@ class EncodedStateTest {
                 .findCheckpoint(new StreamKeys("s"), "main")
                 .getFailure()
                 .getError())
-        .startsWith("state: expected valid entries");
+        .startsWith("state key");
   }
 
   @Test

@@ -13,17 +13,17 @@ import java.util.stream.IntStream;
  * state can have millions, and a parsed one takes ten times its size.
  */
 public final class EncodedStateEntries extends AbstractList<StateEntry> implements RandomAccess {
-  private final ByteString encoded;
+  private final byte[] bytes;
 
   /** Where the length of each entry starts. */
   private final int[] positions;
 
   /** Throws {@link InvalidInputException} for a malformed encoding, as {@link #get} does. */
   public EncodedStateEntries(ByteString encoded) {
-    this.encoded = encoded;
+    bytes = encoded.toByteArray();
     IntStream.Builder found = IntStream.builder();
     try {
-      for (CodedInputStream input = encoded.newCodedInput(); input.readTag() != 0; ) {
+      for (CodedInputStream input = CodedInputStream.newInstance(bytes); input.readTag() != 0; ) {
         found.add(input.getTotalBytesRead());
         input.skipRawBytes(input.readRawVarint32());
       }
@@ -53,9 +53,10 @@ public final class EncodedStateEntries extends AbstractList<StateEntry> implemen
 
   @Override
   public StateEntry get(int index) {
-    int end = index + 1 < positions.length ? positions[index + 1] : encoded.size();
+    int position = positions[index];
     try {
-      CodedInputStream input = encoded.substring(positions[index], end).newCodedInput();
+      CodedInputStream input =
+          CodedInputStream.newInstance(bytes, position, bytes.length - position);
       input.pushLimit(input.readRawVarint32());
       return StateEntry.parseFrom(input);
     } catch (IOException e) {

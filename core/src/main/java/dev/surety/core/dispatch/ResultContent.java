@@ -4,12 +4,12 @@ import com.google.protobuf.ByteString;
 import dev.surety.core.record.JsonContent;
 import dev.surety.core.record.StoredJson;
 import dev.surety.protocol.DeliveryResult;
-import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.Event;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.ObligationRequest;
 import dev.surety.protocol.OverduePolicy;
+import dev.surety.protocol.StateEntry;
 import java.util.regex.Pattern;
 
 /** Checks on the leader that readers and providers can use what a worker's result would store. */
@@ -23,13 +23,16 @@ final class ResultContent {
 
   /** Throws {@link InvalidInputException}. */
   static void validateResult(DeliveryResult result) {
-    EncodedStateEntries.listChanges(result)
-        .forEach(change -> checkJson("state value", change.getValueJson()));
+    result.getStateChangesList().forEach(ResultContent::validateStateChange);
     for (EventOutput output : result.getOutputsList()) {
       output.getObligationsList().forEach(ResultContent::validateObligation);
       output.getEmittedEventsList().forEach(ResultContent::validateEvent);
       output.getTimerChangesList().forEach(timer -> checkJson("timer data", timer.getDataJson()));
     }
+  }
+
+  static void validateStateChange(StateEntry change) {
+    checkJson("state value", change.getValueJson());
   }
 
   private static void validateObligation(ObligationRequest obligation) {
