@@ -19,6 +19,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Deploys and restarts on three nodes, checked against the provider's own log. */
 class ProcessorDeployIT {
+  private static final Duration TIMER_DELAY =
+      Duration.ofSeconds(ScriptedProcessor.TIMER_DELAY_SECONDS);
+  private static final int MAX_SETUP_COUNT = 5;
+
   @TempDir Path directory;
   private ProcessorCluster cluster;
 
@@ -35,20 +39,39 @@ class ProcessorDeployIT {
 
   @Test
   void timerWakesSilentStreamAfterEveryProcessWasKilled() {
-    cluster.append("s", "warm-up", List.of("ok"), "");
-    cluster.awaitEffects("s", List.of("warm-up0"));
-    cluster.append("s", "e", List.of("set-timer"), "");
-    cluster.awaitEffects("s", List.of("warm-up0", "e0"));
-
-    ManagedProcess.killAll(cluster.processes.getProcesses());
-    assertThat(cluster.getEffectEventIds("s")).doesNotContain("timer-of-e0");
+    String stream = setTimerAndKillAll();
+    assertThat(cluster.getEffectEventIds(stream)).containsExactly("warm-up0", "e0");
     // The timer falls due while no process runs.
-    Waits.sleep(Duration.ofSeconds(ScriptedProcessor.TIMER_DELAY_SECONDS));
+    Waits.sleep(TIMER_DELAY);
     cluster.processes.getProcesses().forEach(ManagedProcess::start);
 
-    cluster.waitUntil("the timer", () -> cluster.getEffectEventIds("s").size() > 2);
-    cluster.awaitEffects("s", List.of("warm-up0", "e0", "timer-of-e0"));
-    assertThat(cluster.getCount("s")).isEqualTo(3);
+    cluster.waitUntil("the timer", () -> cluster.getEffectEventIds(stream).size() > 2);
+    cluster.awaitEffects(stream, List.of("warm-up0", "e0", "timer-of-e0"));
+    assertThat(cluster.getCount(stream)).isEqualTo(3);
+  }
+
+  /** Returns a stream whose timer was not yet due at the kill. A stall repeats the setup. */
+  private String setTimerAndKillAll() {
+    for (int attempt = 0; attempt < MAX_SETUP_COUNT; attempt++) {
+      String stream = "s" + attempt;
+      cluster.append(stream, "warm-up", List.of("ok"), "");
+      cluster.awaitEffects(stream, List.of("warm-up0"));
+      long startNs = System.nanoTime();
+      cluster.append(stream, "e", List.of("set-timer"), "");
+      cluster.waitUntil(
+          "the outcome of e0",
+          () ->
+              cluster.getEffectEventIds(stream).size() >= 2
+                  && cluster.getJson(stream, "").path("open_obligation_count").asInt(-1) == 0);
+      ManagedProcess.killAll(cluster.processes.getProcesses());
+      if (System.nanoTime() - startNs < TIMER_DELAY.toNanos()) {
+        return stream;
+      }
+      cluster.processes.getProcesses().forEach(ManagedProcess::start);
+      cluster.processes.waitUntilReady();
+    }
+    throw new AssertionError(
+        "each of %d setups took over %s".formatted(MAX_SETUP_COUNT, TIMER_DELAY));
   }
 
   @Test
