@@ -92,7 +92,8 @@ spec:
   template:
     metadata: {labels: {app: surety-worker}}
     spec:
-      terminationGracePeriodSeconds: 10
+      # A worker drains for up to its --event-timeout and 2 s.
+      terminationGracePeriodSeconds: 35
       automountServiceAccountToken: false
       enableServiceLinks: false
       securityContext:

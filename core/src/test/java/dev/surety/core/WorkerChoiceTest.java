@@ -24,6 +24,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which of 12 workers gets the deliveries of streams that become ready together. */
 class WorkerChoiceTest {
@@ -107,8 +109,127 @@ class WorkerChoiceTest {
         .containsEntry("s1", Isolation.ISOLATION_SERIAL)
         .containsEntry("s2", Isolation.ISOLATION_GROUP);
     assertThat(streams).noneMatch(this::hasFailure);
+    // Deliveries without a level run beside a serial one, and may have ended the worker.
+    assertThat(crashWorker("s1")).containsEntry("s1", Isolation.ISOLATION_EXCLUSIVE);
+    assertThat(streams).noneMatch(this::hasFailure);
     assertThat(crashWorker("s1")).containsEntry("s1", Isolation.ISOLATION_EXCLUSIVE);
     assertThat(streams).filteredOn(this::hasFailure).containsExactly("s1");
+  }
+
+  @Test
+  void simultaneousKillOfAllWorkersCountsAsOneLoss() {
+    appendTogether(listStreams(200));
+
+    killWorkers(allWorkers, /* startsDeliveries= */ false);
+
+    assertThat(crashWorker().values()).hasSize(200).containsOnly(Isolation.ISOLATION_PARALLEL);
+  }
+
+  @Test
+  void rollingKillOfFourWorkersCountsAsOneLoss() {
+    allWorkers.stream().skip(4).forEach(fixture.partition::removeWorker);
+    appendTogether(listStreams(200));
+
+    killWorkers(allWorkers.subList(0, 4), /* startsDeliveries= */ true);
+
+    assertThat(crashWorker().values()).hasSize(200).containsOnly(Isolation.ISOLATION_PARALLEL);
+  }
+
+  @Test
+  void eventThatEndsEachWorkerAtOnceFailsBeforeAllAreLost() {
+    appendTogether(List.of("s"));
+    for (int lossCount = 0; lossCount < 7; lossCount++) {
+      killWorkers(List.of(messages.getLast().worker()), /* startsDeliveries= */ true);
+    }
+    assertThat(hasFailure("s")).isTrue();
+  }
+
+  @Test
+  void lossOfADrainingWorkerRaisesNoIsolation() {
+    appendTogether(List.of("s"));
+    Worker worker = messages.removeFirst().worker();
+    fixture.partition.drainWorker(worker);
+
+    killWorkers(List.of(worker), /* startsDeliveries= */ false);
+
+    assertThat(takeDelivery().getIsolation()).isEqualTo(Isolation.ISOLATION_UNSPECIFIED);
+  }
+
+  @Test
+  void rebuildDoesNotIsolateTheEventsBeforeASuspect() {
+    allWorkers.stream().skip(1).forEach(fixture.partition::removeWorker);
+    for (int index = 0; index < 10; index++) {
+      appendTogether(List.of("s"));
+      completeWithLargeState();
+    }
+    appendTogether(List.of("s"));
+    crashWorker();
+    assertThat(crashWorker()).containsEntry("s", Isolation.ISOLATION_SERIAL);
+    allWorkers.forEach(fixture.partition::removeWorker);
+    messages.clear();
+
+    var next = fixture.partition.getState().getConfiguration().toBuilder();
+    next.setVersion(next.getVersion() + 1).getProcessorsBuilder(0).setVersion(2).setStateVersion(2);
+    fixture.partition.offerConfiguration(next.build());
+    var processors = next.getProcessorsList();
+    fixture.partition.addWorker(
+        new Worker(fixture.getHello().toBuilder().clearProcessors().addAllProcessors(processors)));
+    fixture.runUntilIdle();
+
+    Delivery delivery = takeDelivery();
+    assertThat(delivery.getIsolation()).isEqualTo(Isolation.ISOLATION_UNSPECIFIED);
+    assertThat(delivery.getEventsCount()).isGreaterThanOrEqualTo(10);
+  }
+
+  @Test
+  void declinedDeliveryMovesToAnotherWorker() {
+    appendTogether(List.of("s"));
+    Worker worker = messages.getFirst().worker();
+    var result = DeliveryResult.newBuilder().setEpoch(takeDelivery().getEpoch()).setDeclined(true);
+
+    fixture.partition.handleDeliveryResult(worker, result.build());
+    fixture.advanceTime(Duration.ofMillis(100));
+
+    assertThat(messages).singleElement().extracting(Message::worker).isNotEqualTo(worker);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void startedDeliveriesReturnTheByteCreditOfAWorkerThatLimitsItsMemory(boolean limitsMemory) {
+    allWorkers.forEach(fixture.partition::removeWorker);
+    var worker = new Worker(fixture.getHello().toBuilder().setLimitsMemory(limitsMemory));
+    fixture.partition.addWorker(worker);
+    eventData = ByteString.copyFromUtf8('"' + "x".repeat(512 << 10) + '"');
+    appendTogether(listStreams(20));
+    assertThat(messages).flatMap(Message::deliveries).hasSize(8);
+
+    startDeliveries(worker);
+    fixture.runUntilIdle();
+
+    assertThat(messages).flatMap(Message::deliveries).hasSize(limitsMemory ? 16 : 8);
+  }
+
+  private Delivery takeDelivery() {
+    return messages.removeFirst().deliveries().getFirst();
+  }
+
+  private void startDeliveries(Worker worker) {
+    messages.stream()
+        .filter(message -> message.worker().equals(worker))
+        .flatMap(message -> message.deliveries().stream())
+        .filter(delivery -> delivery.getTraced() || !eventData.isEmpty())
+        .forEach(delivery -> fixture.partition.handleDeliveryStarted(worker, delivery.getEpoch()));
+  }
+
+  /** The partition reassigns the deliveries of each worker before it notices the next loss. */
+  private void killWorkers(List<Worker> workers, boolean startsDeliveries) {
+    for (Worker worker : workers) {
+      if (startsDeliveries) {
+        startDeliveries(worker);
+      }
+      fixture.partition.removeWorker(worker);
+      fixture.runUntilIdle();
+    }
   }
 
   @Test
@@ -262,7 +383,11 @@ class WorkerChoiceTest {
     boolean silent;
 
     Worker(String id) {
-      hello = fixture.getHello().toBuilder().setWorkerId(id).build();
+      this(fixture.getHello().toBuilder().setWorkerId(id));
+    }
+
+    Worker(WorkerHello.Builder hello) {
+      this.hello = hello.build();
     }
 
     @Override

@@ -64,6 +64,11 @@ public final class FakeProvider {
       if (reply.delay.isPositive() && !definition.getContract().hasLookupLagMs()) {
         throw new IllegalArgumentException("afterPending: requires a contract with lookupLag");
       }
+      if (reply.delay.isPositive()
+          && reply.evidence.getKind() == EvidenceKind.EVIDENCE_KIND_INVALID) {
+        throw new IllegalArgumentException(
+            "afterPending: a provider cannot reject an accepted request as invalid; use declined");
+      }
       scriptedReplies.add(reply);
     }
   }

@@ -11,11 +11,13 @@ import dev.surety.core.port.ProviderGateway;
 import dev.surety.core.port.WorkerLink;
 import dev.surety.core.store.MemoryStore;
 import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.FlushedChanges;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.RecordFailure;
 import dev.surety.protocol.Sender;
 import dev.surety.protocol.WorkerHello;
 import dev.surety.worker.host.HostRunner;
@@ -35,6 +37,7 @@ final class MemoryNode implements LeaderLog, PeerGateway {
 
   private final VirtualTime time;
   private final Partition partition;
+  private final List<ProcessorFailure> recordedFailures = new ArrayList<>();
   private @Nullable WorkerLink worker;
 
   MemoryNode(VirtualTime time, PermitSource permits, ProviderGateway providers) {
@@ -72,6 +75,13 @@ final class MemoryNode implements LeaderLog, PeerGateway {
     time.advance(duration, partition::runPending);
   }
 
+  /** Returns the failures since the last call, including those that a retry has ended. */
+  List<ProcessorFailure> takeRecordedFailures() {
+    List<ProcessorFailure> failures = List.copyOf(recordedFailures);
+    recordedFailures.clear();
+    return failures;
+  }
+
   /** Throws IllegalArgumentException if the request is refused. */
   PartitionResponse sendRequest(PartitionRequest.Builder request) {
     List<PartitionResponse> responses = new ArrayList<>();
@@ -86,6 +96,18 @@ final class MemoryNode implements LeaderLog, PeerGateway {
 
   @Override
   public void propose(CommandBatch batch, Object attachment) {
+    for (Command command : batch.getCommandsList()) {
+      if (command.hasRecordFailure()) {
+        RecordFailure failure = command.getRecordFailure();
+        recordedFailures.add(
+            new ProcessorFailure(
+                command.getStream(),
+                failure.getCondition().getProcessorId(),
+                failure.getEventOffset(),
+                failure.getError(),
+                failure.getPermanent()));
+      }
+    }
     runSoon(() -> partition.applyBatch(partition.getAppliedIndex() + 1, batch, attachment));
   }
 

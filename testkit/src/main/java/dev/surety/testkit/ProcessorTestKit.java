@@ -57,6 +57,7 @@ public final class ProcessorTestKit {
   private static final Contract DEFAULT_CONTRACT =
       Contract.builder()
           .keyRetention(Duration.ofHours(24))
+          .requestLifetime(Duration.ofHours(6))
           .lookupLag(Duration.ZERO)
           .abort(true)
           .build();
@@ -297,7 +298,11 @@ public final class ProcessorTestKit {
   }
 
   private void checkFailures() {
-    List<ProcessorFailure> failures = failuresAllowed ? List.of() : getFailures();
+    List<ProcessorFailure> recorded = node.takeRecordedFailures();
+    if (failuresAllowed) {
+      return;
+    }
+    List<ProcessorFailure> failures = recorded.isEmpty() ? getFailures() : recorded;
     if (!failures.isEmpty()) {
       ProcessorFailure failure = failures.getFirst();
       throw new AssertionError(

@@ -52,7 +52,7 @@ public final class Reply {
 
   /**
    * The effect happens, but every call about it times out. Its outcome becomes unknown after {@link
-   * FakeProvider#DOUBT_TIMEOUT}.
+   * FakeProvider#DOUBT_TIMEOUT}, or once its last resend has lapsed if that is later.
    */
   public static Reply neverAnswered() {
     return new Reply(applied().evidence, Transport.NEVER_ANSWERED, Duration.ZERO);

@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** Tests each feature of the SDK through the kit, and so through the production core. */
@@ -293,6 +294,42 @@ class ProcessorTestKitTest {
     body = (event, context) -> context.emitEvent("again", 1);
 
     assertThatThrownBy(() -> append("a")).hasMessageContaining("endlessly");
+  }
+
+  @Test
+  void failureDuringAdvanceTimeIsReportedAlthoughItsRetrySucceeds() {
+    body = (event, context) -> context.setTimer("reminder", event.time().plusSeconds(60));
+    append("a");
+    var hasFailed = new AtomicBoolean();
+    body =
+        (event, context) -> {
+          if (!hasFailed.getAndSet(true)) {
+            throw new IllegalStateException("first try");
+          }
+        };
+
+    assertThatThrownBy(() -> kit.advanceTime(Duration.ofHours(1)))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("first try");
+  }
+
+  @Test
+  void unansweredObligationIsUnknownAfterTheDoubtTimeout() {
+    provider.enqueueReplies(Reply.neverAnswered());
+    append("a");
+    body = (event, context) -> {};
+
+    kit.advanceTime(FakeProvider.DOUBT_TIMEOUT.minusMinutes(1));
+    assertThat(kit.getOutcomes("s")).isEmpty();
+    kit.advanceTime(Duration.ofHours(1));
+
+    assertThat(kit.getOutcomes("s")).singleElement().isInstanceOf(Outcome.Unknown.class);
+  }
+
+  @Test
+  void refusesAnInvalidReplyAfterPending() {
+    Reply reply = Reply.invalid("no").afterPending(Duration.ofMinutes(5));
+    assertThatThrownBy(() -> provider.enqueueReplies(reply)).hasMessageContaining("declined");
   }
 
   private void append(String text) {

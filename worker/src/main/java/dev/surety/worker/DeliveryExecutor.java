@@ -2,7 +2,7 @@ package dev.surety.worker;
 
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
-import dev.surety.protocol.DeliveryStarted;
+import dev.surety.protocol.TerminalText;
 import dev.surety.worker.host.DeliveryRun;
 import dev.surety.worker.host.HostId;
 import dev.surety.worker.host.HostRunner;
@@ -17,8 +17,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * Threads are reused, because libraries keep their buffers in thread-local variables.
  *
  * <p>Its time advances only in {@link #runTick}, so events read no clock, and a pause of the whole
- * process does not count toward an event's timeout. The executor's monitor guards its fields.
+ * process does not count toward an event's timeout. Nor does the time for which a computing event
+ * waits for a core. The executor's monitor guards its fields.
  */
 final class DeliveryExecutor {
   static final int TICK_MS = 10;
@@ -64,13 +67,15 @@ final class DeliveryExecutor {
 
   private static final int THREAD_KEEP_ALIVE_MS = 10_000;
 
-  /** Deliveries that cannot start soon go back to their node at this interval. */
-  private static final int DECLINE_INTERVAL_MS = 200;
+  /** At this interval, nodes learn of the deliveries that cannot start soon or that run long. */
+  private static final int REVIEW_INTERVAL_MS = 200;
 
   private final HostRunner runner;
   private final Duration eventTimeout;
   private final Consumer<String> onFatalError;
   private final HeapGuard heapGuard;
+  private final DeliveryMemory memory;
+  private final IntToDoubleFunction measureWaitFraction;
   private final ClassLoader classLoader = Thread.currentThread().getContextClassLoader();
   private final Map<String, ProcessorPool> pools = new ConcurrentHashMap<>();
   private final Map<HostId, DeliveryTask> tasksByHost = new HashMap<>();
@@ -84,6 +89,11 @@ final class DeliveryExecutor {
   /** No running event started before this time. */
   private long oldestEventStartMs;
 
+  private boolean draining;
+
+  /** The part of its time for which a busy thread waits for a core. */
+  private volatile double waitFraction;
+
   private volatile long nowMs;
   private volatile boolean closed;
 
@@ -91,7 +101,23 @@ final class DeliveryExecutor {
    * @param onFatalError called with the reason when the process can no longer run processors
    */
   DeliveryExecutor(HostRunner runner, Duration eventTimeout, Consumer<String> onFatalError) {
+    this(
+        runner,
+        eventTimeout,
+        onFatalError,
+        Runtime.getRuntime().maxMemory(),
+        new CoreContention()::measureWaitFraction);
+  }
+
+  DeliveryExecutor(
+      HostRunner runner,
+      Duration eventTimeout,
+      Consumer<String> onFatalError,
+      long maxHeapBytes,
+      IntToDoubleFunction measureWaitFraction) {
     this.runner = runner;
+    this.measureWaitFraction = measureWaitFraction;
+    memory = new DeliveryMemory(runner.getCache(), maxHeapBytes);
     this.eventTimeout = eventTimeout;
     this.onFatalError = onFatalError;
     heapGuard = new HeapGuard(runner.getCache(), onFatalError);
@@ -101,7 +127,12 @@ final class DeliveryExecutor {
   synchronized void submitDeliveries(List<Delivery> deliveries, ResultSink sink) {
     try {
       for (Delivery delivery : deliveries) {
-        addTask(new DeliveryTask(delivery, sink));
+        var task = new DeliveryTask(delivery, sink);
+        if (memory.tryReserve(task)) {
+          addTask(task);
+        } else {
+          task.sendDecline();
+        }
       }
     } catch (OutOfMemoryError e) {
       // A task that is added in part would block its host for good.
@@ -121,8 +152,11 @@ final class DeliveryExecutor {
       loggedFailureCount.set(0);
     }
     suspects.advanceTime(tickMs);
-    if (tickMs % DECLINE_INTERVAL_MS == 0 && exclusiveGate.hasExclusiveTask()) {
-      declineWaitingTasks();
+    if (tickMs % REVIEW_INTERVAL_MS == 0) {
+      reviewRunningTasks();
+      if (draining || exclusiveGate.hasExclusiveTask()) {
+        declineWaitingTasks();
+      }
     }
     for (ProcessorPool pool : pools.values()) {
       pool.wakeThread();
@@ -133,6 +167,11 @@ final class DeliveryExecutor {
     }
     flushResults();
     return tickMs;
+  }
+
+  /** From now on, deliveries that would have to wait go back to their node. */
+  synchronized void startDraining() {
+    draining = true;
   }
 
   /** Ends each thread after its current event. */
@@ -173,8 +212,29 @@ final class DeliveryExecutor {
     removeTask(task);
   }
 
+  private void reviewRunningTasks() {
+    for (ProcessorPool pool : pools.values()) {
+      for (ProcessorThread thread : pool.threads) {
+        DeliveryTask task = thread.task;
+        if (task == null || nowMs - thread.eventStartMs < REVIEW_INTERVAL_MS) {
+          continue;
+        }
+        if (thread.busy) {
+          thread.coreWaitMs.addAndGet(Math.round(waitFraction * REVIEW_INTERVAL_MS));
+        }
+        if (task.isLarge() && !task.announced && !task.delivery.getTraced()) {
+          task.sink.queueStarted(task.createStarted()); // Returns its bytes to the node's credit.
+          task.announced = true;
+        }
+      }
+    }
+  }
+
   private void declineWaitingTasks() {
     try {
+      if (draining) {
+        suspects.removeWaitingTasks().forEach(this::declineTask);
+      }
       exclusiveGate.removeHeldTasks().forEach(this::declineTask);
       for (ProcessorPool pool : pools.values()) {
         for (DeliveryTask task : pool.removeBlockedTasks()) {
@@ -193,6 +253,7 @@ final class DeliveryExecutor {
   }
 
   private void removeTask(DeliveryTask task) {
+    memory.releaseBytes(task);
     tasksByHost.remove(task.host);
     if (task.isSuspect()) {
       suspects.completeTask(task);
@@ -222,6 +283,7 @@ final class DeliveryExecutor {
         boolean isFlowing = meanEventCount >= (long) MIN_EVENTS_PER_SAMPLE * carriers.getSize();
         carriers.requestSpareCarriers(
             Math.min(2 * busyCount, isFlowing ? pools.size() : MAX_SPARE_CARRIER_COUNT));
+        waitFraction = measureWaitFraction.applyAsDouble(busyCount);
       } catch (OutOfMemoryError e) {
         heapGuard.requireFreeHeap(); // The thread of the event may be unable to resume.
       } catch (RuntimeException | LinkageError e) {
@@ -239,9 +301,10 @@ final class DeliveryExecutor {
         if (task == null) {
           continue;
         }
-        oldestMs = Math.min(oldestMs, thread.eventStartMs);
+        long startMs = thread.eventStartMs + thread.coreWaitMs.get();
+        oldestMs = Math.min(oldestMs, startMs);
         try {
-          if (run != null && nowMs - thread.eventStartMs > eventTimeout.toMillis()) {
+          if (run != null && nowMs - startMs > eventTimeout.toMillis()) {
             abandonThread(thread, task, run);
           }
         } catch (OutOfMemoryError e) {
@@ -306,6 +369,7 @@ final class DeliveryExecutor {
         pool.hasWakingThread
             && (++thread.consecutiveCount >= MAX_CONSECUTIVE_COUNT || thread.eventStartMs != nowMs);
     thread.eventStartMs = nowMs;
+    thread.coreWaitMs.setRelease(0);
     if (!pool.canStartTask() || unflushedCount >= MAX_UNFLUSHED_COUNT) {
       flushResults();
     }
@@ -333,11 +397,7 @@ final class DeliveryExecutor {
       task.sink.writeResults();
     }
     if (delivery.getTraced()) {
-      task.sink.writeStarted(
-          DeliveryStarted.newBuilder()
-              .setPartition(delivery.getPartition())
-              .setEpoch(delivery.getEpoch())
-              .build());
+      task.sink.writeStarted(task.createStarted());
     }
     if (!task.sink.isOpen()) {
       return; // The node has reassigned the delivery.
@@ -378,7 +438,7 @@ final class DeliveryExecutor {
         "Processor \"%s\" failed on stream \"%s\" at offset %d: %s"
             .formatted(
                 delivery.getProcessorId(),
-                delivery.getStream(),
+                TerminalText.neutralizeText(delivery.getStream()),
                 delivery.getEvents(result.getProcessedCount()).getOffset(),
                 result.getError().stripTrailing()));
   }
@@ -465,6 +525,9 @@ final class DeliveryExecutor {
     /** When the thread started its event, became idle or was abandoned. */
     volatile long eventStartMs;
 
+    /** The time for which the current event has waited for a core. */
+    final AtomicLong coreWaitMs = new AtomicLong();
+
     volatile boolean idle;
     volatile boolean retired;
 
@@ -482,6 +545,7 @@ final class DeliveryExecutor {
 
     void startEvent() {
       eventStartMs = nowMs;
+      coreWaitMs.setRelease(0);
       unsampledEventCount.incrementAndGet();
     }
 

@@ -2,6 +2,7 @@ package dev.surety.worker;
 
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
+import dev.surety.protocol.DeliveryStarted;
 import dev.surety.protocol.Isolation;
 import dev.surety.worker.host.HostId;
 import java.util.List;
@@ -17,6 +18,12 @@ final class DeliveryTask {
   /** Later deliveries for the same host, which a node sends only after it gave up on this one. */
   @Nullable List<DeliveryTask> successors;
 
+  /** What {@link DeliveryMemory} has reserved. */
+  long heapBytes;
+
+  /** Whether a tick has told the node that the delivery is running. */
+  boolean announced;
+
   DeliveryTask(Delivery delivery, ResultSink sink) {
     this.delivery = delivery;
     this.sink = sink;
@@ -25,6 +32,17 @@ final class DeliveryTask {
         delivery.getTraced() && delivery.getIsolation() == Isolation.ISOLATION_UNSPECIFIED
             ? Isolation.ISOLATION_SERIAL
             : delivery.getIsolation();
+  }
+
+  DeliveryStarted createStarted() {
+    return DeliveryStarted.newBuilder()
+        .setPartition(delivery.getPartition())
+        .setEpoch(delivery.getEpoch())
+        .build();
+  }
+
+  boolean isLarge() {
+    return delivery.getSerializedSize() >= DeliveryMemory.MIN_LIMITED_BYTES;
   }
 
   void sendDecline() {

@@ -27,6 +27,8 @@ final class NodeSession implements ResultSink {
   /** Bounded by the node's credit. */
   private final Queue<DeliveryResult> results = new ConcurrentLinkedQueue<>();
 
+  private final Queue<DeliveryStarted> startedMessages = new ConcurrentLinkedQueue<>();
+
   /** Deliveries whose result is not yet written. */
   private final AtomicInteger unansweredCount = new AtomicInteger();
 
@@ -112,6 +114,12 @@ final class NodeSession implements ResultSink {
   }
 
   @Override
+  public void queueStarted(DeliveryStarted started) {
+    startedMessages.add(started);
+    flushResults();
+  }
+
+  @Override
   public void writeResults() {
     synchronized (writeLock) {
       try {
@@ -155,6 +163,9 @@ final class NodeSession implements ResultSink {
         if (draining && !drainingWritten) {
           writeMessage(WorkerMessage.newBuilder().setDraining(true).build());
           drainingWritten = true;
+        }
+        while (!startedMessages.isEmpty()) {
+          writeStarted(startedMessages.remove());
         }
         writeResults();
         if (drained && unansweredCount.get() == 0) {

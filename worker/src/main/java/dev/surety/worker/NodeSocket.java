@@ -12,12 +12,15 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -44,12 +47,47 @@ final class NodeSocket implements AutoCloseable {
    * @param tls null for plain HTTP
    */
   static NodeSocket open(URI url, String token, @Nullable TlsContext tls) throws IOException {
+    return open(url, List.of(InetAddress.getAllByName(url.getHost())), token, tls);
+  }
+
+  /** Returns the connection to the first of {@code addresses} at which a node answers. */
+  static NodeSocket open(
+      URI url, List<InetAddress> addresses, String token, @Nullable TlsContext tls)
+      throws IOException {
+    try {
+      return openAddress(url, addresses.getFirst(), token, tls);
+    } catch (IOException firstError) {
+      for (InetAddress address : addresses.subList(1, addresses.size())) {
+        try {
+          return openAddress(url, address, token, tls);
+        } catch (IOException e) {
+          firstError.addSuppressed(e);
+        }
+      }
+      throw selectError(firstError);
+    }
+  }
+
+  /** An address without a listener says less than one that refuses the token or certificate. */
+  private static IOException selectError(IOException firstError) {
+    for (Throwable error : firstError.getSuppressed()) {
+      if (firstError instanceof SocketException
+          && error instanceof IOException other
+          && !(error instanceof SocketException)) {
+        return other;
+      }
+    }
+    return firstError;
+  }
+
+  private static NodeSocket openAddress(
+      URI url, InetAddress address, String token, @Nullable TlsContext tls) throws IOException {
     int port = url.getPort() >= 0 ? url.getPort() : tls == null ? 80 : 443;
     var tcpSocket = new Socket(Proxy.NO_PROXY);
     try {
       tcpSocket.setTcpNoDelay(true);
       tcpSocket.setSoTimeout(WorkerProtocol.READ_TIMEOUT_MS);
-      tcpSocket.connect(new InetSocketAddress(url.getHost(), port), CONNECT_TIMEOUT_MS);
+      tcpSocket.connect(new InetSocketAddress(address, port), CONNECT_TIMEOUT_MS);
       NodeSocket result;
       if (tls == null) {
         var input = new BufferedInputStream(tcpSocket.getInputStream(), 64 << 10);

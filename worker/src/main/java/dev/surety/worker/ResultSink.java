@@ -13,6 +13,9 @@ interface ResultSink {
   /** Never blocks. */
   void flushResults();
 
+  /** Never blocks. The node may get {@code started} after the delivery's result. */
+  void queueStarted(DeliveryStarted started);
+
   /** Blocks until the queued results are written to the socket. */
   void writeResults();
 

@@ -2,7 +2,9 @@ package dev.surety.worker;
 
 import dev.surety.protocol.Isolation;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
@@ -43,6 +45,13 @@ final class SuspectGate {
   void completeTask(DeliveryTask task) {
     admissionTimesMs.remove(task);
     admitTasks();
+  }
+
+  List<DeliveryTask> removeWaitingTasks() {
+    List<DeliveryTask> tasks = new ArrayList<>();
+    waitingTasks.values().forEach(queues -> queues.values().forEach(tasks::addAll));
+    waitingTasks.clear();
+    return tasks;
   }
 
   void advanceTime(long nowMs) {

@@ -76,6 +76,7 @@ public final class TrainingRun {
       }
     }
     Log.logInfo(failureCount + " classes cannot be loaded and are not cached");
+    Log.flushEntries();
   }
 
   private static Worker startWorker(String url, TrainingCredentials credentials)

@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 
 /** A running worker: its connections to the nodes, and the threads that run its processors. */
 public final class Worker implements AutoCloseable {
-  /** The nodes reassign whatever is still running after this time. */
-  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
+  /** The nodes reassign whatever is still running after the event timeout and this time. */
+  private static final Duration DRAIN_MARGIN = Duration.ofSeconds(2);
 
   /** Sending a smaller state costs less than a cache miss, or than its copying by the collector. */
   private static final int MAX_UNCACHED_STATE_BYTES = 16 << 10;
@@ -26,6 +26,7 @@ public final class Worker implements AutoCloseable {
   private final NodeConnections connections;
   private final String id;
   private final long idleTimeoutMs;
+  private final Duration drainTimeout;
   private volatile boolean closed;
 
   private Worker(
@@ -38,6 +39,7 @@ public final class Worker implements AutoCloseable {
     cache =
         new StateCache(Math.min(options.memoryBudgetBytes(), Runtime.getRuntime().maxMemory() / 3));
     idleTimeoutMs = options.idleTimeout().toMillis();
+    drainTimeout = options.eventTimeout().plus(DRAIN_MARGIN);
     id = "worker-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
     var runner = new HostRunner(processors, cache, MAX_UNCACHED_STATE_BYTES);
     executor = new DeliveryExecutor(runner, options.eventTimeout(), onFatalError);
@@ -45,7 +47,9 @@ public final class Worker implements AutoCloseable {
         new NodeConnections(
             options.nodeUrls(),
             new Credentials(options.tokenFile(), options.caFile()),
-            warmUp.handle((ignored, error) -> runner.createHello(id)),
+            warmUp.handle(
+                (ignored, error) ->
+                    runner.createHello(id).toBuilder().setLimitsMemory(true).build()),
             executor,
             onFatalError);
   }
@@ -90,7 +94,8 @@ public final class Worker implements AutoCloseable {
   @Override
   public void close() {
     try {
-      connections.drainAndClose(DRAIN_TIMEOUT);
+      executor.startDraining();
+      connections.drainAndClose(drainTimeout);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } finally {

@@ -84,13 +84,13 @@ public final class WorkerMain {
     } else {
       worker.close();
     }
+    Log.flushEntries();
   }
 
   /** A worker has no durable state, so it needs no clean-up. */
   private static void haltProcess(String reason) {
     try {
-      System.err.print("surety worker: ");
-      System.err.println(reason);
+      Log.flushWithExitReason(reason);
     } finally {
       Runtime.getRuntime().halt(FAILURE_EXIT_CODE);
     }

@@ -3,11 +3,13 @@ package dev.surety.worker;
 import static dev.surety.worker.host.Deliveries.createDelivery;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.DeliveryStarted;
 import dev.surety.protocol.Isolation;
 import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.StateEntry;
 import dev.surety.sdk.Event;
 import dev.surety.sdk.Obligation;
 import dev.surety.sdk.ProcessorContext;
@@ -35,6 +37,11 @@ class DeliveryExecutorTest implements ResultSink {
   private static final long TIMEOUT_TICK_COUNT =
       EVENT_TIMEOUT.toMillis() / DeliveryExecutor.TICK_MS;
 
+  private static final int HEAP_BYTES = 10 << 20;
+
+  private final BlockingQueue<DeliveryStarted> startedMessages = new LinkedBlockingQueue<>();
+  private final Semaphore busySamples = new Semaphore(0);
+  private volatile double waitFraction;
   private final BlockingQueue<DeliveryResult> results = new LinkedBlockingQueue<>();
   private final BlockingQueue<String> fatalErrors = new LinkedBlockingQueue<>();
   private final Semaphore blockedEvents = new Semaphore(0);
@@ -45,8 +52,17 @@ class DeliveryExecutorTest implements ResultSink {
               List.of(loadProcessor("test", Integer.MAX_VALUE), loadProcessor("limited", 3)),
               new StateCache(0)),
           EVENT_TIMEOUT,
-          fatalErrors::add);
+          fatalErrors::add,
+          HEAP_BYTES,
+          this::measureWaitFraction);
   private volatile boolean spinning = true;
+
+  private double measureWaitFraction(int busyCount) {
+    if (busyCount > 0) {
+      busySamples.release();
+    }
+    return waitFraction;
+  }
 
   private LoadedProcessor loadProcessor(String id, int maxConcurrency) {
     return new LoadedProcessor(
@@ -154,6 +170,66 @@ class DeliveryExecutorTest implements ResultSink {
     runTicks(100);
 
     assertThat(results.take().getDeclined()).isTrue();
+  }
+
+  @Test
+  void declinesLargeStatesThatDoNotFitBesideTheRunningOnes() throws Exception {
+    submit(addState(createDelivery("a", 1, "block"), HEAP_BYTES / 2));
+    assertStartedCount(1);
+    submit(addState(createDelivery("b", 2, "ok"), HEAP_BYTES / 2));
+    assertThat(results.take().getDeclined()).isTrue();
+    submit(createDelivery("small", 3, "ok"));
+    assertThat(results.take().getProcessedCount()).isEqualTo(1);
+
+    releases.release();
+    assertThat(results.take().getEpoch()).isEqualTo(1);
+    do { // The memory is released just after the result is queued.
+      submit(addState(createDelivery("b", 4, "ok"), HEAP_BYTES / 2));
+    } while (results.take().getDeclined());
+  }
+
+  @Test
+  void announcesALargeDeliveryThatRunsLongOnce() throws Exception {
+    submit(addState(createDelivery("large", 1, "block"), 1 << 20));
+    submit(createDelivery("small", 2, "block"));
+    assertStartedCount(2);
+
+    runTicks(100);
+
+    assertThat(startedMessages).extracting(DeliveryStarted::getEpoch).containsExactly(1L);
+  }
+
+  @Test
+  void drainDeclinesOnlyTheDeliveriesThatWait() throws Exception {
+    for (int index = 0; index < 5; index++) {
+      submit(createDelivery("s" + index, index, "block").setProcessorId("limited"));
+    }
+    assertStartedCount(3);
+
+    executor.startDraining();
+    runTicks(100);
+
+    assertThat(results).hasSize(2).allMatch(DeliveryResult::getDeclined);
+  }
+
+  @Test
+  void timeoutExcludesTheTimeForWhichAComputingEventWaitsForACore() throws Exception {
+    waitFraction = 0.5;
+    submit(createDelivery("s", 1, "spin"));
+    blockedEvents.acquire();
+    busySamples.drainPermits();
+    busySamples.acquire(3);
+
+    runTicks(TIMEOUT_TICK_COUNT * 19 / 10);
+    assertThat(results).isEmpty();
+    runTicks(TIMEOUT_TICK_COUNT / 5);
+
+    assertThat(results.remove().getError()).contains("timed out");
+  }
+
+  private static Delivery.Builder addState(Delivery.Builder delivery, int byteCount) {
+    return delivery.addState(
+        StateEntry.newBuilder().setKey("k").setValueJson(ByteString.copyFrom(new byte[byteCount])));
   }
 
   @Test
@@ -272,6 +348,11 @@ class DeliveryExecutorTest implements ResultSink {
 
   @Override
   public void flushResults() {}
+
+  @Override
+  public void queueStarted(DeliveryStarted started) {
+    startedMessages.add(started);
+  }
 
   @Override
   public void writeResults() {}

@@ -1,5 +1,7 @@
 package dev.surety.cli.operator;
 
+import static dev.surety.protocol.TerminalText.neutralizeText;
+
 import dev.surety.client.NewEvent;
 import dev.surety.client.SuretyClient;
 import dev.surety.client.SuretyException;
@@ -144,7 +146,7 @@ public class AppendCommand implements Callable<Integer> {
         throw e;
       }
       throw new IOException(
-          Output.neutralizeText(
+          neutralizeText(
               "%s, lines %d to %d: %s. Events stored before these: %d. Running the command again stores nothing twice"
                   .formatted(
                       name,

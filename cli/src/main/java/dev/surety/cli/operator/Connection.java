@@ -1,5 +1,7 @@
 package dev.surety.cli.operator;
 
+import static dev.surety.protocol.TerminalText.neutralizeText;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.surety.client.ClientBuilder;
@@ -95,7 +97,7 @@ final class Connection {
     try (SuretyClient client = createClient()) {
       action.runAction(client, output);
     } catch (SuretyException e) {
-      throw new IOException(Output.neutralizeText(describeFailure(e)), e);
+      throw new IOException(neutralizeText(describeFailure(e)), e);
     } catch (Output.ClosedException e) {
       // The output has the cause.
     }

@@ -1,5 +1,6 @@
 package dev.surety.cli.operator;
 
+import static dev.surety.protocol.TerminalText.neutralizeText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -157,6 +158,6 @@ final class EventFile implements AutoCloseable {
   }
 
   IOException createError(int line, String cause) {
-    return new IOException(Output.neutralizeText(name + ", line " + line + ": " + cause));
+    return new IOException(neutralizeText(name + ", line " + line + ": " + cause));
   }
 }

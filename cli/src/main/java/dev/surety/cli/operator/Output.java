@@ -1,5 +1,7 @@
 package dev.surety.cli.operator;
 
+import static dev.surety.protocol.TerminalText.neutralizeText;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -63,26 +65,6 @@ final class Output {
           .collect(Collectors.joining(","));
     }
     return value.isTextual() ? value.asText() : value.toString();
-  }
-
-  /** Replaces control, format and separator characters with their JSON escapes. */
-  static String neutralizeText(String text) {
-    if (isPrintableAscii(text)) {
-      return text;
-    }
-    var result = new StringBuilder(text.length());
-    text.codePoints()
-        .forEach(
-            codePoint -> {
-              if (isUnsafe(codePoint)) {
-                for (char unit : Character.toChars(codePoint)) {
-                  result.append("\\u%04x".formatted((int) unit));
-                }
-              } else {
-                result.appendCodePoint(codePoint);
-              }
-            });
-    return result.toString();
   }
 
   /** Prints {@code result} as JSON, or else runs {@code printText}. */
@@ -220,23 +202,5 @@ final class Output {
       bufferedLines.append(cells.getLast()).append('\n');
     }
     flushLines();
-  }
-
-  private static boolean isPrintableAscii(String text) {
-    for (int index = 0; index < text.length(); index++) {
-      if (text.charAt(index) < ' ' || text.charAt(index) > '~') {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private static boolean isUnsafe(int codePoint) {
-    int type = Character.getType(codePoint);
-    return type == Character.CONTROL
-        || type == Character.FORMAT
-        || type == Character.SURROGATE
-        || type == Character.LINE_SEPARATOR
-        || type == Character.PARAGRAPH_SEPARATOR;
   }
 }

@@ -59,6 +59,12 @@ public final class Dispatcher {
   private static final long FIRST_BACKOFF_MS = 250;
   private static final long EMPTY_RESULT_BACKOFF_MS = 10;
 
+  /** How long other workers are preferred to one that has declined a delivery. */
+  private static final long DECLINE_DURATION_MS = 1000;
+
+  /** A declined delivery waits 1 ms longer for each time it has this size. */
+  private static final int DECLINED_BYTES_PER_MS = 10 << 10;
+
   private static final String ROLLED_BACK_ERROR =
       "Only a higher version, which has no worker, declares the type of this event. Start that"
           + " version, skip the event, or deploy the running code under a still higher version";
@@ -83,6 +89,8 @@ public final class Dispatcher {
 
   /** Starts at a random value, so that no two leaders use the same epoch. */
   private long nextEpoch;
+
+  private long connectionCount;
 
   /**
    * @param onCommitSubmitted hears a commit's stream and outputs before the commit is proposed
@@ -141,8 +149,9 @@ public final class Dispatcher {
 
   public void addWorker(WorkerLink worker) {
     for (ProcessorDefinition processor : worker.getHello().getProcessorsList()) {
-      getQueue(processor.getId()).slots.add(new WorkerSlot(worker, processor));
+      getQueue(processor.getId()).slots.add(new WorkerSlot(worker, processor, connectionCount));
     }
+    connectionCount++;
     selectionConfiguration = null;
   }
 
@@ -174,10 +183,13 @@ public final class Dispatcher {
         lost.stream().filter(each -> each.isolation != Isolation.ISOLATION_UNSPECIFIED).count();
     deliveries.values().removeIf(isLost);
     for (PendingDelivery delivery : lost) {
-      delivery.slot.returnCredit(delivery.byteCount);
-      delivery.host.isolateEvents(
-          delivery.range.endOffset(),
-          delivery.getIsolationAfterLoss(suspectCount <= MAX_SERIAL_SUSPECT_COUNT));
+      delivery.returnCredit();
+      if (delivery.slot.draining) {
+        resumeHost(delivery.host); // The worker was told to stop, so no event is suspected.
+        continue;
+      }
+      delivery.host.suspects.recordLoss(
+          delivery, suspectCount <= MAX_SERIAL_SUSPECT_COUNT, connectionCount);
       if (delivery.isRunningAlone()) {
         submitFailure(delivery, "The worker exited or stopped responding during this event");
       } else {
@@ -223,7 +235,7 @@ public final class Dispatcher {
   public void handleStarted(WorkerLink worker, long epoch) {
     PendingDelivery delivery = deliveries.get(epoch);
     if (delivery != null && delivery.slot.worker.equals(worker)) {
-      delivery.started = true;
+      delivery.markStarted();
     }
   }
 
@@ -233,7 +245,7 @@ public final class Dispatcher {
       return; // From an earlier term, or the delivery was reassigned.
     }
     deliveries.remove(result.getEpoch());
-    delivery.slot.returnCredit(delivery.byteCount);
+    delivery.returnCredit();
     Host host = delivery.host;
     String resultError = delivery.findResultError(result);
     if (resultError != null) {
@@ -245,6 +257,13 @@ public final class Dispatcher {
       submitCommit(delivery, result);
     } else if (!result.getError().isEmpty()) {
       submitFailure(delivery, result.getError());
+    } else if (result.getDeclined()) {
+      WorkerSlot slot = delivery.slot;
+      slot.recentDeclineCount++;
+      context.scheduleAfter(DECLINE_DURATION_MS, () -> slot.recentDeclineCount--);
+      context.scheduleAfter(
+          EMPTY_RESULT_BACKOFF_MS + delivery.byteCount / DECLINED_BYTES_PER_MS,
+          () -> resumeHost(host));
     } else {
       context.scheduleAfter(EMPTY_RESULT_BACKOFF_MS, () -> resumeHost(host));
     }
@@ -341,7 +360,7 @@ public final class Dispatcher {
   /** A large state is cached by the stream's own worker, and suspects are spread over all. */
   private static boolean canJoinBatch(Host host, Checkpoint checkpoint, WorkerSlot slot) {
     return !slot.isStateCacheable(checkpoint)
-        && host.getIsolation(checkpoint.getCursor()) == Isolation.ISOLATION_UNSPECIFIED;
+        && host.suspects.getIsolation(checkpoint.getCursor()) == Isolation.ISOLATION_UNSPECIFIED;
   }
 
   /** Moves a ready host to its next state, and returns how many records that read. */
@@ -363,9 +382,8 @@ public final class Dispatcher {
       return 1;
     }
     long cursor = checkpoint.getCursor();
-    Isolation isolation = host.getIsolation(cursor);
-    boolean traced = isolation.getNumber() >= Isolation.ISOLATION_GROUP_VALUE;
-    boolean single = traced || cursor < host.singleUntilOffset;
+    Isolation isolation = host.suspects.getIsolation(cursor);
+    boolean single = host.suspects.isSingle(cursor) || host.isInRejectedCommit(cursor);
     Delivery.Builder builder = Delivery.newBuilder();
     boolean includesState = host.stateNeeded || !slot.isStateCached(checkpoint);
     StateLoad load =
@@ -417,7 +435,7 @@ public final class Dispatcher {
             .setBaseEpoch(checkpoint.getEpoch())
             .setStream(host.id.stream())
             .setProcessorId(queue.processorId)
-            .setTraced(traced)
+            .setTraced(host.suspects.isTraced(cursor))
             .setIsolation(isolation)
             .setRebuildUntilOffset(checkpoint.getRebuildUntilOffset())
             .build();
@@ -506,7 +524,8 @@ public final class Dispatcher {
   private void handleInvalidResult(PendingDelivery delivery, DeliveryResult result, String error) {
     Host host = delivery.host;
     if (result.getProcessedCount() > 1
-        && delivery.condition.getCursor() >= host.singleUntilOffset) {
+        && !host.isInRejectedCommit(delivery.condition.getCursor())) {
+      host.singleFromOffset = delivery.condition.getCursor();
       host.singleUntilOffset = delivery.range.endOffset();
       resumeHost(host);
     } else {

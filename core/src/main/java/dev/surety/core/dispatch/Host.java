@@ -1,6 +1,5 @@
 package dev.surety.core.dispatch;
 
-import dev.surety.protocol.Isolation;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's view of one (stream, processor), which exists only while that is behind. */
@@ -15,15 +14,14 @@ final class Host {
   /** The most events in the next delivery. */
   int eventLimit = DEFAULT_EVENT_LIMIT;
 
-  /** Events below this offset were in flight when a worker was lost. Any may have killed it. */
-  private long suspectUntilOffset;
-
-  private Isolation isolation = Isolation.ISOLATION_UNSPECIFIED;
+  final SuspectRange suspects = new SuspectRange();
 
   /** The part of a large state that has been read for the next delivery. */
   @Nullable StateLoad stateLoad;
 
-  /** Events below this offset were in a rejected commit, and are delivered singly to find which. */
+  /** Events in this range were in a rejected commit, and are delivered singly to find which. */
+  long singleFromOffset;
+
   long singleUntilOffset;
 
   /** The worker has no cached state, so the next delivery carries all of it. */
@@ -36,13 +34,8 @@ final class Host {
     this.id = id;
   }
 
-  Isolation getIsolation(long cursor) {
-    return cursor < suspectUntilOffset ? isolation : Isolation.ISOLATION_UNSPECIFIED;
-  }
-
-  void isolateEvents(long endOffset, Isolation level) {
-    suspectUntilOffset = Math.max(suspectUntilOffset, endOffset);
-    isolation = level;
+  boolean isInRejectedCommit(long cursor) {
+    return singleFromOffset <= cursor && cursor < singleUntilOffset;
   }
 
   /**

@@ -24,8 +24,10 @@ final class PendingDelivery {
   /** The records that were read for the delivery. */
   final DeliveryReader.Range range;
 
-  /** The worker has called the processor for this traced delivery. */
+  /** The worker has called the processor for this delivery. */
   boolean started;
+
+  private int creditBytes;
 
   private final long[] eventOffsets;
 
@@ -40,30 +42,28 @@ final class PendingDelivery {
     this.condition = condition;
     this.range = range;
     byteCount = delivery.getSerializedSize();
+    creditBytes = byteCount;
     stateIncluded = delivery.getStateIncluded();
     isolation = delivery.getIsolation();
     eventOffsets = new long[delivery.getEventsCount()];
     Arrays.setAll(eventOffsets, index -> delivery.getEvents(index).getOffset());
   }
 
-  /** Whether no other suspect was running, so that the loss of the worker counts as a failure. */
+  /** Whether the worker ran nothing else, so that its loss counts as a failure. */
   boolean isRunningAlone() {
-    return started && isolation.getNumber() >= Isolation.ISOLATION_SERIAL_VALUE;
+    return started && isolation == Isolation.ISOLATION_EXCLUSIVE;
   }
 
-  /**
-   * Returns how the events run again after the loss of their worker. Most losses are deploys, so
-   * the first restricts nothing. Each further loss narrows down the suspects.
-   *
-   * @param hasFewSuspects whether running the suspects serially is cheaper than another crash
-   */
-  Isolation getIsolationAfterLoss(boolean hasFewSuspects) {
-    return switch (isolation) {
-      case ISOLATION_UNSPECIFIED -> Isolation.ISOLATION_PARALLEL;
-      case ISOLATION_PARALLEL, ISOLATION_GROUP ->
-          started || hasFewSuspects ? Isolation.ISOLATION_SERIAL : Isolation.ISOLATION_GROUP;
-      default -> started ? Isolation.ISOLATION_EXCLUSIVE : isolation;
-    };
+  void markStarted() {
+    started = true;
+    if (slot.worker.getHello().getLimitsMemory()) {
+      slot.returnByteCredit(creditBytes);
+      creditBytes = 0;
+    }
+  }
+
+  void returnCredit() {
+    slot.returnCredit(creditBytes);
   }
 
   /** Returns the cursor after the first {@code processedCount} events. */

@@ -99,9 +99,7 @@ final class ProcessorQueue {
   @Nullable WorkerSlot chooseSlot(String stream) {
     WorkerSlot best = null;
     for (WorkerSlot slot : activeSlots) {
-      if (!slot.silent
-          && slot.hasCredit()
-          && (best == null || slot.getWeight(stream) > best.getWeight(stream))) {
+      if (!slot.silent && slot.hasCredit() && (best == null || slot.isPreferredTo(best, stream))) {
         best = slot;
       }
     }

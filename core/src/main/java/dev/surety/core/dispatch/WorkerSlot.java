@@ -24,6 +24,12 @@ final class WorkerSlot {
   /** A worker of release 0.1.0 discards the output of an event that runs again. */
   final boolean supportsRerun;
 
+  /** Ascends in the order in which workers connect to this leader. */
+  final long connectionIndex;
+
+  /** While positive, the worker gets only the deliveries that no other can take. */
+  int recentDeclineCount;
+
   boolean draining;
   boolean silent;
 
@@ -33,7 +39,8 @@ final class WorkerSlot {
   private int inFlightCount;
   private long inFlightBytes;
 
-  WorkerSlot(WorkerLink worker, ProcessorDefinition processor) {
+  WorkerSlot(WorkerLink worker, ProcessorDefinition processor, long connectionIndex) {
+    this.connectionIndex = connectionIndex;
     this.worker = worker;
     this.processor = processor;
     workerHash = worker.getHello().getWorkerId().hashCode();
@@ -62,11 +69,20 @@ final class WorkerSlot {
 
   /** Whether a message is about to be sent that can take the deliveries of other streams. */
   boolean hasOpenBatch() {
-    return !unsent.isEmpty() && inFlightCount < MAX_BATCHED_COUNT && hasCredit();
+    return !unsent.isEmpty()
+        && recentDeclineCount == 0
+        && inFlightCount < MAX_BATCHED_COUNT
+        && hasCredit();
+  }
+
+  boolean isPreferredTo(WorkerSlot other, String stream) {
+    return (recentDeclineCount == 0) == (other.recentDeclineCount == 0)
+        ? getWeight(stream) > other.getWeight(stream)
+        : recentDeclineCount == 0;
   }
 
   /** Rendezvous hashing: a stream prefers the worker with the highest weight. */
-  long getWeight(String stream) {
+  private long getWeight(String stream) {
     long mixed = (((long) workerHash << 32) ^ stream.hashCode()) * 0x9e3779b97f4a7c15L;
     return (mixed ^ (mixed >>> 29)) * 0xbf58476d1ce4e5b9L;
   }
@@ -79,6 +95,10 @@ final class WorkerSlot {
 
   void returnCredit(int deliveryBytes) {
     inFlightCount--;
+    returnByteCredit(deliveryBytes);
+  }
+
+  void returnByteCredit(int deliveryBytes) {
     inFlightBytes -= deliveryBytes;
   }
 

@@ -1,6 +1,7 @@
 package dev.surety.node.cluster;
 
 import dev.surety.core.metadata.RegistrationPolicy;
+import dev.surety.node.BarrierTimeoutException;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.InvalidInputException;
@@ -10,7 +11,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -46,8 +46,7 @@ record ProcessorRegistrar(
       return CompletableFuture.completedFuture(null);
     }
     if (overdue) {
-      return CompletableFuture.failedFuture(
-          new TimeoutException("Some partitions have not committed the registration yet"));
+      return CompletableFuture.failedFuture(new BarrierTimeoutException());
     }
     return CompletableFuture.completedFuture(registered)
         .thenComposeAsync(_ -> awaitBarrier(registered, deadlineNs), AFTER_POLL_DELAY);

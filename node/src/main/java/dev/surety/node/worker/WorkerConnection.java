@@ -1,6 +1,7 @@
 package dev.surety.node.worker;
 
 import dev.surety.core.port.WorkerLink;
+import dev.surety.node.BarrierTimeoutException;
 import dev.surety.node.WorkerRegistry;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.InputValidator;
@@ -64,6 +65,8 @@ final class WorkerConnection implements WorkerLink {
   private enum State {
     AWAITING_HELLO,
     REGISTERING,
+    /** Still registering, but it serves the partitions that have committed the registration. */
+    PARTLY_ACTIVE,
     ACTIVE,
     DRAINING,
     /** Refused, or drained before it was active. It gets no delivery and is about to close. */
@@ -175,7 +178,7 @@ final class WorkerConnection implements WorkerLink {
       writeHeartbeat();
       registerProcessors();
     }
-    if (state == State.ACTIVE || state == State.DRAINING) {
+    if (isAdded(state)) {
       if (message.getResultsCount() > 0) {
         registry.handleDeliveryResults(this, message.getResultsList());
         if (!readingPaused && registry.getMemory().commands.isExhausted()) {
@@ -203,7 +206,7 @@ final class WorkerConnection implements WorkerLink {
   }
 
   private void registerProcessors() {
-    if (state == State.REGISTERING) {
+    if (isRegistering()) {
       registry
           .registerProcessors(hello.getProcessorsList())
           .whenComplete((ignored, error) -> eventLoop.execute(() -> finishRegistration(error)));
@@ -211,26 +214,47 @@ final class WorkerConnection implements WorkerLink {
   }
 
   private void finishRegistration(@Nullable Throwable error) {
-    if (state != State.REGISTERING) {
+    if (!isRegistering()) {
       return;
     }
     Throwable cause = error instanceof CompletionException ? error.getCause() : error;
     if (error == null) {
-      state = State.ACTIVE;
       writeMessage(NodeMessage.newBuilder().setAccepted(true));
-      registry.addWorker(this);
+      addWorker(State.ACTIVE);
       LOG.info("Worker {} connected from {}", hello.getWorkerId(), channel.remoteAddress());
     } else if (cause instanceof InvalidInputException refusal) {
       refuseWorker(refusal);
     } else {
+      if (cause instanceof BarrierTimeoutException) {
+        addWorker(State.PARTLY_ACTIVE); // A partition without a quorum must not stall the others.
+      }
       LOG.debug("Registration of worker {} failed, retrying", hello.getWorkerId(), cause);
       writeStandbyReason("the registration waits for the metadata group and every partition");
       eventLoop.schedule(this::registerProcessors, REGISTRATION_RETRY_MS, TimeUnit.MILLISECONDS);
     }
   }
 
+  private void addWorker(State next) {
+    boolean wasAdded = isAdded(state);
+    state = next;
+    if (!wasAdded) {
+      registry.addWorker(this);
+    }
+  }
+
+  private boolean isRegistering() {
+    return state == State.REGISTERING || state == State.PARTLY_ACTIVE;
+  }
+
+  private static boolean isAdded(State state) {
+    return state == State.PARTLY_ACTIVE || state == State.ACTIVE || state == State.DRAINING;
+  }
+
   /** The worker closes the connection. A close from here could discard the message. */
   private void refuseWorker(InvalidInputException refusal) {
+    if (isAdded(state)) {
+      registry.removeWorker(this);
+    }
     state = State.FINISHED;
     LOG.warn("Refused a worker at {}: {}", channel.remoteAddress(), refusal.getMessage());
     writeMessage(NodeMessage.newBuilder().setRefusal(String.valueOf(refusal.getMessage())));
@@ -238,7 +262,7 @@ final class WorkerConnection implements WorkerLink {
 
   private void startDraining() {
     NodeMessage.Builder drained = NodeMessage.newBuilder().setDrained(true);
-    if (state == State.ACTIVE) {
+    if (state == State.ACTIVE || state == State.PARTLY_ACTIVE) {
       state = State.DRAINING;
       registry.drainWorker(this).thenRun(() -> writeMessage(drained));
     } else if (state == State.REGISTERING) {
@@ -270,7 +294,6 @@ final class WorkerConnection implements WorkerLink {
     try {
       writeStandbyReason(registrations.get().findStandbyReason(hello.getProcessorsList()));
     } catch (InvalidInputException e) {
-      registry.removeWorker(this);
       refuseWorker(e);
     }
   }
@@ -316,7 +339,7 @@ final class WorkerConnection implements WorkerLink {
       return;
     }
     state = State.CLOSED;
-    if (previous == State.ACTIVE || previous == State.DRAINING) {
+    if (isAdded(previous)) {
       registry.removeWorker(this);
       LOG.info("Worker {} disconnected: {}", hello.getWorkerId(), reason);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.surety.core.port.WorkerLink;
+import dev.surety.node.BarrierTimeoutException;
 import dev.surety.node.TestCertificate;
 import dev.surety.node.http.ApiOptions;
 import dev.surety.node.http.transport.HttpPort;
@@ -41,6 +42,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -200,6 +202,22 @@ class WorkerGatewayTest {
     ClusterMetadata.Builder metadata = ClusterMetadata.newBuilder();
     urls.forEach((id, url) -> metadata.addMembersBuilder().setId(id).setUrl(url));
     return metadata.build();
+  }
+
+  @Test
+  void workerServesOtherPartitionsWhileOneHasNotCommittedItsRegistration() throws Exception {
+    node.registrationErrors.addAll(Collections.nCopies(10_000, new BarrierTimeoutException()));
+    Worker worker = startWorker(FakeNode.TOKEN, node.getUrl());
+    WorkerLink link = node.takeCall(FakeNode.Added.class).worker();
+
+    link.sendDeliveries(List.of(createDelivery(1, 1).build()));
+
+    assertThat(node.takeCall(DeliveryResult.class).getProcessedCount()).isEqualTo(1);
+    assertThat(node.gateway.listWorkers()).isEmpty();
+    CompletableFuture<Void> closed = CompletableFuture.runAsync(worker::close);
+    node.takeCall(FakeNode.Draining.class).completion().complete(null);
+    node.takeCall(FakeNode.Removed.class);
+    closed.get();
   }
 
   @Test

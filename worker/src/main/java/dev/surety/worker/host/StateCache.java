@@ -12,7 +12,7 @@ public final class StateCache {
   /** The heap that one host and one state entry take beyond their serialized size. */
   private static final int HOST_OVERHEAD_BYTES = 320;
 
-  private static final int ENTRY_OVERHEAD_BYTES = 160;
+  public static final int ENTRY_OVERHEAD_BYTES = 160;
 
   /**
    * @param state null records only that the host's state does not travel with its deliveries
@@ -41,6 +41,18 @@ public final class StateCache {
     }
   }
 
+  /** Returns 0 for a host that is not cached. */
+  public synchronized long getHeapBytes(HostId host) {
+    Entry entry = entries.get(host);
+    return entry == null ? 0 : entry.heapBytes();
+  }
+
+  public synchronized void evictHostsAbove(long maxHeapBytes) {
+    while (!entries.isEmpty() && heapBytes > maxHeapBytes) {
+      evictOldestHost();
+    }
+  }
+
   public synchronized void evictAllHosts() {
     entries.clear();
     heapBytes = 0;
@@ -64,9 +76,7 @@ public final class StateCache {
     }
     entries.put(host, new Entry(state, epoch, entryBytes, nowMs));
     heapBytes += entryBytes;
-    while (heapBytes > budgetBytes) {
-      evictOldestHost();
-    }
+    evictHostsAbove(budgetBytes);
   }
 
   private void evictOldestHost() {
