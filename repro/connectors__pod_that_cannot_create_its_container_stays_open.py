@@ -7,7 +7,10 @@ state.waiting.reason CreateContainerError in phase Pending. The first obligation
 Expected: within 45 s the first obligation has an outcome other than fulfilled, and the second is fulfilled.
 docs/connectors.md: a pod that "cannot start its container" is declined.
 Without the trigger, the failure is reported as containerd does: state.terminated.reason StartError.
+
+The mock applies a patch of the image, and plays the kubelet that then reports a name with upper case as InvalidImageName.
 """
+import json
 import sys
 
 sys.dont_write_bytecode = True
@@ -26,14 +29,22 @@ kubernetes = mocks.KubernetesMock()
 
 
 def create_response(request):
-    response = kubernetes.create_response(request)
+    if request.method == "PATCH" and "spec" in (patch := json.loads(request.body)):
+        pod = kubernetes.pods[request.path.rsplit("/", 1)[1]]
+        pod["spec"]["containers"][0].update(patch["spec"]["containers"][0])
+        response = mocks.encode_json(200, pod)
+    else:
+        response = kubernetes.create_response(request)
     for pod in list(kubernetes.pods.values()):
-        if pod["spec"]["containers"][0].get("command") == ["/missing"]:
+        container = pod["spec"]["containers"][0]
+        if container.get("command") == ["/missing"]:
+            state = STATE if container["image"].islower() else {"waiting": {"reason": "InvalidImageName"}}
+            pod["metadata"]["resourceVersion"] = "1"
             pod["spec"]["nodeName"] = "worker-1"
             pod["status"] = {
                 "phase": "Pending" if mocks.HAS_TRIGGER else "Failed",
                 "startTime": mocks.format_time(),
-                "containerStatuses": [{"name": "sandbox", "ready": False, "state": STATE, "lastState": {}}],
+                "containerStatuses": [{"name": "sandbox", "ready": False, "state": state, "lastState": {}}],
             }
     return response
 

@@ -40,7 +40,7 @@ describe('stripe', () => {
 
   const intents = createClient('stripe').paymentIntents;
   const refunds = createClient('stripe_refund').refunds;
-  const confirmation: Stripe.PaymentIntentConfirmParams = { off_session: true, error_on_requires_action: true };
+  const confirmation: Stripe.PaymentIntentConfirmParams = { off_session: true };
 
   function createIntent(key: string, changes: Partial<Stripe.PaymentIntentCreateParams> = {}) {
     const parameters: Stripe.PaymentIntentCreateParams = {

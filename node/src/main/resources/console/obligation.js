@@ -127,9 +127,10 @@ function listSteps(obligation, sourceRecords) {
  */
 function createOutcomeStep(label, time, outcome) {
   const author = outcome.operator === undefined ? '' : `, decided by ${outcome.operator}`;
+  const result = outcome.abridged_result ? { abridged_result: outcome.abridged_result } : outcome.result;
   return {
     time,
     title: createElement('span', '', `${label}${author} `, createStateBadge(outcome)),
-    detail: createElement('div', '', outcome.message ?? null, createJson(outcome.result ?? undefined, 2)),
+    detail: createElement('div', '', outcome.message ?? null, createJson(result ?? undefined, 2)),
   };
 }

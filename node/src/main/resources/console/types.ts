@@ -63,6 +63,7 @@ export interface Cluster {
 export interface Outcome {
   outcome: 'fulfilled' | 'expired' | 'failed' | null;
   result?: unknown;
+  abridged_result?: unknown;
   late?: boolean;
   cause?: string;
   reason?: string;

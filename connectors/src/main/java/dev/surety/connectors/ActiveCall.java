@@ -17,7 +17,6 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpVersion;
-import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
@@ -186,7 +185,8 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
         responseBody = Unpooled.buffer(chunk.readableBytes());
       }
       responseBody.writeBytes(chunk);
-      if (responseBody.readableBytes() > MAX_RESPONSE_BYTES) {
+      if (responseBody.readableBytes() > MAX_RESPONSE_BYTES
+          && ReplyBody.isAsciiCompatible(response, responseBody)) {
         abridger = new JsonAbridger();
         responseBody = abridger.appendChunk(responseBody);
       }
@@ -239,12 +239,6 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
       return;
     }
     Evidence evidence = readEvidence(response);
-    if (abridger != null && NEGATIVE_KINDS.contains(evidence.getKind())) {
-      String message = "a body over " + MAX_RESPONSE_BYTES + " bytes cannot prove an absence";
-      evidence =
-          EvidenceMessages.createEvidence(EVIDENCE_KIND_UNKNOWN, message, endpoint.redactor())
-              .build();
-    }
     if (!reusable || connection == null) {
       reportAfterAbort(evidence);
       return;
@@ -264,18 +258,33 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
   }
 
   private Evidence readEvidence(HttpResponse response) {
-    String body = responseBody == null ? "" : responseBody.toString(StandardCharsets.UTF_8);
-    responseBody = null;
-    var reply = new ProviderResponse(response.status().code(), response.headers()::get, body);
+    int status = response.status().code();
     try {
-      return EvidenceMessages.toMessage(
-          exchange.responseReader().apply(reply), reply, endpoint.redactor(), clock.getWallMs());
-    } catch (Exception | LinkageError | StackOverflowError | AssertionError e) {
-      String message =
-          "the connector cannot read the HTTP " + reply.getStatus() + " response: " + e;
-      return EvidenceMessages.createEvidence(EVIDENCE_KIND_UNKNOWN, message, endpoint.redactor())
-          .build();
+      ReplyBody body =
+          ReplyBody.decodeBody(
+              response, Objects.requireNonNullElse(responseBody, Unpooled.EMPTY_BUFFER));
+      responseBody = null;
+      var reply = new ProviderResponse(status, response.headers()::get, body.text());
+      Evidence evidence =
+          EvidenceMessages.toMessage(
+              exchange.responseReader().apply(reply),
+              reply,
+              body,
+              endpoint.redactor(),
+              clock.getWallMs());
+      return (abridger != null || body.pruned()) && NEGATIVE_KINDS.contains(evidence.getKind())
+          ? createUnknown(
+              "a body over %d bytes or %d JSON values cannot prove an absence"
+                  .formatted(MAX_RESPONSE_BYTES, JsonPruner.MAX_VALUE_COUNT))
+          : evidence;
+    } catch (Throwable e) { // A connector's libraries can throw any Error.
+      return createUnknown("the connector cannot read the HTTP " + status + " response: " + e);
     }
+  }
+
+  private Evidence createUnknown(String message) {
+    return EvidenceMessages.createEvidence(EVIDENCE_KIND_UNKNOWN, message, endpoint.redactor())
+        .build();
   }
 
   @Override
@@ -284,7 +293,12 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
   }
 
   static String describeError(Throwable error) {
-    return error.getMessage() == null ? error.toString() : error.getMessage();
+    String message = error.getMessage() == null ? error.toString() : error.getMessage();
+    // The OpenSSL engine has the reason for a rejected certificate only as its cause.
+    Throwable cause = error.getCause();
+    return cause == null || cause.getMessage() == null || message.contains(cause.getMessage())
+        ? message
+        : message + ": " + cause.getMessage();
   }
 
   private void failCall(String message) {

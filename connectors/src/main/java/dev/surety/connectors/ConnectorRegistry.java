@@ -3,7 +3,6 @@ package dev.surety.connectors;
 import dev.surety.sdk.connector.Connector;
 import java.io.IOException;
 import java.net.URL;
-import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,8 +49,7 @@ public final class ConnectorRegistry {
         throw new ConfigurationException("cannot read connector jar " + jar + ": " + e);
       }
     }
-    var loader =
-        new URLClassLoader(urls.toArray(URL[]::new), ConnectorRegistry.class.getClassLoader());
+    var loader = new ConnectorClassLoader(urls, ConnectorRegistry.class.getClassLoader());
     try {
       return new ConnectorRegistry(ServiceLoader.load(Connector.class, loader));
     } catch (ServiceConfigurationError | LinkageError e) {

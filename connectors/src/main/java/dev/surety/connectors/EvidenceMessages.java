@@ -1,5 +1,6 @@
 package dev.surety.connectors;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -8,13 +9,16 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.surety.core.record.AbridgedResults;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.RefusalScope;
+import dev.surety.sdk.Json;
 import dev.surety.sdk.connector.Evidence.Kind;
 import dev.surety.sdk.connector.ProviderResponse;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -38,6 +42,7 @@ final class EvidenceMessages {
   static Evidence toMessage(
       dev.surety.sdk.connector.Evidence evidence,
       ProviderResponse response,
+      ReplyBody body,
       Redactor redactor,
       long nowMs) {
     String handle = evidence.handle();
@@ -49,8 +54,10 @@ final class EvidenceMessages {
         createEvidence(toMessage(evidence.kind()), evidence.message(), redactor)
             .setHandle(handle)
             .setMisconfigured(evidence.kind() == Kind.APPLIED_BUT_MISCONFIGURED)
-            .setResultJson(encodeResult(evidence.result(), redactor))
             .setScope(toMessage(evidence.scope()));
+    if (message.getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED) {
+      setResult(message, evidence.result(), response, body, redactor);
+    }
     evidence.providerTimeMs().ifPresent(message::setProviderTimeMs);
     evidence
         .retryAfter()
@@ -74,9 +81,58 @@ final class EvidenceMessages {
         .map(timeMs -> Duration.ofMillis(timeMs - providerNowMs));
   }
 
-  /** Returns compact JSON, or nothing if {@code result} is missing or exceeds a limit. */
-  private static ByteString encodeResult(JsonNode result, Redactor redactor) {
+  private static void setResult(
+      Evidence.Builder message,
+      JsonNode result,
+      ProviderResponse response,
+      ReplyBody body,
+      Redactor redactor) {
     if (result.isMissingNode()) {
+      message.setResultAbridged(body.pruned() || hasUnreadableJson(response));
+      return;
+    }
+    ByteString json = encodeResult(result, redactor);
+    boolean abridged = json.isEmpty() || hasReplacedBytes(body, json.toStringUtf8());
+    message
+        .setResultAbridged(abridged)
+        .setResultJson(abridged ? abridgeResult(result, body, redactor) : json);
+  }
+
+  private static boolean hasUnreadableJson(ProviderResponse response) {
+    String text = response.getBody().stripLeading();
+    return (text.startsWith("{") || text.startsWith("[")) && response.getJson().isMissingNode();
+  }
+
+  private static boolean hasReplacedBytes(ReplyBody body, String text) {
+    return body.hasInvalidBytes() && text.indexOf('\uFFFD') >= 0;
+  }
+
+  private static ByteString abridgeResult(JsonNode result, ReplyBody body, Redactor redactor) {
+    try (JsonParser parser = result.traverse()) {
+      byte[] json = AbridgedResults.abridgeResult(parser).toByteArray();
+      var fields = (ObjectNode) Json.decodeTree("result", json);
+      fields.properties().removeIf(field -> hasReplacedBytes(body, field.toString()));
+      return fields.isEmpty() ? ByteString.EMPTY : encodeResult(fields, redactor);
+    } catch (IOException | IllegalArgumentException e) {
+      return ByteString.EMPTY; // The effect happened, whatever its result looks like.
+    }
+  }
+
+  /** Returns a lower bound of the length of {@code node}, which stops growing past the limit. */
+  private static long computeMinLength(JsonNode node, int depth) {
+    long length = node.isTextual() ? node.textValue().length() : 1;
+    for (JsonNode child : node) {
+      if (length > Limits.MAX_RESULT_BYTES || depth > Limits.MAX_JSON_DEPTH) {
+        break;
+      }
+      length += 1 + computeMinLength(child, depth + 1);
+    }
+    return length;
+  }
+
+  /** Returns compact JSON, or nothing if {@code result} exceeds a limit. */
+  private static ByteString encodeResult(JsonNode result, Redactor redactor) {
+    if (computeMinLength(result, 1) > Limits.MAX_RESULT_BYTES) {
       return ByteString.EMPTY;
     }
     try {

@@ -2,6 +2,7 @@ package dev.surety.connectors;
 
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_INVALID;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_MISCONFIGURED;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_REFUSED;
 import static dev.surety.protocol.RefusalScope.REFUSAL_SCOPE_ACCOUNT;
 import static dev.surety.protocol.RefusalScope.REFUSAL_SCOPE_TARGET;
 
@@ -112,7 +113,7 @@ public final class HttpProviderGateway implements ProviderGateway {
               call.obligation().getRequest().getAccount(),
               call.credentialFingerprint());
       exchange = Objects.requireNonNull(buildExchange(call, endpoint), "exchange");
-    } catch (Exception | LinkageError | StackOverflowError | AssertionError e) {
+    } catch (Throwable e) { // A connector's libraries can throw any Error.
       Evidence refusal =
           createRefusal(call, e, endpoint == null ? Redactor.NONE : endpoint.redactor());
       context.runOnContext(ignored -> onEvidence.accept(refusal));
@@ -149,7 +150,7 @@ public final class HttpProviderGateway implements ProviderGateway {
   public long getCredentialFingerprint(ProviderDefinition provider, String account) {
     try {
       return endpoints.getEndpoint(provider, account, 0).credentialFingerprint();
-    } catch (RuntimeException | LinkageError | StackOverflowError | AssertionError e) {
+    } catch (Throwable e) {
       return UNREADABLE_CREDENTIALS; // The call's evidence reports the error.
     }
   }
@@ -192,6 +193,13 @@ public final class HttpProviderGateway implements ProviderGateway {
 
   private static Evidence createRefusal(ProviderCall call, Throwable error, Redactor redactor) {
     String message = String.valueOf(error.getMessage());
+    if (error instanceof PayloadException rejection) {
+      boolean unsendable = rejection.getKind() == PayloadException.Kind.UNSENDABLE;
+      return EvidenceMessages.createEvidence(
+              unsendable ? EVIDENCE_KIND_INVALID : EVIDENCE_KIND_REFUSED, message, redactor)
+          .setUnsendable(unsendable)
+          .build();
+    }
     if (error instanceof InvalidObligationException) {
       return EvidenceMessages.createEvidence(EVIDENCE_KIND_INVALID, message, redactor).build();
     }

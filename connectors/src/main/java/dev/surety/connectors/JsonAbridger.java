@@ -3,6 +3,7 @@ package dev.surety.connectors;
 import dev.surety.protocol.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.Set;
 
 /**
  * Shortens a JSON text that arrives in chunks: drops whitespace, and truncates each string to a
@@ -11,6 +12,7 @@ import io.netty.buffer.Unpooled;
 final class JsonAbridger {
   private static final int MAX_STRING_LENGTH = 2 * Limits.MAX_RESULT_BYTES;
   private static final int UNICODE_ESCAPE_DIGIT_COUNT = 4;
+  private static final Set<Byte> BYTE_ORDER_MARK = Set.of((byte) 0xEF, (byte) 0xBB, (byte) 0xBF);
 
   private final ByteBuf output = Unpooled.buffer();
   private boolean isOtherText;
@@ -35,6 +37,9 @@ final class JsonAbridger {
     if (next == ' ' || next == '\t' || next == '\r' || next == '\n') {
       return false;
     }
+    if (!output.isReadable() && BYTE_ORDER_MARK.contains(next)) {
+      return false;
+    }
     isOtherText = !output.isReadable() && next != '{' && next != '[';
     inString = next == '"';
     stringLength = 0;
@@ -51,7 +56,7 @@ final class JsonAbridger {
     } else {
       afterBackslash = next == '\\';
       inString = next != '"';
-      stringLength++;
+      stringLength += (next & 0xC0) == 0x80 ? 0 : 1; // A UTF-8 sequence is kept or dropped whole.
     }
     return !inString || stringLength <= MAX_STRING_LENGTH;
   }

@@ -101,8 +101,8 @@ final class PooledConnection extends ChannelInboundHandlerAdapter {
     if (part.decoderResult().isFailure()) {
       failRequest(part.decoderResult().cause());
     } else if (part instanceof HttpResponse head) {
-      // Continue and Early Hints announce a final response.
-      if (head.status().code() != 100 && head.status().code() != 103) {
+      // Every 1xx but Switching Protocols announces a final response.
+      if (head.status().code() / 100 != 1 || head.status().code() == 101) {
         response = head;
         current.onResponse(head);
       }

@@ -21,6 +21,8 @@ import io.vertx.core.internal.ContextInternal;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -44,15 +46,17 @@ final class ProviderDialer {
   private final EventLoop eventLoop;
   private final Bootstrap bootstrap;
   private final Set<Channel> channels = new HashSet<>();
+  private final HostAddresses hostAddresses;
   private boolean closed;
 
   ProviderDialer(ContextInternal context) {
     eventLoop = context.nettyEventLoop();
+    hostAddresses = new HostAddresses(eventLoop);
     bootstrap =
         new Bootstrap()
             .group(eventLoop)
+            .disableResolver()
             .channelFactory(context.owner().transport().channelFactory(false))
-            .resolver(context.owner().nameResolver().nettyAddressResolverGroup())
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
   }
 
@@ -101,19 +105,56 @@ final class ProviderDialer {
 
   private void connectChannel(
       Endpoint.Origin origin, @Nullable SslContext tlsContext, Promise<Channel> result) {
+    String host = origin.host().replace("[", "").replace("]", "");
+    Future<List<InetAddress>> resolved = hostAddresses.resolveHost(host);
+    resolved.addListener(
+        ignored -> {
+          if (resolved.isSuccess()) {
+            List<InetSocketAddress> addresses =
+                hostAddresses.sortAddresses(resolved.getNow(), origin.port());
+            connectAddresses(host, addresses, tlsContext, result);
+          } else {
+            result.tryFailure(resolved.cause());
+          }
+        });
+  }
+
+  /** Tries each of {@code addresses} in turn. No request has been written when one fails. */
+  private void connectAddresses(
+      String host,
+      List<InetSocketAddress> addresses,
+      @Nullable SslContext tlsContext,
+      Promise<Channel> result) {
     if (closed) {
       result.tryFailure(new IOException("the node is stopping"));
       return;
     }
-    String host = origin.host().replace("[", "").replace("]", "");
-    ChannelHandler handler = new ConnectHandler(host, origin.port(), tlsContext, result);
-    ChannelFuture connecting = bootstrap.clone().handler(handler).connect(host, origin.port());
+    InetSocketAddress address = addresses.getFirst();
+    ChannelHandler handler = new ConnectHandler(host, address.getPort(), tlsContext, result);
+    ChannelFuture connecting = bootstrap.clone().handler(handler).connect(address);
+    result.addListener(ignored -> recordResult(address, connecting, result));
     connecting.addListener(
         ignored -> {
-          if (!connecting.isSuccess()) {
+          if (connecting.isSuccess()) {
+            return;
+          }
+          hostAddresses.recordFailure(address);
+          if (addresses.size() > 1) {
+            connectAddresses(host, addresses.subList(1, addresses.size()), tlsContext, result);
+          } else {
             result.tryFailure(connecting.cause());
           }
         });
+  }
+
+  /** Records the end of the TLS handshake, if {@code address} accepted the connection. */
+  private void recordResult(
+      InetSocketAddress address, ChannelFuture connecting, Future<Channel> result) {
+    if (connecting.isSuccess() && result.isSuccess()) {
+      hostAddresses.recordSuccess(address);
+    } else if (connecting.isSuccess()) {
+      hostAddresses.recordFailure(address);
+    }
   }
 
   /** Reads the JVM's trust store or {@code trustedPem}, so it must not run on an event loop. */

@@ -2,12 +2,13 @@ package dev.surety.connectors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import dev.surety.sdk.connector.ProviderRequest;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Removes secrets from text, in the encodings in which a provider is likely to echo them. */
@@ -16,6 +17,12 @@ final class Redactor {
 
   private static final String REPLACEMENT = "[redacted]";
   private static final int MIN_SUFFIX_LENGTH = 16;
+
+  /** A shorter part of a secret's base64 could occur in ordinary text. */
+  private static final int MIN_FRAGMENT_LENGTH = 8;
+
+  /** Of JSON text that is nested in strings up to three times. */
+  private static final int MAX_BACKSLASH_COUNT = 7;
 
   private final List<String> encodedSecrets;
 
@@ -31,21 +38,115 @@ final class Redactor {
   String redactText(String text) {
     String result = text;
     for (int index = 0; index < encodedSecrets.size(); index++) {
-      result = result.replace(encodedSecrets.get(index), REPLACEMENT);
+      String secret = encodedSecrets.get(index);
+      if (result.length() >= secret.length()) {
+        result = replaceEscaped(result.replace(secret, REPLACEMENT), secret);
+      }
     }
     return result;
   }
 
   private static Stream<String> listEncodings(String secret) {
-    String escaped = new String(JsonStringEncoder.getInstance().quoteAsString(secret));
     // Without a well-known prefix such as "whsec_", the rest is still the secret.
     String suffix = secret.substring(secret.lastIndexOf('_') + 1);
-    return Stream.of(
-        secret,
-        suffix.length() >= MIN_SUFFIX_LENGTH ? suffix : secret,
-        escaped,
-        escaped.replace("/", "\\/"),
-        ProviderRequest.encodeComponent(secret),
-        Base64.getEncoder().withoutPadding().encodeToString(secret.getBytes(UTF_8)));
+    return Stream.of(secret, suffix.length() >= MIN_SUFFIX_LENGTH ? suffix : secret)
+        .distinct()
+        .flatMap(
+            text ->
+                Stream.concat(
+                    Stream.of(text, text.replace(' ', '+'), ProviderRequest.encodeComponent(text)),
+                    listBase64Encodings(text.getBytes(UTF_8))));
+  }
+
+  /** Covers both alphabets, and every position of the secret within the encoded data. */
+  private static Stream<String> listBase64Encodings(byte[] secret) {
+    Stream<String> fragments =
+        IntStream.range(0, 3)
+            .mapToObj(offset -> encodeFragment(secret, offset))
+            .filter(fragment -> fragment.length() >= MIN_FRAGMENT_LENGTH);
+    return Stream.concat(
+            Stream.of(Base64.getEncoder().withoutPadding().encodeToString(secret)), fragments)
+        .flatMap(text -> Stream.of(text, text.replace('+', '-').replace('/', '_')));
+  }
+
+  /** Returns the base64 characters that depend only on {@code secret}, at byte {@code offset}. */
+  private static String encodeFragment(byte[] secret, int offset) {
+    byte[] data = new byte[offset + secret.length];
+    System.arraycopy(secret, 0, data, offset, secret.length);
+    return Base64.getEncoder()
+        .encodeToString(data)
+        .substring(Math.ceilDiv(offset * 8, 6), data.length * 8 / 6);
+  }
+
+  /** Replaces each occurrence in which characters are escaped, or lines are wrapped. */
+  private static String replaceEscaped(String text, String secret) {
+    if (text.indexOf('%') < 0 && text.indexOf('\\') < 0 && text.indexOf('\n') < 0) {
+      return text;
+    }
+    var result = new StringBuilder();
+    int copiedLength = 0;
+    for (int index = 0; index < text.length(); index++) {
+      int endIndex = index < copiedLength ? -1 : matchSecret(text, index, secret);
+      if (endIndex >= 0) {
+        result.append(text, copiedLength, index).append(REPLACEMENT);
+        copiedLength = endIndex;
+      }
+    }
+    return copiedLength == 0 ? text : result.append(text, copiedLength, text.length()).toString();
+  }
+
+  /** Returns the index after {@code secret}, or -1 if it does not start at {@code startIndex}. */
+  private static int matchSecret(String text, int startIndex, String secret) {
+    int index = startIndex;
+    for (int secretIndex = 0; secretIndex < secret.length() && index >= 0; secretIndex++) {
+      char expected = secret.charAt(secretIndex);
+      int endIndex = matchCharacter(text, index, expected);
+      index =
+          endIndex < 0 && secretIndex > 0
+              ? matchCharacter(text, skipLineBreak(text, index), expected)
+              : endIndex;
+    }
+    return index;
+  }
+
+  private static int skipLineBreak(String text, int index) {
+    return Stream.of("\r\n", "\n", "\\r\\n", "\\n")
+        .filter(lineBreak -> text.startsWith(lineBreak, index))
+        .findFirst()
+        .map(lineBreak -> index + lineBreak.length())
+        .orElse(index);
+  }
+
+  /** Returns the index after {@code expected} or its percent or JSON escape, or -1. */
+  private static int matchCharacter(String text, int index, char expected) {
+    if (index >= text.length()) {
+      return -1;
+    }
+    if (text.charAt(index) == '%') {
+      int digitIndex = expected != '%' && text.startsWith("25", index + 1) ? index + 3 : index + 1;
+      if (hasHexDigits(text, digitIndex, 2, expected)) {
+        return digitIndex + 2;
+      }
+    } else if (text.charAt(index) == '\\') {
+      int nextIndex = index + 1;
+      while (expected != '\\'
+          && nextIndex < index + MAX_BACKSLASH_COUNT
+          && text.startsWith("\\", nextIndex)) {
+        nextIndex++;
+      }
+      if (text.startsWith("u", nextIndex) && hasHexDigits(text, nextIndex + 1, 4, expected)) {
+        return nextIndex + 5;
+      }
+      int escapeIndex = "\"\\/\b\f\n\r\t".indexOf(expected);
+      if (escapeIndex >= 0 && text.regionMatches(nextIndex, "\"\\/bfnrt", escapeIndex, 1)) {
+        return nextIndex + 1;
+      }
+    }
+    return text.charAt(index) == expected ? index + 1 : -1;
+  }
+
+  private static boolean hasHexDigits(String text, int index, int digitCount, char expected) {
+    String digits = HexFormat.of().toHexDigits(expected);
+    return text.regionMatches(true, index, digits, digits.length() - digitCount, digitCount);
   }
 }

@@ -54,6 +54,9 @@ final class RequestEncoder {
     if (!headers.containsKey("user-agent")) {
       appendHeader(head, "user-agent", "surety");
     }
+    if (!headers.containsKey("accept-encoding")) {
+      appendHeader(head, "accept-encoding", "identity"); // Its absence would allow every coding.
+    }
     boolean hasParent =
         appendTraceHeader(head, "traceparent", TRACEPARENT, obligation.getTraceparent());
     boolean hasState =

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.surety.sdk.connector.InvalidSettingException;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.SortedMap;
 import java.util.UUID;
@@ -22,10 +23,18 @@ final class Secrets {
     boolean valid =
         text.matches("env:[A-Za-z_][A-Za-z0-9_]*")
             || (text.startsWith(FILE_PREFIX)
-                && Path.of(text.substring(FILE_PREFIX.length())).isAbsolute());
+                && isAbsolutePath(text.substring(FILE_PREFIX.length())));
     if (!valid) {
       throw new ConfigurationException(
           "expected a reference to the secret, env:NAME or file:/ABSOLUTE/PATH, not its value");
+    }
+  }
+
+  private static boolean isAbsolutePath(String text) {
+    try {
+      return Path.of(text).isAbsolute();
+    } catch (InvalidPathException e) {
+      return false; // Its message quotes the text.
     }
   }
 

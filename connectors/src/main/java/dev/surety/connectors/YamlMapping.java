@@ -36,6 +36,10 @@ final class YamlMapping {
   private static final Pattern JOINED_VALUE =
       Pattern.compile("(?s)(?<=[A-Za-z])(?:[:=]|\\s+(?=\\S)).+");
 
+  /** Names of providers and accounts may contain ":" too, and are needed in a path. */
+  private static final Pattern JOINED_SECRET =
+      Pattern.compile("(?is)(?<=token|secret|key|password)[:=\\s].+");
+
   private static final Pattern KEY_FORMAT = Pattern.compile("[A-Za-z_-]{1,32}");
   private static final String REDACTED = "[redacted]";
 
@@ -89,11 +93,18 @@ final class YamlMapping {
     }
   }
 
-  /** Returns an empty mapping if {@code key} is absent or has no value. */
+  /** Returns an empty mapping if {@code key} is absent. */
   YamlMapping getMapping(String key) {
     var mapping = new YamlMapping(getPath(key), getLine(key));
     NodeTuple entry = entries.get(key);
-    if (entry != null && hasValue(entry)) {
+    if (entry != null) {
+      if (!hasValue(entry)) {
+        // A key without a value may be a misplaced value.
+        throw createError(
+            getLine(key),
+            getPath(KEY_FORMAT.matcher(key).matches() ? key : REDACTED),
+            "has no value; indent its keys below it, give {} or remove the key");
+      }
       mapping.addEntries(entry.getValueNode());
     }
     return mapping;
@@ -187,13 +198,17 @@ final class YamlMapping {
       }
       NodeTuple first = entries.put(key.getValue(), entry);
       if (first != null) {
-        throw createError(key.getValue(), "duplicate key, first on line " + getKeyLine(first));
+        throw createError(
+            getKeyLine(entry),
+            getPath(redactJoinedValue(key.getValue())),
+            "duplicate key, first on line " + getKeyLine(first));
       }
     }
   }
 
   private String getPath(String key) {
-    return path.isEmpty() ? key : path + '.' + key;
+    String name = JOINED_SECRET.matcher(key).replaceFirst(' ' + REDACTED);
+    return path.isEmpty() ? name : path + '.' + name;
   }
 
   private int getLine(String key) {

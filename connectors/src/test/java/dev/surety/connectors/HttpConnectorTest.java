@@ -83,6 +83,9 @@ class HttpConnectorTest {
       SEND, 200, DECLINED, UNKNOWN
       SEND, 200, declined", UNKNOWN
       SEND, 200, open, APPLIED
+      SEND, 200, failed, UNKNOWN
+      SEND, 201, PAYMENT_REJECTED, UNKNOWN
+      SEND, 200, processing, UNKNOWN
       SEND, 206, , UNKNOWN
       SEND, 301, , MISCONFIGURED
       SEND, 302, , UNKNOWN
@@ -131,6 +134,23 @@ class HttpConnectorTest {
 
     assertThat(getKindName(fixture.runCall(CallKind.valueOf("CALL_KIND_" + call), status, body)))
         .isEqualTo(expectedKind);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "lookup_lag: 0s, 200, failed, UNKNOWN",
+    "lookup_lag: 0s, 200, bounced, PENDING",
+    "abort: true, 200, bounced, PENDING",
+    "abort: true, 202, , PENDING",
+    "lookup_lag: 0s, 200, , APPLIED"
+  })
+  void asksAProviderThatCanTellInsteadOfGuessing(
+      String promise, int status, String state, String expectedKind) {
+    fixture.configure(
+        "connector: http, url: '$URL', contract: {key_retention: 1h, " + promise + "}");
+    String body = state == null ? "{}" : "{\"state\":\"" + state + "\"}";
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, status, body))).isEqualTo(expectedKind);
   }
 
   @Test

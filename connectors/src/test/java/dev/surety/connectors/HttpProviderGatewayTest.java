@@ -81,8 +81,10 @@ class HttpProviderGatewayTest {
 
   @Test
   void doesNotTakeAnInterimResponseForTheNextCalls() {
+    fixture.configure(PROVIDER + "connection_idle_timeout: 1m, call_timeout: 1s");
     fixture.server.addRawResponse("HTTP/1.1 102 Processing\r\n\r\n");
     assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("UNKNOWN");
+    fixture.configure(PROVIDER + "connection_idle_timeout: 1m, call_timeout: 30s");
     fixture.runCall(CALL_KIND_SEND, 200, "{}");
 
     assertThat(fixture.getLastRequest().connectionIndex()).isEqualTo(1);
@@ -174,6 +176,14 @@ class HttpProviderGatewayTest {
     assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("APPLIED");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {102, 104, 199})
+  void readsTheFinalResponseAfterAnyInterimOne(int status) {
+    fixture.server.addRawResponse("HTTP/1.1 " + status + " X\r\n\r\nHTTP/1.1 204 OK\r\n\r\n");
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("APPLIED");
+  }
+
   @Test
   void writesNothingWithAVoidPermit() {
     fixture.tryStartPermit = () -> false;
@@ -193,6 +203,14 @@ class HttpProviderGatewayTest {
       assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("NOT_SENT");
       assertThat(permitStarted).isFalse();
     }
+  }
+
+  @Test
+  void connectsToTheNextAddressOfAName() {
+    String url = fixture.server.getUrl().replace("127.0.0.1", TwoAddressResolver.HOST);
+    fixture.configure(HTTP + "url: '" + url + "'");
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 200, "{}"))).isEqualTo("APPLIED");
   }
 
   @Test
@@ -391,7 +409,9 @@ class HttpProviderGatewayTest {
     fixture.configure(HTTP + "url: 'https://127.0.0.1:" + port + "'");
     assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("NOT_SENT");
     fixture.configure(HTTP + "url: 'https://localhost:" + port + "', ca_file: " + certificate);
-    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("NOT_SENT");
+    Evidence wrongName = fixture.runCall(CALL_KIND_SEND);
+    assertThat(getKindName(wrongName)).isEqualTo("NOT_SENT");
+    assertThat(wrongName.getMessage()).contains("matching localhost");
   }
 
   private String sendForResult(String body) {

@@ -2,6 +2,7 @@ package dev.surety.connectors;
 
 import static dev.surety.connectors.GatewayFixture.getKindName;
 import static dev.surety.protocol.CallKind.CALL_KIND_SEND;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.core.effect.Attempts;
@@ -26,10 +27,11 @@ class HttpStatusesTest {
       String provider =
           "connector: http, url: '$URL', contract: {key_retention: 1h, lookup_lag: 0s, abort: true}";
       for (int status = 100; status <= 599; status++) {
-        // No final response follows an interim one here.
-        fixture.configure(
-            provider + (status == 100 || status == 103 ? ", call_timeout: 500ms" : ""));
-        Evidence reply = fixture.runCall(kind, status, "");
+        fixture.configure(provider);
+        Evidence reply =
+            status < 200
+                ? runInterimCall(fixture, kind, status)
+                : fixture.runCall(kind, status, "");
         String kindName = getKindName(reply);
         if (kind == CALL_KIND_SEND && status >= 200) {
           assertThat(kindName).as("HTTP %d", status).isEqualTo(getExpectedSendKind(status));
@@ -60,6 +62,16 @@ class HttpStatusesTest {
         }
       }
     }
+  }
+
+  /** The connection closes before a final response. */
+  private static Evidence runInterimCall(GatewayFixture fixture, CallKind kind, int status) {
+    fixture.server.addAction(
+        socket -> {
+          socket.getOutputStream().write(("HTTP/1.1 " + status + " X\r\n\r\n").getBytes(UTF_8));
+          socket.close();
+        });
+    return fixture.runCall(kind);
   }
 
   private static String getExpectedSendKind(int status) {

@@ -62,7 +62,7 @@ class ProviderConfigurationTest {
                 staleness: {default_ttl: 2d, when_overdue_in_doubt: wait}
                 accounts:
                   007: {token: "env:TOKEN", concurrency: 9}
-                  no:
+                  no: {}
                 """
                     .indent(4));
 
@@ -137,6 +137,12 @@ class ProviderConfigurationTest {
       call_timeout: 2s token:hunter2   | line 6: providers.p.call_timeout: expected a duration
       token: !hunter2!x                | line 6: invalid YAML
       token: !!hunter2                 | line 6: invalid YAML
+      token: "file:hunter2\\0"          | line 6: providers.p.token: expected a reference
+      accounts: {token:hunter2: x}     | line 6: providers.p.accounts.token [redacted]: expected a mapping
+      accounts: {a: {token:hunter2: x, token:hunter2: x}} | line 6: providers.p.accounts.a.token [redacted]: duplicate key
+      accounts: {hunter2}              | line 6: providers.p.accounts.[redacted]: has no value
+      per_target:                      | line 6: providers.p.per_target: has no value
+      accounts:                        | line 6: providers.p.accounts: has no value
       token: *hunter2                  | line 6: invalid YAML
       accounts: {a: {url: "http://u:hunter2@127.0.0.1"}} | line 6: providers.p.accounts.a.url: expected a URL without credentials
       """)

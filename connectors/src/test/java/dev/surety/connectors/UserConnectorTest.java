@@ -35,10 +35,14 @@ class UserConnectorTest {
           switch (call.target()) {
             case "invalid" -> throw new InvalidObligationException("bad payload");
             case "missing-class" -> throw new NoClassDefFoundError("com/example/Missing");
+            case "error" -> throw new java.util.ServiceConfigurationError("no implementation");
+            case "library" -> throw new InvalidObligationException(org.yaml.snakeyaml.Yaml.class.getName() + " has "
+                + org.yaml.snakeyaml.Yaml.class.getDeclaredMethods().length + " methods");
             case "null" -> { return null; }
             default -> {}
           }
           return new Exchange(ProviderRequest.post("/" + call.target()), response -> {
+            if (response.getStatus() == 500) throw new java.util.ServiceConfigurationError("no parser");
             if (response.getStatus() != 200) throw new IllegalStateException("bad status");
             return Evidence.applied(response.getJson());
           });
@@ -52,15 +56,28 @@ class UserConnectorTest {
   @BeforeEach
   void createFixture() throws IOException {
     Path source = Files.writeString(directory.resolve("Faulty.java"), SOURCE);
+    Path library =
+        Files.writeString(
+            directory.resolve("Yaml.java"), "package org.yaml.snakeyaml; public class Yaml {}");
     String classPath = System.getProperty("java.class.path");
     assertThat(
             ToolProvider.getSystemJavaCompiler()
-                .run(null, null, null, "-proc:none", "-cp", classPath, source.toString()))
+                .run(
+                    null,
+                    null,
+                    null,
+                    "-proc:none",
+                    "-cp",
+                    classPath,
+                    source.toString(),
+                    library.toString()))
         .isZero();
     Path jar = directory.resolve("faulty.jar");
     try (var output = new JarOutputStream(Files.newOutputStream(jar))) {
       output.putNextEntry(new JarEntry("Faulty.class"));
       Files.copy(directory.resolve("Faulty.class"), output);
+      output.putNextEntry(new JarEntry("org/yaml/snakeyaml/Yaml.class"));
+      Files.copy(directory.resolve("Yaml.class"), output);
       output.putNextEntry(new JarEntry("META-INF/services/" + Connector.class.getName()));
       output.write("Faulty".getBytes(UTF_8));
     }
@@ -79,10 +96,22 @@ class UserConnectorTest {
   }
 
   @Test
+  void anErrorAfterTheWriteIsUnknown() {
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 500, "{}"))).isEqualTo("UNKNOWN");
+  }
+
+  @Test
+  void aConnectorGetsItsOwnVersionOfALibraryThatTheNodeHas() {
+    fixture.request.setTarget("library");
+
+    assertThat(fixture.runCall(CALL_KIND_SEND).getMessage()).endsWith("has 0 methods");
+  }
+
+  @Test
   void anExceptionBeforeTheWriteIsARefusal() {
     fixture.request.setTarget("invalid");
     assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("INVALID");
-    for (String target : List.of("missing-class", "null", "unencoded HTTP/1.1\r\n")) {
+    for (String target : List.of("missing-class", "error", "null", "unencoded HTTP/1.1\r\n")) {
       fixture.request.setTarget(target);
       Evidence evidence = fixture.runCall(CALL_KIND_SEND);
       assertThat(getKindName(evidence)).isEqualTo("MISCONFIGURED");

@@ -36,6 +36,8 @@ class VendorConnectorsTest {
           + "'payment_method':'pm_1',"
           + "'text':'<!channel> a & b','title':'T','branch':'a&b','image':'i','command':['echo','$(HOME)']}";
 
+  private static final String OTHER_KEY = "fedcba9876543210fedcba9876543210";
+
   @TempDir Path directory;
   @AutoClose private GatewayFixture fixture;
 
@@ -101,6 +103,8 @@ class VendorConnectorsTest {
       kubernetes | SEND | 400 | {'kind':'Status','message':'admission webhook denied the request'} | REFUSED
       kubernetes | SEND | 422 | {'kind':'Status','reason':'Invalid','details':{'causes':[{'field':'spec.runtimeClassName'}]}} | REFUSED
       kubernetes | SEND | 422 | {'kind':'Status','reason':'Invalid','details':{'causes':[{'field':'spec.containers[0].image'}]}} | INVALID
+      kubernetes | SEND | 500 | {'kind':'Status','message':'etcdserver: request is too large'} | REFUSED
+      slack | LOOKUP | 200 | {'ok':true,'messages':[{'ts':'9999999999.1','subtype':'tombstone','user':'USLACKBOT','text':'This message was deleted.'}]} | MISCONFIGURED
       kubernetes | LOOKUP | 404 | {'kind':'Status','reason':'NotFound','details':{'name':'n','kind':'namespaces'}} | MISCONFIGURED
       """)
   void readsResponse(String connector, String call, int status, String body, String expectedKind)
@@ -122,6 +126,7 @@ class VendorConnectorsTest {
       Pending   | {'waiting':{'reason':'ImagePullBackOff'}}          | PENDING
       Pending   | {'waiting':{'reason':'InvalidImageName'}}          | DECLINED
       Running   | {'running':{}}                                     | PENDING
+      Running   | {'running':{}},'ready':true                        | APPLIED
       Succeeded | {'terminated':{'reason':'Completed'}}              | APPLIED
       Failed    | {'terminated':{'reason':'Error'}}                  | APPLIED
       Failed    | {'terminated':{'reason':'StartError'}}             | DECLINED
@@ -167,7 +172,7 @@ class VendorConnectorsTest {
     fixture.pageCursor = filtered.getHandle();
     String page =
         "[{'number':1,'body':'<!-- surety-key: %s -->','created_at':'%s'}]"
-            .formatted(hasMarker ? KEY : "other", Instant.now().minusSeconds(ageSeconds));
+            .formatted(hasMarker ? KEY : OTHER_KEY, Instant.now().minusSeconds(ageSeconds));
 
     Evidence scanned =
         fixture.runCall(CALL_KIND_LOOKUP, 200, quote(page), "Link: </next>; rel=\"next\"");
@@ -211,7 +216,9 @@ class VendorConnectorsTest {
   @CsvSource({
     "a&b, Rewritten, 5, UNKNOWN",
     "a&b, Rewritten, 7200, ABSENT",
-    "a&b, surety-key: other, 5, ABSENT",
+    "a&b, surety-key: " + OTHER_KEY + ", 5, ABSENT",
+    "a&b, surety-key: other, 5, UNKNOWN",
+    "a&b, surety-key: " + OTHER_KEY + " surety-branch: 1234 -->, 5, UNKNOWN",
     "other, Rewritten, 5, ABSENT",
     "backport, surety-key: " + KEY + ", 5, UNKNOWN"
   })
@@ -358,6 +365,227 @@ class VendorConnectorsTest {
     assertThat(getKindName(evidence)).isEqualTo("INVALID");
     assertThat(evidence.getMessage()).startsWith(message);
     assertThat(fixture.server.requests).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "stripe, PREPARE",
+    "stripe_refund, SEND",
+    "slack, SEND",
+    "github, SEND",
+    "kubernetes, SEND"
+  })
+  void refusesAPayloadThatAnotherPointerWouldFind(String connector, String call)
+      throws IOException {
+    CallKind kind = CallKind.valueOf("CALL_KIND_" + call);
+    configure(connector);
+    fixture.setPayload(quote("{'metadata':{},'payload':" + PAYLOAD + "}"));
+    assertThat(getKindName(fixture.runCall(kind))).isEqualTo("REFUSED");
+
+    for (String pointer : List.of("/paylaod", "/metadata")) {
+      fixture.provider =
+          fixture.provider.toBuilder().putSettings("payload_pointer", pointer).build();
+      assertThat(getKindName(fixture.runCall(kind))).isEqualTo("REFUSED");
+    }
+    assertThat(fixture.server.requests).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      slack         | C0001   | {'text':''}                    | true
+      slack         | general | {'text':'a'}                   | true
+      github        | a/b     | {'title':'T'}                  | true
+      stripe_refund | t       | {}                             | true
+      slack         | C0001   | {'text':'','old':{'text':'a'}} | false
+      """)
+  void aLookupReportsThatNoRequestCanHaveBeenSent(
+      String connector, String target, String payload, boolean unsendable) throws IOException {
+    configure(connector);
+    fixture.request.setTarget(target);
+    fixture.setPayload(quote(payload));
+
+    Evidence evidence = fixture.runCall(CALL_KIND_LOOKUP, 500, "");
+
+    assertThat(getKindName(evidence)).isEqualTo("INVALID");
+    assertThat(evidence.getUnsendable()).isEqualTo(unsendable);
+  }
+
+  @Test
+  void stripeConfirmsWithoutAParameterThatAutomaticPaymentMethodsForbid() throws IOException {
+    configure("stripe");
+    fixture.runCall(CALL_KIND_SEND, 500, "");
+
+    assertThat(fixture.getLastRequest().body()).isEqualTo("off_session=true");
+  }
+
+  @Test
+  void stripeTakesNoReplayedRefusalOfARefundForACurrentOne() throws IOException {
+    configure("stripe_refund");
+    String body = quote("{'error':{'code':'balance_insufficient'}}");
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 400, body, "Idempotent-Replayed: true")))
+        .isEqualTo("THROTTLED");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Deploy 1 ok, Deployment 42 failed after 10 s: webhook error, ABSENT",
+    "Deploy 1 ok✅, Deploy 1 ok:white_check_mark:, MISCONFIGURED",
+    "✅, Build 7 passed, ABSENT",
+    "✅, '', ABSENT",
+    "✅, :white_check_mark:, MISCONFIGURED"
+  })
+  void slackComparesWholeWords(String sentText, String shownText, String expectedKind)
+      throws IOException {
+    configure("slack");
+    fixture.setPayload(quote("{'text':'" + sentText + "'}"));
+    String page =
+        "{'ok':true,'messages':[{'ts':'9999999999.1','bot_id':'B1','text':'%s'}]}"
+            .formatted(shownText);
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_LOOKUP, 200, quote(page))))
+        .isEqualTo(expectedKind);
+  }
+
+  @ParameterizedTest
+  @CsvSource({KEY + ", APPLIED", OTHER_KEY + ", MISCONFIGURED"})
+  void slackReadsOnAfterASimilarMessage(String key, String expectedKind) throws IOException {
+    configure("slack");
+    fixture.setPayload(quote("{'text':'a'}"));
+    String first =
+        "{'ok':true,'messages':[{'ts':'9999999999.2','text':'a'}],'response_metadata':{'next_cursor':'c'}}";
+    String second =
+        "{'ok':true,'messages':[{'ts':'9999999999.1','metadata':{'event_payload':{'key':'%s'}}}]}"
+            .formatted(key);
+    fixture.pageCursor = fixture.runCall(CALL_KIND_LOOKUP, 200, quote(first)).getHandle();
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_LOOKUP, 200, quote(second))))
+        .isEqualTo(expectedKind);
+    assertThat(fixture.getLastRequest().line()).contains("cursor=c");
+  }
+
+  @Test
+  void slackCountsAnEmojiAsOneCharacter() throws IOException {
+    configure("slack");
+    fixture.setPayload(quote("{'text':'" + "x".repeat(3_990) + "🚀".repeat(10) + "'}"));
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 200, quote("{'ok':true}"))))
+        .isEqualTo("APPLIED");
+  }
+
+  @Test
+  void gitHubSuspectsAPullRequestWithTheKeyOfOneOnAnotherPage() throws IOException {
+    configure("github");
+    String page = quote("[{'number':%d,'body':'surety-key: " + OTHER_KEY + "','created_at':'%s'}]");
+    String newer = page.formatted(2, Instant.now());
+    String older = page.formatted(1, Instant.now().minusSeconds(86_400));
+    fixture.pageCursor =
+        fixture.runCall(CALL_KIND_LOOKUP, 200, newer, "Link: </next>; rel=\"next\"").getHandle();
+    fixture.pageCursor = fixture.runCall(CALL_KIND_LOOKUP, 200, older).getHandle();
+
+    Evidence evidence = fixture.runCall(CALL_KIND_LOOKUP, 200, "[]");
+
+    assertThat(getKindName(evidence)).isEqualTo("UNKNOWN");
+    assertThat(evidence.getMessage()).contains("#2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "b, alice, 2, T, ABSENT",
+    "b, BALSA, 1, Other, UNKNOWN",
+    "b, renamed, 1, Other, UNKNOWN",
+    "bob:b, alice, 2, Other, ABSENT",
+    "bob:b, renamed, 2, T, UNKNOWN"
+  })
+  void gitHubIgnoresABranchOfTheSameNameInAnotherFork(
+      String branch, String shownOwner, int repositoryId, String title, String expectedKind)
+      throws IOException {
+    configure("github");
+    fixture.setPayload(quote("{'title':'T','branch':'" + branch + "'}"));
+    fixture.pageCursor = fixture.runCall(CALL_KIND_LOOKUP, 200, "[]").getHandle();
+    String page =
+        "[{'number':1,'title':'%s','head':{'ref':'b','label':'%s:b','repo':{'id':%d}},'base':{'repo':{'id':1}}}]"
+            .formatted(title, shownOwner, repositoryId);
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_LOOKUP, 200, quote(page))))
+        .isEqualTo(expectedKind);
+  }
+
+  @Test
+  void gitHubRefusesARenamedRepositoryAndLooksItUpByItsId() throws IOException {
+    configure("github");
+    String location = "Location: https://other.invalid/repositories/42/pulls";
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 307, "{}", location)))
+        .isEqualTo("REFUSED");
+
+    fixture.pageCursor = fixture.runCall(CALL_KIND_LOOKUP, 301, "{}", location).getHandle();
+    fixture.pageCursor = fixture.runCall(CALL_KIND_LOOKUP, 200, "[]").getHandle();
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_LOOKUP, 200, "[]"))).isEqualTo("ABSENT");
+    assertThat(fixture.getLastRequest().line()).startsWith("GET /repositories/42/pulls?");
+  }
+
+  @Test
+  void gitHubPassesOnTheFieldsOfAFork() throws IOException {
+    fixture.setPayload(
+        quote("{'title':'T','branch':'a:b','maintainer_can_modify':false,'head_repo':'a/c'}"));
+
+    JsonNode body = sendForBody("github");
+
+    assertThat(body.path("maintainer_can_modify").asBoolean(true)).isFalse();
+    assertThat(body.path("head_repo").asText()).isEqualTo("a/c");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ImagePullBackOff", "CreateContainerError"})
+  void kubernetesBarsAStuckPodAndWaitsForItsKubelet(String reason) throws IOException {
+    configure("kubernetes");
+    fixture.handle = fetchPodName();
+    String pod =
+        quote(
+            "{'metadata':{'name':'%s','resourceVersion':'7'},'spec':{'nodeName':'n','containers':[{'name':'sandbox','image':'%s'}]},"
+                + "'status':{'phase':'Pending','containerStatuses':[{'name':'sandbox','state':{'waiting':{'reason':'%s'}}}]}}");
+    String stuck = pod.formatted(fixture.handle, "i", reason);
+    assertThat(getKindName(fixture.runCall(CALL_KIND_LOOKUP, 200, stuck))).isEqualTo("PENDING");
+    String starting = pod.formatted(fixture.handle, "i", "ContainerCreating");
+    assertThat(getKindName(fixture.runCall(CALL_KIND_ABORT, 200, starting))).isEqualTo("PENDING");
+
+    fixture.pageCursor = fixture.runCall(CALL_KIND_ABORT, 200, stuck).getHandle();
+    String barred = pod.formatted(fixture.handle, "surety.dev/WITHDRAWN", reason);
+    assertThat(getKindName(fixture.runCall(CALL_KIND_ABORT, 200, barred))).isEqualTo("PENDING");
+    assertThat(fixture.getLastRequest().line()).startsWith("PATCH ");
+    assertThat(fixture.getLastRequest().body())
+        .contains(quote("'resourceVersion':'7'"), "surety.dev/WITHDRAWN");
+
+    fixture.pageCursor = "";
+    String confirmed = barred.replace(reason, "InvalidImageName");
+    assertThat(getKindName(fixture.runCall(CALL_KIND_ABORT, 200, confirmed))).isEqualTo("ABORTED");
+  }
+
+  @Test
+  void kubernetesBuildsAValidTombstoneForAnInvalidPod() throws IOException {
+    configure("kubernetes");
+    fixture.setPayload(
+        quote("{'image':'alpine\\n','command':['a'],'active_deadline_seconds':4000000000}"));
+    fixture.runCall(CALL_KIND_ABORT, 500, "");
+    assertThat(fixture.getLastRequest().body())
+        .contains(quote("'image':'alpine'"))
+        .doesNotContain("command", "activeDeadlineSeconds");
+
+    fixture.setPayload("{}");
+    assertThat(getKindName(fixture.runCall(CALL_KIND_ABORT, 500, ""))).isEqualTo("UNKNOWN");
+  }
+
+  @Test
+  void kubernetesRejectsACommandThatEtcdCannotStore() throws IOException {
+    configure("kubernetes");
+    fixture.setPayload(quote("{'image':'i','command':['" + "$".repeat(800_000) + "']}"));
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 500, ""))).isEqualTo("INVALID");
   }
 
   private String fetchPodName() {

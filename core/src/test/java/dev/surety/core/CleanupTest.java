@@ -8,7 +8,10 @@ import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.core.port.ProviderCall;
+import dev.surety.protocol.CallKind;
+import dev.surety.protocol.EvidenceKind;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CleanupTest {
@@ -109,5 +112,32 @@ class CleanupTest {
     fixture.advanceTime(Duration.ofSeconds(2));
 
     assertThat(fixture.calls.getLast().kind()).isEqualTo(CALL_KIND_CLEANUP);
+  }
+
+  @Test
+  void abortsAPreparedObjectThatExpiresUnused() {
+    var prepared =
+        new PartitionFixture(
+            PartitionFixture.KEYS_ONLY.toBuilder().setPrepare(true).setAbort(true).build());
+    prepared.replyHandle = call -> "intent";
+    prepared.provider =
+        call ->
+            switch (call.kind()) {
+              case CALL_KIND_PREPARE -> EvidenceKind.EVIDENCE_KIND_PREPARED;
+              case CALL_KIND_ABORT -> EvidenceKind.EVIDENCE_KIND_ABORTED;
+              default -> EvidenceKind.EVIDENCE_KIND_THROTTLED;
+            };
+    prepared.processor =
+        event -> List.of(PartitionFixture.createObligation("target").setTtlMs(1_000).build());
+    prepared.append("stream", createEvent("1", "target"));
+    prepared.advanceTime(Duration.ofMinutes(1));
+    prepared.restart();
+    prepared.advanceTime(Duration.ofMinutes(10));
+
+    assertThat(prepared.getObligation("stream", 1).hasOpen()).isFalse();
+    assertThat(prepared.calls)
+        .filteredOn(call -> call.kind() == CallKind.CALL_KIND_ABORT)
+        .extracting(ProviderCall::handle)
+        .containsExactly("intent");
   }
 }

@@ -24,7 +24,7 @@ public final class Limits {
   /** The obligations, emitted events, cancellations and timer changes of one event. */
   public static final int MAX_OUTPUT_COUNT = 10_000;
 
-  /** A provider's result. A longer one is left out of the outcome. */
+  /** A provider's result. A longer one is abridged. */
   public static final int MAX_RESULT_BYTES = 64 << 10;
 
   /** An error or a provider's message, in characters. A longer one is truncated. */

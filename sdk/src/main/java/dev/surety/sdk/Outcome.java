@@ -1,6 +1,8 @@
 package dev.surety.sdk;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.POJONode;
+import java.util.Optional;
 
 /** The one recorded outcome of an obligation. Use a switch without a default branch on it. */
 public sealed interface Outcome {
@@ -16,8 +18,32 @@ public sealed interface Outcome {
    * @param late whether the obligation was already overdue, cancelled or superseded
    */
   record Fulfilled(SettledObligation obligation, JsonNode result, boolean late) implements Outcome {
+    /**
+     * Returns the provider's whole result, or a null node if it gave none.
+     *
+     * @throws IllegalStateException if only an {@link #abridgedResult} was stored
+     */
+    @Override
+    public JsonNode result() {
+      if (abridgedResult().isPresent()) {
+        throw new IllegalStateException(
+            "result: the provider's result for obligation "
+                + obligation.id()
+                + " was too large or unreadable. abridgedResult() has its short top-level fields");
+      }
+      return result;
+    }
+
+    /** Returns the short top-level fields of a result that could not be stored whole. */
+    public Optional<JsonNode> abridgedResult() {
+      return result instanceof POJONode node
+              && node.getPojo() instanceof RuntimeEvents.AbridgedResult abridged
+          ? Optional.of(abridged.fields())
+          : Optional.empty();
+    }
+
     public <T> T resultAs(Class<T> type) {
-      return Json.convert("outcome result", result, type);
+      return Json.convert("outcome result", result(), type);
     }
   }
 

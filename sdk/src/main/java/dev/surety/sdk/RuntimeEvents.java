@@ -1,11 +1,15 @@
 package dev.surety.sdk;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.POJONode;
 import java.time.Instant;
 import java.util.Locale;
 
 /** Parses the data of the runtime's own events. */
 final class RuntimeEvents {
+  /** Marks a result as incomplete, without a change to the components of a released record. */
+  record AbridgedResult(JsonNode fields) {}
+
   private RuntimeEvents() {}
 
   static Outcome parseOutcome(JsonNode data) {
@@ -22,7 +26,7 @@ final class RuntimeEvents {
     String message = data.path("message").asText();
     return switch (outcome) {
       case "fulfilled" ->
-          new Outcome.Fulfilled(obligation, data.path("result"), data.path("late").asBoolean());
+          new Outcome.Fulfilled(obligation, parseResult(data), data.path("late").asBoolean());
       case "expired" ->
           new Outcome.Expired(
               obligation, parseEnum(Outcome.ExpiryCause.class, data.path("cause").asText()));
@@ -40,6 +44,11 @@ final class RuntimeEvents {
   static Timer parseTimer(JsonNode data) {
     return new Timer(
         data.path("name").asText(), Instant.parse(data.path("due_at").asText()), data.path("data"));
+  }
+
+  private static JsonNode parseResult(JsonNode data) {
+    JsonNode fields = data.get("abridged_result");
+    return fields == null ? data.path("result") : new POJONode(new AbridgedResult(fields));
   }
 
   private static <E extends Enum<E>> E parseEnum(Class<E> type, String name) {

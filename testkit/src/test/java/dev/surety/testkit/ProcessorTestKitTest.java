@@ -343,4 +343,16 @@ class ProcessorTestKitTest {
   private static Obligation createObligation(Event event) {
     return Obligation.of("p", "t", event.data());
   }
+
+  @Test
+  void abridgedResultCannotBeReadAsAWholeOne() {
+    provider.enqueueReplies(Reply.applied(Map.of("log", "x".repeat(70_000), "id", "charge-1")));
+
+    append("a");
+
+    var outcome = (Outcome.Fulfilled) kit.getOutcomes("s").getFirst();
+    assertThatThrownBy(outcome::result).hasMessageContaining("abridgedResult()");
+    assertThatThrownBy(() -> outcome.resultAs(Map.class)).hasMessageContaining("abridgedResult()");
+    assertThat(outcome.abridgedResult().orElseThrow()).hasToString("{\"id\":\"charge-1\"}");
+  }
 }

@@ -84,8 +84,7 @@ public final class ObligationsCommand {
           createColumn("Waiting", "waiting_detail"),
           createColumn("Withdrawn", "withdrawn"),
           createColumn("Message", "message"),
-          new Column<>(
-              "Result", row -> row.hasNonNull("result") ? row.get("result").toString() : "-"),
+          new Column<>("Result", ObligationsCommand::formatResult),
           createColumn("Decided by", "operator"),
           createColumn("Stream", "stream"),
           createColumn("Source offset", "source_offset"),
@@ -240,5 +239,12 @@ public final class ObligationsCommand {
     String late = obligation.path("late").asBoolean() ? "late" : "";
     String detail = obligation.path("reason").asText(obligation.path("cause").asText(late));
     return obligation.path("outcome").asText() + (detail.isEmpty() ? "" : " (" + detail + ")");
+  }
+
+  private static String formatResult(JsonNode obligation) {
+    if (obligation.has("abridged_result")) {
+      return obligation.get("abridged_result") + " (abridged)";
+    }
+    return obligation.hasNonNull("result") ? obligation.get("result").toString() : "-";
   }
 }

@@ -12,19 +12,13 @@ import dev.surety.sdk.connector.ProviderRequest;
 import dev.surety.sdk.connector.ProviderResponse;
 import dev.surety.sdk.connector.Setting;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.UUID;
-import java.util.regex.Pattern;
 
 /** Surety's own wire protocol, as in docs/connectors.md. The operator states the contract. */
 public final class HttpConnector implements Connector {
   private static final String SIGNING_SECRET = "secret";
   private static final String BEARER_TOKEN = "token";
-
-  private static final Set<String> UNAPPLIED_STATES =
-      Set.of("pending", "declined", "aborted", "absent", "invalid");
-  private static final Pattern STATE_FIELD = Pattern.compile("\"state\"\\s*:");
 
   /** Partial Content, Multi-Status, Already Reported and IM Used do not report a POST's success. */
   private static final Set<Integer> INCONCLUSIVE_SUCCESSES = Set.of(206, 207, 208, 226);
@@ -135,19 +129,17 @@ public final class HttpConnector implements Connector {
 
   private static Evidence readSuccess(Contract contract, ProviderResponse response, String state) {
     int status = response.getStatus();
-    // Without a lookup, the provider's acceptance is the only effect that can ever be observed.
-    if (state.equals("pending")
-        || (status == 202 && contract.lookupLag().isPresent() && !state.equals("absent"))) {
+    // A provider with a lookup or an abort speaks the protocol, and can be asked for the outcome.
+    boolean canBeAsked = contract.lookupLag().isPresent() || contract.abort();
+    if (state.equals("pending") || (status == 202 && canBeAsked && !state.equals("absent"))) {
       return Evidence.pending("");
     }
+    if (SuccessBodies.mayDenyEffect(response) || INCONCLUSIVE_SUCCESSES.contains(status)) {
+      return Evidence.unknown(describeResponse(response));
+    }
+    // For any other provider, acceptance is the only effect that can ever be observed.
     JsonNode body = response.getJson();
-    boolean mayContradictStatus =
-        body.isMissingNode()
-            ? STATE_FIELD.matcher(response.getBody()).find()
-            : UNAPPLIED_STATES.contains(state.toLowerCase(Locale.ROOT));
-    return mayContradictStatus || INCONCLUSIVE_SUCCESSES.contains(status)
-        ? Evidence.unknown(describeResponse(response))
-        : Evidence.applied(body);
+    return canBeAsked && body.hasNonNull("state") ? Evidence.pending("") : Evidence.applied(body);
   }
 
   private static Evidence readFailure(Contract contract, ProviderResponse response, String state) {
@@ -195,8 +187,10 @@ public final class HttpConnector implements Connector {
 
   private static String describeResponse(ProviderResponse response) {
     JsonNode body = response.getJson();
-    String text = body.isMissingNode() ? response.getBody() : body.toString();
-    String detail = body.path("message").asText(body.path("detail").asText(text));
+    String detail = body.path("message").asText(body.path("detail").asText(null));
+    if (detail == null) {
+      detail = body.isMissingNode() ? response.getBody() : body.toString();
+    }
     return "HTTP " + response.getStatus() + (detail.isEmpty() ? "" : ": " + detail);
   }
 }

@@ -92,6 +92,9 @@ public final class EvidenceRules {
    */
   public static Transition applyProof(
       OpenObligation obligation, Contract contract, Evidence evidence) {
+    if (evidence.getUnsendable() && !obligation.getAccepted()) {
+      return new Transition(obligation, createRejection(Cause.CAUSE_INVALID, evidence));
+    }
     if (evidence.getCallKind() == CallKind.CALL_KIND_PREPARE) {
       return applyPrepareReply(obligation, evidence);
     }
@@ -177,6 +180,7 @@ public final class EvidenceRules {
     return Outcome.newBuilder()
         .setKind(OutcomeKind.OUTCOME_KIND_FULFILLED)
         .setResultJson(evidence.getResultJson())
+        .setResultAbridged(evidence.getResultAbridged())
         .setLate(late)
         .build();
   }

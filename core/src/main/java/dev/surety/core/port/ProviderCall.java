@@ -15,7 +15,7 @@ import java.util.function.BooleanSupplier;
  * @param credentialFingerprint no request may be made with other secrets, unless this is 0
  * @param recordedAtMs the obligation's commit time, before which no request for it existed
  * @param handle the prepared or accepted object at the provider, or empty
- * @param pageCursor for a lookup or prepare, the cursor that the previous call returned, or empty
+ * @param pageCursor the cursor that the previous call returned, or empty
  * @param notAfterMs for a send, the attempt's not-after time if the contract has request_lifetime
  * @param sendAges for a lookup, if this leader has timed every open attempt
  * @param leaseEndNs no byte may be written once {@link Clock#getMonotonicNs} has reached this

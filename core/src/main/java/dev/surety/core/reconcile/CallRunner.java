@@ -14,6 +14,7 @@ import dev.surety.core.port.PermitRequest;
 import dev.surety.core.port.ProviderCall;
 import dev.surety.core.port.ProviderGateway;
 import dev.surety.core.port.RefusalLog;
+import dev.surety.core.record.AbridgedResults;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
@@ -24,6 +25,7 @@ import dev.surety.protocol.Command;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.ObligationId;
@@ -162,7 +164,7 @@ final class CallRunner {
       Permit permit) {
     HeadProgress progress = lane.getProgress(offset);
     long nowNs = context.getMonotonicNs();
-    String pageCursor = kind == CallKind.CALL_KIND_PREPARE ? progress.prepareCursor : "";
+    String pageCursor = progress.takeCursor(kind);
     ProviderDefinition current = state.getCurrentProvider(lane.id.provider());
     long triedVersion = decision.verifiesSettings() ? current.getVersion() : 0;
     long fingerprint =
@@ -346,7 +348,15 @@ final class CallRunner {
             .setMessage(
                 InputValidator.truncateMessage(reply.getMessage(), Limits.MAX_MESSAGE_LENGTH));
     if (reply.getResultJson().size() > Limits.MAX_RESULT_BYTES) {
-      evidence.clearResultJson();
+      evidence
+          .setResultJson(AbridgedResults.abridgeResult(reply.getResultJson()))
+          .setResultAbridged(true);
+    }
+    if (state.getFeatureVersion() < FeatureVersions.SECOND) {
+      if (evidence.getResultAbridged()) {
+        evidence.clearResultJson();
+      }
+      evidence.clearResultAbridged().clearUnsendable();
     }
     if (call.kind() == CallKind.CALL_KIND_PREPARE) {
       evidence
@@ -355,6 +365,8 @@ final class CallRunner {
       if (reply.getKind() == EvidenceKind.EVIDENCE_KIND_MORE_PAGES) {
         call.getProgress().prepareCursor = reply.getHandle();
       }
+    } else if (call.kind() == CallKind.CALL_KIND_ABORT && LookupPages.hasNextPage(reply)) {
+      call.getProgress().abortCursor = reply.getHandle();
     } else if (call.kind() == CallKind.CALL_KIND_LOOKUP) {
       HeadProgress progress = call.getProgress();
       evidence.addAllLapsedAttemptNumbers(
@@ -490,6 +502,8 @@ final class CallRunner {
             || EffectRules.isWithdrawn(after) != EffectRules.isWithdrawn(before);
     progress.recordReply(
         kind, madeProgress, context.getMonotonicNs(), context.ports().random().nextDouble());
+    // Without a backoff of its own, that lookup does not delay the next abort.
+    progress.retryRequested |= progress.needsLookupAfterAbort(after, call.provider().getContract());
     progress.retryRequested |=
         kind == EvidenceKind.EVIDENCE_KIND_ABSENT
             && !abort

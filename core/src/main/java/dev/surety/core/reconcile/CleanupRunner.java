@@ -12,12 +12,14 @@ import dev.surety.core.state.Table;
 import dev.surety.core.store.BufferedStore;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Command;
+import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.FinishCleanup;
 import dev.surety.protocol.ObligationId;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.PendingCleanup;
 import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.RefusalScope;
 import dev.surety.protocol.ResourceBudget;
 import java.util.Collections;
 import java.util.HashMap;
@@ -28,7 +30,10 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 
-/** Repeats each settled obligation's cleanup call until the provider acknowledges it. */
+/**
+ * Repeats each settled obligation's cleanup call until the provider acknowledges it. Without such a
+ * call in the contract, it aborts the unused prepared object instead.
+ */
 public final class CleanupRunner {
   private static final int MAX_TRACKED_COUNT = 1_024;
   private static final long FIRST_RETRY_MS = 1_000;
@@ -143,8 +148,6 @@ public final class CleanupRunner {
     OpenObligation obligation = cleanup.getObligation();
     // The pinned credentials may never work again, so every second call uses the current settings.
     boolean usesPinned = failureCount % 2 == 0;
-    boolean needsResult =
-        !usesPinned && context.getWallMs() - cleanup.getDueAtMs() < MAX_PINNED_RETRY_MS;
     ProviderCall call;
     try {
       ProviderDefinition provider =
@@ -176,18 +179,41 @@ public final class CleanupRunner {
               boolean outdated =
                   context.areSettingsOutdated(
                       obligation, call.provider(), call.credentialFingerprint());
-              permit.complete(
-                  reply.toBuilder().setCallKind(call.kind()).setOutdatedSettings(outdated).build());
+              Evidence.Builder evidence =
+                  reply.toBuilder().setCallKind(call.kind()).setOutdatedSettings(outdated);
+              if (call.kind() == CallKind.CALL_KIND_ABORT
+                  && reply.getKind() == EvidenceKind.EVIDENCE_KIND_MISCONFIGURED) {
+                evidence.setScope(RefusalScope.REFUSAL_SCOPE_CALL); // It must delay no effect.
+              }
+              permit.complete(evidence.build());
               if (!closed) {
-                // Only a result shows that the current settings reach the same account.
                 handleReply(
                     id,
                     obligation.getProvider(),
                     failureCount,
-                    reply.getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED
-                        && !(needsResult && reply.getResultJson().isEmpty()));
+                    isAcknowledged(call, reply, usesPinned, cleanup.getDueAtMs()));
               }
             });
+  }
+
+  private boolean isAcknowledged(
+      ProviderCall call, Evidence reply, boolean usedPinned, long dueAtMs) {
+    boolean acceptsMissing = !usedPinned && context.getWallMs() - dueAtMs >= MAX_PINNED_RETRY_MS;
+    if (call.kind() == CallKind.CALL_KIND_CLEANUP) {
+      // Only a result shows that the current settings reach the same account.
+      return reply.getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED
+          && (usedPinned || acceptsMissing || !reply.getResultJson().isEmpty());
+    }
+    return switch (reply.getKind()) {
+      case EVIDENCE_KIND_ABORTED,
+          EVIDENCE_KIND_APPLIED,
+          EVIDENCE_KIND_DECLINED,
+          EVIDENCE_KIND_UNTRACEABLE ->
+          true;
+      case EVIDENCE_KIND_MISCONFIGURED, EVIDENCE_KIND_REFUSED, EVIDENCE_KIND_INVALID ->
+          acceptsMissing;
+      default -> false;
+    };
   }
 
   private ProviderCall createCall(
@@ -197,7 +223,9 @@ public final class CleanupRunner {
       long fingerprint,
       Permit permit) {
     return new ProviderCall(
-        CallKind.CALL_KIND_CLEANUP,
+        context.state().getProvider(obligation).getContract().getCleanup()
+            ? CallKind.CALL_KIND_CLEANUP
+            : CallKind.CALL_KIND_ABORT,
         provider,
         fingerprint,
         id,

@@ -3,6 +3,7 @@ package dev.surety.core.reconcile;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.surety.core.effect.Contracts;
+import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.EvidenceRetention;
 import dev.surety.core.effect.Step;
 import dev.surety.protocol.Attempt;
@@ -40,6 +41,9 @@ final class HeadProgress {
 
   /** The cursor from the last MORE_PAGES reply to a prepare call, or empty. */
   String prepareCursor = "";
+
+  /** The cursor from a MORE_PAGES reply to an abort, which only the next call can use. */
+  String abortCursor = "";
 
   SendTimes lastSend = SendTimes.NONE;
 
@@ -99,6 +103,21 @@ final class HeadProgress {
 
   HeadProgress(long offset) {
     this.offset = offset;
+  }
+
+  /** Returns the cursor for a prepare call or an abort that starts now. */
+  String takeCursor(CallKind kind) {
+    String cursor = kind == CallKind.CALL_KIND_ABORT ? abortCursor : "";
+    abortCursor = "";
+    return kind == CallKind.CALL_KIND_PREPARE ? prepareCursor : cursor;
+  }
+
+  /** A provider that refuses every abort, as for a full quota, may still show the effect. */
+  boolean needsLookupAfterAbort(OpenObligation obligation, Contract contract) {
+    return lastCallWasAbort
+        && contract.hasLookupLagMs()
+        && EffectRules.isWithdrawn(obligation)
+        && !obligation.getAccepted();
   }
 
   /** Whether the key window is over for certain, whatever the wall clocks have done. */

@@ -181,6 +181,9 @@ final class StepPlanner {
   private Step selectProvingCall(
       Step step, HeadProgress progress, OpenObligation obligation, ProviderDefinition provider) {
     Contract contract = provider.getContract();
+    if (step == Step.ABORT && progress.needsLookupAfterAbort(obligation, contract)) {
+      return Step.LOOKUP;
+    }
     boolean needsAbort = EffectRules.needsAbortForProof(obligation, contract);
     if (!needsAbort && !(step == Step.ABORT && canLookupProveAbsence(obligation, contract))) {
       return step;

@@ -183,7 +183,7 @@ public final class RecordEvents {
     json.writeStringField("outcome", WireNames.getName(outcome.getKind()));
     switch (outcome.getKind()) {
       case OUTCOME_KIND_FULFILLED -> {
-        StoredJson.writeField(json, "result", outcome.getResultJson());
+        writeResult(json, outcome);
         json.writeBooleanField("late", outcome.getLate());
       }
       case OUTCOME_KIND_EXPIRED ->
@@ -195,6 +195,20 @@ public final class RecordEvents {
     }
     writeUnlessEmpty(json, "message", outcome.getMessage());
     writeUnlessEmpty(json, "operator", outcome.getOperator());
+  }
+
+  private static void writeResult(JsonGenerator json, Outcome outcome) throws IOException {
+    if (!outcome.getResultAbridged()) {
+      StoredJson.writeField(json, "result", outcome.getResultJson());
+      return;
+    }
+    json.writeNullField("result");
+    StoredJson.writeField(
+        json,
+        "abridged_result",
+        outcome.getResultJson().isEmpty()
+            ? ByteString.copyFromUtf8("{}")
+            : outcome.getResultJson());
   }
 
   private static void writeTimer(JsonGenerator json, TimerFired timer) throws IOException {

@@ -5,6 +5,8 @@ import dev.surety.core.effect.EffectRules;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.AttemptHistory;
 import dev.surety.protocol.Cause;
+import dev.surety.protocol.Contract;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.FinishCleanup;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.Outcome;
@@ -19,6 +21,10 @@ final class CleanupApplier {
   /** Runs in the command that records {@code outcome}, before the open entry is deleted. */
   static void scheduleCleanup(
       StreamWriter stream, long offset, OpenObligation settled, Outcome outcome) {
+    if (needsAbort(stream.state, settled, outcome)) {
+      insertCleanup(stream, offset, settled, stream.nowMs);
+      return;
+    }
     ProviderDefinition current = stream.state.getCurrentProvider(settled.getProvider());
     boolean usedCurrent = settled.getPinnedProviderVersion() == current.getVersion();
     if (!settled.hasHistory() || (usedCurrent && !current.getContract().getCleanup())) {
@@ -31,13 +37,30 @@ final class CleanupApplier {
       return;
     }
     long delayMs = hasOutstandingRequest(settled.getHistory(), outcome) ? getDelayMs(provider) : 0;
+    insertCleanup(stream, offset, stored, stream.nowMs + delayMs);
+  }
+
+  private static void insertCleanup(
+      StreamWriter stream, long offset, OpenObligation obligation, long dueAtMs) {
     stream.store.insert(
         stream.keys.createKey(Table.CLEANUPS, offset),
-        PendingCleanup.newBuilder()
-            .setObligation(stored)
-            .setDueAtMs(stream.nowMs + delayMs)
-            .build());
-    stream.observer.onCleanupScheduled(stream.keys.getStream(), offset, stream.nowMs + delayMs);
+        PendingCleanup.newBuilder().setObligation(obligation).setDueAtMs(dueAtMs).build());
+    stream.observer.onCleanupScheduled(stream.keys.getStream(), offset, dueAtMs);
+  }
+
+  /** Whether the outcome leaves a prepared object that somebody else could still use. */
+  private static boolean needsAbort(PartitionState state, OpenObligation settled, Outcome outcome) {
+    boolean abandoned =
+        outcome.getKind() == OutcomeKind.OUTCOME_KIND_EXPIRED
+            || outcome.getCause() == Cause.CAUSE_INVALID;
+    if (!abandoned
+        || settled.getHandle().isEmpty()
+        || EffectRules.mayHaveEffect(settled)
+        || !state.isApplyingAtLeast(FeatureVersions.SECOND)) {
+      return false;
+    }
+    Contract contract = state.getProvider(settled).getContract();
+    return contract.getPrepare() && contract.getAbort() && !contract.getCleanup();
   }
 
   static CommandResult applyFinishCleanup(StreamWriter stream, FinishCleanup command) {

@@ -171,6 +171,7 @@ components:
         time: {$ref: "#/components/schemas/Time"}
         outcome: {enum: [fulfilled, expired, failed]}
         result: {}
+        abridged_result: {type: object, description: "The short top-level fields of a result that could not be stored whole. result is then null"}
         late: {type: boolean}
         cause: {type: string}
         reason: {type: string}
@@ -238,6 +239,7 @@ components:
         settled_at: {$ref: "#/components/schemas/Time"}
         outcome: {enum: [fulfilled, expired, failed, null]}
         result: {}
+        abridged_result: {type: object, description: "The short top-level fields of a result that could not be stored whole. result is then null"}
         late: {type: boolean}
         cause: {enum: [deadline, cancelled, superseded]}
         reason: {enum: [declined, invalid, outcome_unknown]}

@@ -18,7 +18,7 @@ import java.util.OptionalLong;
  * @param recordedAtMs epoch milliseconds before which no request for the obligation existed
  * @param nowMs this node's clock, in epoch milliseconds
  * @param handle from {@link Evidence#prepared} or {@link Evidence#pending}, or empty
- * @param pageCursor for a lookup or prepare, the cursor from {@link Evidence#morePages}, or empty
+ * @param pageCursor the cursor from {@link Evidence#morePages}, or empty
  * @param notAfterMs for a send, its deadline if the contract has a request lifetime
  * @param sendAges for a lookup, if this node has timed every request that is in doubt
  * @param settings the account's settings over the provider's, with secrets resolved

@@ -162,7 +162,7 @@ public record Evidence(
     return create(Kind.PREPARED, "", handle);
   }
 
-  /** A lookup or prepare needs another request, which gets {@code cursor}. */
+  /** A lookup, prepare or abort needs another request, which gets {@code cursor}. */
   public static Evidence morePages(String cursor) {
     return create(Kind.MORE_PAGES, "", cursor);
   }

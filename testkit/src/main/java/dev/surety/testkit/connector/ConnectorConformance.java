@@ -15,8 +15,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Tests a connector and its provider against the contract that the connector declares. It loses
@@ -100,6 +103,9 @@ public final class ConnectorConformance {
     }
     if (contract.lookupLag().isPresent() && subject.setSettlementSuspended(false)) {
       checks.put("slow_settlement", this::checkSlowSettlement);
+      if (contract.abort()) {
+        checks.put("abort_before_settlement", this::checkAbortBeforeSettlement);
+      }
     }
     // This check comes last, because its effect can make other lookups ambiguous.
     if (contract.lookupLag().isPresent() && subject.setDroppingMarkers(false)) {
@@ -129,6 +135,11 @@ public final class ConnectorConformance {
           "the abort after a decline", runAbort(obligation), Set.of(Kind.ABORTED, Kind.DECLINED));
     } else {
       expectKind("a refused send", evidence, Set.of(Kind.DECLINED, Kind.INVALID, Kind.REFUSED));
+    }
+    boolean barsKey =
+        evidence.kind() == Kind.DECLINED || evidence.kind() == Kind.DECLINED_PENDING_ABORT;
+    if (barsKey && contract.keyRetention().isPresent() && obligation.canBuildSend()) {
+      obligation.sendRequest(obligation.buildSend().request());
     }
     waitForSettlement();
     expectEffectCount("after a refusal", obligation, 0);
@@ -167,6 +178,20 @@ public final class ConnectorConformance {
         "a later resend",
         obligation.pollUntilSettled(evidence, false),
         contract.lookupLag().isPresent() ? EFFECT_OR_DOUBT : Set.of(Kind.APPLIED));
+    checkConcurrentSends();
+  }
+
+  private void checkConcurrentSends() {
+    TrialObligation obligation = createPreparedObligation();
+    ProviderRequest request = obligation.buildSend().request();
+    Executor executor = task -> Thread.ofPlatform().daemon().start(task);
+    Stream.generate(
+            () -> CompletableFuture.runAsync(() -> obligation.sendRequest(request), executor))
+        .limit(2)
+        .toList()
+        .forEach(CompletableFuture::join);
+    waitForSettlement();
+    expectEffectCount("after two concurrent sends of one key", obligation, 1);
   }
 
   private void checkLookup() {
@@ -252,6 +277,12 @@ public final class ConnectorConformance {
                   "an unfinished send",
                   obligation.runExchange(obligation.buildSend()),
                   Set.of(Kind.PENDING));
+              if (contract.keyRetention().isPresent()) {
+                expectKind(
+                    "a resend of unfinished work",
+                    obligation.runExchange(obligation.buildSend()),
+                    Set.of(Kind.PENDING, Kind.UNKNOWN));
+              }
               waitForSettlement();
               return obligation.runLookup();
             });
@@ -261,6 +292,26 @@ public final class ConnectorConformance {
         obligation.pollUntilSettled(evidence, false),
         Set.of(Kind.APPLIED));
     expectEffectCount("after the settlement", obligation, 1);
+  }
+
+  /** The provider may finish the work or stop it, but the abort has to say which. */
+  private void checkAbortBeforeSettlement() {
+    TrialObligation obligation = createPreparedObligation();
+    Evidence abort =
+        runWithCondition(
+            subject::setSettlementSuspended,
+            () -> {
+              obligation.runExchange(obligation.buildSend());
+              return obligation.runAbort();
+            });
+    Evidence settled = obligation.pollUntilSettled(abort, true);
+    expectKind(
+        "an abort of unfinished work", settled, Set.of(Kind.APPLIED, Kind.ABORTED, Kind.DECLINED));
+    waitForSettlement();
+    expectEffectCount(
+        "after " + settled.kind() + " for unfinished work",
+        obligation,
+        settled.kind() == Kind.APPLIED ? 1 : 0);
   }
 
   /** A provider must not take the send for a repeat of the lookup. */
@@ -314,7 +365,7 @@ public final class ConnectorConformance {
   }
 
   private static Evidence runAbort(TrialObligation obligation) {
-    return obligation.pollUntilSettled(obligation.runExchange(obligation.buildAbort()), true);
+    return obligation.pollUntilSettled(obligation.runAbort(), true);
   }
 
   private void waitForSettlement() {

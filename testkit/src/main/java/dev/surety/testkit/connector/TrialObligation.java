@@ -72,6 +72,10 @@ final class TrialObligation {
     return connector.buildPrepare(createCall("", OptionalLong.empty()));
   }
 
+  boolean canBuildSend() {
+    return !contract.prepare() || !handle.isEmpty();
+  }
+
   Exchange buildSend() {
     OptionalLong notAfterMs =
         contract
@@ -101,6 +105,10 @@ final class TrialObligation {
     return followPages(connector::buildLookup);
   }
 
+  Evidence runAbort() {
+    return followPages(connector::buildAbort);
+  }
+
   Evidence runExchange(Exchange exchange) {
     Evidence evidence = exchange.responseReader().apply(sendRequest(exchange.request()));
     if (handle.isEmpty() && (evidence.kind() == Kind.PREPARED || evidence.kind() == Kind.PENDING)) {
@@ -123,7 +131,7 @@ final class TrialObligation {
     Evidence evidence;
     do {
       sleep(POLL_INTERVAL);
-      evidence = withAbort ? runExchange(buildAbort()) : runLookup();
+      evidence = withAbort ? runAbort() : runLookup();
     } while ((evidence.kind() == Kind.PENDING || evidence.kind() == Kind.ABSENT)
         && System.nanoTime() < deadlineNs);
     return evidence;

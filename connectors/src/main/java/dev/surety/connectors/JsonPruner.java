@@ -1,0 +1,110 @@
+package dev.surety.connectors;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.surety.protocol.Limits;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.util.Optional;
+
+/**
+ * Bounds the number of values in a JSON text, because its tree takes up to 50 times its length. An
+ * array or object loses values only once it is too long for a result. A root object loses no field.
+ */
+final class JsonPruner {
+  static final int MAX_VALUE_COUNT = 100_000;
+
+  private static final JsonFactory JSON =
+      JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build();
+
+  private final JsonParser parser;
+  private final JsonGenerator generator;
+  private final StringWriter output;
+  private int valueCount;
+
+  private JsonPruner(JsonParser parser, JsonGenerator generator, StringWriter output) {
+    this.parser = parser;
+    this.generator = generator;
+    this.output = output;
+  }
+
+  /** Returns nothing if {@code text} is within the bound. Throws if it cannot be made to fit. */
+  static Optional<String> pruneJson(String text) throws IOException {
+    if (text.length() <= MAX_VALUE_COUNT || !hasTooManyValues(text)) {
+      return Optional.empty();
+    }
+    var output = new StringWriter();
+    try (JsonParser parser = JSON.createParser(text);
+        JsonGenerator generator = JSON.createGenerator(output)) {
+      parser.nextToken();
+      new JsonPruner(parser, generator, output).copyValue();
+      if (parser.nextToken() != null) {
+        throw new IOException("the body has text after its JSON value");
+      }
+    }
+    return Optional.of(output.toString());
+  }
+
+  private static boolean hasTooManyValues(String text) {
+    try (JsonParser parser = JSON.createParser(text)) {
+      int count = 0;
+      do {
+        JsonToken token = parser.nextToken();
+        count += token != null && (token.isScalarValue() || token.isStructStart()) ? 1 : 0;
+      } while (count <= MAX_VALUE_COUNT && !parser.getParsingContext().inRoot());
+      return count > MAX_VALUE_COUNT;
+    } catch (IOException e) {
+      return false; // The construction of a tree fails at the same token.
+    }
+  }
+
+  private void copyValue() throws IOException {
+    if (++valueCount > MAX_VALUE_COUNT) {
+      throw new IOException("the body has more than " + MAX_VALUE_COUNT + " JSON values");
+    }
+    generator.copyCurrentEventExact(parser);
+    if (parser.isExpectedStartArrayToken()) {
+      copyElements();
+    } else if (parser.isExpectedStartObjectToken()) {
+      copyFields();
+    }
+  }
+
+  private void copyElements() throws IOException {
+    int endIndex = getOutputLength() + Limits.MAX_RESULT_BYTES;
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      if (getOutputLength() <= endIndex) {
+        copyValue();
+      } else {
+        parser.skipChildren();
+      }
+    }
+    generator.writeEndArray();
+  }
+
+  /** Keeps further scalars than containers, so that an id after a long list survives. */
+  private void copyFields() throws IOException {
+    boolean isRoot = parser.getParsingContext().getNestingDepth() == 1;
+    int endIndex = getOutputLength() + Limits.MAX_RESULT_BYTES;
+    int scalarLength = 0;
+    while (parser.nextToken() != JsonToken.END_OBJECT) {
+      String name = parser.currentName();
+      boolean scalar = parser.nextToken().isScalarValue();
+      int startIndex = getOutputLength();
+      if (isRoot || (scalar ? scalarLength <= Limits.MAX_RESULT_BYTES : startIndex <= endIndex)) {
+        generator.writeFieldName(name);
+        copyValue();
+        scalarLength += scalar ? getOutputLength() - startIndex : 0;
+      } else {
+        parser.skipChildren();
+      }
+    }
+    generator.writeEndObject();
+  }
+
+  private int getOutputLength() {
+    return output.getBuffer().length() + generator.getOutputBuffered();
+  }
+}

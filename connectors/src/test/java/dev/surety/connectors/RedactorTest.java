@@ -1,0 +1,50 @@
+package dev.surety.connectors;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Base64;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RedactorTest {
+  private static final String SECRET = "q3Zx/8VbN1kLm+Tr7YwE0pAs???>>>DfGhJkLzXcVbNm4Q5u8=";
+
+  private final Redactor redactor = new Redactor(List.of(SECRET));
+
+  @ParameterizedTest
+  @CsvSource({"/, %2B", "%2f, %2b", "%252F, %252B", "\\/, \\u002B", "\\\\\\/, \\\\u002b"})
+  void redactsAnyMixOfEscapes(String slash, String plus) {
+    String echo = SECRET.replace("/", slash).replace("+", plus);
+
+    assertThat(redactor.redactText("100% " + echo + '.')).isEqualTo("100% [redacted].");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "Bearer ",
+        "{\"authorization\": \"Bearer ",
+        "a longer prefix, so that a line ends"
+      })
+  void redactsBase64AtAnyPositionInTheData(String prefix) {
+    byte[] data = (prefix + SECRET + "\"}").getBytes(UTF_8);
+    int maxKeptLength = (prefix.length() + 2) * 4 / 3 + 6;
+
+    for (Base64.Encoder encoder :
+        List.of(Base64.getEncoder(), Base64.getUrlEncoder(), Base64.getMimeEncoder())) {
+      assertThat(redactor.redactText(encoder.encodeToString(data)).replace("[redacted]", ""))
+          .hasSizeLessThanOrEqualTo(maxKeptLength);
+    }
+  }
+
+  @Test
+  void keepsOrdinaryTextBesideAShortSecret() {
+    assertThat(new Redactor(List.of("abc")).redactText("Fi 100%\n\\u00 hYm"))
+        .isEqualTo("Fi 100%\n\\u00 hYm");
+  }
+}

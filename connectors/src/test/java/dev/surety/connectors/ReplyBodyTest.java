@@ -1,0 +1,133 @@
+package dev.surety.connectors;
+
+import static dev.surety.connectors.GatewayFixture.getKindName;
+import static dev.surety.protocol.CallKind.CALL_KIND_LOOKUP;
+import static dev.surety.protocol.CallKind.CALL_KIND_SEND;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.surety.protocol.Evidence;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A 200 whose body is compressed, cut off, in another charset, or too large. */
+class ReplyBodyTest {
+  private static final String DECLINE = "{\"message\":\"no funds\",\"state\":\"declined\"}";
+  private static final String JSON_TYPE = "Content-Type: application/json";
+
+  @AutoClose private GatewayFixture fixture;
+
+  @BeforeEach
+  void createFixture() throws IOException {
+    fixture = new GatewayFixture(ConnectorRegistry.load(List.of()));
+    fixture.configure(
+        "connector: http, url: '$URL', call_timeout: 50s, contract: {key_retention: 1h}");
+  }
+
+  @Test
+  void readsACompressedBodyOrNothing() throws IOException {
+    byte[] body = compressText(DECLINE);
+    String gzip = "Content-Encoding: gzip";
+
+    assertThat(getKindName(sendForReply(gzip, body))).isEqualTo("DECLINED");
+    assertThat(fixture.getLastRequest().headers()).containsEntry("Accept-Encoding", "identity");
+    assertThat(getKindName(sendForReply("Content-Encoding: br", body))).isEqualTo("UNKNOWN");
+    assertThat(getKindName(sendForReply(gzip, Arrays.copyOf(body, 20)))).isEqualTo("UNKNOWN");
+    assertThat(getKindName(sendForReply(gzip, compressText(" ".repeat(9 << 20) + DECLINE))))
+        .isEqualTo("UNKNOWN");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "application/json, '', UNKNOWN",
+    "application/json, '{\"message\":\"no', UNKNOWN",
+    "text/plain, ' {\"sta', UNKNOWN",
+    "application/json, OK, APPLIED",
+    "text/plain, '', APPLIED"
+  })
+  void takesNoPartOfADocumentForASuccess(String type, String body, String expectedKind) {
+    assertThat(getKindName(sendForReply("Content-Type: " + type, body.getBytes(UTF_8))))
+        .isEqualTo(expectedKind);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-16", "x-UTF-16LE-BOM", "UTF-16LE", "UTF-32", "x-UTF-32LE-BOM"})
+  void readsAWideCharset(String charset) throws IOException {
+    assertThat(getKindName(sendForReply(JSON_TYPE, DECLINE.getBytes(charset))))
+        .isEqualTo("DECLINED");
+  }
+
+  @Test
+  void recordsAResultAsSentOrMarksItAsAbridged() {
+    String result = "{\"id\":1,\"name\":\"Müller\"}";
+    String latin = JSON_TYPE + "; charset=iso-8859-1";
+
+    for (byte[] body : List.of(result.getBytes(ISO_8859_1), result.getBytes(UTF_8))) {
+      assertThat(sendForReply(latin, body).getResultJson().toStringUtf8()).isEqualTo(result);
+    }
+    Evidence unlabelled = sendForReply(JSON_TYPE, result.getBytes(ISO_8859_1));
+    assertThat(unlabelled.getResultJson().toStringUtf8()).isEqualTo("{\"id\":1}");
+    assertThat(unlabelled.getResultAbridged()).isTrue();
+  }
+
+  @Test
+  void takesNoOversizedDeclineForASuccess() {
+    String body = "{\"a\":\"" + "x".repeat(9 << 20) + "\",\"state\":\"declined\"}";
+
+    assertThat(getKindName(sendForReply(JSON_TYPE, ("\uFEFF" + body).getBytes(UTF_8))))
+        .isEqualTo("DECLINED");
+    assertThat(getKindName(sendForReply(JSON_TYPE, body.getBytes(UTF_16)))).isEqualTo("UNKNOWN");
+  }
+
+  @Test
+  void boundsTheTreeOfALargeReplyAndKeepsItsStateAndId() {
+    String rows = "[" + "{\"id\":1},".repeat(200_000) + "{}]";
+    String body = "{\"result\":{\"rows\":" + rows + ",\"id\":7},\"state\":\"%s\"}";
+
+    Evidence applied = fixture.runCall(CALL_KIND_SEND, 200, body.formatted("applied"));
+
+    assertThat(applied.getResultJson().toStringUtf8()).isEqualTo("{\"id\":7}");
+    assertThat(applied.getResultAbridged()).isTrue();
+    assertThat(fixture.runCall(CALL_KIND_LOOKUP, 200, body.formatted("absent")).getMessage())
+        .contains("cannot prove an absence");
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 200, "[" + rows))).isEqualTo("UNKNOWN");
+  }
+
+  @Test
+  void tellsAnUnreadableResultFromNone() {
+    assertThat(fixture.runCall(CALL_KIND_SEND, 200, "{\"id\":1,\"id\":2}").getResultAbridged())
+        .isTrue();
+    assertThat(fixture.runCall(CALL_KIND_SEND, 200, "").getResultAbridged()).isFalse();
+  }
+
+  /** The end of the connection delimits {@code body}. */
+  private Evidence sendForReply(String header, byte[] body) {
+    fixture.server.addAction(
+        socket -> {
+          String head = "HTTP/1.1 200 OK\r\nConnection: close\r\n" + header + "\r\n\r\n";
+          socket.getOutputStream().write(head.getBytes(UTF_8));
+          socket.getOutputStream().write(body);
+          socket.close();
+        });
+    return fixture.runCall(CALL_KIND_SEND);
+  }
+
+  private static byte[] compressText(String text) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var output = new GZIPOutputStream(bytes)) {
+      output.write(text.getBytes(UTF_8));
+    }
+    return bytes.toByteArray();
+  }
+}
