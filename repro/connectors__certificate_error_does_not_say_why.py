@@ -22,14 +22,40 @@ class TlsServer(mocks.MockServer):
 
 with support.create_deployment() as deployment:
     certificate_file, key_file = deployment.directory / "provider.pem", deployment.directory / "provider.key"
-    subprocess.run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=provider", "-keyout", key_file,
-                    "-addext", "subjectAltName=" + ("DNS:other.invalid" if mocks.HAS_TRIGGER else "IP:127.0.0.1"),
-                    "-out", certificate_file], check=True, capture_output=True)
+    subprocess.run(
+        [
+            "openssl",
+            "req",
+            "-x509",
+            "-newkey",
+            "rsa:2048",
+            "-nodes",
+            "-subj",
+            "/CN=provider",
+            "-keyout",
+            key_file,
+            "-addext",
+            "subjectAltName=" + ("DNS:other.invalid" if mocks.HAS_TRIGGER else "IP:127.0.0.1"),
+            "-out",
+            certificate_file,
+        ],
+        check=True,
+        capture_output=True,
+    )
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(certificate_file, key_file)
     server = TlsServer(lambda request: mocks.encode_json(200, {}))
-    mocks.start_node_and_worker(deployment, {"billing": {"connector": "http", "url": server.url.replace("http", "https"),
-                                                         "ca_file": str(certificate_file), "contract": {"key_retention": "24h"}}})
+    mocks.start_node_and_worker(
+        deployment,
+        {
+            "billing": {
+                "connector": "http",
+                "url": server.url.replace("http", "https"),
+                "ca_file": str(certificate_file),
+                "contract": {"key_retention": "24h"},
+            }
+        },
+    )
     mocks.request_effect(deployment, "project", "billing", "customer", {})
     outcomes = mocks.wait_for_outcomes(deployment, "project", 1, 10)
     server.shutdown()  # a handshake during the interpreter's exit can crash it
@@ -37,4 +63,6 @@ with support.create_deployment() as deployment:
         mocks.finish_check([] if mocks.HAS_TRIGGER else ["fulfilled"], mocks.describe_outcomes(outcomes))
     obligation_id = mocks.list_open_obligations(deployment, "project")[0]["obligation_id"]
     message = deployment.request_json(f"/v1/obligations/{obligation_id}")["evidence"][-1]["message"]
-support.blackbox.finish(bool(re.search("(?i)certificate|host ?name|alternative name", message)), f"the evidence is: {message}")
+support.blackbox.finish(
+    bool(re.search("(?i)certificate|host ?name|alternative name", message)), f"the evidence is: {message}"
+)

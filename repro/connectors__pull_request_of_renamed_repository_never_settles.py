@@ -18,18 +18,37 @@ github = mocks.GitHubMock()
 def create_response(request):
     if mocks.HAS_TRIGGER and request.path.startswith("/repos/acme/store/"):
         location = f"{server.url}/repositories/42/pulls"
-        return mocks.encode_json(301 if request.method == "GET" else 307, {"message": "Moved Permanently", "url": location},
-                                 b"Location: %s\r\n" % location.encode())
+        return mocks.encode_json(
+            301 if request.method == "GET" else 307,
+            {"message": "Moved Permanently", "url": location},
+            b"Location: %s\r\n" % location.encode(),
+        )
     return github.create_response(request)
 
 
 server = mocks.MockServer(create_response)
 with support.create_deployment() as deployment:
-    mocks.start_node_and_worker(deployment, {"reviews": mocks.create_vendor_provider(
-        deployment, "github", server.url, call_timeout="2s", refusal_timeout="5s", doubt_timeout="5s",
-        contract={"request_lifetime": "3s", "lookup_lag": "1s"})})
+    mocks.start_node_and_worker(
+        deployment,
+        {
+            "reviews": mocks.create_vendor_provider(
+                deployment,
+                "github",
+                server.url,
+                call_timeout="2s",
+                refusal_timeout="5s",
+                doubt_timeout="5s",
+                contract={"request_lifetime": "3s", "lookup_lag": "1s"},
+            )
+        },
+    )
     mocks.request_effect(deployment, "project", "reviews", "acme/store", {"title": "Update", "branch": "update"})
     outcomes = mocks.wait_for_outcomes(deployment, "project", 1, 45)
-    reasons = [(item["waiting_reason"], item["expires_at"]) for item in mocks.list_open_obligations(deployment, "project")]
-mocks.finish_check(["fulfilled" if github.pull_requests else "failed"], [item["outcome"] for item in outcomes],
-                   f"{len(server.requests)} requests; open: {reasons}")
+    reasons = [
+        (item["waiting_reason"], item["expires_at"]) for item in mocks.list_open_obligations(deployment, "project")
+    ]
+mocks.finish_check(
+    ["fulfilled" if github.pull_requests else "failed"],
+    [item["outcome"] for item in outcomes],
+    f"{len(server.requests)} requests; open: {reasons}",
+)

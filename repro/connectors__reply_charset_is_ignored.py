@@ -11,7 +11,10 @@ sys.dont_write_bytecode = True
 import connectors_support as mocks
 import support
 
-REPLIES = {"invoice": ("iso-8859-1", {"state": "applied", "result": {"file": "Müller.pdf"}}), "charge": ("utf-16", {"state": "declined"})}
+REPLIES = {
+    "invoice": ("iso-8859-1", {"state": "applied", "result": {"file": "Müller.pdf"}}),
+    "charge": ("utf-16", {"state": "declined"}),
+}
 
 
 def create_response(request):
@@ -23,11 +26,19 @@ def create_response(request):
 
 server = mocks.MockServer(create_response)
 with support.create_deployment() as deployment:
-    mocks.start_node_and_worker(deployment, {"billing": {"connector": "http", "url": server.url, "contract": {"key_retention": "24h"}}})
+    mocks.start_node_and_worker(
+        deployment, {"billing": {"connector": "http", "url": server.url, "contract": {"key_retention": "24h"}}}
+    )
     for target in REPLIES:
         mocks.request_effect(deployment, target, "billing", target, {})
     invoices, charges = (mocks.wait_for_outcomes(deployment, target, 1, 15) for target in REPLIES)
 support.require_precondition(len(server.requests) >= 2, "both requests reach the provider")
 support.report_failures(
-    [f"the recorded result is {item['result']!a}" for item in invoices if item.get("result") not in (None, REPLIES["invoice"][1]["result"])]
-    + ["the declined charge is recorded as fulfilled" for item in charges if item["outcome"] == "fulfilled"], "no reply is misread")
+    [
+        f"the recorded result is {item['result']!a}"
+        for item in invoices
+        if item.get("result") not in (None, REPLIES["invoice"][1]["result"])
+    ]
+    + ["the declined charge is recorded as fulfilled" for item in charges if item["outcome"] == "fulfilled"],
+    "no reply is misread",
+)

@@ -18,7 +18,9 @@ public final class TwoAddressResolver extends InetAddressResolverProvider {
       public Stream<InetAddress> lookupByName(String host, LookupPolicy policy)
           throws UnknownHostException {
         return host.equals(HOST)
-            ? Stream.of(InetAddress.getByAddress(new byte[] {127, 0, 0, 2}), InetAddress.getLoopbackAddress())
+            ? Stream.of(
+                InetAddress.getByAddress(new byte[] {127, 0, 0, 2}),
+                InetAddress.getLoopbackAddress())
             : builtin.lookupByName(host, policy);
       }
 

@@ -1,0 +1,28 @@
+# Provider replies that no system can tell apart
+
+Earlier reviews (by models) listed these three. In each, two histories give the same replies to every request, so one outcome has to serve both.
+docs/guarantees.md states each assumption.
+
+## A deleted Slack message is posted again
+
+A post gets no answer. In one history Slack dropped it. In the other Slack posted it, and somebody deleted it before the lookup. Slack's page on `message_deleted` says:
+"The original message will no longer return in history calls". Never resending would lose the message in the first history, which is the common one.
+Only the Events API reports the deletion. It needs an inbound endpoint, and a missing event proves nothing.
+
+One case does leave a trace, and is fixed: a deleted message with replies becomes a tombstone, which now keeps the doubt. A row of `VendorConnectorsTest.readsResponse` shows it.
+The subtype `tombstone` is from the changelog of slack-cleaner, not from Slack's reference.
+
+## A bare 202 is `fulfilled`
+
+A provider without a lookup answers 202, and replays that under the key. It finishes the work in one history and drops it in the other. The outcome says that the provider
+observed the request exactly once, which is true in both. The only other true outcome is `outcome_unknown` for every request to such a receiver, each after a day of a blocked lane.
+A provider that would replay its final answer could be asked again, but nothing in its contract says so. It has to answer `"state":"pending"`.
+
+The cases that can be told apart are fixed: a 202 is pending if the contract has `abort`, and unknown if its `state` names unfinished work.
+`HttpConnectorTest.asksAProviderThatCanTellInsteadOfGuessing` shows the first.
+
+## A refund that fails late stays `fulfilled`
+
+Stripe reports `succeeded`, and the bank may return the money later. Until then the two histories are the same, and no source that we read bounds the delay. Waiting would block the lane
+for every refund, and an outcome cannot change once processors have acted on it. Stripe did observe the refund once, so the reversal is a new event, like a disputed charge.
+A refund that fails while it is `pending` was already `declined`.
