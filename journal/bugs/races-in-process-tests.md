@@ -9,8 +9,8 @@ A model found these by reading the tests that [flaky-tests.md](flaky-tests.md) n
 | The same | Leaders that were seen before a restart could count as stable after it | A restart clears them |
 | `BadProcessorIT`, `SilentNodeIT`, `ChaosIT` | `ManagedProcess.pause` returned before SIGSTOP had taken effect | It waits for the process's state |
 | `ProcessorDeployIT` | An effect, its outcome and a kill had to fit into the timer's 5 s | If the test's own clock shows that they did not, it repeats the setup on a new stream, up to five times. The assertions run once |
+| `WorkerGatewayTest.handlesStartedBeforeTheClose` | Closing a socket with unread input resets it, and the node could close without reading the message | It calls `shutdownOutput` |
 
 ## Not changed
 
-- `WorkerGatewayTest.handlesStartedBeforeTheClose` closes a socket with unread input, which resets it. If the node writes before it reads, it may close without the message. `shutdownOutput` would avoid that.
 - `HarnessIT` and `ChaosIT` inherit the limit of 5% on expiries, and `SilentNodeIT` needs a hedged request within 9 s. Those are what they test.

@@ -324,10 +324,11 @@ class WorkerGatewayTest {
       node.takeCall(FakeNode.Added.class);
       writeMessage(
           socket, WorkerMessage.newBuilder().setStarted(DeliveryStarted.newBuilder().setEpoch(5)));
-    }
+      socket.shutdownOutput();
 
-    assertThat(node.takeCall(DeliveryStarted.class).getEpoch()).isEqualTo(5);
-    node.takeCall(FakeNode.Removed.class);
+      assertThat(node.takeCall(DeliveryStarted.class).getEpoch()).isEqualTo(5);
+      node.takeCall(FakeNode.Removed.class);
+    }
   }
 
   @Test
