@@ -3,7 +3,6 @@ package dev.surety.core.dispatch;
 import dev.surety.protocol.CheckpointCondition;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
-import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.InvalidInputException;
@@ -86,7 +85,7 @@ final class PendingDelivery {
           .formatted(2 * Limits.MAX_BATCH_BYTES, result.getSerializedSize());
     }
     try {
-      EncodedStateEntries.listChanges(result).forEach(InputValidator::validateStateChange);
+      result.getStateChangesList().forEach(InputValidator::validateStateChange);
       for (EventOutput output : result.getOutputsList()) {
         InputValidator.validateOutput(output);
         if (Arrays.binarySearch(eventOffsets, 0, processedCount, output.getSourceOffset()) < 0) {
