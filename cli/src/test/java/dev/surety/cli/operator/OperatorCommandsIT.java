@@ -133,11 +133,14 @@ class OperatorCommandsIT {
 
   @Test
   void sendsNoBatchAfterARefusedOne() throws Exception {
-    writeFile(
-        "conflict.jsonl",
-        createLines(5000).replace("\"3000\",\"type\":\"t\"", "\"0\",\"type\":\"u\""));
+    writeFile("first.jsonl", createLines(1));
+    runCommand("append conflict first.jsonl");
+    List<String> lines = new ArrayList<>(createLines(5000).lines().toList());
+    lines.set(0, "{\"id\":\"new\",\"type\":\"t\"}");
+    lines.set(3000, "{\"id\":\"0\",\"type\":\"u\"}");
+    writeFile("conflict.jsonl", String.join("\n", lines));
     assertFailure("append conflict conflict.jsonl", "conflict.jsonl, lines 2001 to 4000: ");
-    assertThat(runCommand("read conflict --json")).hasLineCount(2000);
+    assertThat(runCommand("read conflict --json")).hasLineCount(2001);
   }
 
   @Test

@@ -39,6 +39,7 @@ public final class ViolationSearch {
   private static boolean searchSeeds(LongConsumer runSeed, String violationPattern) {
     Pattern expected = Pattern.compile(violationPattern);
     return LongStream.range(0, 5_000)
+        .parallel()
         .anyMatch(
             seed -> {
               try {
