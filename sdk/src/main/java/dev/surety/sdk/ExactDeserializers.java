@@ -17,6 +17,7 @@ import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.deser.std.EnumDeserializer;
 import com.fasterxml.jackson.databind.exc.InvalidFormatException;
 import com.fasterxml.jackson.databind.type.ArrayType;
+import com.fasterxml.jackson.databind.type.MapType;
 import com.fasterxml.jackson.databind.type.ReferenceType;
 import java.io.IOException;
 import java.lang.reflect.Array;
@@ -78,9 +79,20 @@ final class ExactDeserializers extends BeanDeserializerModifier {
   }
 
   @Override
+  public JsonDeserializer<?> modifyMapDeserializer(
+      DeserializationConfig config,
+      MapType type,
+      BeanDescription bean,
+      JsonDeserializer<?> deserializer) {
+    return isConvertedKey(type.getKeyType())
+        ? new KeyTrackingDeserializer(deserializer)
+        : deserializer;
+  }
+
+  @Override
   public KeyDeserializer modifyKeyDeserializer(
       DeserializationConfig config, JavaType type, KeyDeserializer deserializer) {
-    if (type.isTypeOrSuperTypeOf(String.class) || !ValueFields.isOpaque(type.getRawClass())) {
+    if (!isConvertedKey(type)) {
       return deserializer;
     }
     return new KeyDeserializer() {
@@ -91,7 +103,7 @@ final class ExactDeserializers extends BeanDeserializerModifier {
           throw context.weirdKeyException(
               type.getRawClass(), text, "the type cannot hold it exactly");
         }
-        if (!addKey(context.getParser(), text, key)) {
+        if (!addKey(context, text, key)) {
           throw context.weirdKeyException(
               type.getRawClass(), text, "an earlier key has the same value");
         }
@@ -107,20 +119,54 @@ final class ExactDeserializers extends BeanDeserializerModifier {
         : deserializer;
   }
 
-  /** Returns false if the current object had {@code key} before, in a spelling other than text. */
-  private static boolean addKey(JsonParser parser, String text, Object key) {
-    // If the input is buffered, the context's parser is elsewhere and identifies no object.
-    if (!parser.hasToken(JsonToken.FIELD_NAME)) {
+  private static boolean isConvertedKey(JavaType type) {
+    return !type.isTypeOrSuperTypeOf(String.class) && ValueFields.isOpaque(type.getRawClass());
+  }
+
+  /** Returns false if the current map had {@code key} before, in a spelling other than text. */
+  private static boolean addKey(DeserializationContext context, String text, Object key) {
+    if (!(context.getAttribute(KeySpellings.class) instanceof KeySpellings spellings)) {
       return true;
     }
-    if (!(parser.currentValue() instanceof KeySpellings)) {
-      parser.assignCurrentValue(new KeySpellings(new HashMap<>()));
-    }
-    String previous = ((KeySpellings) parser.currentValue()).textsByKey().put(key, text);
+    String previous = spellings.textsByKey().put(key, text);
     return previous == null || previous.equals(text);
   }
 
   private record KeySpellings(Map<Object, String> textsByKey) {}
+
+  /** Gives each map its own spellings. A parser cannot hold them, since input may be buffered. */
+  private static final class KeyTrackingDeserializer extends DelegatingDeserializer {
+    private static final long serialVersionUID = 1;
+
+    KeyTrackingDeserializer(JsonDeserializer<?> delegate) {
+      super(delegate);
+    }
+
+    @Override
+    protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> delegate) {
+      return new KeyTrackingDeserializer(delegate);
+    }
+
+    @Override
+    public Object deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      return deserialize(parser, context, null);
+    }
+
+    @Override
+    public Object deserialize(
+        JsonParser parser, DeserializationContext context, @Nullable Object map)
+        throws IOException {
+      Object outer = context.getAttribute(KeySpellings.class);
+      context.setAttribute(KeySpellings.class, new KeySpellings(new HashMap<>()));
+      Object result =
+          map == null
+              ? super.deserialize(parser, context)
+              : super.deserialize(parser, context, map);
+      context.setAttribute(KeySpellings.class, outer);
+      return result;
+    }
+  }
 
   private static final class ScalarDeserializer extends DelegatingDeserializer {
     private static final long serialVersionUID = 1;

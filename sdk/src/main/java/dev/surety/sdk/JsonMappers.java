@@ -31,6 +31,7 @@ final class JsonMappers {
             JsonFactory.builder().addDecorator((factory, json) -> new RawValueCheck(json)).build())
         .addModule(
             new SimpleModule("unsettable-fields").setDeserializerModifier(new UnsettableFields()))
+        .addModule(createPrimitiveCheck(false))
         .addModule(new SimpleModule("sorted-sets").setSerializerModifier(new SetOrder()))
         .build();
   }
@@ -49,9 +50,15 @@ final class JsonMappers {
         .withConfigOverride(Optional.class, it -> it.setIncludeAsProperty(omitNull))
         .addModule(
             new SimpleModule("set-order").addAbstractTypeMapping(Set.class, LinkedHashSet.class))
+        .addModule(createPrimitiveCheck(true))
         .addModule(UntypedNumbers.createModule())
         .setDefaultTyping(UntypedNumbers.createTyping())
         .build();
+  }
+
+  private static SimpleModule createPrimitiveCheck(boolean isState) {
+    return new SimpleModule("required-primitives")
+        .setDeserializerModifier(new RequiredPrimitives(isState));
   }
 
   private static JsonMapper.Builder createBuilder(JsonFactory factory) {
@@ -73,9 +80,6 @@ final class JsonMappers {
         .addModule(new Jdk8Module())
         .addModule(
             new SimpleModule("exact-input").setDeserializerModifier(new ExactDeserializers()))
-        .addModule(
-            new SimpleModule("required-primitives")
-                .setDeserializerModifier(new RequiredPrimitives()))
         .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
         .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
         .disable(DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)

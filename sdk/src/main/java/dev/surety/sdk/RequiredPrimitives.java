@@ -30,12 +30,25 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
   /** The required properties that the object being read has not set yet. */
   private record Missing(List<BeanPropertyDefinition> properties) {}
 
+  private final boolean isState;
+
+  RequiredPrimitives(boolean isState) {
+    this.isState = isState;
+  }
+
   @Override
   public BeanDeserializerBuilder updateBuilder(
       DeserializationConfig config, BeanDescription bean, BeanDeserializerBuilder builder) {
+    Class<?> valueClass =
+        builder.getBuildMethod() == null
+            ? bean.getBeanClass()
+            : builder.getBuildMethod().getRawReturnType();
     for (BeanPropertyDefinition definition : bean.findProperties()) {
       SettableBeanProperty property = builder.findProperty(definition.getFullName());
-      if (property != null && property.getType().isPrimitive() && isRequired(bean, definition)) {
+      if (property != null
+          && property.getType().isPrimitive()
+          && isRequired(bean, definition)
+          && isStored(valueClass, definition)) {
         if (definition.couldSerialize()) {
           definition.getAccessor().fixAccess(false);
         }
@@ -72,10 +85,26 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
     return inclusion != null && inclusion.value() == JsonInclude.Include.NON_DEFAULT;
   }
 
+  /** Jackson also takes a method such as {@code settle(long)} for a property's setter. */
+  private boolean isStored(Class<?> valueClass, BeanPropertyDefinition property) {
+    if (isState) {
+      return Json.describeWrittenClass(valueClass).findProperties().stream()
+          .anyMatch(
+              written -> written.couldSerialize() && written.getName().equals(property.getName()));
+    }
+    return property.couldSerialize()
+        || ValueFields.getFields(valueClass).stream()
+            .anyMatch(field -> ValueFields.isNameOf(property.getInternalName(), field.field()));
+  }
+
   private static boolean isRequired(BeanDescription bean, BeanPropertyDefinition property) {
     JsonInclude.Value inclusion = bean.findPropertyInclusion(JsonInclude.Value.empty());
     if (property.couldSerialize()) {
       inclusion = inclusion.withOverrides(property.findInclusion());
+    } else if (property.hasSetter()) {
+      inclusion =
+          inclusion.withOverrides(
+              JsonInclude.Value.from(property.getSetter().getAnnotation(JsonInclude.class)));
     }
     return !property.hasConstructorParameter()
         && inclusion.getValueInclusion() != JsonInclude.Include.NON_DEFAULT;

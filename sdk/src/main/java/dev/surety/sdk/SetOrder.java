@@ -3,12 +3,14 @@ package dev.surety.sdk;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.BeanProperty;
+import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
 import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
+import com.fasterxml.jackson.databind.ser.ContainerSerializer;
 import com.fasterxml.jackson.databind.ser.ContextualSerializer;
 import com.fasterxml.jackson.databind.type.CollectionType;
 import java.io.IOException;
@@ -19,6 +21,7 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Set;
 import java.util.Spliterator;
+import java.util.concurrent.CopyOnWriteArraySet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +39,10 @@ final class SetOrder extends BeanSerializerModifier {
       JsonSerializer<?> serializer) {
     return type.isTypeOrSubTypeOf(Set.class)
             && !type.isTypeOrSubTypeOf(EnumSet.class)
+            && !type.isTypeOrSubTypeOf(CopyOnWriteArraySet.class)
             && ValueFields.isOpaque(type.getRawClass())
-        ? new SortingSerializer(serializer)
+            && serializer instanceof ContainerSerializer<?> container
+        ? new SortingSerializer(container)
         : serializer;
   }
 
@@ -72,19 +77,46 @@ final class SetOrder extends BeanSerializerModifier {
         : Json.encodeSorted(element);
   }
 
-  private static final class SortingSerializer extends JsonSerializer<Collection<?>>
+  /** Jackson passes the type ids of a property's elements only to a ContainerSerializer. */
+  private static final class SortingSerializer extends ContainerSerializer<Collection<?>>
       implements ContextualSerializer {
-    private final JsonSerializer<Collection<?>> delegate;
+    private static final long serialVersionUID = 1;
+
+    private final ContainerSerializer<Collection<?>> delegate;
 
     @SuppressWarnings("unchecked") // Jackson's serializers of collections take any Collection.
-    SortingSerializer(JsonSerializer<?> delegate) {
-      this.delegate = (JsonSerializer<Collection<?>>) delegate;
+    SortingSerializer(ContainerSerializer<?> delegate) {
+      super(Collection.class, false);
+      this.delegate = (ContainerSerializer<Collection<?>>) delegate;
     }
 
     @Override
     public JsonSerializer<?> createContextual(SerializerProvider provider, BeanProperty property)
         throws JsonMappingException {
-      return new SortingSerializer(provider.handleSecondaryContextualization(delegate, property));
+      JsonSerializer<?> contextual = provider.handleSecondaryContextualization(delegate, property);
+      return contextual instanceof ContainerSerializer<?> container
+          ? new SortingSerializer(container)
+          : contextual;
+    }
+
+    @Override
+    protected ContainerSerializer<?> _withValueTypeSerializer(TypeSerializer types) {
+      return new SortingSerializer(delegate.withValueTypeSerializer(types));
+    }
+
+    @Override
+    public JavaType getContentType() {
+      return delegate.getContentType();
+    }
+
+    @Override
+    public JsonSerializer<?> getContentSerializer() {
+      return delegate.getContentSerializer();
+    }
+
+    @Override
+    public boolean hasSingleElement(Collection<?> set) {
+      return delegate.hasSingleElement(set);
     }
 
     @Override

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
 import org.junit.jupiter.api.Test;
 
 /** Equal data has the same JSON in every JVM, so that a restarted producer can repeat it. */
@@ -24,6 +25,11 @@ class SetOrderTest {
   record Seat(int row) implements Item {}
 
   record Order(Set<Item> items, @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> tags) {}
+
+  @JsonTypeName("credit")
+  record Credit(long cents) {}
+
+  record Invoice(@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "kind") Set<Credit> lines) {}
 
   @Test
   void sortsASetWhoseOrderDiffersBetweenJvms() {
@@ -41,6 +47,13 @@ class SetOrderTest {
     assertThat(encodeData(Collections.unmodifiableSet(new LinkedHashSet<>(List.of("b", "a")))))
         .isEqualTo("['b','a']");
     assertThat(encodeData(new HashSet<>(List.of("p", "a")))).isEqualTo("['p','a']");
+  }
+
+  @Test
+  void keepsTheTypeIdsThatAPropertyDeclaresAndTheOrderOfACopyOnWriteSet() {
+    assertThat(encodeData(new Invoice(Set.of(new Credit(2), new Credit(1)))))
+        .isEqualTo("{'lines':[{'kind':'credit','cents':1},{'kind':'credit','cents':2}]}");
+    assertThat(encodeData(new CopyOnWriteArraySet<>(List.of("b", "a")))).isEqualTo("['b','a']");
   }
 
   private static String encodeData(Object value) {

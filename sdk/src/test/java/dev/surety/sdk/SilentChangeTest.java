@@ -189,6 +189,22 @@ class SilentChangeTest {
     }
   }
 
+  static final class Cached {
+    public Map<Integer, Long> cents;
+    private int cachedHash;
+  }
+
+  static final class Ledger {
+    public long cents;
+
+    @JsonProperty(access = JsonProperty.Access.WRITE_ONLY)
+    public int legacyCount;
+
+    public void settle(long amount) {
+      cents -= amount;
+    }
+  }
+
   record Webhook(String vendor, @JsonRawValue String body) {}
 
   record Custom(@JsonSerialize(using = UnquotedSerializer.class) String text) {}
@@ -355,6 +371,19 @@ class SilentChangeTest {
 
     assertThat(JsonMappers.createDataMapper().readTree(json)).hasSize(512);
     assertThat(Json.decodeTree("data", json.getBytes(UTF_8))).hasSize(512);
+  }
+
+  @Test
+  void refusesTwoSpellingsOfAKeyInBufferedInput() {
+    assertInputIsRefused("{'cents':{'7':4000,'007':200}}", Cached.class, "cents");
+    assertThat(decodeData("{'cents':{'7':1,'8':2}}", Cached.class).cents).hasSize(2);
+  }
+
+  @Test
+  void requiresNoPrimitiveThatTheClassDoesNotStore() {
+    StateKey<Ledger> key = StateKey.of("key", Ledger.class);
+    assertThat(key.decodeValue(key.encodeValue(new Ledger())).cents).isZero();
+    assertThat(decodeData("{'cents':5,'legacyCount':0}", Ledger.class).cents).isEqualTo(5);
   }
 
   private static <T> T decodeData(String json, Class<T> type) {
