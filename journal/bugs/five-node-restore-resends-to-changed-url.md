@@ -4,6 +4,6 @@
 - **Found by:** the recovery tester (a model)
 - **How it showed:** 20 of 60 effects were applied at both URLs.
 - **Cause:** A late node counts as another recovery, which overwrote the provider version of the backup.
-- **Fix:** Each recovery keeps its own version. A restore raises the feature version if every member runs a newer release.
+- **Fix:** Each recovery keeps its own version. A restore raises the feature version if every member runs a newer release, and a forced recovery if every survivor does.
 - **Test:** `ForgottenHistoryTest.secondRecoveryDoesNotHideASettingThatChangedSinceTheBackup`.
-- **Cost:** Feature version 2. So a backup of an earlier release gets this rule only once all of its members have started.
+- **Cost:** Feature version 2. After several recoveries under version 1, the key windows are closed, since their versions are lost.

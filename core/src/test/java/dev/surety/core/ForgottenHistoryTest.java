@@ -13,6 +13,7 @@ import dev.surety.protocol.Cause;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.Event;
 import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.ObligationSettled;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.StateEntry;
@@ -220,6 +221,26 @@ class ForgottenHistoryTest {
     restoreAfter(Duration.ofSeconds(1));
 
     assertThat(listSentTargets()).isEmpty();
+  }
+
+  @Test
+  void twoRecoveriesUnderTheFirstFeatureVersionDoNotHideItEither() {
+    createFixture(KEYS_ONLY);
+    fixture.configure(configuration -> configuration.setFeatureVersion(FeatureVersions.INITIAL));
+    fixture.clearStore();
+    fixture.restart();
+    fixture.append("s", createEvent("a", "t"));
+    recordRestore(Duration.ofSeconds(1));
+    fixture.changeProvider(provider -> provider.putSettings("url", "new"));
+    recordRestore(Duration.ofSeconds(1));
+    assertThat(fixture.partition.getState().getFeatureVersion()).isOne();
+
+    fixture.configure(configuration -> configuration.setFeatureVersion(FeatureVersions.SECOND));
+    fixture.grantPermits();
+    fixture.advanceTime(Duration.ofMinutes(5));
+
+    assertThat(listSentTargets()).isEmpty();
+    assertThat(getCause("t")).isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
   }
 
   @Test

@@ -102,6 +102,13 @@ public final class RecoveryProposals {
     for (int partition = 0; partition < next.getPartitionsCount(); partition++) {
       selectVoters(next.getPartitionsBuilder(partition), partition, command);
     }
+    // The other members return without data, so only the survivors' releases count.
+    if (command.getSurvivorIdsList().stream()
+        .allMatch(id -> getDisk(command, id).getDiskId() != 0)) {
+      next.getConfigurationBuilder()
+          .setFeatureVersion(
+              Math.max(FeatureVersions.SECOND, base.getConfiguration().getFeatureVersion()));
+    }
     command.setNewestMetadata(next);
   }
 

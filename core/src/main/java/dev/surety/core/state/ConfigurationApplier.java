@@ -37,7 +37,7 @@ final class ConfigurationApplier {
     }
     if (offered.getRecoveryCount() > old.getRecoveryCount()) {
       header.setRecoveredAtMs(nowMs);
-      ProviderVersions.storeRecoveredVersions(state);
+      ProviderVersions.storeRecoveredVersions(state, configuration);
       // The entry that raises the feature version has the old one, but no old release applies it.
       if (configuration.getFeatureVersion() >= FeatureVersions.SECOND) {
         header.setRecoveredProcessors(ForgottenVersions.recordRecovery(state.getHeader()));

@@ -6,14 +6,15 @@ import dev.surety.core.effect.ForgottenAttempts;
 import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.AccountDefinition;
+import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
-import java.util.ArrayList;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -112,20 +113,24 @@ final class ProviderVersions {
   }
 
   /** Must be called while {@code state} has the configuration from before the recovery. */
-  static void storeRecoveredVersions(PartitionState state) {
+  static void storeRecoveredVersions(PartitionState state, ClusterConfiguration next) {
     if (state.isApplyingUnversionedEntry()) {
       return;
     }
     int previousCount = state.getConfiguration().getRecoveryCount();
     for (ProviderDefinition provider : state.getConfiguration().getProvidersList()) {
-      ProviderDefinition previous = findRecovered(state, provider.getName(), 0);
-      if (previous != null && state.isApplyingAtLeast(FeatureVersions.SECOND)) {
-        state.store.put(
-            createVersionKey(provider.getName(), RECOVERED_VERSION - previousCount), previous);
+      String name = provider.getName();
+      var entry = ProviderDefinition.newBuilder().setVersion(provider.getVersion()).build();
+      if (next.getFeatureVersion() >= FeatureVersions.SECOND) {
+        ProviderDefinition previous = findRecovered(state, name, 0);
+        if (previous != null) {
+          state.store.put(createVersionKey(name, RECOVERED_VERSION - previousCount), previous);
+        }
+        for (int count = previousCount + 1; count < next.getRecoveryCount(); count++) {
+          state.store.put(createVersionKey(name, RECOVERED_VERSION - count), entry);
+        }
       }
-      state.store.put(
-          createVersionKey(provider.getName(), RECOVERED_VERSION),
-          ProviderDefinition.newBuilder().setVersion(provider.getVersion()).build());
+      state.store.put(createVersionKey(name, RECOVERED_VERSION), entry);
     }
   }
 
@@ -144,27 +149,25 @@ final class ProviderVersions {
     }
     String name = obligation.getProvider();
     String account = obligation.getAccount();
-    List<@Nullable ProviderDefinition> recovered = new ArrayList<>();
-    recovered.add(findRecovered(state, name, 0));
-    for (int count = accountedCount + 1;
-        count < state.getConfiguration().getRecoveryCount();
-        count++) {
-      recovered.add(findRecovered(state, name, count));
-    }
     ProviderDefinition current = state.getCurrentProvider(name);
-    boolean isProvable =
-        recovered.stream()
-                .filter(Objects::nonNull)
-                .allMatch(
-                    entry ->
-                        ProviderSettings.haveSameSettings(
-                            loadVersion(state, name, entry.getVersion(), account),
-                            current,
-                            account))
-            && (!state.isApplyingAtLeast(FeatureVersions.SECOND)
-                || (ProviderSettings.haveSameSettings(
-                        state.getProvider(obligation), current, account)
-                    && !ForgottenAttempts.isRetentionUnknown(state.getProvider(obligation))));
+    Predicate<@Nullable ProviderDefinition> isCurrent =
+        entry ->
+            entry != null
+                && ProviderSettings.haveSameSettings(
+                    loadVersion(state, name, entry.getVersion(), account), current, account);
+    ProviderDefinition latest = findRecovered(state, name, 0);
+    boolean isProvable = latest == null || isCurrent.test(latest);
+    if (isProvable && state.isApplyingAtLeast(FeatureVersions.SECOND)) {
+      ProviderDefinition pinned = state.getProvider(obligation);
+      // Feature version 1 kept only the latest entry, so a missing one may have differed.
+      isProvable =
+          ProviderSettings.haveSameSettings(pinned, current, account)
+              && !ForgottenAttempts.isRetentionUnknown(pinned)
+              && (latest == null
+                  || IntStream.range(
+                          accountedCount + 1, state.getConfiguration().getRecoveryCount())
+                      .allMatch(count -> isCurrent.test(findRecovered(state, name, count))));
+    }
     return isProvable ? obligation : obligation.toBuilder().setKeyWindowClosed(true).build();
   }
 

@@ -89,6 +89,7 @@ class RecoveryProposalsTest {
             MetadataCommand.newBuilder().setRecordRecovery(recovery));
 
     assertThat(recovered.getPartitions(0).getReplicaIdsList()).containsExactly("a", "b", "d");
+    assertThat(getVersion(recovered)).isEqualTo(FeatureVersions.SECOND);
   }
 
   private boolean isAddedPaused(ClusterMetadata state, boolean followsRecovery) {

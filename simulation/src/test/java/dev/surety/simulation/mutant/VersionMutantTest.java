@@ -29,7 +29,7 @@ class VersionMutantTest extends MutantTest {
         new Mutant(
             "RESTORE_TRUSTS_NEW_SETTINGS",
             "core.state.ConfigurationApplier",
-            "ProviderVersions.storeRecoveredVersions(state);",
+            "ProviderVersions.storeRecoveredVersions(state, configuration);",
             "",
             Detector.runTest(
                 "core.ForgottenAttemptTest#sendsNothingToAnEndpointThatChangedSinceTheCopy")));
