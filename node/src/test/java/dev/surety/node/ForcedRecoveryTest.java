@@ -2,7 +2,15 @@ package dev.surety.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.core.metadata.Groups;
+import dev.surety.core.state.StateMachine;
+import dev.surety.core.state.StreamKeys;
+import dev.surety.node.storage.RocksResources;
+import dev.surety.node.storage.RocksStore;
 import dev.surety.node.storage.StorageFiles;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.ReadRequest;
+import dev.surety.protocol.StreamHash;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -104,17 +112,28 @@ class ForcedRecoveryTest {
     cluster.startCluster("a", "b", "c");
     cluster.appendEvents("a", 12);
     cluster.stopNode("a");
-    cluster.appendEvents("b", 60);
-    cluster.waitUntil(
-        "b has applied every entry",
-        () -> cluster.listAppliedIndexes("b").equals(cluster.listAppliedIndexes("c")));
+    // A follower defers its latest entries, so its database may lack them.
+    long storedLength;
+    while (true) {
+      cluster.appendEvents("b", 60);
+      cluster.stopNode("b");
+      storedLength = readStoredLength("b", "stream-0");
+      if (storedLength > 1) {
+        break;
+      }
+      cluster.startNodes("b");
+    }
     cluster.stopAll();
     damageRaftFiles("b");
 
     forceRecovery("a", "b");
     cluster.waitUntilReady();
 
-    cluster.checkEvents("a");
+    var read =
+        PartitionRequest.newBuilder()
+            .setStream("stream-0")
+            .setRead(ReadRequest.newBuilder().setLimit(1000));
+    assertThat(cluster.runRequest("a", read).getRead().getRecordsCount()).isEqualTo(storedLength);
     cluster.waitUntilReplicated("a", 2);
   }
 
@@ -134,6 +153,19 @@ class ForcedRecoveryTest {
     assertThat(cluster.getNode("b").metadata().getMetadata().getConfiguration().getRecoveryCount())
         .isOne();
     cluster.checkEvents("b");
+  }
+
+  private long readStoredLength(String id, String stream) {
+    String name = Groups.getName(StreamHash.getPartition(stream, TestCluster.PARTITION_COUNT));
+    try (var resources = new RocksResources(16 << 20);
+        var store =
+            new RocksStore(
+                cluster.getDataDirectory(id).resolve("state").resolve(name), resources, _ -> {})) {
+      return new StateMachine(store, /* hashSeed= */ 0)
+          .getState()
+          .getHead(new StreamKeys(stream))
+          .getNextOffset();
+    }
   }
 
   private void forceRecovery(String... survivorIds) throws IOException {

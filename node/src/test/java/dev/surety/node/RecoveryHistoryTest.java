@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Directories, cursors and readers of one history, after a restore has started another. */
 class RecoveryHistoryTest {
@@ -141,6 +142,40 @@ class RecoveryHistoryTest {
       assertConflict(tail::readNext);
       assertConflict(() -> listing.forEachRemaining(_ -> {}));
       assertThat(unaffected.readNext().id()).isEqualTo("new");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Last-Event-ID has only an offset, which a restore gives to another record")
+  void plainEventStreamGetsAConflictIfTheStreamHasGrownBack() throws Exception {
+    cluster.startNodes("a");
+    cluster.stopAll();
+    cluster.runScript("cp -a a copy");
+    Runnable forgetLaterEvents = cluster.markAcknowledgedEvents();
+    cluster.startNodes("a");
+    cluster.appendEvents("a", 12);
+    cluster.stopAll();
+    cluster.runScript("rm -r a && mv copy a");
+    forgetLaterEvents.run();
+    cluster.startNodes("a");
+    cluster.appendEvents("a", 24);
+
+    URI uri =
+        URI.create("http://127.0.0.1:" + cluster.apiPorts.get("a") + "/v1/streams/stream-0/events");
+    HttpRequest request =
+        HttpRequest.newBuilder(uri)
+            .headers(
+                "authorization",
+                "Bearer test-token",
+                "accept",
+                "text/event-stream",
+                "last-event-id",
+                "0")
+            .build();
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      var response = client.send(request, HttpResponse.BodyHandlers.ofInputStream());
+      response.body().close();
+      assertThat(response.statusCode()).isEqualTo(409);
     }
   }
 

@@ -34,13 +34,15 @@ class RestoreMutantTest extends MutantTest {
             "core.state.ForgottenRecords",
             ".setForgottenTime(time)",
             "",
-            Detector.simulate(Detector.WRONG_RESULT)),
+            Detector.runTest(
+                "core.ForgottenHistoryTest#chainedEffectIsSentOnlyWithinTheKeyWindowOfItsOrigin")),
         new Mutant(
             "EXPIRED_OBLIGATION_IS_SENT_AFTER_A_RESTORE",
             RULES,
             "step != Step.SEND || !isWithheld(obligation)",
             "true",
-            Detector.simulate("had expired before the restore")),
+            Detector.runTest(
+                "core.ForgottenHistoryTest#expiredOrSupersededObligationIsNotSentAfterItsSuccessorMayHaveBeen")),
         new Mutant(
             "EACH_RESTORED_DOUBT_IS_WATCHED_IN_TURN",
             RULES,
