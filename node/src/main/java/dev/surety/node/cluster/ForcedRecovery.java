@@ -99,6 +99,13 @@ record ForcedRecovery(
       metadata.submitCommand(command).join();
       return "The forced recovery waits for the metadata group";
     }
+    for (int partition = 0; partition < current.getPartitionsCount(); partition++) {
+      // Such a log names voters that are gone, so it could never pass its check as a move's target.
+      if (!Groups.includes(current.getPartitions(partition), options.getNodeId())
+          && replicas.isStored(partition)) {
+        replicas.discardClosedReplica(partition);
+      }
+    }
     replicas.forceReplicas(current, Groups.listGroups(current));
     logEmptyPartitions(current, disks);
     return null;

@@ -179,6 +179,13 @@ final class ReplicaSet implements AutoCloseable {
     }
   }
 
+  /** Gives up the log of a closed replica, and sets its database and snapshots aside. */
+  void discardClosedReplica(int group) throws IOException {
+    var entry = new Entry(group);
+    entry.replica.removeState(/* corrupt= */ true);
+    raft.discardLog(entry.name);
+  }
+
   /** Opens {@code groups} with only the replicas of {@code metadata} as their voters. */
   void forceReplicas(ClusterMetadata metadata, List<Integer> groups) {
     List<Runnable> openings = new ArrayList<>();
