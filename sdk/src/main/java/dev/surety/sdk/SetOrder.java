@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
 import com.fasterxml.jackson.databind.ser.ContainerSerializer;
 import com.fasterxml.jackson.databind.ser.ContextualSerializer;
 import com.fasterxml.jackson.databind.type.CollectionType;
+import com.fasterxml.jackson.databind.type.TypeFactory;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Comparator;
@@ -41,8 +42,7 @@ final class SetOrder extends BeanSerializerModifier {
             && !type.isTypeOrSubTypeOf(EnumSet.class)
             && !type.isTypeOrSubTypeOf(CopyOnWriteArraySet.class)
             && ValueFields.isOpaque(type.getRawClass())
-            && serializer instanceof ContainerSerializer<?> container
-        ? new SortingSerializer(container)
+        ? new SortingSerializer(serializer)
         : serializer;
   }
 
@@ -82,41 +82,45 @@ final class SetOrder extends BeanSerializerModifier {
       implements ContextualSerializer {
     private static final long serialVersionUID = 1;
 
-    private final ContainerSerializer<Collection<?>> delegate;
+    private final transient JsonSerializer<Collection<?>> delegate;
 
     @SuppressWarnings("unchecked") // Jackson's serializers of collections take any Collection.
-    SortingSerializer(ContainerSerializer<?> delegate) {
+    SortingSerializer(JsonSerializer<?> delegate) {
       super(Collection.class, false);
-      this.delegate = (ContainerSerializer<Collection<?>>) delegate;
+      this.delegate = (JsonSerializer<Collection<?>>) delegate;
     }
 
     @Override
     public JsonSerializer<?> createContextual(SerializerProvider provider, BeanProperty property)
         throws JsonMappingException {
-      JsonSerializer<?> contextual = provider.handleSecondaryContextualization(delegate, property);
-      return contextual instanceof ContainerSerializer<?> container
-          ? new SortingSerializer(container)
-          : contextual;
+      return new SortingSerializer(provider.handleSecondaryContextualization(delegate, property));
     }
 
+    /** The serializer of a set of strings is no container, and has no type ids. */
     @Override
     protected ContainerSerializer<?> _withValueTypeSerializer(TypeSerializer types) {
-      return new SortingSerializer(delegate.withValueTypeSerializer(types));
+      return delegate instanceof ContainerSerializer<?> container
+          ? new SortingSerializer(container.withValueTypeSerializer(types))
+          : this;
     }
 
     @Override
     public JavaType getContentType() {
-      return delegate.getContentType();
+      return delegate instanceof ContainerSerializer<?> container
+          ? container.getContentType()
+          : TypeFactory.unknownType();
     }
 
     @Override
-    public JsonSerializer<?> getContentSerializer() {
-      return delegate.getContentSerializer();
+    public @Nullable JsonSerializer<?> getContentSerializer() {
+      return delegate instanceof ContainerSerializer<?> container
+          ? container.getContentSerializer()
+          : null;
     }
 
     @Override
     public boolean hasSingleElement(Collection<?> set) {
-      return delegate.hasSingleElement(set);
+      return set.size() == 1;
     }
 
     @Override

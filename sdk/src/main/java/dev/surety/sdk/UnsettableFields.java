@@ -19,6 +19,7 @@ import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -49,10 +50,18 @@ final class UnsettableFields extends BeanDeserializerModifier {
       }
     }
     fields.removeIf(ValueField::isReadOnly);
+    if (bean.findAnySetterAccessor() != null) {
+      fields.removeIf(UnsettableFields::canCollectKeys);
+    }
     return fields.isEmpty()
         ? deserializer
         : new CheckingDeserializer(
             deserializer, new Check(fields, boundKeys, ownKeys, hasOtherMutator));
+  }
+
+  private static boolean canCollectKeys(ValueField field) {
+    Class<?> type = field.field().getType();
+    return Map.class.isAssignableFrom(type) || JsonNode.class.isAssignableFrom(type);
   }
 
   /**

@@ -8,7 +8,6 @@ import dev.surety.sdk.ValueFields.ValueField;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 
 /** Says which fields of a class reach its JSON. It serves classes that cannot be read back. */
@@ -55,12 +54,18 @@ final class WrittenFields {
     return choosesFormat;
   }
 
-  /** Returns whether {@code field} is a property, or an accessor returns its value. */
+  /**
+   * Returns whether {@code field} is a property, or an accessor returns its very object. A scalar
+   * or a constant proves nothing, since another accessor can have the same one by chance.
+   */
+  @SuppressWarnings("ReferenceEquality")
   boolean isWritten(Object owner, ValueField field) {
+    Object value = field.readValue(owner);
     return field.isExposed()
         || fieldNames.contains(field.field().getName())
-        || otherAccessors.stream()
-            .anyMatch(
-                accessor -> Objects.deepEquals(accessor.getValue(owner), field.readValue(owner)));
+        || (value != null
+            && !(value instanceof Enum)
+            && !ValueComparison.isLosslessScalar(value.getClass())
+            && otherAccessors.stream().anyMatch(accessor -> accessor.getValue(owner) == value));
   }
 }

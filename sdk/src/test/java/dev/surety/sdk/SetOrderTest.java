@@ -35,6 +35,8 @@ class SetOrderTest {
   void sortsASetWhoseOrderDiffersBetweenJvms() {
     assertThat(encodeData(Set.of("h", "c", "a", "g", "e", "b", "f", "d", "aa", "zz", "q1")))
         .isEqualTo("['a','aa','b','c','d','e','f','g','h','q1','zz']");
+    assertThat(encodeData(new Order(Set.of(), Set.of("h", "c", "a", "g", "e", "b", "aa", "zz"))))
+        .endsWith("['a','aa','b','c','e','g','h','zz']}");
     assertThat(encodeData(new HashSet<>(List.of(DayOfWeek.values()))))
         .isEqualTo(encodeData(EnumSet.allOf(DayOfWeek.class)))
         .startsWith("['MONDAY','TUESDAY'");

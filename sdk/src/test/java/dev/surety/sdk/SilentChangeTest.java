@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.fasterxml.jackson.annotation.JsonAnyGetter;
+import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -62,7 +63,7 @@ class SilentChangeTest {
 
   static final class CompleteWriteOnly {
     private final Object lock = new Object();
-    private final long amount;
+    @JsonIgnore private final long amount;
     private final String currency;
     private final Map<String, Object> extras = Map.of("note", "a");
     private final Code code = new Code("X", 0);
@@ -202,6 +203,27 @@ class SilentChangeTest {
 
     public void settle(long amount) {
       cents -= amount;
+    }
+  }
+
+  static final class Refund {
+    private final boolean refund;
+
+    Refund(int sign, int unused) {
+      refund = sign < 0;
+    }
+
+    public boolean isValid() {
+      return true;
+    }
+  }
+
+  static final class Extensible {
+    private final Map<String, Object> metadata = new TreeMap<>();
+
+    @JsonAnySetter
+    void putOther(String key, Object value) {
+      metadata.put(key, value);
     }
   }
 
@@ -384,6 +406,16 @@ class SilentChangeTest {
     StateKey<Ledger> key = StateKey.of("key", Ledger.class);
     assertThat(key.decodeValue(key.encodeValue(new Ledger())).cents).isZero();
     assertThat(decodeData("{'cents':5,'legacyCount':0}", Ledger.class).cents).isEqualTo(5);
+  }
+
+  @Test
+  void refusesAPrivateFlagThatAnotherGetterEqualsByChance() {
+    assertDataIsRefused(new Refund(-1, 0), "\"refund\"");
+  }
+
+  @Test
+  void passesAKeyWithTheNameOfItsMapToAnAnySetter() {
+    assertThat(decodeData("{'metadata':1}", Extensible.class).metadata).containsKey("metadata");
   }
 
   private static <T> T decodeData(String json, Class<T> type) {

@@ -6,15 +6,20 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemLoopException;
 import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
@@ -96,16 +101,27 @@ final class ClassScanner {
 
   private static <T> List<T> scanDirectory(Path directory, BiFunction<String, ClassFile, T> reader)
       throws IOException {
-    try (Stream<Path> files = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
-      return files
-          .map(file -> directory.relativize(file).toString().replace(File.separatorChar, '/'))
-          .filter(ClassScanner::isCandidate)
-          .map(
-              name ->
-                  reader.apply(
-                      toClassName(name), () -> Files.newInputStream(directory.resolve(name))))
-          .toList();
-    }
+    List<T> classes = new ArrayList<>();
+    var visitor =
+        new SimpleFileVisitor<Path>() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            String name = directory.relativize(file).toString().replace(File.separatorChar, '/');
+            if (isCandidate(name)) {
+              classes.add(reader.apply(toClassName(name), () -> Files.newInputStream(file)));
+            }
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException error) throws IOException {
+            return error instanceof FileSystemLoopException
+                ? FileVisitResult.CONTINUE
+                : super.visitFileFailed(file, error);
+          }
+        };
+    Files.walkFileTree(directory, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, visitor);
+    return classes;
   }
 
   private static boolean isCandidate(String fileName) {

@@ -30,11 +30,14 @@ final class ProcessorFinder {
 
   private ProcessorFinder() {}
 
-  /** Returns the targets of the links in {@code paths}, which the next release may switch. */
+  /**
+   * Resolves each linked directory, whose link the next release may switch. A jar stays open, and
+   * its Class-Path is relative to its link.
+   */
   static List<Path> resolveLinks(List<Path> paths) throws IOException {
     List<Path> targets = new ArrayList<>();
     for (Path path : paths) {
-      targets.add(Files.exists(path) ? path.toRealPath() : path); // The scan names a missing one.
+      targets.add(Files.isDirectory(path) ? path.toRealPath() : path);
     }
     return targets;
   }

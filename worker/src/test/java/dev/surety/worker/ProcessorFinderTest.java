@@ -104,6 +104,17 @@ class ProcessorFinderTest {
   }
 
   @Test
+  void skipsALinkCycleAndKeepsTheDirectoryOfALinkedJar() throws IOException {
+    addClass("user", "A", SPEC + " public class A implements Processor {" + METHOD + "}");
+    List<Path> link = List.of(Files.createSymbolicLink(directory.resolve("link.jar"), buildJar()));
+    Path classes = directory.resolve("classes");
+    Files.createSymbolicLink(classes.resolve("current"), classes);
+
+    assertThat(loadHello(classes).getProcessorsCount()).isEqualTo(1);
+    assertThat(ProcessorFinder.resolveLinks(link)).isEqualTo(link);
+  }
+
+  @Test
   void keepsLoadingFromTheFirstTargetOfALink() throws Exception {
     addClass("user", "A", "public class A {}");
     buildJar();
