@@ -1,5 +1,6 @@
 package dev.surety.connectors;
 
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
@@ -55,6 +56,8 @@ final class JsonPruner {
         count += token != null && (token.isScalarValue() || token.isStructStart()) ? 1 : 0;
       } while (count <= MAX_VALUE_COUNT && !parser.getParsingContext().inRoot());
       return count > MAX_VALUE_COUNT;
+    } catch (StreamConstraintsException e) {
+      return true; // The parser of a tree may have wider limits, and would read on.
     } catch (IOException e) {
       return false; // The construction of a tree fails at the same token.
     }
