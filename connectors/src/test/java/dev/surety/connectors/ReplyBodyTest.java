@@ -106,7 +106,8 @@ class ReplyBodyTest {
 
   @Test
   void buildsNoUnboundedTreeAfterAnOverlongName() {
-    String body = "{\"%s\":[%s1],\"state\":\"applied\"}".formatted("x".repeat(60_000), "1,".repeat(200_000));
+    String body =
+        "{\"%s\":[%s1],\"state\":\"applied\"}".formatted("x".repeat(60_000), "1,".repeat(200_000));
 
     assertThat(fixture.runCall(CALL_KIND_SEND, 200, body).getMessage()).contains("cannot read");
   }

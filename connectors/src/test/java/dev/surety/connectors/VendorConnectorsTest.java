@@ -171,8 +171,10 @@ class VendorConnectorsTest {
     assertThat(getKindName(filtered)).isEqualTo("MORE_PAGES");
     fixture.pageCursor = filtered.getHandle();
     String page =
-        "[{'number':1,'body':'<!-- surety-key: %s -->','created_at':'%s'}]"
-            .formatted(hasMarker ? KEY : OTHER_KEY, Instant.now().minusSeconds(ageSeconds));
+        "[{'number':1,'body':'%s','created_at':'%s'}]"
+            .formatted(
+                fetchOtherMarker().replace(OTHER_KEY, hasMarker ? KEY : OTHER_KEY),
+                Instant.now().minusSeconds(ageSeconds));
 
     Evidence scanned =
         fixture.runCall(CALL_KIND_LOOKUP, 200, quote(page), "Link: </next>; rel=\"next\"");
@@ -216,7 +218,8 @@ class VendorConnectorsTest {
   @CsvSource({
     "a&b, Rewritten, 5, UNKNOWN",
     "a&b, Rewritten, 7200, ABSENT",
-    "a&b, surety-key: " + OTHER_KEY + ", 5, ABSENT",
+    "a&b, MARKER, 5, ABSENT",
+    "a&b, surety-key: " + OTHER_KEY + ", 5, UNKNOWN",
     "a&b, surety-key: other, 5, UNKNOWN",
     "a&b, surety-key: " + OTHER_KEY + " surety-branch: 1234 -->, 5, UNKNOWN",
     "other, Rewritten, 5, ABSENT",
@@ -227,7 +230,10 @@ class VendorConnectorsTest {
     configure("github");
     String page =
         "[{'number':1,'head':{'ref':'%s'},'body':'%s','created_at':'%s'}]"
-            .formatted(branch, body, Instant.now().minusSeconds(ageSeconds));
+            .formatted(
+                branch,
+                body.replace("MARKER", fetchOtherMarker()),
+                Instant.now().minusSeconds(ageSeconds));
     fixture.pageCursor = fixture.runCall(CALL_KIND_LOOKUP, 200, quote(page)).getHandle();
 
     assertThat(getKindName(fixture.runCall(CALL_KIND_LOOKUP, 200, "[]"))).isEqualTo(expectedKind);
@@ -480,7 +486,7 @@ class VendorConnectorsTest {
   @Test
   void gitHubSuspectsAPullRequestWithTheKeyOfOneOnAnotherPage() throws IOException {
     configure("github");
-    String page = quote("[{'number':%d,'body':'surety-key: " + OTHER_KEY + "','created_at':'%s'}]");
+    String page = quote("[{'number':%d,'body':'" + fetchOtherMarker() + "','created_at':'%s'}]");
     String newer = page.formatted(2, Instant.now());
     String older = page.formatted(1, Instant.now().minusSeconds(86_400));
     fixture.pageCursor =
@@ -586,6 +592,11 @@ class VendorConnectorsTest {
     fixture.setPayload(quote("{'image':'i','command':['" + "$".repeat(800_000) + "']}"));
 
     assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 500, ""))).isEqualTo("INVALID");
+  }
+
+  /** Returns the marker of another obligation for the same branch, on one line. */
+  private String fetchOtherMarker() throws IOException {
+    return sendForBody("github").path("body").asText().replace(KEY, OTHER_KEY).replace('\n', ' ');
   }
 
   private String fetchPodName() {
