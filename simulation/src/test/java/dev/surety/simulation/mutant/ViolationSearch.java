@@ -6,6 +6,8 @@ import dev.surety.simulation.cluster.SimulatedCluster;
 import dev.surety.simulation.consensus.ConsensusSimulation;
 import dev.surety.simulation.explore.Explorer;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -38,17 +40,24 @@ public final class ViolationSearch {
 
   private static boolean searchSeeds(LongConsumer runSeed, String violationPattern) {
     Pattern expected = Pattern.compile(violationPattern);
-    return LongStream.range(0, 5_000)
+    // A parallel anyMatch would finish every chunk that it has begun, and not take low seeds first.
+    var nextSeed = new AtomicLong();
+    var found = new AtomicBoolean();
+    LongStream.range(0, 5_000)
         .parallel()
-        .anyMatch(
-            seed -> {
+        .forEach(
+            unused -> {
               try {
-                runSeed.accept(seed);
-                return false;
+                if (!found.get()) {
+                  runSeed.accept(nextSeed.getAndIncrement());
+                }
               } catch (AssertionError e) {
-                return expected.matcher(e.getMessage()).find();
+                if (expected.matcher(e.getMessage()).find()) {
+                  found.set(true);
+                }
               }
             });
+    return found.get();
   }
 
   /** A missing test or class is an error of the mutant's definition, and not a violation. */
