@@ -1,7 +1,6 @@
 package dev.surety.node.cluster;
 
 import dev.surety.protocol.ClusterMetadata;
-import dev.surety.protocol.Member;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,14 +24,10 @@ final class MetadataLease {
 
   /**
    * A majority of the group's voters includes one that stored each change. A majority of all
-   * members keeps the node in service while the group is down.
+   * members need not.
    */
   boolean isValid(ClusterMetadata copy, long nowNs) {
-    return isConfirmedByMajority(copy.getMetadataGroup().getReplicaIdsList(), nowNs)
-        || isConfirmedByMajority(copy.getMembersList().stream().map(Member::getId).toList(), nowNs);
-  }
-
-  private boolean isConfirmedByMajority(List<String> ids, long nowNs) {
+    List<String> ids = copy.getMetadataGroup().getReplicaIdsList();
     int count = 0;
     for (String id : ids) {
       Long confirmedNs = confirmedNsByPeer.get(id);

@@ -21,6 +21,7 @@ record ApiContext(
     TenantShares requestShares,
     ResourceBudget responseBudget,
     ResourceBudget unsentBudget,
+    TenantShares unsentShares,
     PageReader pages) {
   private static final Logger AUDIT = LoggerFactory.getLogger("dev.surety.audit");
 
@@ -33,6 +34,7 @@ record ApiContext(
         new TenantShares("request bytes in flight", capacity.requestBytes()),
         new ResourceBudget(capacity.responseBytes()),
         new ResourceBudget(capacity.responseBytes()),
+        new TenantShares("unsent response bytes", capacity.responseBytes()),
         new PageReader(backend.router()));
   }
 

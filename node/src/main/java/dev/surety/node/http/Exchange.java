@@ -300,6 +300,7 @@ final class Exchange {
     ChannelFuture written = connection.sendResponse(200, contentType, body);
     finishRequest(200);
     limitUnsentBytes(limitTransferTime(written), excessBytes);
+    limitTenantShare(written, pageBytes + excessBytes);
     if (pageBytes > 0) {
       written.addListener(_ -> api.responseBudget().release(pageBytes));
     }
@@ -315,6 +316,23 @@ final class Exchange {
     }
     if (api.unsentBudget().tryReserve(byteCount)) {
       write.addListener(_ -> api.unsentBudget().release(byteCount));
+    } else {
+      connection.abort();
+    }
+  }
+
+  /**
+   * Closes the connection if the unread output of the token's stream prefix would pass its share,
+   * so that both output budgets keep room for others. One response alone always fits.
+   */
+  void limitTenantShare(ChannelFuture write, long byteCount) {
+    Principal owner = principal;
+    if (write.isDone() || byteCount <= UNBUDGETED_OUTPUT_BYTES || owner == null) {
+      return;
+    }
+    long amount = Math.min(byteCount, api.unsentShares().getMaxShare());
+    if (api.unsentShares().tryReserve(owner, amount)) {
+      write.addListener(_ -> api.unsentShares().releaseAmount(owner, amount));
     } else {
       connection.abort();
     }

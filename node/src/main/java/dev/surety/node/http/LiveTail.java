@@ -163,6 +163,7 @@ final class LiveTail {
                       ? writeLines(events)
                       : connection.getChannel().newFailedFuture(error);
               exchange.limitUnsentBytes(written, excessBytes);
+              exchange.limitTenantShare(written, reservedBytes + excessBytes);
               continueAfter(
                   written.addListener(
                       _ -> {

@@ -21,12 +21,24 @@ final class TenantShares {
 
   /** Throws an ApiException past the share. A token without a prefix has no share. */
   void reserveAmount(Principal principal, long amount) {
-    if (!principal.streamPrefix().isEmpty()
-        && usedByPrefix.merge(principal.streamPrefix(), amount, Long::sum) > maxShare) {
-      releaseAmount(principal, amount);
+    if (!tryReserve(principal, amount)) {
       throw new ApiException(
           429, "%s: the limit is %d for one stream prefix on one node".formatted(name, maxShare));
     }
+  }
+
+  /** Returns false, and reserves nothing, past the share. */
+  boolean tryReserve(Principal principal, long amount) {
+    if (principal.streamPrefix().isEmpty()
+        || usedByPrefix.merge(principal.streamPrefix(), amount, Long::sum) <= maxShare) {
+      return true;
+    }
+    releaseAmount(principal, amount);
+    return false;
+  }
+
+  long getMaxShare() {
+    return maxShare;
   }
 
   void releaseAmount(Principal principal, long amount) {

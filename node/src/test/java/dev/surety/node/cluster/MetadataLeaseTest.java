@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class MetadataLeaseTest {
   @Test
-  void needsRecentAnswersOfAMajorityOfVotersOrOfMembers() {
+  void needsRecentAnswersOfAMajorityOfTheVoters() {
     ClusterMetadata.Builder builder = ClusterMetadata.newBuilder();
     List.of("a", "b", "c", "d", "e").forEach(id -> builder.addMembersBuilder().setId(id));
     builder.getMetadataGroupBuilder().addAllReplicaIds(List.of("a", "b", "c"));
@@ -23,6 +23,8 @@ class MetadataLeaseTest {
     lease.recordConfirmation("d", endNs);
     assertThat(lease.isValid(metadata, endNs)).isFalse();
     lease.recordConfirmation("e", endNs);
+    assertThat(lease.isValid(metadata, endNs)).isFalse();
+    lease.recordConfirmation("c", endNs);
     assertThat(lease.isValid(metadata, endNs)).isTrue();
   }
 }
