@@ -10,9 +10,21 @@ class EffectMutantTest extends MutantTest {
     return List.of(
         new Mutant(
             "SEND_BEFORE_COMMIT",
-            "core.reconcile.Reconciler",
-            "if (kind == CallKind.CALL_KIND_SEND && !lacksSecrets) {",
-            "if (false) {",
+            "core.reconcile.CallRunner",
+            "command.setProvider(lane.id.provider()).setTarget(lane.id.target()).setSender(sender);",
+            """
+        if (command.hasOffset()) {
+          var keys = new StreamKeys(lane.id.stream());
+          var open = state.getOpenObligation(keys, command.getOffset());
+          permit.recordCommit();
+          startCall(
+              new Call(lane, keys, command.getOffset(), open, state.getProvider(open),
+                  CallKind.CALL_KIND_SEND, Attempt.getDefaultInstance(), null, 0, fingerprint, permit),
+              "", context.getMonotonicNs());
+          return;
+        }
+        command.setProvider(lane.id.provider()).setTarget(lane.id.target()).setSender(sender);
+        """,
             Detector.simulate("send without an attempt")),
         new Mutant(
             "REFUSAL_CLEARS_DOUBT",
