@@ -74,6 +74,7 @@ final class DeliveryExecutor {
   private final Duration eventTimeout;
   private final Consumer<String> onFatalError;
   private final HeapGuard heapGuard;
+  private final HeapFailures heapFailures = new HeapFailures();
   private final DeliveryMemory memory;
   private final IntToDoubleFunction measureWaitFraction;
   private final ClassLoader classLoader = Thread.currentThread().getContextClassLoader();
@@ -402,6 +403,12 @@ final class DeliveryExecutor {
     if (!task.sink.isOpen()) {
       return; // The node has reassigned the delivery.
     }
+    DeliveryResult missed = heapFailures.takeMissedResult(task);
+    if (missed != null) {
+      task.sink.queueResult(missed);
+      task.sink.writeResults();
+      return;
+    }
     DeliveryRun run = runner.startDelivery(delivery);
     thread.run = run;
     long startMs = nowMs;
@@ -414,6 +421,9 @@ final class DeliveryExecutor {
     DeliveryResult result = run.finish();
     if (result == null) {
       return;
+    }
+    if (run.getFailure() instanceof OutOfMemoryError) {
+      heapFailures.recordFailure(task, result);
     }
     task.sink.queueResult(result);
     if (delivery.getTraced()) {

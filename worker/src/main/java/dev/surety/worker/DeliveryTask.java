@@ -45,13 +45,14 @@ final class DeliveryTask {
     return delivery.getSerializedSize() >= DeliveryMemory.MIN_LIMITED_BYTES;
   }
 
+  DeliveryResult.Builder createResult() {
+    return DeliveryResult.newBuilder()
+        .setPartition(delivery.getPartition())
+        .setEpoch(delivery.getEpoch());
+  }
+
   void sendDecline() {
-    sink.queueResult(
-        DeliveryResult.newBuilder()
-            .setPartition(delivery.getPartition())
-            .setEpoch(delivery.getEpoch())
-            .setDeclined(true)
-            .build());
+    sink.queueResult(createResult().setDeclined(true).build());
     sink.flushResults();
   }
 

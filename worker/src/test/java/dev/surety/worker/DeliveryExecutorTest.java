@@ -83,6 +83,10 @@ class DeliveryExecutorTest implements ResultSink {
         }
       }
       case "interrupt" -> Thread.currentThread().interrupt();
+      case "exhaust-heap" -> {
+        blockedEvents.release();
+        throw new OutOfMemoryError("test");
+      }
       case "sleep" -> Thread.sleep(1);
       default -> {}
     }
@@ -225,6 +229,25 @@ class DeliveryExecutorTest implements ResultSink {
     runTicks(TIMEOUT_TICK_COUNT / 5);
 
     assertThat(results.remove().getError()).contains("timed out");
+  }
+
+  @Test
+  void heapFailureThatTheNodeMissedAnswersTheRepeatedDeliveryOnce() throws Exception {
+    submit(createDelivery("s", 1, "exhaust-heap"));
+    results.take();
+    // The node repeats a delivery with a higher isolation only if it got no result.
+    submit(createDelivery("s", 2, "exhaust-heap").setIsolation(Isolation.ISOLATION_PARALLEL));
+
+    DeliveryResult result = results.take();
+
+    assertThat(result.getEpoch()).isEqualTo(2);
+    assertThat(result.getError()).contains("OutOfMemoryError");
+    assertThat(blockedEvents.availablePermits()).isEqualTo(1);
+    submit(createDelivery("s", 3, "exhaust-heap").setIsolation(Isolation.ISOLATION_PARALLEL));
+    results.take();
+    submit(createDelivery("s", 4, "exhaust-heap").setIsolation(Isolation.ISOLATION_PARALLEL));
+    results.take();
+    assertThat(blockedEvents.availablePermits()).isEqualTo(3);
   }
 
   private static Delivery.Builder addState(Delivery.Builder delivery, int byteCount) {
