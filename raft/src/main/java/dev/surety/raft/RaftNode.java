@@ -1,5 +1,6 @@
 package dev.surety.raft;
 
+import dev.surety.raft.consensus.VoteFloor;
 import dev.surety.raft.net.PeerTransport;
 import dev.surety.raft.proto.DiskCondition;
 import dev.surety.raft.proto.DiskReport;
@@ -81,6 +82,12 @@ public final class RaftNode implements AutoCloseable {
 
   /** The closed groups that need no new disk check in this process. */
   private final Set<String> suspendedGroupIds = ConcurrentHashMap.newKeySet();
+
+  /**
+   * By suspended group, what its replica would forget with its log. Never stored, because a disk
+   * that is set back would then claim too little.
+   */
+  private final Map<String, VoteFloor> suspendedFloors = new ConcurrentHashMap<>();
 
   /** Belongs to the timer's task. */
   private long scrubbedSequence;
@@ -260,9 +267,13 @@ public final class RaftNode implements AutoCloseable {
    */
   public void suspendLog(String groupId) {
     Replica replica = replicas.get(groupId);
-    if (replica != null && replica.suspend()) {
+    if (replica == null) {
+      return;
+    }
+    if (replica.suspend()) {
       suspendedGroupIds.add(groupId);
     }
+    suspendedFloors.compute(groupId, (_, _) -> replica.findVoteFloor());
   }
 
   /**
@@ -300,7 +311,15 @@ public final class RaftNode implements AutoCloseable {
       ReplicaStorage storage =
           mode == StartMode.FORCED ? openStorage(groupId) : openStorage(groupId, _ -> !isSoleVoter);
       var replica =
-          new Replica(context, storage, voters, mode, listener, () -> releaseGroup(groupId));
+          new Replica(
+              context,
+              storage,
+              voters,
+              mode,
+              suspendedFloors.get(groupId),
+              listener,
+              () -> releaseGroup(groupId));
+      suspendedFloors.remove(groupId);
       replicas.put(groupId, replica);
       replica.awaitPendingWork();
       return replica;

@@ -496,4 +496,42 @@ class DiskTrustTest extends ClusterTestBase {
 
     waitUntil("b waits for a", () -> cluster.getQuarantineReason("b").contains("waiting for a to"));
   }
+
+  @Test
+  void twoLogsThatAreDiscardedAtOnceAreRebuiltFromTheThird() throws Exception {
+    startAll();
+    cluster.pinLeader("a");
+    cluster.verifyReplicas("a", "b", "c");
+
+    discardRunningLogs("a", "b");
+    cluster.unpinLeader();
+
+    cluster.verifyReplicas("a", "b", "c");
+  }
+
+  @Test
+  void twoDiscardedLogsAreNotRebuiltFromOneThatLacksTheirEntries() throws Exception {
+    startAll();
+    cluster.crashNode("c");
+    cluster.verifyReplicas("a", "b");
+
+    discardRunningLogs("a", "b");
+    cluster.startNodes("c");
+
+    for (String nodeId : VOTER_IDS) {
+      waitUntil(
+          nodeId + " reports the loss",
+          () -> cluster.getQuarantineReason(nodeId).contains("a, b is missing or damaged"));
+    }
+  }
+
+  private void discardRunningLogs(String... nodeIds) throws IOException {
+    for (String nodeId : nodeIds) {
+      cluster.getNode(nodeId).suspendLog(TestCluster.GROUP_ID);
+      cluster.getNode(nodeId).discardLog(TestCluster.GROUP_ID);
+    }
+    for (String nodeId : nodeIds) {
+      cluster.reopenLog(nodeId);
+    }
+  }
 }

@@ -2,6 +2,7 @@ package dev.surety.raft.replica;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.surety.raft.RestoreRecord;
+import dev.surety.raft.consensus.VoteFloor;
 import dev.surety.raft.proto.DiskReport;
 import dev.surety.raft.proto.DiskReportRequest;
 import dev.surety.raft.proto.ReplicaState;
@@ -19,7 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects a replica's disk check to the node's files and network. */
 record NodeDiskPorts(
-    ReplicaContext context, ReplicaStorage storage, BufferedLog writes, Executor replicaThread)
+    ReplicaContext context,
+    ReplicaStorage storage,
+    BufferedLog writes,
+    Executor replicaThread,
+    @Nullable VoteFloor suspendedFloor)
     implements DiskCheckPorts {
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(10);
 
@@ -34,6 +39,11 @@ record NodeDiskPorts(
   @Override
   public long getRunId() {
     return context.network().getRunId();
+  }
+
+  @Override
+  public @Nullable VoteFloor getSuspendedFloor() {
+    return suspendedFloor;
   }
 
   @Override

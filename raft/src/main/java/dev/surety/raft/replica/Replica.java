@@ -12,6 +12,7 @@ import dev.surety.raft.consensus.Quorums;
 import dev.surety.raft.consensus.RaftCore;
 import dev.surety.raft.consensus.RaftMessage;
 import dev.surety.raft.consensus.Timeouts;
+import dev.surety.raft.consensus.VoteFloor;
 import dev.surety.raft.proto.DiskReport;
 import dev.surety.raft.proto.DiskReportRequest;
 import dev.surety.raft.proto.LogPosition;
@@ -84,6 +85,7 @@ public final class Replica implements ReplicatedLog {
       ReplicaStorage storage,
       KnownVoters knownVoters,
       StartMode mode,
+      @Nullable VoteFloor suspendedFloor,
       LogListener listener,
       Runnable onClosed)
       throws IOException {
@@ -113,7 +115,7 @@ public final class Replica implements ReplicatedLog {
             new ConsensusPorts(this::sendMessage, writes, installer, new GuardedListener(), random),
             Timeouts.of(context.options().electionTimeout()),
             windowBytes);
-    var ports = new NodeDiskPorts(context, storage, writes, loop);
+    var ports = new NodeDiskPorts(context, storage, writes, loop, suspendedFloor);
     try {
       check = new DiskCheck(core, ports, groupId, knownVoters, mode, getNowNs());
     } catch (UncheckedIOException e) {
@@ -353,6 +355,11 @@ public final class Replica implements ReplicatedLog {
   public boolean suspend() {
     stopReplica(() -> check.suspendCheck(stopped::complete));
     return stopped.getNow(false) && !hasFailed();
+  }
+
+  /** Requires that {@link #suspend} has returned. See {@link DiskCheck#findVoteFloor}. */
+  public @Nullable VoteFloor findVoteFloor() {
+    return check.findVoteFloor();
   }
 
   private void stopReplica(Runnable stopCheck) {

@@ -238,15 +238,28 @@ public final class DiskCheck {
    * open the replica again as {@link StartMode#RESUMED}.
    */
   public void suspendCheck(Consumer<Boolean> onDone) {
-    // The voters of a forced recovery are in the log only from its first entry on.
-    boolean mayResume =
-        isTrusted && hasReachedFloor && core.getLog().getLastPosition().getTerm() > recoveryTerm;
-    if (mayResume) {
+    if (hasCompleteLog()) {
       isStopped = true;
       ports.runAfterWrites(() -> onDone.accept(true));
     } else {
       stopCheck(() -> onDone.accept(false));
     }
+  }
+
+  /**
+   * Returns a bound on everything that this node has voted for or acknowledged in the group, or
+   * null if the replica knows none. Requires a closed core. A sole voter has asked nobody, so its
+   * disk may be an old copy.
+   */
+  public @Nullable VoteFloor findVoteFloor() {
+    return hasCompleteLog() && !isOnlyVoterOf(core.getVoters())
+        ? new VoteFloor(core.getTerm(), core.getLog().getLastPosition())
+        : null;
+  }
+
+  private boolean hasCompleteLog() {
+    // The voters of a forced recovery are in the log only from its first entry on.
+    return isTrusted && hasReachedFloor && core.getLog().getLastPosition().getTerm() > recoveryTerm;
   }
 
   private void addContact(String peerId) {
@@ -430,12 +443,16 @@ public final class DiskCheck {
 
   private DiskReport.Builder createReport() {
     RestoreRecord restores = ports.getRestores();
-    return DiskReport.newBuilder()
+    DiskReport.Builder report = DiskReport.newBuilder().setTerm(core.getTerm());
+    VoteFloor suspended = ports.getSuspendedFloor();
+    if (suspended != null && passedVerdict == null && getCondition() == DiskCondition.DAMAGED) {
+      report.setTerm(Math.max(core.getTerm(), suspended.term())).setDiscardedLog(suspended.log());
+    }
+    return report
         .setIsTrusted(isTrusted)
         .setKnownRuns(fence.describeRuns())
         .setCondition(getCondition())
         .setLastLog(core.getLog().getLastPosition())
-        .setTerm(core.getTerm())
         .setVoters(core.getVoters())
         .setLogFloor(tokens.getStateOrDefault().getLogFloor())
         .setRecoveryTerm(recoveryTerm)

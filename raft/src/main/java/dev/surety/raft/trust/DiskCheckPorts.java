@@ -1,6 +1,7 @@
 package dev.surety.raft.trust;
 
 import dev.surety.raft.RestoreRecord;
+import dev.surety.raft.consensus.VoteFloor;
 import dev.surety.raft.proto.DiskReport;
 import dev.surety.raft.proto.DiskReportRequest;
 import dev.surety.raft.proto.ReplicaState;
@@ -15,6 +16,12 @@ public interface DiskCheckPorts {
 
   /** Returns the id of this process, which its peers get with each of its messages. */
   long getRunId();
+
+  /**
+   * Returns the term and the end of the log with which this process last suspended the replica, or
+   * null. See {@link DiskCheck#findVoteFloor}.
+   */
+  @Nullable VoteFloor getSuspendedFloor();
 
   /** Returns the disk ids under which any replica of the data directory has passed the check. */
   Set<Long> listCheckedDiskIds();

@@ -219,6 +219,7 @@ record DiskVerdict(
         voterIds.stream()
             .filter(id -> getCondition(reports, id) != DiskCondition.INTACT)
             .filter(id -> getCondition(reports, id) != DiskCondition.COPIED)
+            .filter(id -> !isDiscardedLogCovered(reports.get(id), newestLog))
             .sorted()
             .toList();
     boolean isNewGroup =
@@ -230,6 +231,13 @@ record DiskVerdict(
         : "the data of "
             + String.join(", ", lostIds)
             + " is missing or damaged, so acknowledged entries may be lost; restore the data, or force a recovery";
+  }
+
+  /** A log that is at least as new as the discarded one has all of its committed entries. */
+  private static boolean isDiscardedLogCovered(@Nullable DiskReport report, LogPosition newestLog) {
+    return report != null
+        && report.hasDiscardedLog()
+        && !LogPositions.isOlder(newestLog, report.getDiscardedLog());
   }
 
   private static DiskCondition getCondition(Map<String, DiskReport> reports, String nodeId) {

@@ -6,6 +6,7 @@ import dev.surety.raft.StartMode;
 import dev.surety.raft.consensus.ConsensusPorts;
 import dev.surety.raft.consensus.RaftCore;
 import dev.surety.raft.consensus.RaftMessage;
+import dev.surety.raft.consensus.VoteFloor;
 import dev.surety.raft.proto.DiskReport;
 import dev.surety.raft.proto.DiskReportRequest;
 import dev.surety.raft.proto.ReplicaState;
@@ -204,6 +205,11 @@ final class ReplicaProcess implements DiskCheckPorts {
   @Override
   public long getRunId() {
     return runId;
+  }
+
+  @Override
+  public @Nullable VoteFloor getSuspendedFloor() {
+    return null;
   }
 
   @Override
