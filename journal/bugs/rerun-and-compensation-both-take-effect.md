@@ -20,4 +20,4 @@ feature version 2. Speed not measured.
 
 **Older data.** An outcome that had its turn before feature version 2 has no mark, so the rerun's page searches the next 1,024 records for its obligation or emitted
 event, and refuses the event if that does not decide it (`refusesAnEventWhoseCompensationPredatesFeatureVersion2`). A timer of such an outcome is
-[not found](rerun-ignores-effect-of-emitted-event.md).
+[found separately](rerun-repeats-indirect-effect-from-before-the-upgrade.md).

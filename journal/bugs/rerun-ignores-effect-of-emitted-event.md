@@ -6,13 +6,12 @@ Script: `operator__rerun_ignores_effect_of_emitted_event`. Found by the tester o
 
 **Cause.** Only the event's own obligations counted as its effects.
 
-**Fix.** A first run stores the declared types that it emits, and how many timers it sets. If the new run has obligations and lacks one of those, the commit
-records `skip_rerun` instead. If it keeps them all, the new code intends both, and the rerun proceeds. Timer names are not compared, because they can be random.
+**Fix.** A first run stores the declared types that it emits, and the names of the timers that it sets. If the new run has obligations and lacks one of those, the commit
+records `skip_rerun` instead. If it keeps them all, the new code intends both, and the rerun proceeds. At first only [the number of timers](rerun-takes-other-timer-for-the-one-that-charged.md) was compared.
 
 **Test.** `RerunTest.recordsObligationsOnlyIfTheCodeKeepsTheFirstRunsEventOrTimer`.
 
 **Cost.** One small key for each event that sets a timer or emits a declared type. The rerun is refused even if the dropped output had no effect. A rule of
 feature version 2. Speed not measured.
 
-**Still open.** Entries from before feature version 2 stored no such mark (`RerunTest.refusesAnEventWhoseTimerPredatesFeatureVersion2`, expected to fail).
-Their timers can fire at any later offset and name no source, so a search would read the rest of the stream for each event. That was not built.
+**Older data.** Entries from before feature version 2 stored no such mark, and have [their own check](rerun-repeats-indirect-effect-from-before-the-upgrade.md).

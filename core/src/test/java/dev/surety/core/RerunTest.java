@@ -17,11 +17,12 @@ import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.PartitionRequest;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reruns that meet other reruns, skips, supersede keys and a processor's own follow-ups. */
 class RerunTest extends OperatorTestBase {
@@ -128,6 +129,165 @@ class RerunTest extends OperatorTestBase {
     assertThat(listCalledTargets()).containsExactly("placed2");
     assertThat(fixture.getObligation(STREAM, 604).getSettled().getOutcome().getCause())
         .isEqualTo(Cause.CAUSE_CANCELLED);
+  }
+
+  @Test
+  void withdrawsAnObligationThatTheBacklogCancels() {
+    appendWithoutOutput("placed1", "placed2");
+    fixture.configure(next -> next.addPausedProcessorIds("main"));
+    appendEvents(IntStream.range(0, 600).mapToObj(index -> "other" + index).toArray(String[]::new));
+    appendEvents("cancelled1", "placed3");
+    code = RerunTest::processOrder;
+    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("", "");
+
+    fixture.configure(ClusterConfiguration.Builder::clearPausedProcessorIds);
+    runWorker();
+
+    assertThat(listCalledTargets()).containsExactly("placed2", "placed3");
+  }
+
+  /** Each step interrupts the rerun after one more delivery, and the backlog fills several. */
+  @ParameterizedTest
+  @CsvSource({"request", "version", "stateVersion", "restart"})
+  void backlogHasOneTurnAfterAnInterruptedKeyScan(String interruption) {
+    for (int deliveryCount = 0; deliveryCount < 8; deliveryCount++) {
+      fixture = new PartitionFixture(PartitionFixture.KEYS_ONLY);
+      fixture.workerResponds = false;
+      appendWithoutOutput("placed1");
+      fixture.configure(next -> next.addPausedProcessorIds("main"));
+      appendEvents("placed2");
+      appendEvents(
+          IntStream.range(0, 600).mapToObj(index -> "other" + index).toArray(String[]::new));
+      appendEvents("placed3");
+      code = RerunTest::processOrder;
+      runAction(BULK_ACTION_RERUN);
+      fixture.configure(ClusterConfiguration.Builder::clearPausedProcessorIds);
+      for (int count = 0; count < deliveryCount && !fixture.deliveries.isEmpty(); count++) {
+        answerDelivery();
+      }
+
+      switch (interruption) {
+        case "request" -> runAction(BULK_ACTION_RERUN);
+        case "version" -> deployVersion(1);
+        case "stateVersion" ->
+            fixture.configure(
+                next ->
+                    next.setProcessors(0, next.getProcessors(0).toBuilder().setStateVersion(7)));
+        default -> fixture.restart();
+      }
+      runWorker();
+
+      assertThat(listCalledTargets()).doesNotHaveDuplicates().contains("placed2", "placed3");
+      assertThat(listCalledTargets().contains("placed1"))
+          .isEqualTo(listActions("skip_rerun").isEmpty());
+    }
+  }
+
+  @Test
+  void keyScanPassesATypeOfARolledBackVersion() {
+    deployVersion(2, "placed", "cancelled", "other");
+    appendWithoutOutput("placed1", "placed2");
+    fixture.configure(next -> next.addPausedProcessorIds("main"));
+    appendEvents("other1", "cancelled1");
+    deployVersion(1, "placed", "cancelled");
+    code = RerunTest::processOrder;
+    runAction(BULK_ACTION_RERUN);
+
+    fixture.configure(ClusterConfiguration.Builder::clearPausedProcessorIds);
+    runWorker();
+
+    assertThat(listCalledTargets()).containsExactly("placed2");
+    assertThat(getFailure().getEventOffset()).isEqualTo(2);
+  }
+
+  @Test
+  void refusesATimerOfARolledBackVersion() {
+    deployVersion(2, "invoice");
+    code =
+        (event, output) -> {
+          if (event.getType().equals("invoice")) {
+            recordCharge(event, output);
+            output.addTimerChangesBuilder().setName("reminder").setDueAtMs(fixture.getWallMs());
+          }
+        };
+    appendEvents("invoice1");
+    runWorker();
+    deployVersion(1, "invoice");
+    code = OperatorTestBase::recordCharge;
+
+    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("fulfilled", "newer_timer");
+    runWorker();
+
+    assertThat(listCalledTargets()).containsExactly("invoice1");
+  }
+
+  @Test
+  void higherVersionRebuildsOnceWhatRolledBackCodeHasRebuilt() {
+    deployVersion(2, "usage");
+    appendWithoutOutput("usage1");
+    deployVersion(1, "usage");
+    runAction(BULK_ACTION_RERUN);
+    runWorker();
+    deployVersion(2, "usage");
+    List<String> deliveredIds = new ArrayList<>();
+    failsEvent = event -> !deliveredIds.add(event.getId());
+
+    appendWithoutOutput("usage2");
+    appendWithoutOutput("usage3");
+
+    assertThat(deliveredIds).containsExactly("usage1", "usage2", "usage3");
+  }
+
+  @Test
+  void refusesAnEventWhoseTimerTheCodeReplacesByAnother() {
+    code = (event, output) -> addIndirectOutput(event, output, /* emits= */ false);
+    appendEvents("invoice1");
+    runWorker();
+    code =
+        (event, output) -> {
+          recordCharge(event, output);
+          output.addTimerChangesBuilder().setName("reminder").setDueAtMs(1L << 40);
+        };
+
+    runAction(BULK_ACTION_RERUN);
+    runWorker();
+
+    assertThat(fixture.calls).isEmpty();
+    assertThat(listActions("skip_rerun")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"before,refund", "paused,placed1", "delivered,placed1"})
+  void rerunExcludesTheCompensationOfAnotherProcessor(String timing, String expectedTarget) {
+    recordCompensatedObligation();
+    deployVersion(1, "placed");
+    fixture.configure(
+        next ->
+            next.addProcessors(
+                next.getProcessors(0).toBuilder()
+                    .setId("refunds")
+                    .clearEventTypes()
+                    .addEventTypes(OUTCOME_TYPE)));
+    runWorker();
+    if (timing.equals("paused")) {
+      fixture.configure(next -> next.addPausedProcessorIds("refunds"));
+    }
+    runAction(BULK_ACTION_CANCEL);
+    if (timing.equals("before")) {
+      runWorker();
+    }
+    var delayedDeliveries = List.copyOf(fixture.deliveries);
+    fixture.deliveries.clear();
+
+    runAction(BULK_ACTION_RERUN);
+    runWorker();
+    fixture.deliveries.addAll(delayedDeliveries);
+    runWorker();
+    fixture.configure(ClusterConfiguration.Builder::clearPausedProcessorIds);
+    runWorker();
+    fixture.grantPermits();
+
+    assertThat(listCalledTargets()).containsExactly(expectedTarget);
   }
 
   @Test
@@ -301,9 +461,43 @@ class RerunTest extends OperatorTestBase {
   }
 
   @Test
-  @ExpectedToFail("Entries before feature version 2 stored no indirect output")
   void refusesAnEventWhoseTimerPredatesFeatureVersion2() {
     assertRerunAfterUpgradeHasNoEffect(/* compensates= */ false);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void refusesOnlyEventsBeforeAnUnmarkedEventOrFiredTimer(boolean emits) {
+    startAtFirstFeatureVersion();
+    deployVersion(1, "invoice", "requested", "other");
+    code =
+        (event, output) -> {
+          if (emits) {
+            addIndirectOutput(event, output, /* emits= */ true);
+          } else if (event.getType().equals("invoice")) {
+            output.addTimerChangesBuilder().setName("charge").setDueAtMs(fixture.getWallMs());
+          }
+        };
+    fixture.configure(next -> next.addPausedProcessorIds("main"));
+    appendEvents("invoice1");
+    appendEvents(
+        IntStream.range(0, 5000).mapToObj(index -> "ignored" + index).toArray(String[]::new));
+    fixture.configure(ClusterConfiguration.Builder::clearPausedProcessorIds);
+    runWorker();
+    appendWithoutOutput("invoice2");
+    fixture.configure(next -> next.setFeatureVersion(FeatureVersions.SECOND));
+    deployVersion(2, "invoice");
+    code =
+        (event, output) -> {
+          if (event.getType().equals("invoice")) {
+            recordCharge(event, output);
+          }
+        };
+
+    assertThat(runAction(BULK_ACTION_RERUN)).startsWith("predates_upgrade").endsWith("");
+    runWorker();
+
+    assertThat(listCalledTargets()).containsExactly("invoice2");
   }
 
   @Test
@@ -346,7 +540,7 @@ class RerunTest extends OperatorTestBase {
 
   private void addIndirectOutput(Event event, EventOutput.Builder output, boolean emits) {
     if (!emits) {
-      output.addTimerChangesBuilder().setName("t" + fixture.getWallMs()).setDueAtMs(1L << 40);
+      output.addTimerChangesBuilder().setName("charge").setDueAtMs(1L << 40);
     } else if (event.getType().equals("invoice")) {
       output.addEmittedEventsBuilder().setType("requested");
     }

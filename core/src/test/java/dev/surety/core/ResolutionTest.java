@@ -85,6 +85,28 @@ class ResolutionTest extends EffectTestBase {
   }
 
   @Test
+  void isNotAppliedIfItsDeadlinePassesDuringACall() {
+    resolveDuringLookup(EVIDENCE_KIND_UNKNOWN);
+    advanceSeconds(8);
+    var resolution = ResolveDoubt.newBuilder().setOffset(1).setOutcome(EXPIRY);
+    fixture.partition.handleRequest(
+        PartitionRequest.newBuilder()
+            .setStream("s")
+            .setDeadlineMs(fixture.getWallMs() + 1000)
+            .setOperator(OperatorRequest.newBuilder().setOperator("root").setResolve(resolution))
+            .build(),
+        response -> responseCodes.add(response.getError().getCode()));
+    advanceSeconds(3);
+
+    fixture.finishStalledCalls();
+    advanceSeconds(1);
+
+    assertThat(responseCodes)
+        .containsExactly(ERROR_CODE_CONFLICT, ErrorCode.ERROR_CODE_UNAVAILABLE);
+    assertThat(fixture.getObligation("s", 1).hasSettled()).isFalse();
+  }
+
+  @Test
   void succeedsWhenRepeatedAfterACallThatOutlastedIt() {
     resolveDuringLookup(EVIDENCE_KIND_UNKNOWN);
     advanceSeconds(8);

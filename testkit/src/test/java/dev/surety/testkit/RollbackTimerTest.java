@@ -8,6 +8,7 @@ import dev.surety.sdk.ProcessorContext;
 import dev.surety.sdk.StateKey;
 import dev.surety.testkit.Releases.Version1;
 import dev.surety.testkit.Releases.Version2;
+import dev.surety.testkit.Releases.Version2WithNewState;
 import dev.surety.testkit.Releases.Version3;
 import java.time.Duration;
 import java.util.List;
@@ -42,6 +43,13 @@ class RollbackTimerTest {
         (event, context) -> {
           if (event.type().equals("invoice")) {
             recordEffect("charge", context);
+          }
+        },
+        (event, context) -> {
+          if (event.timer().isEmpty()) {
+            context.setTimer("reminder", event.time().plus(DELAY.multipliedBy(1000)));
+          } else if (event.timer().get().name().equals("reminder")) {
+            recordEffect("reminder", context);
           }
         },
         (event, context) -> {
@@ -95,6 +103,57 @@ class RollbackTimerTest {
           }
         },
         1);
+  }
+
+  @Test
+  void olderCodeGetsItsOwnConditionalTimerBesideAnother() {
+    assertTimerIsDelivered(
+        (event, context) -> {
+          if (event.timer().isEmpty()) {
+            int count = context.get(COUNT).orElse(0) + 1;
+            context.set(COUNT, count);
+            context.setTimer("idle", event.time().plus(DELAY.multipliedBy(1000)));
+            if (count == 2) {
+              context.setTimer("threshold", event.time().plus(DELAY));
+            }
+          } else if (event.timer().get().name().equals("threshold")) {
+            recordEffect("receipt", context);
+          }
+        },
+        1);
+  }
+
+  @Test
+  void rebuildByOlderCodeOmitsATimerThatItDoesNotExpect() {
+    kit.deploy(() -> new Version2WithNewState(CHARGE_WITH_RECEIPT));
+    kit.append("s", "invoice", 0);
+    kit.advanceTime(DELAY);
+
+    kit.deploy(
+        () ->
+            new Version1((event, context) -> context.set(COUNT, context.get(COUNT).orElse(0) + 1)));
+    kit.append("s", "invoice", 0);
+
+    assertThat(kit.getState("s", Releases.ID, COUNT)).contains(2);
+  }
+
+  @Test
+  void rebuildByEqualCodeIncludesItsTimer() {
+    Processor code =
+        (event, context) -> {
+          context.set(COUNT, context.get(COUNT).orElse(0) + 1);
+          if (event.type().equals("invoice")) {
+            context.setTimer("t", event.time().plus(DELAY));
+          }
+        };
+    kit.deploy(() -> new Version2WithNewState(code));
+    kit.append("s", "invoice", 0);
+    kit.advanceTime(DELAY);
+
+    kit.deploy(() -> new Version1(code));
+    kit.append("s", "invoice", 0);
+
+    assertThat(kit.getState("s", Releases.ID, COUNT)).contains(3);
   }
 
   @Test

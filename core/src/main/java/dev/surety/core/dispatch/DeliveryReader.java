@@ -112,18 +112,24 @@ final class DeliveryReader {
             DeliveredEvent.Builder event =
                 createEvent(keys, offset, record).setRerun(rerun.requiresOutput(offset));
             if (record.getTimerFired().hasOrigin()
-                && record.getTimerFired().getOrigin().getProcessorVersion() > workerVersion
-                && offset >= checkpoint.getRebuildUntilOffset()) {
-              NewerTimer timer = describeTimer(state, keys, processor, record.getTimerFired());
-              delivery.addEvents(event.setNewerTimer(timer));
-              return new Range(offset + 1, undeclaredEvents); // Its source event can be large.
+                && record.getTimerFired().getOrigin().getProcessorVersion() > workerVersion) {
+              event.setNewerTimer(
+                  describeTimer(state, keys, processor, record.getTimerFired())
+                      .setReplayed(!rerun.isFirstRun(offset)));
+              readBytes += event.getNewerTimer().getSerializedSize();
             }
             delivery.addEvents(event);
+            if (event.hasNewerTimer() && readBytes >= MAX_READ_BYTES) {
+              return new Range(offset + 1, undeclaredEvents);
+            }
           }
-        } else if (requiresRolledBackVersion(state, checkpoint, offset, record)) {
-          return new Range(offset, undeclaredEvents);
-        } else if (isUndeclaredSinceDeploy(state, checkpoint, offset, record)) {
-          undeclaredEvents.add(new UndeclaredEvent(offset, record.getImported()));
+        } else if (rerun.isFirstRun(offset)) {
+          if (requiresRolledBackVersion(state, checkpoint, offset, record)) {
+            return new Range(offset, undeclaredEvents);
+          }
+          if (isUndeclaredSinceDeploy(state, checkpoint, offset, record)) {
+            undeclaredEvents.add(new UndeclaredEvent(offset, record.getImported()));
+          }
         }
         offset++;
       }
@@ -140,7 +146,7 @@ final class DeliveryReader {
         .setEvent(RecordEvents.toEvent(keys.getStream(), offset, record));
   }
 
-  private static NewerTimer describeTimer(
+  private static NewerTimer.Builder describeTimer(
       PartitionState state, StreamKeys keys, ProcessorDefinition processor, TimerFired fired) {
     long sourceOffset = fired.getOrigin().getSourceOffset();
     StreamRecord source = state.getRecord(keys, sourceOffset);
@@ -151,7 +157,7 @@ final class DeliveryReader {
     if (EventFilter.matches(processor, source)) {
       timer.setSource(createEvent(keys, sourceOffset, source));
     }
-    return timer.build();
+    return timer;
   }
 
   /** A worker of a compatible version gets events before its rollback is registered. */
@@ -185,7 +191,6 @@ final class DeliveryReader {
   private static boolean isUndeclaredSinceDeploy(
       PartitionState state, Checkpoint checkpoint, long offset, StreamRecord record) {
     return offset < checkpoint.getHandoverEndOffset()
-        && offset >= checkpoint.getRebuildUntilOffset()
         && !checkpoint.getSkippedOffsetsList().contains(offset)
         && EventFilter.matchesAnyPattern(
             state.getDeployment(checkpoint.getProcessorId()).getFormerEventTypesList(), record);

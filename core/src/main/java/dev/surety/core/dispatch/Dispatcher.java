@@ -366,7 +366,9 @@ public final class Dispatcher {
   /** Moves a ready host to its next state, and returns how many records that read. */
   private long dispatchHost(
       ProcessorQueue queue, Host host, StreamKeys keys, Checkpoint checkpoint, WorkerSlot slot) {
-    if (state.needsRebuild(checkpoint)) {
+    if (state.needsRebuild(checkpoint)
+        || (checkpoint.hasRebuildAtVersion()
+            && slot.processor.getVersion() >= checkpoint.getRebuildAtVersion())) {
       return startRebuild(host, keys, checkpoint);
     }
     ProcessorFailure failure = checkpoint.getFailure();

@@ -80,6 +80,7 @@ public final class RequestHandler {
       case APPEND ->
           submitCommand(
               command.setAppend(request.getAppend()),
+              request.getDeadlineMs(),
               offsets ->
                   PartitionResponse.newBuilder()
                       .setAppend(AppendResponse.newBuilder().addAllOffsets(offsets))
@@ -91,6 +92,7 @@ public final class RequestHandler {
         } else {
           submitCommand(
               command.setOperator(request.getOperator()),
+              request.getDeadlineMs(),
               offsets -> finishOperatorRequest(request.getStream(), request.getOperator(), offsets),
               onResponse);
         }
@@ -98,6 +100,7 @@ public final class RequestHandler {
       case LATE_EVIDENCE ->
           submitCommand(
               command.setRecordEvidence(request.getLateEvidence()),
+              request.getDeadlineMs(),
               offsets -> PartitionResponse.getDefaultInstance(),
               onResponse);
       case READ,
@@ -137,6 +140,7 @@ public final class RequestHandler {
 
   private void submitCommand(
       Command.Builder command,
+      long deadlineMs,
       Function<List<Long>, PartitionResponse> createResponse,
       Consumer<PartitionResponse> onResponse) {
     boolean isBulk = BulkAppendQueue.isBulk(command.getAppend());
@@ -162,7 +166,7 @@ public final class RequestHandler {
     if (isBulk) {
       bulkAppends.submitAppend(command, onResult);
     } else if (command.getOperator().hasResolve()) {
-      reconciler.getResolutionGate().submitResolution(command, onResult);
+      reconciler.getResolutionGate().submitResolution(command, deadlineMs, onResult);
     } else {
       context.batcher().submit(command, onResult);
     }

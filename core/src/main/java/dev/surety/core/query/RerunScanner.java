@@ -7,6 +7,7 @@ import dev.surety.core.state.RerunRules;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
 import dev.surety.core.state.UnmarkedFollowUps;
+import dev.surety.core.state.UnmarkedIndirectOutputs;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.BulkItem;
 import dev.surety.protocol.BulkPage;
@@ -129,6 +130,7 @@ final class RerunScanner {
             .setRequestId(position.getRequestId())
             .setProcessorId(processor.getId())
             .setProcessorVersion(processor.getVersion());
+    var unmarkedOutputs = new UnmarkedIndirectOutputs(state, keys, processor.getId());
     List<BulkItem.Builder> items = new ArrayList<>();
     long offset = Math.max(position.getEventOffset(), rules.getStartOffset());
     for (; offset < endOffset && !isPageFull(); offset++) {
@@ -138,6 +140,10 @@ final class RerunScanner {
           || !EventFilter.matches(processor, record)) {
         continue;
       }
+      boolean predatesMarks = unmarkedOutputs.predatesMarks(record);
+      if (predatesMarks && !searchUnmarkedOutput(unmarkedOutputs, offset, nextOffset)) {
+        break;
+      }
       RerunEvent event = joinObligations(keys, offset, nextOffset);
       if (event == null) {
         break;
@@ -145,7 +151,10 @@ final class RerunScanner {
       BulkItem.Builder item = page.addItemsBuilder().setStream(keys.getStream()).setOffset(offset);
       RerunRules.Refusal refusal = rules.findRefusal(event, processor.getVersion());
       if (refusal == null) {
-        refusal = findUnmarkedFollowUp(keys, event, endOffset);
+        refusal = findUnmarkedFollowUp(keys, event);
+      }
+      if (refusal == null && predatesMarks && offset < position.getUnmarkedOutputOffset()) {
+        refusal = new RerunRules.Refusal("predates_upgrade", -1);
       }
       if (refusal == null) {
         rerun.addEvents(event);
@@ -166,13 +175,41 @@ final class RerunScanner {
     return offset >= endOffset;
   }
 
-  private RerunRules.@Nullable Refusal findUnmarkedFollowUp(
-      StreamKeys keys, RerunEvent event, long endOffset) {
-    var followUps =
-        new UnmarkedFollowUps(state, keys, processor.getId(), offset -> readRecord(keys, offset));
-    for (long offset : event.getObligationOffsetsList()) {
-      if (followUps.mayExist(offset, endOffset)) {
-        return new RerunRules.Refusal("followed_up", offset);
+  /**
+   * Moves {@code unmarked_output_offset} past {@code eventOffset} if the stream has such an output.
+   * All calls together read a stream once. Returns false if the page is full before that is known.
+   */
+  private boolean searchUnmarkedOutput(
+      UnmarkedIndirectOutputs outputs, long eventOffset, long nextOffset) {
+    while (position.getUnmarkedOutputOffset() <= eventOffset
+        && !position.getOutputSearchComplete()) {
+      long offset = Math.max(position.getOutputSearchOffset(), eventOffset + 1);
+      if (offset >= nextOffset) {
+        position.setOutputSearchComplete(true);
+        if (outputs.mayHavePendingTimer()) {
+          position.setUnmarkedOutputOffset(Long.MAX_VALUE);
+        }
+        return true;
+      }
+      position.setOutputSearchOffset(offset + 1);
+      if (outputs.isUnmarkedOutput(readRecord(outputs.keys(), offset))) {
+        position.setUnmarkedOutputOffset(offset);
+      } else if (isPageFull()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private RerunRules.@Nullable Refusal findUnmarkedFollowUp(StreamKeys keys, RerunEvent event) {
+    for (ProcessorDefinition follower : state.getConfiguration().getProcessorsList()) {
+      var followUps =
+          new UnmarkedFollowUps(state, keys, follower.getId(), offset -> readRecord(keys, offset));
+      for (long offset : event.getObligationOffsetsList()) {
+        if (followUps.mayExist(
+            offset, new RerunRules(state, keys.getStream(), follower.getId()).getEndOffset())) {
+          return new RerunRules.Refusal("followed_up", offset);
+        }
       }
     }
     return null;

@@ -8,6 +8,7 @@ import dev.surety.core.effect.EffectRules;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.StreamKeys;
+import dev.surety.core.time.CommandDeadlines;
 import dev.surety.protocol.Attempt;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Command;
@@ -41,8 +42,15 @@ public final class ResolutionGate {
   private static final CommandResult TERM_ENDED =
       new CommandResult.Rejected(ErrorCode.ERROR_CODE_NOT_LEADER, "The partition's leader changed");
 
+  private static final CommandResult EXPIRED =
+      new CommandResult.Rejected(
+          CommandDeadlines.ERROR.getCode(), CommandDeadlines.ERROR.getMessage());
+
   private record Resolution(
-      Command.Builder command, Consumer<CommandResult> onResult, long deadlineNs) {}
+      Command.Builder command,
+      Consumer<CommandResult> onResult,
+      long deadlineNs,
+      long commandDeadlineMs) {}
 
   private final LeaderContext context;
   private final LaneTable lanes;
@@ -57,9 +65,16 @@ public final class ResolutionGate {
     termStartNs = context.getMonotonicNs();
   }
 
-  /** Calls {@code onResult} exactly once. */
-  public void submitResolution(Command.Builder command, Consumer<CommandResult> onResult) {
-    var resolution = new Resolution(command, onResult, context.getMonotonicNs() + MAX_WAIT_NS);
+  /**
+   * Calls {@code onResult} exactly once.
+   *
+   * @param commandDeadlineMs see {@link CommandDeadlines}
+   */
+  public void submitResolution(
+      Command.Builder command, long commandDeadlineMs, Consumer<CommandResult> onResult) {
+    var resolution =
+        new Resolution(
+            command, onResult, context.getMonotonicNs() + MAX_WAIT_NS, commandDeadlineMs);
     if (!tryFinish(resolution)) {
       waiting.add(resolution);
       schedulePoll(resolution);
@@ -85,6 +100,10 @@ public final class ResolutionGate {
 
   /** Returns false if {@code resolution} has to wait. */
   private boolean tryFinish(Resolution resolution) {
+    if (CommandDeadlines.hasPassed(resolution.commandDeadlineMs(), context.ports().clock())) {
+      resolution.onResult().accept(EXPIRED);
+      return true;
+    }
     String stream = resolution.command().getStream();
     long offset = resolution.command().getOperator().getResolve().getOffset();
     OpenObligation head = context.state().findOpenObligation(new StreamKeys(stream), offset);

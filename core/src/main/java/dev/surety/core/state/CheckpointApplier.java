@@ -12,14 +12,15 @@ import dev.surety.protocol.Limits;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ObligationRequest;
 import dev.surety.protocol.OperatorAction;
+import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProcessorFailure;
 import dev.surety.protocol.ProcessorParked;
 import dev.surety.protocol.RecordFailure;
-import dev.surety.protocol.RerunPhase;
 import dev.surety.protocol.ResetState;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.TimerOrigin;
 import dev.surety.protocol.UndeclaredEvents;
+import java.util.stream.Stream;
 
 /** Applies the commands that move a processor's checkpoint. Each is conditional on the old one. */
 final class CheckpointApplier {
@@ -36,6 +37,7 @@ final class CheckpointApplier {
         || commit.getNewCursor() > stream.getAbsenceOffset(checkpoint.getProcessorId())) {
       return CommandResult.STALE;
     }
+    boolean isKeyScan = SupersedeKeyScan.isActive(checkpoint);
     long previousOffset = checkpoint.getCursor() - 1;
     for (EventOutput output : commit.getOutputsList()) {
       long offset = output.getSourceOffset();
@@ -45,11 +47,14 @@ final class CheckpointApplier {
       previousOffset = offset;
       for (ObligationRequest request : output.getObligationsList()) {
         if ((offset >= checkpoint.getRebuildUntilOffset() || checkpoint.hasRerunVersion())
-            && checkpoint.getRerunPhase() != RerunPhase.RERUN_PHASE_KEY_SCAN
+            && !isKeyScan
             && !ObligationWriter.isProviderAvailable(stream, request.getProvider())) {
           return rejectAsInvalid(ObligationWriter.describeUnknownProvider(stream, request));
         }
       }
+    }
+    if (ReplacedOutcomes.hasReplacedSource(stream, commit)) {
+      return CommandResult.STALE;
     }
     var changes = new StateChanges(stream, checkpoint, EncodedStateEntries.listChanges(commit));
     if (changes.getStateBytes() > Limits.MAX_STATE_BYTES) {
@@ -63,12 +68,16 @@ final class CheckpointApplier {
     if (commit.getNewCursor() > checkpoint.getFailure().getEventOffset()) {
       result.clearFailure();
     }
+    if (checkpoint.getCursor() < checkpoint.getRebuildUntilOffset()
+        && stream.state.isApplyingAtLeast(FeatureVersions.SECOND)) {
+      recordRebuildByOlderCode(stream.state, result, commit.getProcessorVersion());
+    }
     stream.setCheckpoint(result);
     if (checkpoint.hasRerunVersion() && !stream.state.needsRebuild(checkpoint)) {
       RerunApplier.applyCommit(stream, checkpoint, commit);
     }
     for (EventOutput output : commit.getOutputsList()) {
-      if (output.getSourceOffset() >= checkpoint.getRebuildUntilOffset()) {
+      if (output.getSourceOffset() >= checkpoint.getRebuildUntilOffset() && !isKeyScan) {
         applyOutput(stream, commit, output);
       }
     }
@@ -111,7 +120,8 @@ final class CheckpointApplier {
 
   static CommandResult applyReset(StreamWriter stream, ResetState command) {
     Checkpoint checkpoint = stream.findCheckpoint(command.getCondition());
-    if (checkpoint == null || !stream.state.needsRebuild(checkpoint)) {
+    if (checkpoint == null
+        || !(stream.state.needsRebuild(checkpoint) || checkpoint.hasRebuildAtVersion())) {
       return CommandResult.STALE;
     }
     String processorId = checkpoint.getProcessorId();
@@ -133,6 +143,9 @@ final class CheckpointApplier {
     stream.setCheckpoint(
         checkpoint.toBuilder()
             .clearRebuildRequired()
+            .clearRebuildAtVersion()
+            .setKeyScanEndOffset(
+                SupersedeKeyScan.isActive(checkpoint) ? checkpoint.getPendingEnd() : 0)
             .clearInlineState()
             .clearSpilledEntryCount()
             .clearStateBytes()
@@ -141,9 +154,28 @@ final class CheckpointApplier {
             .setStartOffset(startOffset)
             .setCursor(startOffset)
             .setStateVersion(stream.state.getProcessor(processorId).getStateVersion())
-            .setRebuildUntilOffset(
-                Math.max(checkpoint.getCursor(), checkpoint.getRebuildUntilOffset())));
+            .setRebuildUntilOffset(SupersedeKeyScan.getProcessedEndOffset(checkpoint)));
     return CommandResult.APPLIED;
+  }
+
+  /**
+   * The state that {@code workerVersion} rebuilds lacks what only higher versions store. One with
+   * another state version rebuilds it anyway.
+   */
+  private static void recordRebuildByOlderCode(
+      PartitionState state, Checkpoint.Builder checkpoint, int workerVersion) {
+    String processorId = checkpoint.getProcessorId();
+    Stream.concat(
+            Stream.of(state.getProcessor(processorId)),
+            state.getDeployment(processorId).getRolledBackDefinitionsList().stream())
+        .filter(definition -> definition.getStateVersion() == checkpoint.getStateVersion())
+        .mapToInt(ProcessorDefinition::getVersion)
+        .filter(version -> version > workerVersion)
+        .filter(
+            version ->
+                !checkpoint.hasRebuildAtVersion() || version < checkpoint.getRebuildAtVersion())
+        .min()
+        .ifPresent(checkpoint::setRebuildAtVersion);
   }
 
   private static void recordUndeclaredEvents(
@@ -176,7 +208,7 @@ final class CheckpointApplier {
     long sourceTimeMs = RecordEvents.getTimeMs(source);
     String traceparent = source.getEvent().getAttributesOrDefault("traceparent", "");
 
-    ReplacedOutcomes.recordFollowUp(stream, processorId, source, output);
+    ReplacedOutcomes.recordFollowUp(stream, source, output);
     IndirectOutputs.recordFirstRun(stream, processorId, output);
     for (String key : output.getCancelledSupersedeKeysList()) {
       ObligationWriter.cancelByKey(stream, processorId, key);

@@ -44,6 +44,9 @@ public final class HeadUpdater {
     for (Checkpoint.Builder checkpoint : head.getCheckpointsBuilderList()) {
       if (checkpoint.getRebuildRequired()) {
         checkpoint.setCursor(Math.min(checkpoint.getStartOffset(), checkpoint.getPendingEnd() - 1));
+      } else if (SupersedeKeyScan.isActive(checkpoint)) {
+        checkpoint.setCursor(
+            Math.min(checkpoint.getCursor(), checkpoint.getRebuildUntilOffset() - 1));
       }
     }
     return head.build();

@@ -8,6 +8,8 @@ import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.IndirectOutput;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.TimerChange;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -22,7 +24,7 @@ public final class IndirectOutputs {
       PartitionState state, StreamKeys keys, String processorId, long offset) {
     IndirectOutput first =
         state.store.get(createKey(keys, processorId, offset), IndirectOutput.parser());
-    return first == null ? 0 : first.getTimerCount();
+    return first == null ? 0 : first.getTimerNamesCount();
   }
 
   static void recordFirstRun(StreamWriter stream, String processorId, EventOutput output) {
@@ -38,7 +40,7 @@ public final class IndirectOutputs {
                     .map(Event::getType)
                     .distinct()
                     .toList())
-            .setTimerCount(countTimers(output))
+            .addAllTimerNames(listTimerNames(output))
             .build();
     if (indirect.getSerializedSize() > 0) {
       stream.store.put(createKey(stream.keys, processorId, output.getSourceOffset()), indirect);
@@ -54,7 +56,7 @@ public final class IndirectOutputs {
                 createKey(stream.keys, processorId, rerun.getSourceOffset()),
                 IndirectOutput.parser());
     return first != null
-        && (countTimers(rerun) < first.getTimerCount()
+        && (!Set.copyOf(listTimerNames(rerun)).containsAll(first.getTimerNamesList())
             || !rerun.getEmittedEventsList().stream()
                 .map(Event::getType)
                 .collect(Collectors.toSet())
@@ -71,9 +73,11 @@ public final class IndirectOutputs {
                         stream.state.getDeployment(processor.getId()), record));
   }
 
-  /** Names are not compared, because they can differ between two runs of the same code. */
-  private static int countTimers(EventOutput output) {
-    return (int) output.getTimerChangesList().stream().filter(TimerChange::hasDueAtMs).count();
+  private static List<String> listTimerNames(EventOutput output) {
+    return output.getTimerChangesList().stream()
+        .filter(TimerChange::hasDueAtMs)
+        .map(TimerChange::getName)
+        .toList();
   }
 
   private static Key createKey(StreamKeys keys, String processorId, long offset) {

@@ -1,14 +1,16 @@
 package dev.surety.core.state;
 
+import dev.surety.protocol.Commit;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.FeatureVersions;
+import dev.surety.protocol.Limits;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.StreamRecord;
 
 /**
- * Keeps a rerun apart from a processor's own retry or compensation. Either the processor follows up
- * an obligation's outcome, or a rerun replaces the obligation, and the first excludes the other.
+ * Keeps a rerun apart from the retry or compensation of any processor. Either a processor follows
+ * up an obligation's outcome, or a rerun replaces the obligation, and the first excludes the other.
  */
 final class ReplacedOutcomes {
   private ReplacedOutcomes() {}
@@ -19,9 +21,8 @@ final class ReplacedOutcomes {
   }
 
   /** Marks {@code source} if it is an outcome that a rerun could replace, and has consequences. */
-  static void recordFollowUp(
-      StreamWriter stream, String processorId, StreamRecord source, EventOutput output) {
-    if (isOutcomeOf(processorId, source)
+  static void recordFollowUp(StreamWriter stream, StreamRecord source, EventOutput output) {
+    if (source.hasObligationSettled()
         && source.getObligationSettled().getOutcome().getKind()
             != OutcomeKind.OUTCOME_KIND_FULFILLED
         && stream.state.isApplyingAtLeast(FeatureVersions.SECOND)
@@ -32,6 +33,23 @@ final class ReplacedOutcomes {
       record.getObligationSettledBuilder().setFollowedUp(true);
       stream.replaceRecord(output.getSourceOffset(), record);
     }
+  }
+
+  /**
+   * Whether another processor's rerun has replaced a source of {@code commit} since its delivery.
+   */
+  static boolean hasReplacedSource(StreamWriter stream, Commit commit) {
+    return stream.state.isApplyingAtLeast(FeatureVersions.SECOND)
+        && stream.state.getConfiguration().getProcessorsCount() > 1
+        && stream
+            .state
+            .getProcessor(commit.getCondition().getProcessorId())
+            .getEventTypesList()
+            .stream()
+            .anyMatch(pattern -> pattern.startsWith(Limits.RESERVED_PREFIX))
+        && commit.getOutputsList().stream()
+            .map(output -> stream.state.getRecord(stream.keys, output.getSourceOffset()))
+            .anyMatch(source -> source.getObligationSettled().getReplaced());
   }
 
   /** Marks the outcomes of the obligation at {@code firstOffset} and of its resubmitted copies. */

@@ -58,7 +58,7 @@ final class RerunApplier {
 
   /** Completes the marked events that {@code commit} moves the cursor of {@code previous} over. */
   static void applyCommit(StreamWriter stream, Checkpoint previous, Commit commit) {
-    if (previous.getRerunPhase() == RerunPhase.RERUN_PHASE_KEY_SCAN) {
+    if (SupersedeKeyScan.isActive(previous)) {
       continueKeyScan(stream, previous, commit);
       return;
     }
@@ -83,10 +83,9 @@ final class RerunApplier {
           && stream.state.isApplyingAtLeast(FeatureVersions.SECOND)
           && SupersedeKeyScan.hasSupersedeKey(output)) {
         stream.setCheckpoint(
-            editCheckpoint(stream, previous)
-                .setRebuildRequired(true)
-                .setRerunPhase(RerunPhase.RERUN_PHASE_KEY_SCAN)
-                .setKeyScanNumber(previous.getKeyScanNumber() + 1));
+            startKeyScan(editCheckpoint(stream, previous))
+                .setRebuildUntilOffset(
+                    Math.max(commit.getNewCursor(), previous.getRebuildUntilOffset())));
         return;
       }
       completeEvent(stream, previous, commit, output);
@@ -110,16 +109,29 @@ final class RerunApplier {
   private static void continueKeyScan(StreamWriter stream, Checkpoint previous, Commit commit) {
     if (commit.getProcessorVersion() != previous.getRerunVersion()) {
       recordReplacedVersion(stream, previous, commit.getProcessorVersion(), -1);
-      stream.setCheckpoint(clearRerun(editCheckpoint(stream, previous)).setRebuildRequired(true));
+      stream.setCheckpoint(clearRerun(endKeyScan(editCheckpoint(stream, previous))));
       return;
     }
     commit.getOutputsList().forEach(new SupersedeKeyScan(stream, previous)::addOutput);
-    if (commit.getNewCursor() >= previous.getRebuildUntilOffset()) {
+    if (commit.getNewCursor() >= previous.getKeyScanEndOffset()) {
       stream.setCheckpoint(
-          editCheckpoint(stream, previous)
-              .setRebuildRequired(true)
-              .setRerunPhase(RerunPhase.RERUN_PHASE_FINAL));
+          endKeyScan(editCheckpoint(stream, previous)).setRerunPhase(RerunPhase.RERUN_PHASE_FINAL));
     }
+  }
+
+  private static Checkpoint.Builder startKeyScan(Checkpoint.Builder checkpoint) {
+    return checkpoint
+        .setRebuildRequired(true)
+        .setRerunPhase(RerunPhase.RERUN_PHASE_KEY_SCAN)
+        .setKeyScanNumber(checkpoint.getKeyScanNumber() + 1);
+  }
+
+  /** Moves the cursor back to the backlog, which the scan has read without using up its turn. */
+  private static Checkpoint.Builder endKeyScan(Checkpoint.Builder checkpoint) {
+    return checkpoint
+        .setRebuildRequired(true)
+        .clearKeyScanEndOffset()
+        .setCursor(Math.min(checkpoint.getCursor(), checkpoint.getRebuildUntilOffset()));
   }
 
   private static Checkpoint.Builder editCheckpoint(StreamWriter stream, Checkpoint previous) {
@@ -143,6 +155,7 @@ final class RerunApplier {
 
   /** Lets {@code request} join the rerun of its version, or replace that of another version. */
   private static void addRequestId(Checkpoint.Builder checkpoint, RequestRerun request) {
+    boolean wasScanning = SupersedeKeyScan.isActive(checkpoint);
     if (checkpoint.hasRerunVersion()
         && checkpoint.getRerunVersion() != request.getProcessorVersion()) {
       clearRerun(checkpoint);
@@ -150,6 +163,9 @@ final class RerunApplier {
       checkpoint.addRerunRequestIds(RerunRules.NO_REQUEST_ID);
     }
     checkpoint.addRerunRequestIds(request.getRequestId()).clearRerunPhase();
+    if (wasScanning) {
+      startKeyScan(checkpoint); // A delivery of the scan must not commit as a first run.
+    }
   }
 
   private static void startRebuild(StreamWriter stream, RerunRules rules, RequestRerun request) {
@@ -226,10 +242,7 @@ final class RerunApplier {
     String keyScope = processorId + "\0rerun\0" + commit.getProcessorVersion();
     var ids = new DerivedIds(stream, keyScope, sourceOffset, source);
     ReplacedOutcomes.recordFollowUp(
-        stream,
-        processorId,
-        source,
-        output.toBuilder().clearEmittedEvents().clearTimerChanges().build());
+        stream, source, output.toBuilder().clearEmittedEvents().clearTimerChanges().build());
     for (String key : output.getCancelledSupersedeKeysList()) {
       if (!isHeldByLaterEvent(stream, processorId, key, sourceOffset)) {
         ObligationWriter.cancelByKey(stream, processorId, key);

@@ -82,8 +82,10 @@ public final class RerunRules {
   public long getEndOffset() {
     Checkpoint checkpoint = stream.findCheckpoint(processorId);
     long endOffset = stream.getAbsenceOffset(processorId);
-    return checkpoint != null && checkpoint.getCursor() < checkpoint.getPendingEnd()
-        ? Math.min(endOffset, Math.max(checkpoint.getCursor(), checkpoint.getRebuildUntilOffset()))
+    return checkpoint != null
+            && (checkpoint.getCursor() < checkpoint.getPendingEnd()
+                || SupersedeKeyScan.isActive(checkpoint))
+        ? Math.min(endOffset, SupersedeKeyScan.getProcessedEndOffset(checkpoint))
         : endOffset;
   }
 
@@ -101,9 +103,12 @@ public final class RerunRules {
     if (stream.state.mayRepeatForgottenWork(event.getRecoveryCount())) {
       return new Refusal("predates_restore", -1);
     }
-    if (ReplacedOutcomes.isOutcomeOf(processorId, event)
-        && event.getObligationSettled().getReplaced()) {
+    if (event.getObligationSettled().getReplaced()) {
       return new Refusal("replaced", -1);
+    }
+    if (event.getTimerFired().hasOrigin()
+        && event.getTimerFired().getOrigin().getProcessorVersion() > version) {
+      return new Refusal("newer_timer", -1);
     }
     for (long offset : mark.getObligationOffsetsList()) {
       Refusal refusal = findPossibleEffect(offset);

@@ -1,7 +1,6 @@
 package dev.surety.core.state;
 
 import dev.surety.protocol.Checkpoint;
-import dev.surety.protocol.RerunPhase;
 import dev.surety.protocol.StreamRecord;
 
 /** Decides how skips and reruns change one delivery to a worker. It changes nothing. */
@@ -21,15 +20,23 @@ public final class RerunSelection {
     this.keys = keys;
     this.checkpoint = checkpoint;
     running = checkpoint.hasRerunVersion() && checkpoint.getRerunVersion() == workerVersion;
-    scanning = running && checkpoint.getRerunPhase() == RerunPhase.RERUN_PHASE_KEY_SCAN;
+    scanning = running && isInKeyScan();
   }
 
   /** Returns the offset that the delivery must not pass. New events wait for a whole rerun. */
   public long getEndOffset() {
+    if (isInKeyScan()) {
+      return Math.min(checkpoint.getPendingEnd(), checkpoint.getKeyScanEndOffset());
+    }
     return checkpoint.hasRerunVersion()
             && checkpoint.getCursor() < checkpoint.getRebuildUntilOffset()
         ? Math.min(checkpoint.getPendingEnd(), checkpoint.getRebuildUntilOffset())
         : checkpoint.getPendingEnd();
+  }
+
+  /** Whether this delivery is the turn of the event, rather than a rebuild or a key scan. */
+  public boolean isFirstRun(long offset) {
+    return offset >= checkpoint.getRebuildUntilOffset() && !isInKeyScan();
   }
 
   /** Whether the output of the event is needed although it has had its turn. */
@@ -48,13 +55,18 @@ public final class RerunSelection {
 
   /** Whether the processor does not get {@code record}, although it declares its type. */
   public boolean isOmitted(long offset, StreamRecord record) {
-    if (isOwnOutcome(record)
-        && (record.getObligationSettled().getReplaced()
-            || (scanning && isPending(getSourceOffset(record))))) {
+    if (record.getObligationSettled().getReplaced()
+        || (scanning && isOwnOutcome(record) && isPending(getSourceOffset(record)))
+        // The commit of another version only ends the scan.
+        || (isInKeyScan() && !running)) {
       return true;
     }
     return checkpoint.getSkippedOffsetsList().contains(offset)
         && !(running && RerunRules.isRequested(state, keys, checkpoint, offset));
+  }
+
+  private boolean isInKeyScan() {
+    return SupersedeKeyScan.isActive(checkpoint);
   }
 
   private boolean isPending(long offset) {

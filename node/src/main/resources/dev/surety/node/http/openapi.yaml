@@ -38,7 +38,7 @@ components:
                     stream: {type: string}
                     offset: {type: integer}
                     obligation_id: {type: [string, "null"]}
-                    refusal: {enum: [too_late, already_withdrawn, changed, open, fulfilled, unproven, superseded, followed_up, replaced, already_rerun, predates_restore, null]}
+                    refusal: {enum: [too_late, already_withdrawn, changed, open, fulfilled, unproven, superseded, followed_up, replaced, already_rerun, newer_timer, predates_upgrade, predates_restore, null]}
               next_page_token: {type: [string, "null"]}
     Obligation: {description: The obligation, content: {application/json: {schema: {$ref: "#/components/schemas/Obligation"}}}}
     ObligationPage:

@@ -17,9 +17,11 @@ import dev.surety.protocol.StreamHash;
 import dev.surety.protocol.StreamRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +76,12 @@ final class DeployChecker {
 
     /** The index of the last registration that changed the state version. */
     int rebuildIndex;
+
+    /** The streams to which rolled-back code has committed since their last reset. */
+    final Set<String> olderCodeStreams = new HashSet<>();
+
+    /** By stream, the index of the registration under which such a state was last rebuilt. */
+    final Map<String, Integer> repeatedRebuildIndexes = new HashMap<>();
 
     boolean running;
   }
@@ -133,6 +141,9 @@ final class DeployChecker {
   void recordResults(int partition, CommandBatch batch, List<CommandResult> results) {
     for (int index = 0; index < results.size(); index++) {
       Command command = batch.getCommands(index);
+      if (results.get(index) instanceof CommandResult.Applied) {
+        recordRepeatedRebuild(getHistory(partition), command, index);
+      }
       if (results.get(index) instanceof CommandResult.Applied
           && command.getCommit().getCondition().getProcessorId().equals(LedgerRelease.ID)) {
         for (LedgerEvent event : listEvents(command.getStream())) {
@@ -150,6 +161,23 @@ final class DeployChecker {
               command);
         }
       }
+    }
+  }
+
+  /**
+   * A higher version rebuilds what older code has rebuilt, without a change of the state version.
+   */
+  private static void recordRepeatedRebuild(
+      PartitionHistory history, Command command, int commandIndex) {
+    int registrationCount = history.registrationCounts.get(commandIndex);
+    if (command.getCommit().getCondition().getProcessorId().equals(LedgerRelease.ID)
+        && history.rebuildIndex > 0
+        && history.registrations.subList(0, registrationCount).stream()
+            .anyMatch(code -> code.getVersion() > command.getCommit().getProcessorVersion())) {
+      history.olderCodeStreams.add(command.getStream());
+    } else if (command.getResetState().getCondition().getProcessorId().equals(LedgerRelease.ID)
+        && history.olderCodeStreams.remove(command.getStream())) {
+      history.repeatedRebuildIndexes.put(command.getStream(), registrationCount - 1);
     }
   }
 
@@ -193,8 +221,10 @@ final class DeployChecker {
   /** Checks a stream of a cluster that has settled. */
   void checkStream(String stream, PartitionState state) {
     PartitionHistory history = getHistory(stream);
+    int rebuildIndex =
+        Math.max(history.rebuildIndex, history.repeatedRebuildIndexes.getOrDefault(stream, 0));
     List<ProcessorDefinition> stateWriters =
-        history.registrations.subList(history.rebuildIndex, history.registrations.size());
+        history.registrations.subList(rebuildIndex, history.registrations.size());
     String actual = readOffsets(stream, state);
     var expected = new StringBuilder();
     for (LedgerEvent event : listEvents(stream)) {
@@ -212,11 +242,11 @@ final class DeployChecker {
           stateWriters.stream().filter(code -> declaresType(code, event.type)).count();
       // If the types changed after the state version, either code may have replayed the event.
       boolean replayed =
-          history.rebuildIndex > 0
+          rebuildIndex > 0
               && (declaringCount == stateWriters.size()
                   || (declaringCount > 0 && ("," + actual).contains("," + event.offset + ",")));
       boolean processedSinceRebuild =
-          event.receiptRegistrationCount > history.rebuildIndex && declaringCount > 0;
+          event.receiptRegistrationCount > rebuildIndex && declaringCount > 0;
       if (replayed || processedSinceRebuild) {
         expected.append(event.offset).append(',');
       }

@@ -74,10 +74,10 @@ public final class DeliveryRun {
     long eventBytes;
     try {
       var hostEvent = new HostEvent(delivery.getStream(), event);
-      if (event.hasNewerTimer()) {
-        new NewerTimerRun(processor, hostEvent, hostState).processTimer(eventContext);
-      } else {
+      if (!event.hasNewerTimer()) {
         processor.process(hostEvent, eventContext);
+      } else if (!new NewerTimerRun(processor, hostEvent, hostState).processTimer(eventContext)) {
+        eventContext.discardOutput();
       }
       eventContext.keepUnknownFields();
       output = eventContext.buildOutput();

@@ -49,6 +49,12 @@ final class EventContext implements ProcessorContext {
     closed = true;
   }
 
+  /** Forgets the state changes and the other output. */
+  void discardOutput() {
+    changes.clear();
+    output = null;
+  }
+
   /** Adds a higher version's fields to the state changes, or throws if that could be wrong. */
   void keepUnknownFields() {
     if (unknownFields == null) {

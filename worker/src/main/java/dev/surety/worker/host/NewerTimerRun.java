@@ -9,81 +9,125 @@ import dev.surety.sdk.Timer;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * Gives older code a timer that a higher version has set, and fails the event if that code does not
  * expect it. It would take the timer for another event, or use up its turn by ignoring it.
  *
  * <p>The code runs the timer's source event again, with its output discarded. It expects the timer
- * if it sets one of that name, or as many as the higher version did, since names can be random. If
- * it sets none, which can depend on a state that is gone, it has to ask whether the event is a
- * timer.
+ * if it sets one of that name, or as many as the higher version did, since names can be random.
+ * What it sets can depend on a state that is gone. So if it sets none, it only has to ask whether
+ * the event is a timer, and if it sets others, it has to treat this name unlike an unknown one.
  */
 record NewerTimerRun(Processor processor, HostEvent event, HostState state) {
-  void processTimer(EventContext context) throws Exception {
-    String name = event.timer().orElseThrow().name();
-    NewerTimer timer = event.delivered().getNewerTimer();
+  private static final String UNKNOWN_NAME = "surety.unknown";
+
+  /**
+   * Returns false if the timer is replayed and unexpected, so that its output must be discarded.
+   */
+  boolean processTimer(EventContext context) throws Exception {
+    Timer timer = event.timer().orElseThrow();
+    NewerTimer origin = event.delivered().getNewerTimer();
     // The current state includes the source event, so the code may take that for a duplicate.
+    List<HostState> states = List.of(state, new HostState(List.of()));
     List<List<String>> nameLists =
-        timer.hasSource()
-            ? Stream.of(state, new HostState(List.of())).map(this::listTimerNames).toList()
-            : List.of();
+        origin.hasSource() ? states.stream().map(this::listTimerNames).toList() : List.of();
+    boolean setsNoTimer = nameLists.stream().allMatch(List::isEmpty);
     if (nameLists.stream()
-        .anyMatch(names -> names.contains(name) || names.size() >= timer.getTimerCount())) {
+            .anyMatch(
+                names -> names.contains(timer.name()) || names.size() >= origin.getTimerCount())
+        || (!setsNoTimer && states.stream().anyMatch(each -> recognizesName(timer, each)))) {
       processor.process(event, context);
-      return;
+      return true;
     }
-    var observed = new ObservedEvent(event);
-    if (nameLists.stream().allMatch(List::isEmpty)) {
-      processor.process(observed, context);
+    var observed = new ObservedEvent(event, timer);
+    try {
+      if (setsNoTimer) {
+        processor.process(observed, context);
+      }
+    } catch (RuntimeException e) { // Such as a failure to read the timer's data as an event's.
+      if (observed.timerRead || !origin.getReplayed()) {
+        throw e;
+      }
     }
-    if (!observed.timerRead) {
+    if (!observed.timerRead && !origin.getReplayed()) {
       throw new IllegalStateException(
-          ("timer \"%s\": a higher version has set it, and this code does not. Deploy that version"
-                  + " again, skip the event, or give this code a version above it")
-              .formatted(name));
+          ("timer \"%s\": a higher version has set it, and nothing shows that this code expects it."
+                  + " Deploy that version again, give this code a version above it, or skip the event")
+              .formatted(timer.name()));
     }
+    return observed.timerRead;
   }
 
   private List<String> listTimerNames(HostState initialState) {
     var source = new HostEvent(event.stream(), event.delivered().getNewerTimer().getSource());
+    return probeEvent(source, initialState)
+        .map(EventContext::buildOutput)
+        .map(EventOutput::getTimerChangesList)
+        .orElse(List.of())
+        .stream()
+        .filter(TimerChange::hasDueAtMs)
+        .map(TimerChange::getName)
+        .toList();
+  }
+
+  private boolean recognizesName(Timer timer, HostState initialState) {
+    var unknown = new Timer(UNKNOWN_NAME, timer.dueAt(), timer.data());
+    Optional<List<Integer>> counts =
+        probeEvent(event, initialState).map(NewerTimerRun::countOutputs);
+    return counts.isPresent()
+        && !counts.equals(
+            probeEvent(new ObservedEvent(event, unknown), initialState)
+                .map(NewerTimerRun::countOutputs));
+  }
+
+  /** Contents are not compared, because they can be random, or contain the timer's name. */
+  private static List<Integer> countOutputs(EventContext context) {
+    EventOutput output =
+        Objects.requireNonNullElse(context.buildOutput(), EventOutput.getDefaultInstance());
+    return List.of(
+        context.getStateChanges().size(),
+        output.getObligationsCount(),
+        output.getCancelledSupersedeKeysCount(),
+        output.getEmittedEventsCount(),
+        output.getTimerChangesCount());
+  }
+
+  /** Runs {@code input} without consequences. The result is empty if the processor throws. */
+  private Optional<EventContext> probeEvent(Event input, HostState initialState) {
     var context =
         new EventContext(
-            initialState, source.offset(), /* rebuilding= */ false, /* rolledBack= */ false);
+            initialState, input.offset(), /* rebuilding= */ false, /* rolledBack= */ false);
     try {
-      processor.process(source, context);
+      processor.process(input, context);
+      return Optional.of(context);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      return List.of();
-    } catch (Exception e) { // The source event has had its turn, so it cannot fail any more.
-      return List.of();
+      return Optional.empty();
+    } catch (Exception e) { // A probe is not the event's turn, so it cannot fail the event.
+      return Optional.empty();
     } finally {
       context.close();
     }
-    EventOutput output = context.buildOutput();
-    return output == null
-        ? List.of()
-        : output.getTimerChangesList().stream()
-            .filter(TimerChange::hasDueAtMs)
-            .map(TimerChange::getName)
-            .toList();
   }
 
   /** Records whether the processor has called {@link #timer}. */
   private static final class ObservedEvent implements Event {
     private final HostEvent event;
+    private final Timer timer;
     volatile boolean timerRead;
 
-    ObservedEvent(HostEvent event) {
+    ObservedEvent(HostEvent event, Timer timer) {
+      this.timer = timer;
       this.event = event;
     }
 
     @Override
     public Optional<Timer> timer() {
       timerRead = true;
-      return event.timer();
+      return Optional.of(timer);
     }
 
     @Override
