@@ -10,7 +10,7 @@
   end healthy nodes, so another node's claim counts only with the same cluster id and a recovery count that is at least as high.
 - **Limit:** seed 3910 of the first long run replaced both voters of a two-voter group, and let the second new disk reach only the first one's old process. Every message that it gets is then
   the same as in a history without the first replacement, so no protocol can do better. guarantees.md states the assumption, and the simulation ends old processes in that case.
-  A process of c278b74 has no run id, and is never refused, so that a node can go back to that release.
+  A process of c278b74 has no run id, and is refused only from feature version 2 on, so that a node can go back to that release.
 - **Tests:** the consensus simulation now replaces machines whose process resumes with a random set of peers. `ConsensusScenarioTest.replacedProcessThatResumesFormsNoSecondQuorum` and
   `replacedProcessIsRefusedByAPeerThatHasSinceLostItsDisk`; the mutant `ACCEPTS_A_REPLACED_RUN`.
 - **Cost:** new optional fields in the handshake, the disk check and the replica's state. A start waits for one more log write before its first request, and an empty disk may need a third round. Not measured.

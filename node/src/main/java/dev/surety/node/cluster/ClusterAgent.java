@@ -24,6 +24,7 @@ import dev.surety.node.storage.DataDirectory;
 import dev.surety.node.storage.DiskMonitor;
 import dev.surety.node.storage.RocksResources;
 import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.NodeStatus;
@@ -152,6 +153,10 @@ public final class ClusterAgent implements AutoCloseable {
       recoveryFields.setRecoveringFromCount(marker.getStartCount());
     }
     copy.addListener(next -> raft.setClusterId(next.getConfiguration().getClusterId()));
+    copy.addListener(
+        next ->
+            raft.setRequiresRunIds(
+                FeatureVersions.getCommitted(next.getConfiguration()) >= FeatureVersions.SECOND));
     // Each recovery uses terms and indexes again, so logs are comparable only within one history.
     copy.addListener(next -> raft.setReplicaFilter(view.matchRecoveries(next)));
     replicas =

@@ -47,6 +47,21 @@ record NodeDiskPorts(
   }
 
   @Override
+  public long getStartTimeMs() {
+    return context.startTimeMs();
+  }
+
+  @Override
+  public long getWallClockMs() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public boolean requiresRunIds() {
+    return context.requiresRunIds().getAsBoolean();
+  }
+
+  @Override
   public Set<Long> listCheckedDiskIds() {
     Set<Long> diskIds = new HashSet<>(storage.store().listCheckedDiskIds());
     diskIds.addAll(storage.store().getIdentity().getMarker().getEarlierDiskIdsList());
@@ -99,7 +114,9 @@ record NodeDiskPorts(
             request.setGroupId(storage.log().getGroupId()).build().toByteArray(),
             request.getHasPassed() ? TOKEN_TIMEOUT : REPORT_TIMEOUT)
         .thenApply(reply -> context.network().acceptsReplicasOf(nodeId) ? parseReport(reply) : null)
-        .whenCompleteAsync((report, _) -> onReport.accept(report), replicaThread);
+        // Not whenCompleteAsync, whose future would swallow an exception that has to stop the
+        // replica.
+        .whenComplete((report, _) -> replicaThread.execute(() -> onReport.accept(report)));
   }
 
   private static DiskReport parseReport(byte[] reply) {

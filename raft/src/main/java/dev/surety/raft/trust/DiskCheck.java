@@ -210,7 +210,7 @@ public final class DiskCheck {
   /** Throws a {@link SupersededRunException} if a later run has replaced this one. */
   private void mergeRuns(String senderId, KnownRuns other) {
     if (passedVerdict == null || mode == StartMode.UNCHECKED) {
-      if (fence.advanceOwnRun(other)) {
+      if (fence.advanceOwnRun(senderId, other)) {
         reports = new TreeMap<>();
         earlierReporterIds.clear();
         nextRequestNs = Long.MIN_VALUE;

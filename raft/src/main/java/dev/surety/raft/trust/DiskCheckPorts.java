@@ -17,6 +17,15 @@ public interface DiskCheckPorts {
   /** Returns the id of this process, which its peers get with each of its messages. */
   long getRunId();
 
+  /** Returns the wall-clock time at which this process started. It may be wrong. */
+  long getStartTimeMs();
+
+  /** Reads the clock of {@link #getStartTimeMs}. */
+  long getWallClockMs();
+
+  /** Returns whether every member has run a release with run ids. Thread-safe. */
+  boolean requiresRunIds();
+
   /**
    * Returns the term and the end of the log with which this process last suspended the replica, or
    * null. See {@link DiskCheck#findVoteFloor}.

@@ -18,7 +18,11 @@ import java.util.concurrent.ConcurrentHashMap;
  * from the newest run that it knows of each peer. Requests and reports carry all known runs, so a
  * replica that is new or has lost its disk learns them too.
  *
- * <p>A process of a release without run ids has the run id 0, and is never refused.
+ * <p>A generation is at least the start time of its process. That orders two processes that no peer
+ * has seen in turn. A wrong clock can only make the wrong one of them exit.
+ *
+ * <p>A process of a release without run ids has the run id 0. It is refused only once {@link
+ * DiskCheckPorts#requiresRunIds} holds.
  */
 final class RunFence {
   private static final Comparator<ReplicaRun> ORDER =
@@ -53,7 +57,7 @@ final class RunFence {
 
   /** Thread-safe. */
   boolean isNewestRun(String peerId, long runId) {
-    return runId == 0 || runId == getRun(peerId).getRunId();
+    return runId == 0 ? !ports.requiresRunIds() : runId == getRun(peerId).getRunId();
   }
 
   /**
@@ -61,7 +65,7 @@ final class RunFence {
    * messages count, and thereby before it becomes a voter.
    */
   boolean acceptsMessages(String peerId, long runId) {
-    return runId == 0 || (isNewestRun(peerId, runId) && informedIds.contains(peerId));
+    return isNewestRun(peerId, runId) && (runId == 0 || informedIds.contains(peerId));
   }
 
   void resetInformedPeers(Set<String> voterIds) {
@@ -94,11 +98,18 @@ final class RunFence {
         && isOlder(getRun(nodeId), held);
   }
 
-  /** Makes this run newer than the one in {@code other}. Returns false if it already is. */
-  boolean advanceOwnRun(KnownRuns other) {
+  /**
+   * Makes this run newer than the one in {@code other}. Returns false if it already is. Throws a
+   * {@link SupersededRunException} if that run has started since this process did. A generation in
+   * the future comes from a wrong clock, and must not bar every start.
+   */
+  boolean advanceOwnRun(String senderId, KnownRuns other) {
     ReplicaRun held = getRun(other, nodeId);
     if (isForeign(other) || !isOlder(getRun(nodeId), held)) {
       return false;
+    }
+    if (isSupersededIn(other) && held.getGeneration() <= ports.getWallClockMs()) {
+      throw new SupersededRunException(nodeId, senderId);
     }
     advancePast(held);
     return true;
@@ -133,7 +144,10 @@ final class RunFence {
   /** A replica that is opened again by the same process keeps its generation. */
   private void advancePast(ReplicaRun earlier) {
     long runId = ports.getRunId();
-    long generation = earlier.getGeneration() + (earlier.getRunId() == runId ? 0 : 1);
+    long generation =
+        Math.max(
+            ports.getStartTimeMs(),
+            earlier.getGeneration() + (earlier.getRunId() == runId ? 0 : 1));
     runs.put(nodeId, ReplicaRun.newBuilder().setGeneration(generation).setRunId(runId).build());
     storeRuns();
   }

@@ -207,6 +207,22 @@ final class ReplicaProcess implements DiskCheckPorts {
     return runId;
   }
 
+  /** The clock has stopped, because safety must not depend on it. */
+  @Override
+  public long getStartTimeMs() {
+    return 0;
+  }
+
+  @Override
+  public long getWallClockMs() {
+    return getStartTimeMs();
+  }
+
+  @Override
+  public boolean requiresRunIds() {
+    return true;
+  }
+
   @Override
   public @Nullable VoteFloor getSuspendedFloor() {
     return null;

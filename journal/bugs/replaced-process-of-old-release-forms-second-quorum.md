@@ -1,0 +1,8 @@
+# A replaced process of c278b74 still voted at feature version 2
+
+- **Script:** `replicas__replaced_process_of_old_release_forms_second_quorum`. **Found by** the tester of the replica fixes (a model).
+- **Symptom:** a node hung during an upgrade, and was replaced with the new release. Its old process resumed, and formed a quorum with a lagging node.
+- **Cause:** `RunFence` never refused the run id 0, so that a node can go back.
+- **Fix:** a node refuses it once its metadata has feature version 2, from which no node may go back. Until then the bug of c278b74 remains, as guarantees.md says.
+- **Test:** `RunFenceTest.processWithoutARunIdIsRefusedOnceRunIdsAreRequired`.
+- **Cost:** none.
