@@ -171,6 +171,29 @@ class BacklogTest {
   }
 
   @Test
+  void dividesOneLimitOfLanesAmongTheProviders() {
+    var memory = new PartitionMemory(2L << 30);
+    memory.setReplicaCount(1_000);
+    int limit = memory.scaleLimit(250_000);
+    var small = new PartitionFixture(KEYS_ONLY, PartitionSettings.DEFAULT.withMemory(memory));
+    small.configure(next -> next.addProviders(next.getProviders(0).toBuilder().setName("chat")));
+    small.permitsAvailable = false;
+    small.processor =
+        event ->
+            IntStream.range(0, limit)
+                .mapToObj(
+                    index -> createObligation("t" + index).setProvider(event.getType()).build())
+                .toList();
+
+    small.append("s", createEvent("a", PartitionFixture.PROVIDER), createEvent("b", "chat"));
+
+    assertThat(small.queuedRequests.size()).isBetween(limit - 2, limit);
+    small.grantPermits();
+    small.advanceTime(Duration.ofMinutes(5));
+    assertThat(small.calls.size()).isEqualTo(2 * limit);
+  }
+
+  @Test
   void resolutionWaitsForAFormerLeaderBesideAFullLaneTable() {
     var memory = new PartitionMemory(2L << 20);
     memory.setReplicaCount(1);

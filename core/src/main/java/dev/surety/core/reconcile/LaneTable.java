@@ -15,11 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The lanes that a leader tracks, and the queue of those that it has to reconcile. */
 final class LaneTable {
-  /** For each provider. Further lanes stay in the open-obligation index until a rescan. */
+  /** For all providers together. Further lanes stay in the open-obligation index until a rescan. */
   private static final int MAX_LANE_COUNT = 250_000;
 
   /** This many lanes need no accounting by owner, and are never evicted. */
   private static final int UNSHARED_LANE_COUNT = 150_000;
+
+  /** A provider's part of the limit is at least this, so that its calls can run in parallel. */
+  private static final int MIN_PROVIDER_LANE_COUNT = 1_024;
 
   /** Lanes in doubt may exceed the limit by an eighth, and at least by this many. */
   private static final int MIN_DOUBT_RESERVE_COUNT = 1_024;
@@ -61,7 +64,7 @@ final class LaneTable {
       return lane;
     }
     ProviderLanes group = Objects.requireNonNull(groups.get(head.getProvider()));
-    int limit = memory.scaleLimit(MAX_LANE_COUNT);
+    int limit = getProviderLimit();
     if (lane == null && group.totalCost < limit + Math.max(MIN_DOUBT_RESERVE_COUNT, limit / 8)) {
       lane =
           addLane(new Lane.Id(stream, group.provider, head.getTarget()), group, head.getAccount());
@@ -94,7 +97,7 @@ final class LaneTable {
     if (lane != null) {
       return lane;
     }
-    while (group.totalCost >= memory.scaleLimit(MAX_LANE_COUNT)) {
+    while (group.totalCost >= getProviderLimit()) {
       onLaneOmitted.run();
       Lane victim = group.shares.findVictim(id, account, isNew);
       if (victim == null) {
@@ -105,9 +108,17 @@ final class LaneTable {
     return addLane(id, group, account);
   }
 
+  /** Each provider has a fixed part, so that no backlog excludes another provider. */
+  private int getProviderLimit() {
+    int total = memory.scaleLimit(MAX_LANE_COUNT);
+    int providerCount = Math.max(1, context.state().getConfiguration().getProvidersCount());
+    return Math.max(Math.min(total, MIN_PROVIDER_LANE_COUNT), total / providerCount);
+  }
+
   private Lane addLane(Lane.Id id, ProviderLanes group, String account) {
     var lane = new Lane(id, group);
-    if (group.totalCost - group.shares.getTotalCost() >= memory.scaleLimit(UNSHARED_LANE_COUNT)) {
+    if (group.totalCost - group.shares.getTotalCost()
+        >= (long) getProviderLimit() * UNSHARED_LANE_COUNT / MAX_LANE_COUNT) {
       group.shares.addLane(lane, account);
     }
     lanes.put(id, lane);
