@@ -141,7 +141,10 @@ class StreamTest {
             fixture.partition.getState().findCheckpoint(new StreamKeys("s"), "main").hasFailure())
         .isFalse();
 
-    for (int count = 0; count < 4; count++) {
+    // The first of these losses is not counted, because other events could run beside it.
+    for (int count = 0; count < 5; count++) {
+      var checkpoint = fixture.partition.getState().findCheckpoint(new StreamKeys("s"), "main");
+      assertThat(checkpoint.getFailure().getParked()).isFalse();
       fixture.partition.handleDeliveryStarted(fixture, fixture.deliveries.getLast().getEpoch());
       replaceWorker();
     }
