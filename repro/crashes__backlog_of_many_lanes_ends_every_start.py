@@ -47,7 +47,9 @@ with support.create_deployment() as deployment:
         if crashes_support.list_exited_nodes(deployment):
             print(f"a node exited after {9000 * start} obligations", flush=True)
             exit_count += len(crashes_support.restart_exited_nodes(deployment))
-            support.wait_until(lambda: crashes_support.list_exited_nodes(deployment) or deployment.wait_until_ready(1), 40)
+            support.wait_until(
+                lambda: crashes_support.list_exited_nodes(deployment) or deployment.wait_until_ready(1), 40
+            )
     worker.kill()
     support.wait_until(lambda: crashes_support.list_exited_nodes(deployment), 60 if exit_count else 3)
     exit_counts = crashes_support.count_exits_after_restarts(deployment, timeout_s=60)
