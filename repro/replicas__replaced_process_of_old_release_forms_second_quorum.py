@@ -83,4 +83,8 @@ with create_cluster(node_count=3, partition_count=12) as cluster:
         if failures and time.monotonic() > deadline:
             break
     print([node.get_readiness_detail() for node in nodes])
+# The vote races with the old process's exit, so a pass is repeated.
+if HAS_TRIGGER and not failures and sys.argv.count("--repeated") < 4:
+    sys.stdout.flush()
+    os.execv(sys.executable, [sys.executable, *sys.argv, "--repeated"])
 finish_check("no exit, and no lost event", "; ".join(sorted(failures)) or "as expected", not failures)

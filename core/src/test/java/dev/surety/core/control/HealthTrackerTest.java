@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.HealthSignals;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.NodeStatus;
 import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.ReplicaStatus;
 import dev.surety.protocol.WorkerStatus;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The view of node b, which reaches c. */
 class HealthTrackerTest {
@@ -85,6 +88,37 @@ class HealthTrackerTest {
     observeFor(60, "", "");
     observeFor(2, "", "c");
     assertThat(tracker.getSickReasons()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("The probe of an event loop sees one scheduling delay, not the partition's queue")
+  void nodeThatIsStarvedOfCpuIsSick() {
+    for (int step = 1; step <= 100; step++) {
+      var nodes = new TreeMap<String, NodeStatus>();
+      nodes.put("a", createLeaderStatus("a", step, /* stallMs= */ 1, /* commitMs= */ 5));
+      nodes.put("b", createLeaderStatus("b", step, /* stallMs= */ 60, /* commitMs= */ 2_000));
+      nodes.put("c", createLeaderStatus("c", step, /* stallMs= */ 1, /* commitMs= */ 5));
+      nowNs += STEP_NS;
+      tracker.judgeNodes(METADATA, new ObservedStatus(nodes, Map.of()), STEP_NS, nowNs);
+    }
+
+    assertThat(tracker.getSickReasons()).containsOnlyKeys("b");
+  }
+
+  private static NodeStatus createLeaderStatus(
+      String nodeId, int commitCount, int stallMs, long commitMs) {
+    return NodeStatus.newBuilder()
+        .setNodeId(nodeId)
+        .setJoined(true)
+        .setMetadataLeaderId("a")
+        .setSignals(HealthSignals.newBuilder().setStallMs(stallMs))
+        .addReplicas(
+            ReplicaStatus.newBuilder()
+                .setPartition(nodeId.charAt(0) - 'a')
+                .setLeading(true)
+                .setCommitCount(commitCount)
+                .setCommitNs(commitCount * TimeUnit.MILLISECONDS.toNanos(commitMs)))
+        .build();
   }
 
   private void observeFor(int seconds, String leaderIdOfB, String leaderIdOfC) {

@@ -8,6 +8,7 @@ import dev.surety.raft.proto.KnownRuns;
 import java.lang.reflect.Proxy;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Processes with empty disks, whose runs reach each other through the peer b. */
 class RunFenceTest {
@@ -55,6 +56,16 @@ class RunFenceTest {
 
     assertThat(fence.acceptsMessages("a", 0)).isFalse();
     assertThat(fence.isFromNewestRun("a", KnownRuns.getDefaultInstance())).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("A resumed process without a run id looks like a node that has gone back")
+  void replacedProcessWithoutARunIdIsRefusedBeforeRunIdsAreRequired() {
+    RunFence fence = createFence("b", 3, 0);
+
+    fence.mergeRuns("a", createFence("a", 1, 2_000).describeRuns());
+
+    assertThat(fence.acceptsMessages("a", 0)).isFalse();
   }
 
   private KnownRuns passThroughPeer(RunFence... senders) {

@@ -128,7 +128,8 @@ final class ConsensusFaults {
   }
 
   /**
-   * A new disk cannot tell a replaced process from its successor if it reaches only replaced ones.
+   * A new disk cannot tell its only peer's replaced process from the successor. Of two replaced
+   * peers, one knows of the other's successor.
    */
   private void startDiskFault(Machine machine) {
     diskFaultCount++;
@@ -138,7 +139,7 @@ final class ConsensusFaults {
             .filter(id -> !id.equals(machine.nodeId))
             .map(group::getMachine)
             .toList();
-    if (peers.stream().allMatch(peer -> peer.predecessor != null)) {
+    if (peers.size() == 1 && peers.getFirst().predecessor != null) {
       peers.forEach(group::stopPredecessor);
     }
   }
