@@ -40,6 +40,36 @@ class EvidenceRetentionTest extends EffectTestBase {
   }
 
   @Test
+  void aRaisedDoubtTimeoutDoesNotExtendTheRetentionOfAnEarlierAttempt() {
+    startPartition(LOOKUP, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_UNKNOWN);
+    recordObligation("s");
+    pauseProvider(125);
+    fixture.changeProvider(provider -> provider.setDoubtTimeoutMs(600_000));
+    setReplies(EVIDENCE_KIND_APPLIED, EVIDENCE_KIND_ABSENT);
+    resumeProvider();
+    advanceSeconds(900);
+
+    assertThat(countCalls(CALL_KIND_SEND)).isOne();
+    assertThat(getState("s")).isEqualTo(UNKNOWN);
+  }
+
+  @Test
+  void looksUpBeforeItAbortsForAClosedKeyWindow() {
+    startPartition(
+        KEYS_AND_LOOKUP.toBuilder().setAbort(true).build(),
+        EVIDENCE_KIND_UNKNOWN,
+        EVIDENCE_KIND_UNKNOWN);
+    recordObligation("s");
+    pauseProvider(35);
+    setReplies(EVIDENCE_KIND_UNKNOWN, EvidenceKind.EVIDENCE_KIND_PENDING);
+    resumeProvider();
+    advanceSeconds(10);
+
+    assertThat(countCalls(CALL_KIND_ABORT)).isZero();
+    assertThat(getState("s")).isEqualTo("accepted");
+  }
+
+  @Test
   void aClockStepBackDoesNotExtendTheRetention() {
     startPartition(LOOKUP, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_UNKNOWN);
     recordObligation("s");

@@ -48,6 +48,22 @@ class StreamBreakerTest extends EffectTestBase {
     assertThat(fixture.heldPermitCount).isZero();
   }
 
+  @Test
+  void aHealthyTargetDoesNotWaitBehindTheProbesOfItsStream() {
+    startPartition(LONG_KEYS, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_UNKNOWN);
+    for (int index = 0; index < 8; index++) {
+      fixture.append("s", PartitionFixture.createEvent("e" + index, "failing" + index));
+    }
+    fixture.stallsCall = call -> call.obligation().getRequest().getTarget().startsWith("failing");
+    advanceSeconds(1);
+    setReplies(EVIDENCE_KIND_APPLIED, EVIDENCE_KIND_APPLIED);
+
+    fixture.append("s", PartitionFixture.createEvent("last", "healthy"));
+    advanceSeconds(1);
+
+    assertThat(getStatistics().getCounts().getFulfilledCount()).isOne();
+  }
+
   private void recordTargets(String stream) {
     var single = fixture.processor;
     fixture.processor =

@@ -18,6 +18,13 @@ public final class EvidenceRetention {
   public static long getRetentionMs(ProviderDefinition provider, CallKind kind) {
     return dependsOnKey(provider.getContract(), kind)
         ? provider.getContract().getKeyRetentionMs()
+        : getLookupRetentionMs(provider);
+  }
+
+  /** A raised doubt_timeout says nothing of effects that the provider has already forgotten. */
+  static long getLookupRetentionMs(ProviderDefinition provider) {
+    return provider.hasPinnedDoubtTimeoutMs()
+        ? Math.min(provider.getPinnedDoubtTimeoutMs(), provider.getDoubtTimeoutMs())
         : provider.getDoubtTimeoutMs();
   }
 

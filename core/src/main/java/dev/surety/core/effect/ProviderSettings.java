@@ -99,6 +99,7 @@ public final class ProviderSettings {
     String account = obligation.getAccount();
     if (haveSameSettings(pinned, current, account)) {
       result
+          .setPinnedDoubtTimeoutMs(pinned.getDoubtTimeoutMs())
           .setDoubtTimeoutMs(current.getDoubtTimeoutMs())
           .setPollIntervalMs(current.getPollIntervalMs())
           .setStaleness(current.getStaleness());

@@ -98,6 +98,7 @@ final class HeadProgress {
   private long watchedDoubtStartMs = Long.MIN_VALUE;
   private long doubtWatchStartNs;
   private boolean keyWindowClosed;
+  private long keyWindowClosedNs;
   private long settingsVersion;
   private long credentialFingerprint;
 
@@ -154,11 +155,17 @@ final class HeadProgress {
   }
 
   /** Discards the backoff of the resends, because the abort that follows them is urgent. */
-  void observeClosedKeyWindow() {
+  void observeClosedKeyWindow(long nowNs) {
     if (!keyWindowClosed) {
+      keyWindowClosedNs = nowNs;
       keyWindowClosed = true;
       retryCount = 0;
     }
+  }
+
+  /** An abort that nobody asked for would end running work, which a lookup shows as pending. */
+  boolean needsLookupBeforeAbort() {
+    return lastCallWasAbort || lastLookupStartNs < keyWindowClosedNs;
   }
 
   /** Whether the last reply is so old that the provider may have finished and forgotten work. */

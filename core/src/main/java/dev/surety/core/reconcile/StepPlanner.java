@@ -191,9 +191,9 @@ final class StepPlanner {
     boolean abortCanProve =
         progress.retention.isEffectRetained(context, provider, CallKind.CALL_KIND_ABORT);
     if (needsAbort) {
-      progress.observeClosedKeyWindow();
+      progress.observeClosedKeyWindow(context.getMonotonicNs());
     }
-    boolean prefersLookup = !abortCanProve || (needsAbort && progress.lastCallWasAbort);
+    boolean prefersLookup = !abortCanProve || (needsAbort && progress.needsLookupBeforeAbort());
     return prefersLookup && contract.hasLookupLagMs() ? Step.LOOKUP : Step.ABORT;
   }
 

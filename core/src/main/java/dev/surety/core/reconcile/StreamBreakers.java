@@ -146,10 +146,16 @@ final class StreamBreakers {
 
   private void runTimer(Breaker breaker) {
     breaker.timerScheduled = false;
+    // A doubt blocks only its own lane, so a trickle of new work does not wait for hanging probes.
+    boolean hasFewSends =
+        !breaker.waitingSends.isEmpty()
+            && breaker.waitingSends.size() <= TRIP_CALL_COUNT
+            && breaker.unansweredCount < MAX_UNANSWERED_COUNT;
     if (!isBlocking(breaker)) {
       releaseLanes(breaker, MAX_UNANSWERED_COUNT);
-    } else if (breaker.permitCount == 0 && breaker.hasWaitingLane()) {
-      Lane probe = pollLane(breaker, ++breaker.probeCount % PROBES_PER_FIRST_SEND == 0);
+    } else if (hasFewSends || (breaker.permitCount == 0 && breaker.hasWaitingLane())) {
+      Lane probe =
+          pollLane(breaker, hasFewSends || ++breaker.probeCount % PROBES_PER_FIRST_SEND == 0);
       probe.isProbe = true;
       markLane.accept(probe);
     }
