@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** Builds replicated evidence that is bounded in size and holds no secret. */
 final class EvidenceMessages {
@@ -29,11 +30,23 @@ final class EvidenceMessages {
   private static final int MAX_HANDLE_LENGTH = 4096;
   private static final long MAX_RETRY_AFTER_MS = Duration.ofDays(1).toMillis();
 
+  /** Text such as "[OK] sent" is no result. */
+  private static final Pattern JSON_CONTAINER = Pattern.compile("\\{|\\[\\s*[\\[{\"]");
+
+  /** Of a longer message, only this much is searched for secrets. */
+  private static final int MAX_REDACTED_LENGTH = 128 << 10;
+
+  /** Longer than any encoding of a secret, and so than the part that a cut can leave of one. */
+  private static final int CUT_MARGIN_LENGTH = 64 << 10;
+
   private EvidenceMessages() {}
 
   static Evidence.Builder createEvidence(EvidenceKind kind, String message, Redactor redactor) {
-    // Truncating first could leave the start of a secret.
-    String redacted = redactor.redactText(message);
+    String redacted =
+        redactor.redactText(InputValidator.truncateMessage(message, MAX_REDACTED_LENGTH));
+    if (message.length() > MAX_REDACTED_LENGTH) {
+      redacted = redacted.substring(0, Math.max(0, redacted.length() - CUT_MARGIN_LENGTH));
+    }
     return Evidence.newBuilder()
         .setKind(kind)
         .setMessage(InputValidator.truncateMessage(redacted, Limits.MAX_MESSAGE_LENGTH));
@@ -100,7 +113,7 @@ final class EvidenceMessages {
 
   private static boolean hasUnreadableJson(ProviderResponse response) {
     String text = response.getBody().stripLeading();
-    return (text.startsWith("{") || text.startsWith("[")) && response.getJson().isMissingNode();
+    return JSON_CONTAINER.matcher(text).lookingAt() && response.getJson().isMissingNode();
   }
 
   private static boolean hasReplacedBytes(ReplyBody body, String text) {

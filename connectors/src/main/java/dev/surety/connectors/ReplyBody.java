@@ -62,7 +62,10 @@ record ReplyBody(String text, boolean hasInvalidBytes, boolean pruned) {
         .flatMap(value -> Stream.of(value.split(",", -1)))
         .map(coding -> coding.strip().toLowerCase(Locale.ROOT))
         // Some servers state a charset in Content-Encoding.
-        .filter(coding -> !coding.matches("|identity|chunked|none|utf-?8"))
+        .filter(
+            coding ->
+                !coding.matches(
+                    "|identity|chunked|none|binary|[78]bit|utf-?8|us-ascii|iso-8859-\\d+"))
         .toList();
   }
 

@@ -138,7 +138,8 @@ class HttpConnectorTest {
 
   @ParameterizedTest
   @CsvSource({
-    "lookup_lag: 0s, 200, failed, UNKNOWN",
+    "lookup_lag: 0s, 200, failed, PENDING",
+    "abort: true, 200, failed, UNKNOWN",
     "lookup_lag: 0s, 200, bounced, PENDING",
     "abort: true, 200, bounced, PENDING",
     "abort: true, 202, , PENDING",

@@ -9,6 +9,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.protocol.Evidence;
+import dev.surety.protocol.EvidenceKind;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
@@ -117,6 +118,49 @@ class ReplyBodyTest {
     assertThat(fixture.runCall(CALL_KIND_SEND, 200, "{\"id\":1,\"id\":2}").getResultAbridged())
         .isTrue();
     assertThat(fixture.runCall(CALL_KIND_SEND, 200, "").getResultAbridged()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {"rate":NaN}                  | APPLIED
+          {'ok': True}                  | APPLIED
+          7f3a-11ee                     | APPLIED
+          OK, thanks                    | APPLIED
+          {"rate":NaN,"sta              | UNKNOWN
+          {"rate":{"a":1}               | UNKNOWN
+          {'state': 'declined'}         | UNKNOWN
+          {"state":"unblocked"}         | APPLIED
+          {"state":"failover_complete"} | APPLIED
+          {"state":"paymentFailed"}     | UNKNOWN
+          """)
+  void tellsAWholeBodyFromOneThatMayDenyTheEffect(String body, String expectedKind) {
+    String headers = JSON_TYPE + "\r\nContent-Encoding: binary\r\nContent-Length: " + body.length();
+
+    assertThat(getKindName(sendForReply(headers, body.getBytes(UTF_8)))).isEqualTo(expectedKind);
+  }
+
+  @Test
+  void takesTextInBracketsForNoResult() {
+    Evidence evidence = sendForReply("Content-Type: text/plain", "[OK] sent".getBytes(UTF_8));
+
+    assertThat(getKindName(evidence)).isEqualTo("APPLIED");
+    assertThat(evidence.getResultAbridged()).isFalse();
+  }
+
+  @Test
+  void redactsOnlyTheStartOfALongMessageAndKeepsNoPartOfASecret() {
+    String secret = "s3cret".repeat(1_000);
+    String message = secret.repeat(100) + "tail";
+
+    assertThat(
+            EvidenceMessages.createEvidence(
+                    EvidenceKind.EVIDENCE_KIND_UNKNOWN, message, new Redactor(List.of(secret)))
+                .getMessage())
+        .doesNotContain("s3", "tail");
   }
 
   /** The end of the connection delimits {@code body}. */

@@ -134,11 +134,17 @@ public final class HttpConnector implements Connector {
     if (state.equals("pending") || (status == 202 && canBeAsked && !state.equals("absent"))) {
       return Evidence.pending("");
     }
-    if (SuccessBodies.mayDenyEffect(response) || INCONCLUSIVE_SUCCESSES.contains(status)) {
+    JsonNode body = response.getJson();
+    if (INCONCLUSIVE_SUCCESSES.contains(status)) {
+      return Evidence.unknown(describeResponse(response));
+    }
+    if (contract.lookupLag().isPresent() && body.hasNonNull("state") && !state.equals("absent")) {
+      return Evidence.pending("");
+    }
+    if (SuccessBodies.mayDenyEffect(response)) {
       return Evidence.unknown(describeResponse(response));
     }
     // For any other provider, acceptance is the only effect that can ever be observed.
-    JsonNode body = response.getJson();
     return canBeAsked && body.hasNonNull("state") ? Evidence.pending("") : Evidence.applied(body);
   }
 

@@ -2,6 +2,7 @@ package dev.surety.connectors.http;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.io.JsonEOFException;
 import dev.surety.sdk.connector.ProviderResponse;
 import java.io.IOException;
 import java.util.Locale;
@@ -12,15 +13,16 @@ final class SuccessBodies {
   /** The protocol's states without an effect, and common words for failed or unfinished work. */
   private static final Pattern UNAPPLIED_STATE =
       Pattern.compile(
-          "pending|declin|abort|absent|invalid|fail|reject|error|expire|denied|refus|cancel|void"
-              + "|blocked|timeout|timed.?out|unsuccess|insufficient|unknown|unpaid|incomplete"
-              + "|^not?[ _-]|queued|processing|progress|waiting|^requires",
+          "(?<!un)(pending|declin|abort|absent|invalid|fail(?!over)|reject|error(?!.?free)|expire|denied"
+              + "|refus|cancel|void|blocked|timeout|timed.?out|insufficient|queued|processing|progress)"
+              + "|unsuccess|unknown|unpaid|incomplete|^not?[ _-]|waiting|^requires",
           Pattern.CASE_INSENSITIVE);
 
-  private static final Pattern STATE_FIELD = Pattern.compile("\"state\"\\s*:");
+  private static final Pattern STATE_FIELD =
+      Pattern.compile("([\"']state[\"']|[{,]\\s*state)\\s*:");
 
-  /** Some receivers answer a word such as OK, and label it as JSON. */
-  private static final Pattern PLAIN_TEXT = Pattern.compile("\\p{Alpha}[\\w .!\\r\\n]{0,63}");
+  /** Bytes that are no text, as of a compression that no header names. */
+  private static final Pattern BINARY = Pattern.compile("[\\x00-\\x08\\x0E-\\x1F\\uFFFD]");
 
   private static final JsonFactory JSON =
       JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build();
@@ -41,9 +43,14 @@ final class SuccessBodies {
     if (body.isEmpty()) {
       return labelledAsJson && endsWithConnection(response);
     }
-    boolean meantAsJson =
-        body.startsWith("{") || (labelledAsJson && !PLAIN_TEXT.matcher(body).matches());
-    return STATE_FIELD.matcher(body).find() || (meantAsJson && !isCompleteJson(body));
+    if (STATE_FIELD.matcher(body).find()) {
+      return true;
+    }
+    // Some receivers label a word or an id as JSON. No continuation of that could have a state.
+    boolean isContainer = body.startsWith("{") || (labelledAsJson && body.startsWith("["));
+    return isContainer
+        ? mayBeCutOff(response, body)
+        : labelledAsJson && BINARY.matcher(body).find();
   }
 
   private static boolean endsWithConnection(ProviderResponse response) {
@@ -53,15 +60,17 @@ final class SuccessBodies {
         && response.getHeader("Transfer-Encoding").isEmpty();
   }
 
-  /** Also true for several values, a repeated key, or more levels than a tree can have. */
-  private static boolean isCompleteJson(String text) {
-    try (JsonParser parser = JSON.createParser(text)) {
+  /** A body that is no strict JSON, as with NaN, is whole if it is framed and ends as it began. */
+  private static boolean mayBeCutOff(ProviderResponse response, String body) {
+    try (JsonParser parser = JSON.createParser(body)) {
       while (parser.nextToken() != null) {
         parser.skipChildren();
       }
+      return false;
+    } catch (JsonEOFException e) {
       return true;
     } catch (IOException e) {
-      return false;
+      return endsWithConnection(response) || !body.endsWith(body.startsWith("{") ? "}" : "]");
     }
   }
 }
