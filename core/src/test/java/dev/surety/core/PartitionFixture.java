@@ -108,6 +108,7 @@ final class PartitionFixture
   boolean permitsAvailable = true;
   boolean workerResponds = true;
   boolean workerSupportsRerun = true;
+  long workerBuildId;
   int entryCount;
 
   /** Entries that scans of the base store have returned. */
@@ -432,6 +433,7 @@ final class PartitionFixture
   public WorkerHello getHello() {
     return WorkerHello.newBuilder()
         .setSupportsRerun(workerSupportsRerun)
+        .putBuildIds("main", workerBuildId)
         .addAllProcessors(configuration.getProcessorsList())
         .build();
   }

@@ -50,9 +50,13 @@ class RollbackStateTest {
   }
 
   @Test
-  @ExpectedToFail("A rollback between two builds of one version is not recognized")
+  @ExpectedToFail("A build that the cluster has not recorded counts as the newest of its version")
   void keepsAFieldOfAnotherBuildOfTheSameVersion() {
-    runOlderCode((event, context) -> context.set(NEW, new NewAccount("a", 1, true)));
+    kit.deploy(
+        () ->
+            new Releases.OtherBuildOfVersion1(
+                (event, context) -> context.set(NEW, new NewAccount("a", 1, true))));
+    kit.append("s", "usage", 0);
 
     updateValue(OLD, new OldAccount("a", 2));
 

@@ -18,6 +18,7 @@ final class PendingDelivery {
   final CheckpointCondition condition;
   final int byteCount;
   final boolean stateIncluded;
+  final boolean rebuilding;
   final Isolation isolation;
 
   /** The records that were read for the delivery. */
@@ -42,6 +43,7 @@ final class PendingDelivery {
     this.range = range;
     byteCount = delivery.getSerializedSize();
     creditBytes = byteCount;
+    rebuilding = condition.getCursor() < delivery.getRebuildUntilOffset();
     stateIncluded = delivery.getStateIncluded();
     isolation = delivery.getIsolation();
     eventOffsets = new long[delivery.getEventsCount()];

@@ -59,7 +59,9 @@ public final class HostRunner {
             .setSupportsRerun(true)
             .setMaxUncachedStateBytes(maxUncachedStateBytes);
     for (LoadedProcessor loaded : processors.values()) {
-      hello.addProcessors(loaded.definition());
+      hello
+          .addProcessors(loaded.definition())
+          .putBuildIds(loaded.definition().getId(), loaded.buildId());
     }
     return hello.build();
   }
