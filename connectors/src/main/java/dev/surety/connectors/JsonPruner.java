@@ -77,8 +77,10 @@ final class JsonPruner {
 
   private void copyElements() throws IOException {
     int endIndex = getOutputLength() + Limits.MAX_RESULT_BYTES;
+    // A lookup searches the list of a page, which may use half of the bound.
+    boolean isRootField = parser.getParsingContext().getNestingDepth() == 2;
     while (parser.nextToken() != JsonToken.END_ARRAY) {
-      if (getOutputLength() <= endIndex) {
+      if (getOutputLength() <= endIndex || (isRootField && valueCount < MAX_VALUE_COUNT / 2)) {
         copyValue();
       } else {
         parser.skipChildren();

@@ -93,6 +93,9 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
               written -> written.couldSerialize() && written.getName().equals(property.getName()));
     }
     return property.couldSerialize()
+        || !property.hasSetter()
+        || property.isExplicitlyIncluded()
+        || !property.getSetter().getName().matches("set\\p{Ll}.*")
         || ValueFields.getFields(valueClass).stream()
             .anyMatch(field -> ValueFields.isNameOf(property.getInternalName(), field.field()));
   }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.BeanProperty;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonSerializable;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.SerializerProvider;
@@ -16,6 +17,7 @@ import com.fasterxml.jackson.databind.type.CollectionType;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -46,7 +48,8 @@ final class SetOrder extends BeanSerializerModifier {
         : serializer;
   }
 
-  private static Collection<?> sortElements(Collection<?> set) {
+  private static Collection<?> sortElements(
+      Collection<?> set, JsonSerializer<Collection<?>> serializer) {
     // Events that are already stored have a HashSet's own order, which is the same in every JVM
     // if the hash codes are.
     if (set.spliterator().hasCharacteristics(Spliterator.ORDERED)
@@ -55,7 +58,7 @@ final class SetOrder extends BeanSerializerModifier {
     }
     record Entry(String sortKey, @Nullable Object element) {}
     return set.stream()
-        .map(element -> new Entry(createSortKey(element), element))
+        .map(element -> new Entry(createSortKey(element, serializer), element))
         .sorted(Comparator.comparing(Entry::sortKey))
         .map(Entry::element)
         .toList();
@@ -71,10 +74,33 @@ final class SetOrder extends BeanSerializerModifier {
 
   /** Constants get the order of an EnumSet, which an unmodifiable view does not declare. */
   @SuppressWarnings("EnumOrdinal") // The order of declaration is the sort order.
-  private static String createSortKey(@Nullable Object element) {
+  private static String createSortKey(
+      @Nullable Object element, JsonSerializer<Collection<?>> serializer) {
     return element instanceof Enum<?> constant
         ? HexFormat.of().toHexDigits(constant.ordinal())
-        : Json.encodeSorted(element);
+        : Json.encodeSorted(new SingleElement(element, serializer));
+  }
+
+  /** Writes an element as its set would, whose property may choose the serializer. */
+  private static final class SingleElement extends JsonSerializable.Base {
+    private final @Nullable Object element;
+    private final JsonSerializer<Collection<?>> serializer;
+
+    SingleElement(@Nullable Object element, JsonSerializer<Collection<?>> serializer) {
+      this.element = element;
+      this.serializer = serializer;
+    }
+
+    @Override
+    public void serialize(JsonGenerator json, SerializerProvider provider) throws IOException {
+      serializer.serialize(Collections.singletonList(element), json, provider);
+    }
+
+    @Override
+    public void serializeWithType(
+        JsonGenerator json, SerializerProvider provider, TypeSerializer types) throws IOException {
+      serialize(json, provider);
+    }
   }
 
   /** Jackson passes the type ids of a property's elements only to a ContainerSerializer. */
@@ -131,7 +157,7 @@ final class SetOrder extends BeanSerializerModifier {
     @Override
     public void serialize(Collection<?> set, JsonGenerator json, SerializerProvider provider)
         throws IOException {
-      delegate.serialize(sortElements(set), json, provider);
+      delegate.serialize(sortElements(set, delegate), json, provider);
     }
 
     /** The type id names the set's own class, so the set is not replaced. */

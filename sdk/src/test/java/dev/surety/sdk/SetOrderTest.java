@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import java.time.DayOfWeek;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -30,6 +32,21 @@ class SetOrderTest {
   record Credit(long cents) {}
 
   record Invoice(@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "kind") Set<Credit> lines) {}
+
+  static final class Label {
+    private final String text;
+
+    Label(String text) {
+      this.text = text;
+    }
+
+    @Override
+    public String toString() {
+      return text;
+    }
+  }
+
+  record Labels(@JsonSerialize(contentUsing = ToStringSerializer.class) Set<Label> labels) {}
 
   @Test
   void sortsASetWhoseOrderDiffersBetweenJvms() {
@@ -56,6 +73,12 @@ class SetOrderTest {
     assertThat(encodeData(new Invoice(Set.of(new Credit(2), new Credit(1)))))
         .isEqualTo("{'lines':[{'kind':'credit','cents':1},{'kind':'credit','cents':2}]}");
     assertThat(encodeData(new CopyOnWriteArraySet<>(List.of("b", "a")))).isEqualTo("['b','a']");
+  }
+
+  @Test
+  void sortsBySerializersThatOnlyThePropertyDeclares() {
+    assertThat(encodeData(new Labels(Set.of(new Label("b"), new Label("a"), new Label("c")))))
+        .isEqualTo("{'labels':['a','b','c']}");
   }
 
   private static String encodeData(Object value) {

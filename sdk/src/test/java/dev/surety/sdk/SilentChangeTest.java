@@ -227,6 +227,14 @@ class SilentChangeTest {
     }
   }
 
+  static final class RenamedSetter {
+    private long cents;
+
+    public void setAmount(long amount) {
+      cents = amount;
+    }
+  }
+
   record Webhook(String vendor, @JsonRawValue String body) {}
 
   record Custom(@JsonSerialize(using = UnquotedSerializer.class) String text) {}
@@ -416,6 +424,12 @@ class SilentChangeTest {
   @Test
   void passesAKeyWithTheNameOfItsMapToAnAnySetter() {
     assertThat(decodeData("{'metadata':1}", Extensible.class).metadata).containsKey("metadata");
+  }
+
+  @Test
+  void refusesAMissingPrimitiveWhoseSetterHasAnotherNameThanItsField() {
+    assertInputIsRefused("{}", RenamedSetter.class, "amount");
+    assertThat(decodeData("{'amount':5}", RenamedSetter.class).cents).isEqualTo(5);
   }
 
   private static <T> T decodeData(String json, Class<T> type) {

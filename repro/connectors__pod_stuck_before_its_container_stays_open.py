@@ -1,0 +1,57 @@
+#!/usr/bin/env python3
+"""Two scheduled pods never reach their container: one's network setup keeps failing (ContainerCreating), and the other's
+injected init container cannot be pulled (PodInitializing). The TTL is 5 s and doubt_timeout is 10 s.
+
+Expected: each has an outcome other than fulfilled within 40 s. Without the trigger, the pod's own image cannot be pulled.
+"""
+import json
+import sys
+
+sys.dont_write_bytecode = True
+import connectors_support as mocks
+import support
+
+REASONS = {"network": "ContainerCreating", "init": "PodInitializing"}
+clusters = {case: mocks.KubernetesMock() for case in REASONS}
+
+
+def create_response(request):
+    case = request.path.split("/")[1]
+    for pod in clusters[case].pods.values():
+        container = pod["spec"]["containers"][0]
+        pull_reason = "ImagePullBackOff" if container["image"].islower() else "InvalidImageName"
+        state = {"waiting": {"reason": REASONS[case] if mocks.HAS_TRIGGER else pull_reason}}
+        pod["metadata"]["resourceVersion"] = "1"
+        pod["spec"]["nodeName"] = "worker-1"
+        pod["status"] = {"phase": "Pending", "containerStatuses": [{"name": "sandbox", "state": state}]}
+        if mocks.HAS_TRIGGER and case == "init":
+            pod["status"]["initContainerStatuses"] = [
+                {"name": "mesh", "state": {"waiting": {"reason": "ImagePullBackOff"}}}
+            ]
+        if request.method == "PATCH" and "spec" in (patch := json.loads(request.body)):
+            container.update(patch["spec"]["containers"][0])
+            return mocks.encode_json(200, pod)
+    return clusters[case].create_response(request)
+
+
+server = mocks.MockServer(create_response)
+with support.create_deployment() as deployment:
+    settings = {"namespace": "sandboxes", "doubt_timeout": "10s", "contract": {"key_retention": "24h"}}
+    mocks.start_node_and_worker(
+        deployment,
+        {
+            case: mocks.create_vendor_provider(deployment, "kubernetes", f"{server.url}/{case}", **settings)
+            for case in REASONS
+        },
+    )
+    for case in REASONS:
+        mocks.request_effect(deployment, case, case, "workspace", {"image": "sandbox:1"}, ttl_ms=5_000)
+    support.require_precondition(
+        support.wait_until(lambda: all(cluster.pods for cluster in clusters.values()), 20), "both pods are created"
+    )
+    support.wait_until(lambda: all(mocks.has_outcome(deployment, case) for case in REASONS), 40)
+    actual = {
+        case: [item["outcome"] != "fulfilled" for item in deployment.read_data(case, support.SETTLED)]
+        for case in REASONS
+    }
+mocks.finish_check({case: [True] for case in REASONS}, actual)
