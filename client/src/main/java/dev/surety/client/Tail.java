@@ -99,7 +99,7 @@ public final class Tail implements AutoCloseable {
   /**
    * Blocks for the next record. Returns null once the tail is closed. Throws SuretyException if no
    * node accepts it within the retry timeout; a later call tries again from the same offset. Its
-   * status is 409 if a restore has removed a record that was already returned.
+   * status is 409 if a restore has removed the record before that offset.
    */
   public @Nullable StreamRecord readNext() {
     while (!closed) {
@@ -175,16 +175,19 @@ public final class Tail implements AutoCloseable {
             lastRecord != null
                 ? request.withHeader("last-event-id", Long.toString(nextOffset - 1))
                 : request.withQuery("from", nextOffset));
-    if (lastRecord != null) {
-      try {
-        RecordContinuity.requireRecord(transport, stream, lastRecord);
-      } catch (SuretyException e) {
-        Transport.closeBody(response.body());
-        throw e;
-      }
-    }
     // A negative offset is relative to the end, which moves before a reconnection.
     nextOffset = response.headers().firstValueAsLong("surety-first-offset").orElse(nextOffset);
+    try {
+      if (lastRecord != null) {
+        RecordContinuity.requireRecord(transport, stream, lastRecord);
+      } else if (nextOffset > 0) {
+        // A restore that removes the preceding record gives skipped offsets to new records.
+        lastRecord = RecordContinuity.findRecord(transport, stream, nextOffset - 1);
+      }
+    } catch (SuretyException e) {
+      Transport.closeBody(response.body());
+      throw e;
+    }
     var body = new MonitoredInputStream(response.url(), response.body());
     body.scheduleCheck();
     return new Connection(

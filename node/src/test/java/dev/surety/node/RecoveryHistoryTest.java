@@ -129,6 +129,7 @@ class RecoveryHistoryTest {
       client.append("tail", NewEvent.of("lost", "t", 0));
       Tail tail = client.tail("tail", 1);
       assertThat(tail.readNext().id()).isEqualTo("lost");
+      Tail idle = client.tail("tail", 2);
       appendPages(client, "lost");
       Iterator<StreamRecord> listing = client.listRecords("pages", 0, Long.MAX_VALUE).iterator();
       cluster.stopAll();
@@ -140,6 +141,7 @@ class RecoveryHistoryTest {
 
       assertConflict(tail::readNext);
       assertConflict(tail::readNext);
+      assertConflict(idle::readNext);
       assertConflict(() -> listing.forEachRemaining(_ -> {}));
       assertThat(unaffected.readNext().id()).isEqualTo("new");
     }
