@@ -112,6 +112,113 @@ class ForgottenHistoryTest {
   }
 
   @Test
+  void effectOfAnOutcomeIsWithheldIfATimerFiredBeforeTheBacklogRecordedItsObligation() {
+    createChain(KEYS_ONLY, SETTLED, "first");
+    declareEventType("signup");
+    fixture.stateChanges = List.of(createState());
+    var timer = TimerChange.newBuilder().setName("trial").setDueAtMs(fixture.getWallMs() + 5_000);
+    fixture.timerChanges =
+        event -> event.getType().equals("signup") ? List.of(timer.build()) : List.of();
+    fixture.append("s", createEvent("a", "signup"));
+    fixture.workerResponds = false;
+    fixture.append("s", createEvent("b", "order"));
+    recordRestore(Duration.ofSeconds(10));
+    fixture.advanceTime(Duration.ofSeconds(1));
+
+    fixture.workerResponds = true;
+    fixture.restart();
+    fixture.grantPermits();
+    fixture.advanceTime(Duration.ofSeconds(15));
+
+    assertThat(listSentTargets()).containsExactly("first");
+    assertThat(getCause("next")).isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
+  }
+
+  /** Only an event that is emitted with the obligation precedes its outcome in every history. */
+  @ParameterizedTest
+  @CsvSource({"review, CAUSE_OUTCOME_UNKNOWN", "order, CAUSE_NONE"})
+  void effectOfAnOutcomeThatRacesAnEmittedEventIsWithheld(String emittingType, Cause expected) {
+    createChain(KEYS_ONLY, SETTLED, "first");
+    emitApprovalFor(emittingType);
+    fixture.append("s", createEvent("a", "order"), createEvent("b", "review"));
+    fixture.workerResponds = true;
+
+    restoreAfter(Duration.ofSeconds(1));
+
+    assertThat(getCause("next")).isEqualTo(expected);
+    assertThat(listSentTargets().contains("next")).isEqualTo(expected == Cause.CAUSE_NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 2"})
+  void effectOfAnEmittedEventIsSentOnlyIfNoOutcomeCanPrecedeIt(
+      boolean receivesOutcomes, int expectedCount) {
+    createChain(KEYS_ONLY, receivesOutcomes ? SETTLED : "unused", "first");
+    emitApprovalFor("review");
+    fixture.processor =
+        event ->
+            switch (event.getType()) {
+              case "order" -> List.of(createObligation("first").build());
+              case "approved" -> List.of(createObligation("next").build());
+              default -> List.of();
+            };
+    fixture.append(
+        "s", createEvent("a", "order"), createEvent("b", "review"), createEvent("c", "review"));
+    fixture.workerResponds = true;
+
+    restoreAfter(Duration.ofSeconds(1));
+
+    assertThat(listSentTargets()).filteredOn("next"::equals).hasSize(expectedCount);
+  }
+
+  @Test
+  void longChainOfOutcomesAtAProcessorWithStateIsNotWithheld() {
+    createChain(KEYS_ONLY, SETTLED, "first");
+    fixture.stateChanges = List.of(createState());
+    fixture.processor =
+        event ->
+            listSentTargets().size() < 200 ? List.of(createObligation("first").build()) : List.of();
+    fixture.append("s", createEvent("a", "order"));
+
+    restoreAfter(Duration.ofSeconds(1));
+
+    assertThat(listSentTargets()).hasSize(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"next, CAUSE_OUTCOME_UNKNOWN, 0", "none, CAUSE_NONE, 1"})
+  void effectOfAnOutcomeThatWasAbsentIsFulfilledOnlyAfterItsOwnAbsence(
+      String appliedTarget, Cause expected, int expectedCount) {
+    createChain(LOOKUP_ONLY, SETTLED, "first");
+    fixture.append("s", createEvent("a", "order"));
+    fixture.provider = call -> answerCall(call, appliedTarget);
+
+    restoreAfter(Duration.ofSeconds(1));
+
+    assertThat(getCause("first")).isEqualTo(Cause.CAUSE_NONE);
+    assertThat(getCause("next")).isEqualTo(expected);
+    assertThat(listSentTargets()).filteredOn("next"::equals).hasSize(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"next, CAUSE_OUTCOME_UNKNOWN, 0", "none, CAUSE_NONE, 1"})
+  void effectOfAWithdrawalIsLookedUpBeforeItsKeyIsSent(
+      String appliedTarget, Cause expected, int expectedCount) {
+    createChain(KEYS_AND_LOOKUP, SETTLED, "first");
+    fixture.append("s", createEvent("a", "order"));
+    fixture.provider = call -> answerCall(call, appliedTarget);
+    recordRestore(Duration.ofSeconds(1));
+    fixture.operate("s", OperatorRequest.newBuilder().setCancelOffset(1));
+
+    fixture.grantPermits();
+    fixture.advanceTime(Duration.ofSeconds(15));
+
+    assertThat(getCause("first")).isEqualTo(Cause.CAUSE_CANCELLED);
+    assertThat(getCause("next")).isEqualTo(expected);
+    assertThat(listSentTargets()).hasSize(expectedCount);
+  }
+
+  @Test
   void effectOfAnUnknownOutcomeIsNotFulfilledByAnotherRequestWithItsKey() {
     createChain(KEYS_AND_LOOKUP, SETTLED, "first");
     fixture.append("s", createEvent("a", "order"));
@@ -121,6 +228,19 @@ class ForgottenHistoryTest {
 
     assertThat(getCause("first")).isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
     assertThat(getCause("next")).isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void resubmitRestartsAChainWhoseKeyWindowHasClosed() {
+    createChain(KEYS_AND_LOOKUP, SETTLED, "first");
+    fixture.append("s", createEvent("a", "order"));
+    restoreAfter(Duration.ofSeconds(61));
+    assertThat(listSentTargets()).isEmpty();
+
+    fixture.operate("s", OperatorRequest.newBuilder().setResubmitOffset(1));
+    fixture.advanceTime(Duration.ofSeconds(15));
+
+    assertThat(listSentTargets()).containsExactly("first", "next");
   }
 
   @Test
@@ -297,6 +417,21 @@ class ForgottenHistoryTest {
                     ? List.of(targets)
                     : mentions(event, lastTarget) ? List.of("next") : List.<String>of())
                 .stream().map(target -> createObligation(target).build()).toList();
+  }
+
+  private void declareEventType(String type) {
+    fixture.configure(
+        next -> next.setProcessors(0, next.getProcessors(0).toBuilder().addEventTypes(type)));
+  }
+
+  /** The processor gets state, and leaves later events as a backlog. */
+  private void emitApprovalFor(String type) {
+    declareEventType("review");
+    declareEventType("approved");
+    fixture.stateChanges = List.of(createState());
+    Event approval = Event.newBuilder().setType("approved").build();
+    fixture.emittedEvents = event -> event.getType().equals(type) ? List.of(approval) : List.of();
+    fixture.workerResponds = false;
   }
 
   private static boolean mentions(Event event, String text) {

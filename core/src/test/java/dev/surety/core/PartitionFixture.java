@@ -80,6 +80,7 @@ final class PartitionFixture
       event -> List.of(createObligation(event.getType()).build());
 
   Function<Event, List<TimerChange>> timerChanges = event -> List.of();
+  Function<Event, List<Event>> emittedEvents = event -> List.of();
 
   /** Are part of each result. */
   List<StateEntry> stateChanges = List.of();
@@ -450,11 +451,13 @@ final class PartitionFixture
       for (DeliveredEvent event : delivery.getEventsList()) {
         List<ObligationRequest> obligations = processor.apply(event.getEvent());
         List<TimerChange> timers = timerChanges.apply(event.getEvent());
-        if (!obligations.isEmpty() || !timers.isEmpty()) {
+        List<Event> emitted = emittedEvents.apply(event.getEvent());
+        if (!obligations.isEmpty() || !timers.isEmpty() || !emitted.isEmpty()) {
           result.addOutputs(
               EventOutput.newBuilder()
                   .setSourceOffset(event.getOffset())
                   .addAllObligations(obligations)
+                  .addAllEmittedEvents(emitted)
                   .addAllTimerChanges(timers));
         }
       }

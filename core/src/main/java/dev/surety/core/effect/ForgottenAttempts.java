@@ -50,6 +50,7 @@ public final class ForgottenAttempts {
         .setEarliestMs(getEarliestTimeMs(source) + source.getForgottenTime().getDelayMs())
         .setDelayMs(Math.max(0, delayMs))
         .setAmbiguityDepth(source.getForgottenTime().getAmbiguityDepth())
+        .setMayShareKey(source.getForgottenTime().getMayShareKey())
         .build();
   }
 

@@ -11,6 +11,7 @@ import dev.surety.core.effect.Step;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.TimeRange;
 import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.Evidence;
@@ -88,6 +89,12 @@ final class StepPlanner {
       step = selectProvingCall(step, progress, current, provider);
     }
     step = ForgottenAttempts.limitStep(current, contract, step);
+    if (step == Step.SEND
+        && Contracts.canProveAbsenceByLookup(contract)
+        && ForgottenAttempts.hasOpenAttempt(current)
+        && state.mayShareKey(new StreamKeys(lane.id.stream()), offset, current)) {
+      step = Step.LOOKUP; // The reply to a send can be a replay for another request.
+    }
     if (step == Step.SEND && nowMs < obligation.getNotBeforeMs()) {
       step = Step.WAIT; // R6, for the attempt that a restore assumes.
     }

@@ -239,10 +239,9 @@ final class CheckpointApplier {
           event.putAttributes("tracestate", tracestate);
         }
       }
-      StreamRecord.Builder emitted = stream.createRecord(source.getRecoveryCount());
-      if (source.hasForgottenTime()) {
-        emitted.setForgottenTime(source.getForgottenTime());
-      }
+      StreamRecord.Builder emitted =
+          ForgottenRecords.createEmittedRecord(
+              stream, processorId, output.getSourceOffset(), source);
       stream.appendRecord(emitted.setOriginTimeMs(sourceTimeMs).setEvent(event).build());
     }
     for (int index = 0; index < output.getTimerChangesCount(); index++) {

@@ -93,7 +93,11 @@ final class EffectApplier {
             .setHistory(EvidenceRules.listEvidence(result.getHistory(), evidence, stream.nowMs))
             .build();
     if (transition.outcome() != null) {
-      ObligationWriter.settleObligation(stream, offset, result, transition.outcome());
+      ObligationWriter.settleObligation(
+          stream,
+          offset,
+          result,
+          ForgottenRecords.limitFulfilment(stream, offset, result, transition.outcome()));
     } else {
       ObligationWriter.updateObligation(stream, offset, result);
     }

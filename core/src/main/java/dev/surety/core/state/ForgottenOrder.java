@@ -17,14 +17,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Finds the outcomes and timers that a forgotten history may have delivered in another order. Keys
- * derive from the record that causes an output, so a processor that waits for two such records may
- * have had another key for the same work. Whatever is too much to read counts as ambiguous.
+ * Finds the records that a forgotten history may have delivered in another order. Keys derive from
+ * the record that causes an output, so a processor that waits for two such records may have had
+ * another key for the same work. Whatever is too much to read counts as ambiguous.
  */
 final class ForgottenOrder {
   private static final int MAX_ENTRY_COUNT = 16;
-  private static final int MAX_RECORD_COUNT = 128;
-  private static final long MAX_RECORD_BYTES = 1 << 20;
   private static final StreamRecord ANY_OUTCOME =
       StreamRecord.newBuilder()
           .setObligationSettled(ObligationSettled.getDefaultInstance())
@@ -32,10 +30,12 @@ final class ForgottenOrder {
 
   private final StreamWriter stream;
   private final PartitionState state;
+  private final ForgottenLineage lineage;
 
   private ForgottenOrder(StreamWriter stream) {
     this.stream = stream;
     state = stream.state;
+    lineage = new ForgottenLineage(stream);
   }
 
   /** Returns the record at {@code offset}, marked if the keys of its outputs are ambiguous. */
@@ -45,8 +45,7 @@ final class ForgottenOrder {
         || source.getForgottenTime().getAmbiguityDepth() > 0) {
       return source;
     }
-    boolean mayRace =
-        source.hasForgottenTime() && (source.hasObligationSettled() || source.hasTimerFired());
+    boolean mayRace = ForgottenLineage.isUnordered(source);
     if (!ForgottenVersions.mayDiffer(stream.state, commit, source)
         && !(mayRace && new ForgottenOrder(stream).isAmbiguous(commit, offset, source))) {
       return source;
@@ -65,10 +64,34 @@ final class ForgottenOrder {
     boolean hasState =
         commit.getStateChangesCount() > 0 || (checkpoint != null && checkpoint.getStateBytes() > 0);
     return hasState
-        && EventFilter.matches(processor, ANY_OUTCOME)
-        && (hasForgottenObligation()
-            || (source.hasObligationSettled() && hasForgottenTimer(processor.getId()))
-            || hasConcurrentRecord(processor, offset, source));
+        && (hasPendingWork(processor, offset, source) || hasConcurrentRecord(processor, offset));
+  }
+
+  /** Whether a record that is not written yet can have preceded {@code source}. */
+  private boolean hasPendingWork(ProcessorDefinition processor, long offset, StreamRecord source) {
+    if (isReceivedByAnyProcessor(ANY_OUTCOME) && hasForgottenObligation()) {
+      return true;
+    }
+    for (ProcessorDefinition other : state.getConfiguration().getProcessorsList()) {
+      String id = other.getId();
+      boolean isOrdered =
+          id.equals(processor.getId()) || id.equals(ForgottenLineage.getWriterId(source));
+      if (hasForgottenTimer(id, source) || (!isOrdered && hasForgottenBacklog(id, offset))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isReceivedByAnyProcessor(StreamRecord record) {
+    return state.getConfiguration().getProcessorsList().stream()
+        .anyMatch(processor -> EventFilter.matches(processor, record));
+  }
+
+  private boolean hasForgottenBacklog(String processorId, long endOffset) {
+    Checkpoint checkpoint = stream.findCheckpoint(processorId);
+    return checkpoint != null
+        && checkpoint.getCursor() < Math.min(checkpoint.getPendingEnd(), endOffset);
   }
 
   private boolean hasForgottenObligation() {
@@ -81,13 +104,14 @@ final class ForgottenOrder {
         .anyMatch(record -> state.mayRepeatForgottenWork(record.getRecoveryCount()));
   }
 
-  private boolean hasForgottenTimer(String processorId) {
+  private boolean hasForgottenTimer(String processorId, StreamRecord source) {
     var timers =
         listEntries(stream.keys.createKey(Table.TIMERS, processorId, ""), PendingTimer.parser());
     return timers.size() == MAX_ENTRY_COUNT
         || timers.stream()
             .map(entry -> entry.value())
             .filter(timer -> state.mayRepeatForgottenWork(timer.getRecoveryCount()))
+            .filter(timer -> timer.hasForgottenTime() || !ForgottenLineage.isStoredTimer(source))
             .map(
                 timer ->
                     timer.hasForgottenTime()
@@ -98,29 +122,25 @@ final class ForgottenOrder {
                     ForgottenAttempts.mayHaveReached(timeMs, state.getHeader().getRecoveredAtMs()));
   }
 
-  /** An outcome is concurrent with what followed its obligation, and a timer with any outcome. */
-  private boolean hasConcurrentRecord(
-      ProcessorDefinition processor, long offset, StreamRecord source) {
-    long startOffset =
-        source.hasObligationSettled() ? source.getObligationSettled().getObligationOffset() : 0;
-    long endOffset = stream.getNextOffset();
-    long byteCount = 0;
-    for (long other = endOffset - 1; other > startOffset; other--) {
-      if (endOffset - other > MAX_RECORD_COUNT || byteCount > MAX_RECORD_BYTES) {
+  /** What precedes an ancestor that the processor has run was checked at that ancestor. */
+  private boolean hasConcurrentRecord(ProcessorDefinition processor, long offset) {
+    long startOffset = lineage.findProcessedAncestor(offset, processor.getId());
+    for (long other = stream.getNextOffset() - 1; other > startOffset; other--) {
+      if (lineage.exceedsReadLimit()) {
         return true;
       }
-      StreamRecord record = state.getRecord(stream.keys, other);
-      byteCount += record.getSerializedSize();
+      StreamRecord record = lineage.getRecord(other);
       if (other < offset && record.getTimeMs() < state.getHeader().getRecoveredAtMs()) {
         return false; // The backup has this record, and so the order of all before it.
       }
+      // Another processor can still answer a later record with an emitted event.
       boolean competes =
-          record.hasObligationSettled()
-              || (source.hasObligationSettled() && record.hasTimerFired());
-      if (other != offset
-          && competes
-          && record.hasForgottenTime()
-          && EventFilter.matches(processor, record)) {
+          other < offset
+              ? EventFilter.matches(processor, record)
+              : isReceivedByAnyProcessor(record);
+      if (competes
+          && ForgottenLineage.isUnordered(record)
+          && !lineage.hasFixedOrder(Math.min(other, offset), Math.max(other, offset))) {
         return true;
       }
     }

@@ -3,6 +3,7 @@ package dev.surety.core.state;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.ForgottenAttempts;
 import dev.surety.protocol.Cause;
+import dev.surety.protocol.EmitOrigin;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.ForgottenTime;
 import dev.surety.protocol.OpenObligation;
@@ -32,6 +33,19 @@ final class ForgottenRecords {
         : record;
   }
 
+  /** Starts the record of an event that {@code processorId} emits for {@code source}. */
+  static StreamRecord.Builder createEmittedRecord(
+      StreamWriter stream, String processorId, long sourceOffset, StreamRecord source) {
+    StreamRecord.Builder record = stream.createRecord(source.getRecoveryCount());
+    if (source.hasForgottenTime()) {
+      record.setForgottenTime(source.getForgottenTime());
+    }
+    return mayBeRepeated(stream, source)
+        ? record.setEmitOrigin(
+            EmitOrigin.newBuilder().setProcessorId(processorId).setSourceOffset(sourceOffset))
+        : record;
+  }
+
   /** Starts the record of an outcome. One that no forgotten history can have reached is new. */
   static StreamRecord.Builder createSettledRecord(
       StreamWriter stream, StreamRecord recorded, OpenObligation obligation, Outcome outcome) {
@@ -43,6 +57,11 @@ final class ForgottenRecords {
         && ForgottenAttempts.hasOpenAttempt(obligation)) {
       // The forgotten history probably had another outcome, under the same event id.
       time.setAmbiguityDepth(time.getAmbiguityDepth() + 1);
+    }
+    if (!ForgottenAttempts.hasOpenAttempt(obligation)
+        || outcome.getKind() == OutcomeKind.OUTCOME_KIND_EXPIRED) {
+      // Absence disproves only an effect. A rejection or withdrawal leaves no trace.
+      time.setMayShareKey(true);
     }
     return ForgottenAttempts.mayHaveReached(
             time.getEarliestMs(), stream.state.getHeader().getRecoveredAtMs())
@@ -71,6 +90,17 @@ final class ForgottenRecords {
         offset,
         obligation,
         EffectRules.createFailure(Cause.CAUSE_OUTCOME_UNKNOWN, message));
+  }
+
+  /** Until its absence is proved, an effect under a shared key can be that of another request. */
+  static Outcome limitFulfilment(
+      StreamWriter stream, long offset, OpenObligation obligation, Outcome outcome) {
+    return outcome.getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED
+            && stream.state.mayShareKey(stream.keys, offset, obligation)
+        ? EffectRules.createFailure(
+            Cause.CAUSE_OUTCOME_UNKNOWN,
+            "The provider has an effect under this key, but a restore may have forgotten another request with it")
+        : outcome;
   }
 
   static boolean mayBeRepeated(StreamWriter stream, StreamRecord record) {

@@ -291,6 +291,12 @@ public final class PartitionState {
             && ForgottenAttempts.isUnsentSinceRecovery(obligation));
   }
 
+  /** Whether a forgotten history may have applied another request under this obligation's key. */
+  public boolean mayShareKey(StreamKeys keys, long offset, OpenObligation obligation) {
+    return ForgottenAttempts.hasOpenAttempt(obligation)
+        && getStoredRecord(keys, offset).getForgottenTime().getMayShareKey();
+  }
+
   /** Whether a forgotten history may also have done the work that has {@code recoveryCount}. */
   boolean mayRepeatForgottenWork(int recoveryCount) {
     return recoveryCount < getConfiguration().getRecoveryCount() && !isApplyingUnversionedEntry();

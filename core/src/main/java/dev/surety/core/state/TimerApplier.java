@@ -82,7 +82,10 @@ final class TimerApplier {
     ForgottenTime time =
         timer.hasForgottenTime()
             ? timer.getForgottenTime()
-            : ForgottenTime.newBuilder().setEarliestMs(timer.getDueAtMs()).build();
+            : ForgottenTime.newBuilder()
+                .setEarliestMs(timer.getDueAtMs())
+                .setIsStoredTimer(true)
+                .build();
     return ForgottenAttempts.mayHaveReached(
             time.getEarliestMs(), stream.state.getHeader().getRecoveredAtMs())
         ? stream.createRecord(timer.getRecoveryCount()).setForgottenTime(time)
