@@ -8,3 +8,5 @@
 - **Rejected or failed:** The record's `recovery_count` is that of its origin, and two restores can share it. Another format of the SSE id would break clients that use it as the offset.
 - **Test:** `RecoveryHistoryTest.readersGetAConflictIfTheStreamHasGrownBack`.
 - **Cost:** One more request for each reconnection and page; not measured. A plain SSE client sends only an offset, so it has to make the comparison itself.
+- **Still open:** `RecoveryHistoryTest.plainEventStreamGetsAConflictIfTheStreamHasGrownBack` is expected to fail. Ids that name the recovery only after one do not help: the client's id from before it is a bare offset,
+  and the Java client of c278b74 sends a bare offset at every reconnection, with no header that tells it apart. Refusing one refuses the other for good.

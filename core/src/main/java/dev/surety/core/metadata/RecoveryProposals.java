@@ -99,6 +99,8 @@ public final class RecoveryProposals {
       recovery.putSurvivorDiskIds(id, getDisk(command, id).getDiskId());
     }
     ClusterMetadata.Builder next = addRecovery(base, recovery, drawId);
+    // A skipped count is no forced recovery that a survivor has missed.
+    next.setRestoreCount(command.getRecoveryCount() - 1 - RestoreRules.countForcedRecoveries(base));
     for (int partition = 0; partition < next.getPartitionsCount(); partition++) {
       selectVoters(next.getPartitionsBuilder(partition), partition, command);
     }

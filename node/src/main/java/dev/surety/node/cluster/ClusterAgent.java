@@ -144,9 +144,9 @@ public final class ClusterAgent implements AutoCloseable {
     if (options.isForcedRecovery() && copy.get().getVersion() == 0) {
       copy.offerMetadata(MetadataReplay.replayLog(raft)).join();
     }
-    marker.loadStartCount(copy.get(), options.survivorIds());
     var usedCounts =
         new UsedRecoveryCounts(directory.getRecoveryFile().resolveSibling("recoveries"));
+    marker.loadStartCount(copy.get(), options.survivorIds(), usedCounts.getHighestCount());
     NodeStatus.Builder recoveryFields =
         NodeStatus.newBuilder().setUsedRecoveryCount(usedCounts.getHighestCount());
     if (options.isForcedRecovery()) {

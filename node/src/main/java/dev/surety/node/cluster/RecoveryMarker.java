@@ -49,10 +49,12 @@ final class RecoveryMarker {
   /**
    * Sets the count from which this run recovers. An interrupted recovery is resumed, unless {@code
    * stored} shows that it had other survivors than {@code survivorIds}.
+   *
+   * @param usedCount see {@link UsedRecoveryCounts}
    */
-  synchronized void loadStartCount(ClusterMetadata stored, List<String> survivorIds)
+  synchronized void loadStartCount(ClusterMetadata stored, List<String> survivorIds, int usedCount)
       throws IOException {
-    startCount = stored.getConfiguration().getRecoveryCount();
+    startCount = Math.max(stored.getConfiguration().getRecoveryCount(), usedCount);
     if (!Files.exists(countFile) || stored.getRecoveriesCount() == 0) {
       return;
     }

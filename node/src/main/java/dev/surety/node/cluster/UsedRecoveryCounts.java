@@ -9,7 +9,7 @@ import java.nio.file.Path;
 
 /**
  * An empty file for each recovery count that the data directory has had. A backup that is copied
- * over the directory leaves these files in place, as it does later snapshots. A restore has to
+ * over the directory leaves these files in place, as it does later snapshots. A recovery has to
  * exceed their counts, or a partition with such a snapshot would ignore it.
  */
 final class UsedRecoveryCounts {

@@ -96,9 +96,9 @@ class AdoptionCheckTest {
     check.checkAdoption(created, recovered);
 
     var restarted = new RecoveryMarker(directory.resolve("recovery"), true);
-    restarted.loadStartCount(recovered, SURVIVOR_IDS);
+    restarted.loadStartCount(recovered, SURVIVOR_IDS, 0);
     assertThat(restarted.getStartCount()).isZero();
-    restarted.loadStartCount(recovered, List.of("a"));
+    restarted.loadStartCount(recovered, List.of("a"), 0);
     assertThat(restarted.getStartCount()).isEqualTo(1);
     assertThatThrownBy(() -> new RecoveryMarker(directory.resolve("recovery"), false))
         .hasMessageContaining("interrupted");
