@@ -6,10 +6,12 @@ No script. A lead of the tester of the deploy fixes (a model), which a test then
 
 **Cause.** Follow-ups and replaced outcomes counted only for the obligation's own processor.
 
-**Fix.** They count for every processor, also in the search of older data. A commit is stale if a rerun has replaced the source of one of its outputs since the
-delivery.
+**Fix.** Any processor's follow-up refuses the rerun, also in the search of older data. For an outcome that is already replaced, another processor keeps only its
+state changes, as for an imported event. The commit checks that, because a delivery can be in flight.
+
+**Failed attempt.** Omitting the outcome for every processor broke the promise that a processor sees each event, which `RerunSimulationTest` reported.
 
 **Test.** `RerunTest.rerunExcludesTheCompensationOfAnotherProcessor`.
 
-**Cost.** A processor that only reports outcomes also causes `followed_up` unless it is paused, and gets no replaced outcome. The feed still has them. A
-processor that declares a `surety.` type reads each output's source once more. Speed not measured.
+**Cost.** A processor that only reports outcomes also causes `followed_up` unless it is paused. Another processor's state can note a compensation whose
+obligation was discarded, as after any rebuild. Speed not measured.

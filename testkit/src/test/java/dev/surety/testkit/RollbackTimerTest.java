@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A timer of version 2 fires while version 1 runs. */
 class RollbackTimerTest {
@@ -117,6 +118,25 @@ class RollbackTimerTest {
               context.setTimer("threshold", event.time().plus(DELAY));
             }
           } else if (event.timer().get().name().equals("threshold")) {
+            recordEffect("receipt", context);
+          }
+        },
+        1);
+  }
+
+  @Test
+  @ExpectedToFail("A default branch looks the same as code that takes the timer for another event")
+  void olderCodeGetsItsOwnConditionalTimerInADefaultBranch() {
+    assertTimerIsDelivered(
+        (event, context) -> {
+          if (event.timer().isEmpty()) {
+            int count = context.get(COUNT).orElse(0) + 1;
+            context.set(COUNT, count);
+            context.setTimer("idle", event.time().plus(DELAY.multipliedBy(1000)));
+            if (count == 2) {
+              context.setTimer("threshold", event.time().plus(DELAY));
+            }
+          } else if (!event.timer().get().name().equals("idle")) {
             recordEffect("receipt", context);
           }
         },

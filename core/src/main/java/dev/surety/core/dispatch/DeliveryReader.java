@@ -154,7 +154,7 @@ final class DeliveryReader {
     return DeliveredEvent.newBuilder()
         .setOffset(offset)
         .setTimeMs(RecordEvents.getTimeMs(record))
-        .setImported(record.getImported())
+        .setImported(record.getImported() || record.getObligationSettled().getReplaced())
         .setEvent(RecordEvents.toEvent(keys.getStream(), offset, record));
   }
 

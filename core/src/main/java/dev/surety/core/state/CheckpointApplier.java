@@ -54,9 +54,6 @@ final class CheckpointApplier {
         }
       }
     }
-    if (ReplacedOutcomes.hasReplacedSource(stream, commit)) {
-      return CommandResult.STALE;
-    }
     var changes = new StateChanges(stream, checkpoint, EncodedStateEntries.listChanges(commit));
     if (changes.getStateBytes() > Limits.MAX_STATE_BYTES) {
       return rejectAsInvalid(
@@ -210,7 +207,7 @@ final class CheckpointApplier {
 
   private static void applyOutput(StreamWriter stream, Commit commit, EventOutput output) {
     StreamRecord source = ForgottenOrder.readSource(stream, commit, output.getSourceOffset());
-    if (source.getImported()) {
+    if (source.getImported() || source.getObligationSettled().getReplaced()) {
       return;
     }
     String processorId = commit.getCondition().getProcessorId();

@@ -1,9 +1,7 @@
 package dev.surety.core.state;
 
-import dev.surety.protocol.Commit;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.FeatureVersions;
-import dev.surety.protocol.Limits;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.StreamRecord;
@@ -33,23 +31,6 @@ final class ReplacedOutcomes {
       record.getObligationSettledBuilder().setFollowedUp(true);
       stream.replaceRecord(output.getSourceOffset(), record);
     }
-  }
-
-  /**
-   * Whether another processor's rerun has replaced a source of {@code commit} since its delivery.
-   */
-  static boolean hasReplacedSource(StreamWriter stream, Commit commit) {
-    return stream.state.isApplyingAtLeast(FeatureVersions.SECOND)
-        && stream.state.getConfiguration().getProcessorsCount() > 1
-        && stream
-            .state
-            .getProcessor(commit.getCondition().getProcessorId())
-            .getEventTypesList()
-            .stream()
-            .anyMatch(pattern -> pattern.startsWith(Limits.RESERVED_PREFIX))
-        && commit.getOutputsList().stream()
-            .map(output -> stream.state.getRecord(stream.keys, output.getSourceOffset()))
-            .anyMatch(source -> source.getObligationSettled().getReplaced());
   }
 
   /** Marks the outcomes of the obligation at {@code firstOffset} and of its resubmitted copies. */
