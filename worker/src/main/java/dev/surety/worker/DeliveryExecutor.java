@@ -209,6 +209,9 @@ final class DeliveryExecutor {
     thread.task = null;
     thread.run = null;
     thread.pool.runningCount--;
+    if (task.announced) {
+      thread.pool.announcedCount--;
+    }
     exclusiveGate.completeTask(task);
     removeTask(task);
   }
@@ -223,9 +226,13 @@ final class DeliveryExecutor {
         if (thread.busy) {
           thread.coreWaitMs.addAndGet(Math.round(waitFraction * REVIEW_INTERVAL_MS));
         }
-        if (task.isLarge() && !task.announced && !task.delivery.getTraced()) {
+        if (task.isLarge()
+            && !task.announced
+            && !task.delivery.getTraced()
+            && memory.canReturnCredit(pool.announcedCount)) {
           task.sink.queueStarted(task.createStarted()); // Returns its bytes to the node's credit.
           task.announced = true;
+          pool.announcedCount++;
         }
       }
     }
@@ -465,6 +472,9 @@ final class DeliveryExecutor {
     final Thread.Builder threadBuilder;
     final int maxConcurrency;
     int runningCount;
+
+    /** The running deliveries whose bytes the node no longer counts. */
+    int announcedCount;
 
     /** Whether a thread has been woken and has not yet looked at the queue. */
     boolean hasWakingThread;

@@ -8,6 +8,9 @@ final class DeliveryMemory {
   /** Smaller deliveries are always admitted, because a node's credit bounds their number. */
   static final int MIN_LIMITED_BYTES = 8 << 10;
 
+  /** So many hung deliveries of a processor return their credit, whatever their size. */
+  private static final int MIN_ANNOUNCED_COUNT = 4;
+
   private final StateCache cache;
   private final long maxHeapBytes;
   private long reservedBytes;
@@ -33,6 +36,16 @@ final class DeliveryMemory {
       cache.evictHostsAbove(maxHeapBytes / 2 - reservedBytes);
     }
     return true;
+  }
+
+  /**
+   * Whether a running delivery may return its bytes to the node's credit, for which the node sends
+   * more. The limit is low because parsed JSON takes up to ten times its serialized size.
+   *
+   * @param announcedCount the running deliveries of the same processor that have done so
+   */
+  boolean canReturnCredit(int announcedCount) {
+    return announcedCount < MIN_ANNOUNCED_COUNT || reservedBytes < maxHeapBytes / 40;
   }
 
   void releaseBytes(DeliveryTask task) {

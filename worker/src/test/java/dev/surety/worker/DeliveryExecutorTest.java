@@ -204,6 +204,31 @@ class DeliveryExecutorTest implements ResultSink {
   }
 
   @Test
+  void announcesOnlyFourDeliveriesOfEachProcessorDuringABacklog() throws Exception {
+    for (int index = 0; index < 20; index++) {
+      submit(addState(createDelivery("s" + index, index, "block"), HEAP_BYTES / 100));
+    }
+    submit(addState(createDelivery("other", 20, "block").setProcessorId("limited"), 10 << 10));
+    assertStartedCount(21);
+
+    runTicks(100);
+
+    assertThat(startedMessages).hasSize(5).extracting(DeliveryStarted::getEpoch).contains(20L);
+  }
+
+  @Test
+  void announcesEveryLargeDeliveryWhileFewBytesAreInFlight() throws Exception {
+    for (int index = 0; index < 20; index++) {
+      submit(addState(createDelivery("s" + index, index, "block"), 10 << 10));
+    }
+    assertStartedCount(20);
+
+    runTicks(100);
+
+    assertThat(startedMessages).hasSize(20);
+  }
+
+  @Test
   void drainDeclinesOnlyTheDeliveriesThatWait() throws Exception {
     for (int index = 0; index < 5; index++) {
       submit(createDelivery("s" + index, index, "block").setProcessorId("limited"));
