@@ -16,6 +16,7 @@ import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.ObligationSettled;
 import dev.surety.protocol.OperatorRequest;
+import dev.surety.protocol.StartPosition;
 import dev.surety.protocol.StateEntry;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.TimerChange;
@@ -169,6 +170,26 @@ class ForgottenHistoryTest {
     restoreAfter(Duration.ofSeconds(1));
 
     assertThat(listSentTargets()).filteredOn("next"::equals).hasSize(expectedCount);
+  }
+
+  /** The other processor's timer can emit an event, which then races with the outcome. */
+  @ParameterizedTest
+  @CsvSource({"20000, CAUSE_OUTCOME_UNKNOWN", "3600000, CAUSE_NONE"})
+  void effectOfAnOutcomeIsWithheldIfATimerOfAnotherProcessorMayHaveFired(
+      long delayMs, Cause expected) {
+    createChain(KEYS_ONLY, SETTLED, "first");
+    var other = PartitionFixture.createProcessor("other", StartPosition.START_POSITION_EARLIEST);
+    fixture.configure(next -> next.addProcessors(other.toBuilder().addEventTypes("signup")));
+    fixture.restart();
+    fixture.stateChanges = List.of(createState());
+    var timer = TimerChange.newBuilder().setName("trial").setDueAtMs(fixture.getWallMs() + delayMs);
+    fixture.timerChanges =
+        event -> event.getType().equals("signup") ? List.of(timer.build()) : List.of();
+    fixture.append("s", createEvent("a", "signup"), createEvent("b", "order"));
+
+    restoreAfter(Duration.ofSeconds(1));
+
+    assertThat(getCause("next")).isEqualTo(expected);
   }
 
   @Test
