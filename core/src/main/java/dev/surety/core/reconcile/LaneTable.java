@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 /** The lanes that a leader tracks, and the queue of those that it has to reconcile. */
 final class LaneTable {
   /** For all providers together. Further lanes stay in the open-obligation index until a rescan. */
-  private static final int MAX_LANE_COUNT = 250_000;
+  private static final int MAX_LANE_COUNT = 125_000;
 
   /** This many lanes need no accounting by owner, and are never evicted. */
-  private static final int UNSHARED_LANE_COUNT = 150_000;
+  private static final int UNSHARED_LANE_COUNT = 75_000;
 
   /** A provider's part of the limit is at least this, so that its calls can run in parallel. */
   private static final int MIN_PROVIDER_LANE_COUNT = 1_024;
