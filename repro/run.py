@@ -17,6 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 PORTS_PER_JOB = 200
 TIMEOUT_S = 420
+OPEN_BUG_RUN_COUNT = 3
 VERDICTS = {0: "pass", 1: "fail"}
 SCRIPT_DIRECTORY = pathlib.Path(__file__).resolve().parent
 
@@ -68,6 +69,12 @@ def run_script(script: pathlib.Path) -> bool:
     return verdict == expected
 
 
+def check_script(script: pathlib.Path) -> bool:
+    """An open bug may depend on timing, so one run that does not show it is no proof of a fix."""
+    is_open = script.stem in open_bugs and not options.without_trigger
+    return any(run_script(script) for _ in range(OPEN_BUG_RUN_COUNT if is_open else 1))
+
+
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("patterns", nargs="*", default=[""], help="parts of script names; default: all scripts")
 parser.add_argument("--listed", action="store_true", help="only the scripts of open-bugs.txt and regressions.txt")
@@ -91,7 +98,7 @@ free_ports: queue.Queue[int] = queue.Queue()
 for index in range(options.jobs):
     free_ports.put(options.port + index * PORTS_PER_JOB)
 with ThreadPoolExecutor(options.jobs) as pool:
-    results = list(pool.map(run_script, scripts))
+    results = list(pool.map(check_script, scripts))
 if all(results):
     shutil.rmtree(log_directory)
 else:

@@ -1,6 +1,7 @@
 package dev.surety.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
@@ -34,6 +35,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Entries that read or write far more than their own size. */
 class LargeEntryTest {
@@ -130,6 +132,18 @@ class LargeEntryTest {
     for (MemoryStore crashed : store.crashStates) {
       assertThat(new StateMachine(crashed, 1).getState().getAppliedIndex()).isEqualTo(index - 1);
       assertThat(computeChecksum(crashed)).isEqualTo(checksumBefore);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("The previous release cannot parse the applied index of an interrupted spill")
+  void previousReleaseCanOpenEveryStateThatACrashLeaves() {
+    recordObligations();
+    applyCommands(createCancellation());
+
+    for (MemoryStore crashed : store.crashStates) {
+      byte[] appliedIndex = crashed.get(Table.APPLIED_INDEX.createKey().getBytes());
+      assertThatCode(() -> OffsetValue.parseFrom(appliedIndex)).doesNotThrowAnyException();
     }
   }
 
