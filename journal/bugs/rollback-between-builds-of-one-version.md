@@ -1,23 +1,23 @@
-# A rollback between two builds of one version was not recognized
+# A rollback between two builds of one version is not recognized (open)
 
 Script: `deploys__rollback_between_builds_of_one_version`. Left open by [the fix for versions](rollback-drops-newer-state-fields.md), whose author (a model) wrote the first test.
 
-**How it showed.** The older build dropped the newer one's `feeCharged`, so the fee was charged twice. It also took the newer build's timer for an invoice.
+**How it shows.** The older build drops the newer one's `feeCharged`, so the fee is charged twice. It also takes the newer build's timer for an invoice.
 
-**Cause.** Only `version` showed a rollback, and its default is 1.
+**Cause.** Only `version` shows a rollback, and its default is 1.
 
-**Fix.** A worker reports a hash of the class files beside each processor, and a partition records the builds in the order of their first connection. An older
-build of the same version is treated as rolled back: it keeps unknown fields, its timers are checked, and a newer build retries its failures and rebuilds what
-it has rebuilt. The hash and the order are those of an earlier, unreleased attempt.
+**The attempt that was undone.** In [build-order.patch](../experiments/build-order.patch), a worker reports a hash of its class files, and a partition orders the builds by their first
+connection. An older build counts as rolled back. That passed the script, but the tester of the change (a model) showed four new bugs in ordinary deploys, one of them a lost effect:
 
-**Rejected.** Treating any other build as rolled back would park streams after an ordinary deploy that removes a field. Giving events only to the newest build
-would idle most workers during a rolling deploy.
+| Script | What happened | The tester's remedy |
+|---|---|---|
+| `deploys__later_build_rebuilds_state_without_new_state_version` | After a rollback and a rerun, any later build rebuilt the state, and its one-time fee was never charged | Rebuild only if the older code's rebuild has dropped something |
+| `deploys__failing_event_never_parks_beside_second_build` | A failing event alternated between two builds, and its count stayed 1 | Restart the count only towards a newer build |
+| `deploys__rollback_of_jar_parks_unchanged_processor` | A field that an earlier deploy had removed counted as newer code's | Store in each checkpoint the newest build that has committed to it |
+| `deploys__two_builds_repeat_a_rebuild_without_end` | Two builds reset each other's rebuild | Give a rebuild only to the newest build |
 
-**Still open.** A build that the cluster has not recorded, such as one that ran only before the upgrade, looks like a new one
-(`RollbackStateTest.keepsAFieldOfAnotherBuildOfTheSameVersion`, expected to fail). Nothing tells it from a deploy that removes a field. Builds that differ only
-in another jar count as one.
+These scripts pass without the patch, and a next attempt must keep them passing. The same four may apply to a rollback of `version`, which was not tried.
 
-**Test.** `RollbackBuildTest`, `RerunTest.newerBuildRebuildsOnceWhatAnOlderBuildHasRebuilt` and `ProcessorFinderTest.buildIdDependsOnlyOnTheClassFiles`.
+**Rejected.** Treating any other build as rolled back would park streams after an ordinary deploy that removes a field.
 
-**Cost.** One command of feature version 2, one optional field of the worker protocol, and nine bytes for each timer. A worker reads its jar's directory, or
-each class file of a directory, at its start. An older build has the costs of a rolled-back version, also while it overlaps a newer one. Speed not measured.
+**Test.** `RollbackStateTest.keepsAFieldOfAnotherBuildOfTheSameVersion`, and the script. Both are expected to fail.

@@ -10,7 +10,8 @@ No script. Found by an earlier audit (a model).
 and fails the event if the object may have been replaced or moved. The merge is that of an earlier, unreleased attempt. The flag follows from the partition's
 rolled-back versions, and needs no field in each checkpoint.
 
-**Limits.** Two builds of one version have [their own fix](rollback-between-builds-of-one-version.md). A replacement that only raises numbers looks like an update.
+**Still open.** Two builds of one version are not told apart (`keepsAFieldOfAnotherBuildOfTheSameVersion`, expected to fail). The earlier attempt numbered
+builds in each partition, which is a feature of its own. A replacement that only raises numbers looks like an update.
 
 **Test.** `RollbackStateTest`.
 

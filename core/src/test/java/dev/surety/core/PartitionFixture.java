@@ -109,7 +109,6 @@ final class PartitionFixture
   boolean permitsAvailable = true;
   boolean workerResponds = true;
   boolean workerSupportsRerun = true;
-  long workerBuildId;
   int entryCount;
 
   /** Entries that scans of the base store have returned. */
@@ -434,7 +433,6 @@ final class PartitionFixture
   public WorkerHello getHello() {
     return WorkerHello.newBuilder()
         .setSupportsRerun(workerSupportsRerun)
-        .putBuildIds("main", workerBuildId)
         .addAllProcessors(configuration.getProcessorsList())
         .build();
   }

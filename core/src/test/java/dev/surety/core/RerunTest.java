@@ -239,24 +239,6 @@ class RerunTest extends OperatorTestBase {
   }
 
   @Test
-  void newerBuildRebuildsOnceWhatAnOlderBuildHasRebuilt() {
-    deployBuild(7);
-    deployBuild(5);
-    appendWithoutOutput("usage1");
-    deployBuild(7);
-    runAction(BULK_ACTION_RERUN);
-    runWorker();
-    deployBuild(5);
-    List<String> deliveredIds = new ArrayList<>();
-    failsEvent = event -> !deliveredIds.add(event.getId());
-
-    appendWithoutOutput("usage2");
-    appendWithoutOutput("usage3");
-
-    assertThat(deliveredIds).containsExactly("usage1", "usage2", "usage3");
-  }
-
-  @Test
   void refusesAnEventWhoseTimerTheCodeReplacesByAnother() {
     code = (event, output) -> addIndirectOutput(event, output, /* emits= */ false);
     appendEvents("invoice1");
@@ -528,11 +510,6 @@ class RerunTest extends OperatorTestBase {
     fixture.configure(next -> next.setFeatureVersion(FeatureVersions.SECOND));
 
     assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("", "");
-  }
-
-  private void deployBuild(long buildId) {
-    fixture.workerBuildId = buildId;
-    deployVersion(1, "usage");
   }
 
   private void startAtFirstFeatureVersion() {

@@ -24,9 +24,6 @@ final class Releases {
   @ProcessorSpec(id = ID, start = StartPosition.EARLIEST)
   record Version1(Processor code) implements Release {}
 
-  @ProcessorSpec(id = ID, start = StartPosition.EARLIEST)
-  record OtherBuildOfVersion1(Processor code) implements Release {}
-
   @ProcessorSpec(id = ID, start = StartPosition.EARLIEST, version = 2)
   record Version2(Processor code) implements Release {}
 

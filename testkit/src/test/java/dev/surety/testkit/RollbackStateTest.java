@@ -50,13 +50,9 @@ class RollbackStateTest {
   }
 
   @Test
-  @ExpectedToFail("A build that the cluster has not recorded counts as the newest of its version")
+  @ExpectedToFail("A rollback between two builds of one version is not recognized")
   void keepsAFieldOfAnotherBuildOfTheSameVersion() {
-    kit.deploy(
-        () ->
-            new Releases.OtherBuildOfVersion1(
-                (event, context) -> context.set(NEW, new NewAccount("a", 1, true))));
-    kit.append("s", "usage", 0);
+    runOlderCode((event, context) -> context.set(NEW, new NewAccount("a", 1, true)));
 
     updateValue(OLD, new OldAccount("a", 2));
 

@@ -73,14 +73,12 @@ final class ProcessorFinder {
 
   static List<LoadedProcessor> loadProcessors(List<String> classNames, ClassLoader loader) {
     List<LoadedProcessor> processors = new ArrayList<>();
-    var buildIds = new BuildIds();
     for (String className : classNames) {
       try {
         Class<?> type = Class.forName(className, false, loader);
         if (isProcessor(type)) {
           requireOneBuild(className, loader);
-          processors.add(
-              LoadedProcessor.of(createProcessor(type)).withBuildId(buildIds.computeId(type)));
+          processors.add(LoadedProcessor.of(createProcessor(type)));
         }
       } catch (ClassNotFoundException | IOException | LinkageError e) {
         throw new IllegalArgumentException(

@@ -39,19 +39,6 @@ class ProcessorFinderTest {
   }
 
   @Test
-  void buildIdDependsOnlyOnTheClassFiles() throws IOException {
-    addClass("user", "A", SPEC + " public class A implements Processor {" + METHOD + "}");
-    long firstId = loadHello(buildJar()).getBuildIdsOrThrow("a");
-    Path classes = directory.resolve("classes");
-    assertThat(loadHello(classes).getBuildIdsOrThrow("a")).isEqualTo(firstId).isNotZero();
-
-    addClass("user", "Account", "record Account(long total) {}");
-    buildJar();
-
-    assertThat(loadHello(classes).getBuildIdsOrThrow("a")).isNotEqualTo(firstId);
-  }
-
-  @Test
   void indexFileReplacesTheScanAndItsOmissionsAreReported() throws IOException {
     addClass("user", "A", SPEC + " public class A implements Processor {" + METHOD + "}");
     addClass("user", "B", SPEC + " public class B implements Processor {" + METHOD + "}");

@@ -2,7 +2,6 @@ package dev.surety.core.dispatch;
 
 import dev.surety.core.record.EventFilter;
 import dev.surety.core.record.RecordEvents;
-import dev.surety.core.state.Builds;
 import dev.surety.core.state.IndirectOutputs;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.RerunSelection;
@@ -12,12 +11,10 @@ import dev.surety.protocol.Commit;
 import dev.surety.protocol.DeliveredEvent;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.NewerTimer;
-import dev.surety.protocol.ProcessorBuild;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProcessorDeployment;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.TimerFired;
-import dev.surety.protocol.TimerOrigin;
 import dev.surety.protocol.UndeclaredEvents;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,15 +86,12 @@ final class DeliveryReader {
       PartitionState state,
       StreamKeys keys,
       Checkpoint checkpoint,
-      ProcessorBuild workerBuild,
+      int workerVersion,
       int maxEventCount,
       Delivery.Builder delivery) {
     ProcessorDefinition processor = state.getProcessor(checkpoint.getProcessorId());
-    int workerVersion = workerBuild.getVersion();
-    List<ProcessorBuild> newerBuilds =
-        Builds.listNewerBuilds(state, processor.getId(), workerBuild);
     var rerun = new RerunSelection(state, keys, checkpoint, workerVersion);
-    delivery.setRolledBack(!newerBuilds.isEmpty() || isRolledBack(state, processor, workerVersion));
+    delivery.setRolledBack(isRolledBack(state, processor, workerVersion));
     long offset = checkpoint.getCursor();
     long endOffset =
         Math.min(rerun.getEndOffset(), offset + Math.max(maxEventCount, MAX_RECORD_COUNT));
@@ -118,7 +112,7 @@ final class DeliveryReader {
             DeliveredEvent.Builder event =
                 createEvent(keys, offset, record).setRerun(rerun.requiresOutput(offset));
             if (record.getTimerFired().hasOrigin()
-                && isNewer(record.getTimerFired().getOrigin(), workerVersion, newerBuilds)) {
+                && record.getTimerFired().getOrigin().getProcessorVersion() > workerVersion) {
               event.setNewerTimer(
                   describeTimer(state, keys, processor, record.getTimerFired())
                       .setReplayed(!rerun.isFirstRun(offset)));
@@ -141,12 +135,6 @@ final class DeliveryReader {
       }
     }
     return new Range(offset, undeclaredEvents);
-  }
-
-  private static boolean isNewer(
-      TimerOrigin origin, int workerVersion, List<ProcessorBuild> newerBuilds) {
-    return origin.getProcessorVersion() > workerVersion
-        || newerBuilds.stream().anyMatch(build -> build.getId() == origin.getBuildId());
   }
 
   private static DeliveredEvent.Builder createEvent(

@@ -3,7 +3,6 @@ package dev.surety.core.dispatch;
 import dev.surety.core.leader.IndexScanner;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.WorkerLink;
-import dev.surety.core.state.Builds;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
@@ -24,7 +23,6 @@ import dev.surety.protocol.Isolation;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.OffsetValue;
 import dev.surety.protocol.PartitionStatistics;
-import dev.surety.protocol.ProcessorBuild;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProcessorFailure;
 import dev.surety.protocol.RecordFailure;
@@ -223,10 +221,6 @@ public final class Dispatcher {
       }
       if (queue.hasActiveSlot()) {
         running.add(registered);
-        for (WorkerSlot slot : queue.getActiveSlots()) {
-          reporter.reportBuild(
-              slot, () -> List.copyOf(queue.parkedHosts).forEach(this::unparkHost));
-        }
         reassignSilentDeliveries(queue);
       }
     }
@@ -354,11 +348,6 @@ public final class Dispatcher {
       if (slot == null || !slot.hasOpenBatch() || !canJoinBatch(host, checkpoint, slot)) {
         slot = queue.chooseSlot(host.id.stream());
       }
-      if (checkpoint.getFailure().getBuildId() != 0) {
-        List<WorkerSlot> newerSlots = queue.listSlots(listBuildsAfterFailure(checkpoint));
-        slot =
-            newerSlots.isEmpty() ? slot : ProcessorQueue.chooseSlot(host.id.stream(), newerSlots);
-      }
       if (slot == null) {
         break;
       }
@@ -366,26 +355,6 @@ public final class Dispatcher {
           1 + dispatchHost(queue, queue.readyHosts.removeFirst(), keys, checkpoint, slot);
     }
     return false;
-  }
-
-  private boolean isRebuiltByOlderCode(Checkpoint checkpoint, WorkerSlot slot) {
-    return checkpoint.hasRebuildAtVersion()
-        && (slot.processor.getVersion() >= checkpoint.getRebuildAtVersion()
-            || Builds.listNewerBuilds(
-                    state, checkpoint.getProcessorId(), checkpoint.getRebuildingBuild())
-                .contains(slot.build));
-  }
-
-  /** Returns the builds that retry an event at which a rolled-back build has failed. */
-  private List<ProcessorBuild> listBuildsAfterFailure(Checkpoint checkpoint) {
-    ProcessorFailure failure = checkpoint.getFailure();
-    return Builds.listNewerBuilds(
-        state,
-        checkpoint.getProcessorId(),
-        ProcessorBuild.newBuilder()
-            .setVersion(failure.getProcessorVersion())
-            .setId(failure.getBuildId())
-            .build());
   }
 
   /** A large state is cached by the stream's own worker, and suspects are spread over all. */
@@ -397,13 +366,14 @@ public final class Dispatcher {
   /** Moves a ready host to its next state, and returns how many records that read. */
   private long dispatchHost(
       ProcessorQueue queue, Host host, StreamKeys keys, Checkpoint checkpoint, WorkerSlot slot) {
-    if (state.needsRebuild(checkpoint) || isRebuiltByOlderCode(checkpoint, slot)) {
+    if (state.needsRebuild(checkpoint)
+        || (checkpoint.hasRebuildAtVersion()
+            && slot.processor.getVersion() >= checkpoint.getRebuildAtVersion())) {
       return startRebuild(host, keys, checkpoint);
     }
     ProcessorFailure failure = checkpoint.getFailure();
     if (failure.getParked()
         && slot.processor.getVersion() == failure.getProcessorVersion()
-        && !listBuildsAfterFailure(checkpoint).contains(slot.build)
         && !(slot.supportsRerun && failure.getError().equals(NO_RERUN_SUPPORT_ERROR))
         && DeliveryReader.canFailureRecur(state, keys, checkpoint)) {
       parkHost(host);
@@ -425,7 +395,8 @@ public final class Dispatcher {
     host.stateLoad = null;
     int eventLimit = single ? 1 : host.eventLimit;
     DeliveryReader.Range range =
-        DeliveryReader.readEvents(state, keys, checkpoint, slot.build, eventLimit, builder);
+        DeliveryReader.readEvents(
+            state, keys, checkpoint, slot.processor.getVersion(), eventLimit, builder);
     CheckpointCondition condition = createCondition(checkpoint);
     if (range.endOffset() == cursor) {
       submitPermanentFailure(host, checkpoint, slot, ROLLED_BACK_ERROR);
@@ -531,12 +502,6 @@ public final class Dispatcher {
     } else {
       commit.addAllStateChanges(EncodedStateEntries.listChanges(result));
     }
-    if (state.getFeatureVersion() >= FeatureVersions.SECOND
-        && (delivery.rebuilding
-            || result.getOutputsList().stream()
-                .anyMatch(output -> output.getTimerChangesCount() > 0))) {
-      commit.setBuildId(delivery.slot.build.getId());
-    }
     String stream = delivery.host.id.stream();
     submitCommand(
         Command.newBuilder().setStream(stream).setCommit(commit),
@@ -583,9 +548,6 @@ public final class Dispatcher {
             .setEventOffset(eventOffset)
             .setError(InputValidator.truncateMessage(error, Limits.MAX_MESSAGE_LENGTH))
             .setProcessorVersion(delivery.slot.processor.getVersion());
-    if (!Builds.listNewerBuilds(state, host.id.processorId(), delivery.slot.build).isEmpty()) {
-      failure.setBuildId(delivery.slot.build.getId());
-    }
     submitCommand(
         Command.newBuilder().setStream(host.id.stream()).setRecordFailure(failure),
         result -> backOffHost(host));

@@ -18,7 +18,6 @@ final class PendingDelivery {
   final CheckpointCondition condition;
   final int byteCount;
   final boolean stateIncluded;
-  final boolean rebuilding;
   final Isolation isolation;
 
   /** The records that were read for the delivery. */
@@ -43,7 +42,6 @@ final class PendingDelivery {
     this.range = range;
     byteCount = delivery.getSerializedSize();
     creditBytes = byteCount;
-    rebuilding = condition.getCursor() < delivery.getRebuildUntilOffset();
     stateIncluded = delivery.getStateIncluded();
     isolation = delivery.getIsolation();
     eventOffsets = new long[delivery.getEventsCount()];

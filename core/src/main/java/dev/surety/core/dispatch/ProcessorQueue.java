@@ -1,7 +1,6 @@
 package dev.surety.core.dispatch;
 
 import dev.surety.protocol.Declarations;
-import dev.surety.protocol.ProcessorBuild;
 import dev.surety.protocol.ProcessorDefinition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -9,7 +8,6 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One processor's hosts that wait for a worker, in round-robin order, and its workers. */
@@ -27,7 +25,6 @@ final class ProcessorQueue {
   private @Nullable ProcessorDefinition lastActiveDefinition;
   private int lastRegisteredVersion;
   private boolean supportsRerun;
-  private Set<ProcessorBuild> activeBuilds = Set.of();
   private @Nullable ProcessorDefinition successor;
 
   ProcessorQueue(String processorId) {
@@ -61,10 +58,7 @@ final class ProcessorQueue {
     int previousVersion = lastRegisteredVersion;
     lastActiveDefinition = activeSlots.getFirst().processor;
     lastRegisteredVersion = registered.getVersion();
-    Set<ProcessorBuild> previousBuilds = activeBuilds;
-    activeBuilds = activeSlots.stream().map(slot -> slot.build).collect(Collectors.toSet());
     return previous == null
-        || !previousBuilds.containsAll(activeBuilds)
         || !previous.equals(lastActiveDefinition)
         || lastRegisteredVersion != previousVersion
         || supportsRerun != supportedRerun;
@@ -92,10 +86,6 @@ final class ProcessorQueue {
     successor = null;
   }
 
-  List<WorkerSlot> getActiveSlots() {
-    return activeSlots;
-  }
-
   boolean hasActiveSlot() {
     return !activeSlots.isEmpty();
   }
@@ -107,19 +97,8 @@ final class ProcessorQueue {
 
   /** Returns the active worker for {@code stream}, or null if none has credit. */
   @Nullable WorkerSlot chooseSlot(String stream) {
-    return chooseSlot(stream, activeSlots);
-  }
-
-  /** Returns the responsive, active workers that have one of {@code builds}. */
-  List<WorkerSlot> listSlots(List<ProcessorBuild> builds) {
-    return activeSlots.stream()
-        .filter(slot -> !slot.silent && builds.contains(slot.build))
-        .toList();
-  }
-
-  static @Nullable WorkerSlot chooseSlot(String stream, List<WorkerSlot> candidates) {
     WorkerSlot best = null;
-    for (WorkerSlot slot : candidates) {
+    for (WorkerSlot slot : activeSlots) {
       if (!slot.silent && slot.hasCredit() && (best == null || slot.isPreferredTo(best, stream))) {
         best = slot;
       }

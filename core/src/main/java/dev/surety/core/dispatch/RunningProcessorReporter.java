@@ -1,11 +1,8 @@
 package dev.surety.core.dispatch;
 
 import dev.surety.core.leader.LeaderContext;
-import dev.surety.core.state.CommandResult;
 import dev.surety.protocol.Command;
-import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.ProcessorDefinition;
-import dev.surety.protocol.RecordBuild;
 import dev.surety.protocol.SetRunningProcessors;
 import java.util.List;
 
@@ -44,30 +41,6 @@ final class RunningProcessorReporter {
               pendingCount--;
               onApplied.run();
             });
-  }
-
-  /** Submits the build of {@code slot}, once, and calls {@code onRecorded} if that was new. */
-  void reportBuild(WorkerSlot slot, Runnable onRecorded) {
-    if (slot.buildReported
-        || slot.build.getId() == 0
-        || context.state().getFeatureVersion() < FeatureVersions.SECOND) {
-      return;
-    }
-    slot.buildReported = true;
-    String processorId = slot.processor.getId();
-    if (!context.state().getDeployment(processorId).getBuildsList().contains(slot.build)) {
-      context
-          .batcher()
-          .submit(
-              Command.newBuilder()
-                  .setRecordBuild(
-                      RecordBuild.newBuilder().setProcessorId(processorId).setBuild(slot.build)),
-              result -> {
-                if (result instanceof CommandResult.Applied) {
-                  onRecorded.run();
-                }
-              });
-    }
   }
 
   private List<ProcessorDefinition> listCommittedProcessors() {

@@ -3,7 +3,6 @@ package dev.surety.core.dispatch;
 import dev.surety.core.port.WorkerLink;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Delivery;
-import dev.surety.protocol.ProcessorBuild;
 import dev.surety.protocol.ProcessorDefinition;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +20,6 @@ final class WorkerSlot {
 
   final WorkerLink worker;
   final ProcessorDefinition processor;
-  final ProcessorBuild build;
 
   /** A worker of release 0.1.0 discards the output of an event that runs again. */
   final boolean supportsRerun;
@@ -32,7 +30,6 @@ final class WorkerSlot {
   /** While positive, the worker gets only the deliveries that no other can take. */
   int recentDeclineCount;
 
-  boolean buildReported;
   boolean draining;
   boolean silent;
 
@@ -46,11 +43,6 @@ final class WorkerSlot {
     this.connectionIndex = connectionIndex;
     this.worker = worker;
     this.processor = processor;
-    build =
-        ProcessorBuild.newBuilder()
-            .setVersion(processor.getVersion())
-            .setId(worker.getHello().getBuildIdsOrDefault(processor.getId(), 0))
-            .build();
     workerHash = worker.getHello().getWorkerId().hashCode();
     maxUncachedStateBytes = worker.getHello().getMaxUncachedStateBytes();
     supportsRerun = worker.getHello().getSupportsRerun() || maxUncachedStateBytes > 0;

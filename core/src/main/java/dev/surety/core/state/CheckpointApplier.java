@@ -12,7 +12,6 @@ import dev.surety.protocol.Limits;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ObligationRequest;
 import dev.surety.protocol.OperatorAction;
-import dev.surety.protocol.ProcessorBuild;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProcessorFailure;
 import dev.surety.protocol.ProcessorParked;
@@ -68,7 +67,7 @@ final class CheckpointApplier {
     }
     if (checkpoint.getCursor() < checkpoint.getRebuildUntilOffset()
         && stream.state.isApplyingAtLeast(FeatureVersions.SECOND)) {
-      recordRebuildByOlderCode(stream.state, result, commit);
+      recordRebuildByOlderCode(stream.state, result, commit.getProcessorVersion());
     }
     stream.setCheckpoint(result);
     if (checkpoint.hasRerunVersion() && !stream.state.needsRebuild(checkpoint)) {
@@ -93,7 +92,6 @@ final class CheckpointApplier {
     ProcessorFailure previous = checkpoint.getFailure();
     boolean repeated =
         previous.getEventOffset() == command.getEventOffset()
-            && previous.getBuildId() == command.getBuildId()
             && previous.getProcessorVersion() == command.getProcessorVersion();
     int failureCount = repeated ? previous.getFailureCount() + 1 : 1;
     stream.setCheckpoint(
@@ -104,7 +102,6 @@ final class CheckpointApplier {
                     .setFailureCount(failureCount)
                     .setError(command.getError())
                     .setTimeMs(stream.nowMs)
-                    .setBuildId(command.getBuildId())
                     .setParked(failureCount >= MAX_FAILURE_COUNT || command.getPermanent())
                     .setProcessorVersion(command.getProcessorVersion())));
     if (failureCount == MAX_FAILURE_COUNT || command.getPermanent()) {
@@ -144,7 +141,6 @@ final class CheckpointApplier {
         checkpoint.toBuilder()
             .clearRebuildRequired()
             .clearRebuildAtVersion()
-            .clearRebuildingBuild()
             .setKeyScanEndOffset(
                 SupersedeKeyScan.isActive(checkpoint) ? checkpoint.getPendingEnd() : 0)
             .clearInlineState()
@@ -160,18 +156,12 @@ final class CheckpointApplier {
   }
 
   /**
-   * The state that {@code commit} rebuilds lacks what only higher versions store. One with another
-   * state version rebuilds it anyway.
+   * The state that {@code workerVersion} rebuilds lacks what only higher versions store. One with
+   * another state version rebuilds it anyway.
    */
   private static void recordRebuildByOlderCode(
-      PartitionState state, Checkpoint.Builder checkpoint, Commit commit) {
+      PartitionState state, Checkpoint.Builder checkpoint, int workerVersion) {
     String processorId = checkpoint.getProcessorId();
-    int workerVersion = commit.getProcessorVersion();
-    ProcessorBuild build =
-        ProcessorBuild.newBuilder().setVersion(workerVersion).setId(commit.getBuildId()).build();
-    if (!Builds.listNewerBuilds(state, processorId, build).isEmpty()) {
-      checkpoint.setRebuildingBuild(build).setRebuildAtVersion(workerVersion + 1);
-    }
     Stream.concat(
             Stream.of(state.getProcessor(processorId)),
             state.getDeployment(processorId).getRolledBackDefinitionsList().stream())
@@ -245,7 +235,6 @@ final class CheckpointApplier {
       TimerOrigin origin =
           TimerOrigin.newBuilder()
               .setProcessorVersion(commit.getProcessorVersion())
-              .setBuildId(commit.getBuildId())
               .setSourceOffset(output.getSourceOffset())
               .build();
       TimerApplier.applyChange(

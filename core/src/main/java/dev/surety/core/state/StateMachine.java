@@ -173,7 +173,6 @@ public final class StateMachine {
           case OPERATOR -> new OperatorApplier(stream, command.getOperator()).applyRequest();
           case CONFIGURE ->
               ConfigurationApplier.applyConfiguration(state, command.getConfigure(), nowMs);
-          case RECORD_BUILD -> Builds.applyBuild(state, command.getRecordBuild());
           case SET_RUNNING_PROCESSORS ->
               ConfigurationApplier.applyRunningProcessors(state, command.getSetRunningProcessors());
           case ADVANCE_BACKFILL ->

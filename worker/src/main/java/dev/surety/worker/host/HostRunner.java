@@ -59,9 +59,7 @@ public final class HostRunner {
             .setSupportsRerun(true)
             .setMaxUncachedStateBytes(maxUncachedStateBytes);
     for (LoadedProcessor loaded : processors.values()) {
-      hello
-          .addProcessors(loaded.definition())
-          .putBuildIds(loaded.definition().getId(), loaded.buildId());
+      hello.addProcessors(loaded.definition());
     }
     return hello.build();
   }

@@ -54,7 +54,7 @@ record NewerTimerRun(Processor processor, HostEvent event, HostState state) {
     }
     if (!observed.timerRead && !origin.getReplayed()) {
       throw new IllegalStateException(
-          ("timer \"%s\": a higher version or newer build has set it, and nothing shows that this code expects it."
+          ("timer \"%s\": a higher version has set it, and nothing shows that this code expects it."
                   + " Deploy that version again, give this code a version above it, or skip the event")
               .formatted(timer.name()));
     }
