@@ -1,0 +1,9 @@
+# The history checker expected the earlier rules
+
+- **Script:** `repro/history_check.py`
+- **Found by:** three testers of the fixes (models), each with a record of `history_load.py`.
+- **How it showed:** `wrong_state` and `healthy_event_parked` in any record with a rerun or a rollback.
+- **Cause:** Two fixes change what it expects. A stream [parks at an event that only a rolled-back version declares](crash-of-newer-worker-drops-acknowledged-events.md), and a processor
+  [does not get the outcome of an obligation that a rerun has replaced](rerun-and-compensation-both-take-effect.md).
+- **Fix:** The tester of the effect rules (a model), who wrote neither fix, adapted it. It allows a park only at the newer type, with that error, after a rollback. It folds each state without exactly the outcomes that were replaced by then.
+- **Test:** `--self-test` still detects its 15 damaged records.
