@@ -15,7 +15,7 @@ Found by a model that listed the promises. Each was compared with the code, and 
 | Prefixed tokens | They can read `/v1/cluster/leaders` and `/openapi.json`, and no other cluster-wide route |
 | Scopes in a bad deploy | Listings need only `read` |
 | The node's cache in benchmarks | Off by default, and on in most published rows |
-| What that cache gains | About a third, as [last measured](../worker-state-cache.md#the-nodes-cache). `node --help` had an older figure |
+| What that cache gains | About a third, as [last measured](../production-deploy.md#the-nodes-cache). `node --help` had an older figure |
 | The client's dependencies | They include `surety-protocol` |
 
 `performance.md` and `sizing.md` now name each figure's commit. For five, the history shows only the commit that published them, and the pages say so. Nothing was measured again.
