@@ -1,0 +1,42 @@
+# Leads and weak checks after the fixes of 0.3.0
+
+Model testers named these. None is reproduced on real processes unless it says so. The README lists the bugs that are.
+
+## Leads
+
+| Area | Suspicion |
+|---|---|
+| Replication | The scrub once found a divergent replica, after a hung disk, a snapshot install and power losses. Two reruns did not repeat it, and the harness was not ruled out |
+| Replication | Killing both survivors of a forced recovery between their markers leaves them waiting for each other (seen twice). A second forced recovery ends it |
+| Replication | Nodes of another recovery's history keep serving if they hold most of their own metadata voters. A spill's wait blocks its event loop on a hung disk |
+| Restore | In one run, 1,221 of 1,527 restored obligations ended as `outcome_unknown`, against 23 of 939 on 0.2.0 with other faults. Later fixes withhold still more. No checker bounds this |
+| Restore | Long after a restore, a new provider starts paused if all others are paused |
+| Deploys | The four faults of [the undone build order](bugs/rollback-between-builds-of-one-version.md) may also exist for a rollback of `version`. A rollback to other types still waits for every partition's quorum |
+| Effects | `resolve --expired` kept answering "Try again in 13 s" while resends continued. A provider that one file omits while it has open obligations is not removed by a later file |
+| Effects | A healthy target behind more than eight untried, hanging ones of its stream still waits |
+| Connectors | `{"state":{"name":"failed"}}`, or a failure word that is not listed, is `fulfilled` under a contract with only keys. Base64 of an escaped token, and HTML entities, are not redacted |
+| Connectors | A doubt waits for an operator if a user's connector finds its payload invalid, or a policy forbids a pod's image. GitHub pages over 8 MiB prove no absence |
+| Memory | Events with many attributes on three nodes with the default heap. Healthy readers of 25 MB pages were cut off once. Dozens of providers with a backlog each on a small heap |
+| Workers | Above about 400 computing handlers a core, rounding stops the timeout's clock. A worker that reaches one node makes the others sick. All processors share one limit of the heap |
+| SDK and client | An any-setter that collects into a list refuses a key with that field's name. One large append to a partition without a leader holds all of a client's upload permits |
+| Network | HTTP responses have no checksum without TLS |
+| Speed | Throughput may have fallen by a quarter, and the median resume of `deploy-production` rose by 22%. The leader's new check of each result's JSON is one suspect. Nothing was profiled |
+
+## Checks that a second reader found looser than they should be
+
+| Check | Gap |
+|---|---|
+| The simulation's `declined` | It accepts a late abort of pending work |
+| `PromiseChecker` after a short restore | It trusts the product's `ambiguity_depth`, so it cannot catch needless withholding. Restore seeds change no declarations |
+| `DeployChecker` | Any commit by older code permits a repeated rebuild |
+| `history_check.py` | `was_rolled_back` is also true after a plain deploy of version 2 |
+| `WorkerGatewayTest.handlesStartedBeforeTheClose` | A half-close no longer covers a reset |
+| The consensus simulation | It has no process of 0.2.0, replaces only processes that passed their disk check, and never rebuilds two discarded logs |
+| `LeadershipTest`'s penalty cases | They lack the earlier random loads |
+
+## Fixes that no tester has tried to break
+
+The repairs of testers' finds in the replica fence, the scrub, `ForgottenLineage`, the evidence rules, `SuccessBodies`, the workers' byte credit, the lane limit and the last two of the JSON binding.
+The fixes of the console, the Java client, resubmits and skips were read but not run by a second tester.
+
+Some tests use an API of their fix, and so were never seen to fail: `AdoptionCheckTest`, `RecoveryProposalsTest`, `PlacementVerdictTest`, `MarkerRulesTest`, `LargeStateMessagesTest` and parts of `EncodedStateTest` and `ForgottenHistoryTest`.
