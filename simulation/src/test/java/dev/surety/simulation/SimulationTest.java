@@ -6,6 +6,7 @@ import dev.surety.simulation.cluster.SimulatedCluster;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
   @Test
@@ -32,6 +33,14 @@ class SimulationTest {
             "deploy/skip_undeclared",
             "surety.processor.parked",
             "surety.timer.fired");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The outcome is outcome_unknown although lookups found the effect absent",
+      withExceptions = AssertionError.class)
+  void justifiesOutcomeUnknownAfterAbsentLookups() {
+    assertThat(SimulatedCluster.runSeed(42632).counts()).isNotEmpty();
   }
 
   @Test
