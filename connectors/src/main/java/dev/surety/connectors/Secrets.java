@@ -1,5 +1,7 @@
 package dev.surety.connectors;
 
+import static dev.surety.protocol.SecretReferences.ENVIRONMENT_PREFIX;
+import static dev.surety.protocol.SecretReferences.FILE_PREFIX;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.surety.sdk.connector.InvalidSettingException;
@@ -12,8 +14,6 @@ import java.util.UUID;
 
 /** Resolves the references {@code env:NAME} and {@code file:PATH}. */
 final class Secrets {
-  private static final String ENVIRONMENT_PREFIX = "env:";
-  private static final String FILE_PREFIX = "file:";
   private static final long MAX_FILE_BYTES = 64 << 10;
 
   private Secrets() {}

@@ -111,9 +111,9 @@ public final class Node implements AutoCloseable {
             context.status(),
             agent.getPermits()::getStatus,
             options.connectors(),
-            (yaml, deadlineMs) ->
+            (yaml, template) ->
                 updater.replaceProviders(
-                    ProviderConfiguration.parse(yaml, options.connectors()), deadlineMs),
+                    ProviderConfiguration.parse(yaml, options.connectors()), template),
             workers);
     registerResource(ApiServer.start(vertx, eventLoops, options.api(), backend));
     agent.start(workers::listWorkers);

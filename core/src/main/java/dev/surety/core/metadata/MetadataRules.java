@@ -121,6 +121,10 @@ public final class MetadataRules {
       case FINISH_MOVE -> MemberRules.finishMove(next, command.getFinishMove());
       case COMMAND_NOT_SET -> throw new InvalidInputException("The metadata command is empty");
     }
+    if (command.getForbidsNewSecretUrls()
+        && command.getFeatureVersion() >= FeatureVersions.SECOND) {
+      SecretUrlRules.rejectNewUrls(state.getConfiguration(), next.getConfiguration());
+    }
     return next.build().equals(state) ? state : assignVersions(state, next);
   }
 

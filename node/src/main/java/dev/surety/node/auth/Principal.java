@@ -19,6 +19,10 @@ public record Principal(
   /** The name of the tokens in the token file. */
   public static final String ROOT_NAME = "root";
 
+  public boolean isRoot() {
+    return name.equals(ROOT_NAME);
+  }
+
   /** The admin scope includes the others. */
   public boolean hasScope(TokenScope scope) {
     return scopes.contains(scope) || scopes.contains(TokenScope.TOKEN_SCOPE_ADMIN);

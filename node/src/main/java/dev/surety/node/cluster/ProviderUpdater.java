@@ -30,15 +30,16 @@ import org.slf4j.LoggerFactory;
 public record ProviderUpdater(MetadataService metadata, RequestRouter router) {
   private static final Logger LOG = LoggerFactory.getLogger(ProviderUpdater.class);
 
-  /** Applies an operator's configuration, or refuses all of it. */
+  /**
+   * Applies an operator's configuration with the other fields of {@code template}, or refuses all
+   * of it.
+   */
   public CompletableFuture<MetadataResponse> replaceProviders(
-      List<ProviderDefinition> providers, long deadlineMs) {
+      List<ProviderDefinition> providers, MetadataCommand template) {
     return withCurrentMetadata(
         current ->
             submitFile(
-                current,
-                ApplyConfigurationFile.newBuilder().addAllProviders(providers),
-                deadlineMs));
+                current, ApplyConfigurationFile.newBuilder().addAllProviders(providers), template));
   }
 
   /** Whether the cluster can store the digests of {@code file}, and lacks them. */
@@ -83,7 +84,7 @@ public record ProviderUpdater(MetadataService metadata, RequestRouter router) {
       return CompletableFuture.completedFuture(
           MetadataResponse.newBuilder().setMetadata(current).build());
     }
-    return submitFile(current, command, /* deadlineMs= */ 0);
+    return submitFile(current, command, MetadataCommand.getDefaultInstance());
   }
 
   private CompletableFuture<MetadataResponse> withCurrentMetadata(
@@ -98,7 +99,7 @@ public record ProviderUpdater(MetadataService metadata, RequestRouter router) {
   }
 
   private CompletableFuture<MetadataResponse> submitFile(
-      ClusterMetadata current, ApplyConfigurationFile.Builder file, long deadlineMs) {
+      ClusterMetadata current, ApplyConfigurationFile.Builder file, MetadataCommand template) {
     List<String> omitted = FileChanges.listRemovals(current, file.build());
     List<ProviderDefinition> declared = current.getDeclaredProvidersList();
     if (hasSecondVersion(current)) {
@@ -124,9 +125,8 @@ public record ProviderUpdater(MetadataService metadata, RequestRouter router) {
                 .log("Keeping providers that the file omits: they have open obligations");
           }
           return metadata.submitCommand(
-              MetadataCommand.newBuilder()
+              template.toBuilder()
                   .setApplyConfigurationFile(file.addAllRetainedProviders(inUse))
-                  .setDeadlineMs(deadlineMs)
                   .build());
         });
   }

@@ -7,6 +7,7 @@ import dev.surety.node.MetadataService;
 import dev.surety.node.RequestRouter;
 import dev.surety.node.StatusService;
 import dev.surety.node.http.transport.RequestHandler;
+import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.MetadataResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,8 +17,9 @@ import java.util.function.Supplier;
 /**
  * The services behind the HTTP API.
  *
- * @param configurationApplier commits the providers of a YAML text, by a deadline or 0. It may
- *     block, and throws ConfigurationException if the text is invalid
+ * @param configurationApplier commits the providers of a YAML text, under the deadline and
+ *     restrictions of a command without an action. It may block, and throws ConfigurationException
+ *     if the text is invalid
  * @param workerEndpoint takes over an authorized {@code GET /v1/worker}
  */
 public record ApiBackend(
@@ -28,5 +30,5 @@ public record ApiBackend(
     StatusService status,
     Supplier<List<ProviderStatus>> providerStatuses,
     ConnectorRegistry connectors,
-    BiFunction<String, Long, CompletableFuture<MetadataResponse>> configurationApplier,
+    BiFunction<String, MetadataCommand, CompletableFuture<MetadataResponse>> configurationApplier,
     RequestHandler workerEndpoint) {}

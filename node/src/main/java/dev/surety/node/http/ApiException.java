@@ -25,6 +25,7 @@ final class ApiException extends RuntimeException {
   static int getStatus(ErrorCode code) {
     return switch (code) {
       case ERROR_CODE_INVALID -> 400;
+      case ERROR_CODE_FORBIDDEN -> 403;
       case ERROR_CODE_NOT_FOUND -> 404;
       case ERROR_CODE_CONFLICT -> 409;
       case ERROR_CODE_TOO_LARGE -> 413;

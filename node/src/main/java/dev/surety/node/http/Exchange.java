@@ -95,7 +95,7 @@ final class Exchange {
    * body arrives, or while this node is stopped, paused or cut off.
    */
   void requireValidToken() {
-    if (!getPrincipal().name().equals(Principal.ROOT_NAME)) {
+    if (!getPrincipal().isRoot()) {
       if (!api.backend().metadata().isCopyRecent()) {
         throw new ApiException(
             503, "This node has not heard from a majority, and cannot verify the token");

@@ -85,10 +85,11 @@ final class ProviderRoutes {
     exchange.readBody(
         Limits.MAX_CONFIGURATION_BYTES,
         body -> {
+          MetadataCommand template =
+              createCommand(exchange).setDeadlineMs(exchange.getDeadlineMs()).build();
           var change =
               CompletableFuture.supplyAsync(
-                      () -> submitConfiguration(body, exchange.getDeadlineMs()),
-                      Exchange.BACKGROUND)
+                      () -> submitConfiguration(body, template), Exchange.BACKGROUND)
                   .thenCompose(response -> response);
           exchange.sendJson(
               awaitPartitions(api.auditChange(exchange, change)),
@@ -101,8 +102,13 @@ final class ProviderRoutes {
         });
   }
 
-  private CompletableFuture<MetadataResponse> submitConfiguration(byte[] body, long deadlineMs) {
-    return parseYaml(body, yaml -> api.backend().configurationApplier().apply(yaml, deadlineMs));
+  private CompletableFuture<MetadataResponse> submitConfiguration(
+      byte[] body, MetadataCommand template) {
+    return parseYaml(body, yaml -> api.backend().configurationApplier().apply(yaml, template));
+  }
+
+  private static MetadataCommand.Builder createCommand(Exchange exchange) {
+    return MetadataCommand.newBuilder().setForbidsNewSecretUrls(!exchange.getPrincipal().isRoot());
   }
 
   private void setAccount(Exchange exchange) {
@@ -127,7 +133,7 @@ final class ProviderRoutes {
     command
         .setProvider(exchange.getParameter("provider"))
         .setAccount(exchange.getParameter("account"));
-    var change = MetadataCommand.newBuilder().setSetProviderAccount(command);
+    var change = createCommand(exchange).setSetProviderAccount(command);
     sendProvider(exchange, awaitPartitions(api.submitCommand(exchange, change)));
   }
 

@@ -276,7 +276,8 @@ class ProviderUpdaterTest implements MetadataService, RequestRouter {
   private ErrorCode applyProviders(String... providers) {
     return updater
         .replaceProviders(
-            ProviderConfiguration.parse(formatFile(providers), REGISTRY), /* deadlineMs= */ 0)
+            ProviderConfiguration.parse(formatFile(providers), REGISTRY),
+            MetadataCommand.getDefaultInstance())
         .join()
         .getError()
         .getCode();
