@@ -29,7 +29,6 @@ Model testers named these. None is reproduced on real processes unless it says s
 | The simulation's `declined` | It accepts a late abort of pending work |
 | `PromiseChecker` after a short restore | It trusts the product's `ambiguity_depth`, so it cannot catch needless withholding. Restore seeds change no declarations |
 | `DeployChecker` | Any commit by older code permits a repeated rebuild |
-| `history_check.py` | `was_rolled_back` is also true after a plain deploy of version 2 |
 | `WorkerGatewayTest.handlesStartedBeforeTheClose` | A half-close no longer covers a reset |
 | The consensus simulation | It has no process of 0.2.0, replaces only processes that passed their disk check, and never rebuilds two discarded logs |
 | `LeadershipTest`'s penalty cases | They lack the earlier random loads |
