@@ -7,10 +7,8 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Area | Suspicion |
 |---|---|
 | Replication | The scrub once found a divergent replica, after a hung disk, a snapshot install and power losses. Two reruns did not repeat it, and the harness was not ruled out |
-| Replication | Killing both survivors of a forced recovery between their markers leaves them waiting for each other (seen twice). A second forced recovery ends it |
-| Replication | Nodes of another recovery's history keep serving if they hold most of their own metadata voters. A spill's wait blocks its event loop on a hung disk |
+| Replication | A spill's wait blocks its event loop on a hung disk |
 | Restore | In one run, 1,221 of 1,527 restored obligations ended as `outcome_unknown`, against 23 of 939 on 0.2.0 with other faults. Later fixes withhold still more. No checker bounds this |
-| Restore | Long after a restore, a new provider starts paused if all others are paused |
 | Deploys | The four faults of [the undone build order](bugs/rollback-between-builds-of-one-version.md) may also exist for a rollback of `version`. A rollback to other types still waits for every partition's quorum |
 | Effects | `resolve --expired` kept answering "Try again in 13 s" while resends continued. A provider that one file omits while it has open obligations is not removed by a later file |
 | Effects | A healthy target behind more than eight untried, hanging ones of its stream still waits |

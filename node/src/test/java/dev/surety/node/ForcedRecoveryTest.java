@@ -155,6 +155,26 @@ class ForcedRecoveryTest {
     cluster.checkEvents("b");
   }
 
+  @Test
+  void finishesTheRecoveryIfBothSurvivorsWereKilledBetweenTheirMarkers() throws Exception {
+    cluster.startCluster("a", "b", "c");
+    cluster.appendEvents("a", 12);
+    cluster.stopAll();
+    forceRecovery("a", "b");
+    cluster.waitUntilReady();
+    cluster.stopAll();
+    Files.writeString(cluster.getDataDirectory("b").resolve("recovery"), "started\n");
+
+    cluster.startNode("a");
+    cluster.startNode("b", "--force-recovery=a,b");
+    cluster.waitUntilReady();
+
+    cluster.appendEvents("b", 12);
+    cluster.stopNode("b");
+    cluster.startNodes("b");
+    cluster.checkEvents("b");
+  }
+
   private long readStoredLength(String id, String stream) {
     String name = Groups.getName(StreamHash.getPartition(stream, TestCluster.PARTITION_COUNT));
     try (var resources = new RocksResources(16 << 20);

@@ -283,7 +283,9 @@ class RecoveryHistoryTest {
     cluster.appendEvents("a", 12);
     cluster.waitUntil(
         "d has a replica",
-        () -> getMetadata("a").getPartitionsList().stream().anyMatch(each -> each.getReplicaIdsList().contains("d")));
+        () ->
+            getMetadata("a").getPartitionsList().stream()
+                .anyMatch(each -> each.getReplicaIdsList().contains("d")));
     cluster.stopAll();
     cluster.runScript("mkdir copy && cp -a a b c copy");
     cluster.startNodes("a", "b", "c", "d");

@@ -97,7 +97,10 @@ public final class MetadataRules {
           RestoreRules.recordSoleStart(next, command.getRecordSoleStartId());
       case APPLY_CONFIGURATION_FILE ->
           ProviderRules.applyFile(next, command.getApplyConfigurationFile());
-      case SET_PROVIDER_PAUSED -> ProviderRules.setPaused(next, command.getSetProviderPaused());
+      case SET_PROVIDER_PAUSED -> {
+        RestoreRules.recordResume(next, command);
+        ProviderRules.setPaused(next, command.getSetProviderPaused());
+      }
       case SET_PROVIDER_LIMITS -> ProviderRules.setLimits(next, command.getSetProviderLimits());
       case SET_PROVIDER_ACCOUNT -> ProviderRules.setAccount(next, command.getSetProviderAccount());
       case REGISTER_PROCESSORS ->

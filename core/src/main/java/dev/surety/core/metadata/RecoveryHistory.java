@@ -28,6 +28,20 @@ public final class RecoveryHistory {
             && computeHistoryId(first) != computeHistoryId(second));
   }
 
+  /**
+   * Whether {@code own} has to give way to the diverged history {@code other}. The later recovery
+   * is the operator's last decision, unless most of its metadata voters have returned to {@code
+   * own}.
+   *
+   * @param hasOwnHistory tests a node id
+   */
+  public static boolean isSuperseded(
+      ClusterMetadata own, ClusterMetadata other, Predicate<String> hasOwnHistory) {
+    List<String> voterIds = other.getMetadataGroup().getReplicaIdsList();
+    return getLastTimeMs(other) > getLastTimeMs(own)
+        && voterIds.stream().filter(hasOwnHistory).count() <= voterIds.size() / 2;
+  }
+
   /** Returns the recoveries that {@code next} lists and {@code own} predates, oldest first. */
   public static List<Recovery> listMissed(ClusterMetadata own, ClusterMetadata next) {
     return next.getRecoveriesList().stream()
@@ -73,6 +87,12 @@ public final class RecoveryHistory {
         .filter(recovery -> recovery.getRecoveryCount() <= maxCount)
         .map(Recovery::getId)
         .toList();
+  }
+
+  private static long getLastTimeMs(ClusterMetadata metadata) {
+    return metadata.getRecoveriesCount() == 0
+        ? 0
+        : metadata.getRecoveriesList().getLast().getTimeMs();
   }
 
   private static int getCount(ClusterMetadata metadata) {

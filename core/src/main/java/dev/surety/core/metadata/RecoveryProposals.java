@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,18 +40,25 @@ public final class RecoveryProposals {
       MetadataCommand.Builder command,
       ClusterMetadata state,
       ClusterMetadata leaderCopy,
-      LongSupplier drawId) {
+      LongSupplier drawId,
+      long nowMs) {
+    Supplier<Recovery.Builder> createRecovery =
+        () -> Recovery.newBuilder().setId(drawId.getAsLong()).setTimeMs(nowMs);
     if (command.hasRecordRestore()) {
-      completeRestore(command.getRecordRestoreBuilder(), selectNewer(state, leaderCopy), drawId);
+      completeRestore(
+          command.getRecordRestoreBuilder(), selectNewer(state, leaderCopy), createRecovery);
     } else if (command.hasRecordRecovery()) {
-      completeRecovery(command.getRecordRecoveryBuilder(), selectNewer(state, leaderCopy), drawId);
+      completeRecovery(
+          command.getRecordRecoveryBuilder(), selectNewer(state, leaderCopy), createRecovery);
     } else if (command.hasApplyConfigurationFile()) {
       pauseNewProviders(command.getApplyConfigurationFileBuilder(), state);
     }
   }
 
   private static void completeRestore(
-      RecordRestore.Builder command, ClusterMetadata known, LongSupplier drawId) {
+      RecordRestore.Builder command,
+      ClusterMetadata known,
+      Supplier<Recovery.Builder> createRecovery) {
     ClusterMetadata base = selectNewer(known, command.getNewestMetadata());
     command.setNewestMetadata(base);
     if (RestoreRules.isRecorded(base, command.getDiskIdsMap())) {
@@ -58,13 +66,13 @@ public final class RecoveryProposals {
     }
     int baseCount = base.getConfiguration().getRecoveryCount();
     int usedCount = Math.max(baseCount, command.getUsedRecoveryCount());
-    Recovery.Builder recovery = Recovery.newBuilder().setRecoveryCount(usedCount + 1);
+    Recovery.Builder recovery = createRecovery.get().setRecoveryCount(usedCount + 1);
     for (int group : Groups.listGroups(base)) {
       for (String id : Groups.listHolderIds(Groups.getPlacement(base, group))) {
         addGroup(recovery, id, group);
       }
     }
-    ClusterMetadata.Builder next = addRecovery(base, recovery, drawId);
+    ClusterMetadata.Builder next = addRecovery(base, recovery);
     next.setRestoreCount(base.getRestoreCount() + usedCount - baseCount)
         .getConfigurationBuilder()
         .setRecoveryCount(usedCount);
@@ -89,16 +97,18 @@ public final class RecoveryProposals {
   }
 
   private static void completeRecovery(
-      RecordRecovery.Builder command, ClusterMetadata known, LongSupplier drawId) {
+      RecordRecovery.Builder command,
+      ClusterMetadata known,
+      Supplier<Recovery.Builder> createRecovery) {
     ClusterMetadata base = selectNewer(known, command.getNewestMetadata());
     if (base.getConfiguration().getRecoveryCount() >= command.getRecoveryCount()) {
       return;
     }
-    Recovery.Builder recovery = Recovery.newBuilder().setRecoveryCount(command.getRecoveryCount());
+    Recovery.Builder recovery = createRecovery.get().setRecoveryCount(command.getRecoveryCount());
     for (String id : command.getSurvivorIdsList()) {
       recovery.putSurvivorDiskIds(id, getDisk(command, id).getDiskId());
     }
-    ClusterMetadata.Builder next = addRecovery(base, recovery, drawId);
+    ClusterMetadata.Builder next = addRecovery(base, recovery);
     // A skipped count is no forced recovery that a survivor has missed.
     next.setRestoreCount(command.getRecoveryCount() - 1 - RestoreRules.countForcedRecoveries(base));
     for (int partition = 0; partition < next.getPartitionsCount(); partition++) {
@@ -175,8 +185,8 @@ public final class RecoveryProposals {
 
   /** The higher version makes the command replace the state with the result. */
   private static ClusterMetadata.Builder addRecovery(
-      ClusterMetadata base, Recovery.Builder recovery, LongSupplier drawId) {
-    recovery.setId(drawId.getAsLong()).setBaseVersion(base.getVersion());
+      ClusterMetadata base, Recovery.Builder recovery) {
+    recovery.setBaseVersion(base.getVersion());
     ClusterMetadata.Builder next =
         base.toBuilder().setVersion(base.getVersion() + 1).addRecoveries(recovery);
     next.getConfigurationBuilder().setRecoveryId(recovery.getId());
@@ -191,10 +201,7 @@ public final class RecoveryProposals {
   private static void pauseNewProviders(
       ApplyConfigurationFile.Builder file, ClusterMetadata state) {
     List<ProviderDefinition> known = state.getConfiguration().getProvidersList();
-    boolean awaitsOperator =
-        state.getConfiguration().getRecoveryCount() > 0
-            && known.stream().allMatch(ProviderDefinition::getPaused);
-    if (!awaitsOperator && !file.getFollowsRecovery()) {
+    if (!RestoreRules.awaitsResume(state) && !file.getFollowsRecovery()) {
       return;
     }
     for (ProviderDefinition.Builder provider : file.getProvidersBuilderList()) {

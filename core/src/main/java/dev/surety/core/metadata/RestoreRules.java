@@ -2,7 +2,11 @@ package dev.surety.core.metadata;
 
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.ClusterMetadataOrBuilder;
+import dev.surety.protocol.FeatureVersions;
+import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.RecordRestore;
+import dev.surety.protocol.SetProviderPaused;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
@@ -29,6 +33,27 @@ public final class RestoreRules {
 
   static boolean isRecorded(ClusterMetadataOrBuilder state, Map<String, Long> diskIds) {
     return state.getRestoredDiskIdsMap().entrySet().containsAll(diskIds.entrySet());
+  }
+
+  /** A recovery pauses every provider, so one that runs before {@code command} was resumed too. */
+  static void recordResume(ClusterMetadata.Builder state, MetadataCommand command) {
+    SetProviderPaused change = command.getSetProviderPaused();
+    if (command.getFeatureVersion() >= FeatureVersions.SECOND
+        && change.getAccount().isEmpty()
+        && !(change.getPaused() && areAllProvidersPaused(state))) {
+      state.setResumedRecoveryCount(state.getConfiguration().getRecoveryCount());
+    }
+  }
+
+  /** Whether no operator has resumed a provider since the last recovery. */
+  static boolean awaitsResume(ClusterMetadata state) {
+    return state.getConfiguration().getRecoveryCount() > state.getResumedRecoveryCount()
+        && areAllProvidersPaused(state);
+  }
+
+  private static boolean areAllProvidersPaused(ClusterMetadataOrBuilder state) {
+    return state.getConfiguration().getProvidersList().stream()
+        .allMatch(ProviderDefinition::getPaused);
   }
 
   static void recordSoleStart(ClusterMetadata.Builder state, long startId) {

@@ -35,6 +35,16 @@ class RecoveryProposalsTest {
   }
 
   @Test
+  void laterOfTwoDivergedHistoriesPrevailsUnlessItsVotersHaveTheOther() {
+    ClusterMetadata first = restore(backup, createRestore(1));
+    ClusterMetadata second = restore(backup, createRestore(2));
+
+    assertThat(RecoveryHistory.isSuperseded(first, second, "a"::equals)).isTrue();
+    assertThat(RecoveryHistory.isSuperseded(first, second, id -> true)).isFalse();
+    assertThat(RecoveryHistory.isSuperseded(second, first, id -> false)).isFalse();
+  }
+
+  @Test
   void restoreExceedsACountThatADirectoryHasHad() {
     ClusterMetadata restored = restore(backup, createRestore(1).setUsedRecoveryCount(2));
 
@@ -73,6 +83,16 @@ class RecoveryProposalsTest {
   }
 
   @Test
+  void laterPauseOfEveryProviderDoesNotPauseANewOne() {
+    ClusterMetadata restored = restore(createCluster(2, 2), createRestore(1));
+    ClusterMetadata pausedAgain = setPaused(setPaused(restored, false), true);
+
+    assertThat(isAddedPaused(pausedAgain, false)).isFalse();
+    assertThat(isAddedPaused(setPaused(restored, true), false)).isTrue();
+    assertThat(isAddedPaused(restore(pausedAgain, createRestore(2)), false)).isTrue();
+  }
+
+  @Test
   void forcedRecoveryPrefersAReplacedLogToAnEmptyReplicaAndHasAtMostThreeVoters() {
     var placement = Placement.newBuilder().addAllReplicaIds(List.of("a", "b", "c"));
     RecordRecovery.Builder recovery = RecordRecovery.newBuilder().setRecoveryCount(1);
@@ -90,6 +110,14 @@ class RecoveryProposalsTest {
 
     assertThat(recovered.getPartitions(0).getReplicaIdsList()).containsExactly("a", "b", "d");
     assertThat(getVersion(recovered)).isEqualTo(FeatureVersions.SECOND);
+  }
+
+  private ClusterMetadata setPaused(ClusterMetadata state, boolean paused) {
+    return applyCommand(
+        state,
+        MetadataCommand.newBuilder()
+            .setSetProviderPaused(
+                SetProviderPaused.newBuilder().setProvider("old").setPaused(paused)));
   }
 
   private boolean isAddedPaused(ClusterMetadata state, boolean followsRecovery) {
@@ -120,7 +148,7 @@ class RecoveryProposalsTest {
   }
 
   private ClusterMetadata applyCommand(ClusterMetadata state, MetadataCommand.Builder command) {
-    RecoveryProposals.completeCommand(command, state, state, () -> ++lastId);
+    RecoveryProposals.completeCommand(command, state, state, () -> ++lastId, lastId + 1);
     command.setFeatureVersion(MetadataRules.selectFeatureVersion(state, command.build()));
     return MetadataRules.applyCommand(state, command.build()).getMetadata();
   }

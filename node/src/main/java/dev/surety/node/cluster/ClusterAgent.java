@@ -148,7 +148,9 @@ public final class ClusterAgent implements AutoCloseable {
         new UsedRecoveryCounts(directory.getRecoveryFile().resolveSibling("recoveries"));
     marker.loadStartCount(copy.get(), options.survivorIds(), usedCounts.getHighestCount());
     NodeStatus.Builder recoveryFields =
-        NodeStatus.newBuilder().setUsedRecoveryCount(usedCounts.getHighestCount());
+        NodeStatus.newBuilder()
+            .setUsedRecoveryCount(usedCounts.getHighestCount())
+            .setDiskId(raft.getDiskIdentity().getMarker().getDiskId());
     if (options.isForcedRecovery()) {
       recoveryFields.setRecoveringFromCount(marker.getStartCount());
     }
@@ -340,7 +342,8 @@ public final class ClusterAgent implements AutoCloseable {
   private void joinCluster() throws IOException {
     // What the peers know decides whether this disk may be used at all.
     gossiper.sendStatus(health.getLocalStatus()).join();
-    String step = options.isForcedRecovery() ? forcedRecovery.advanceRecovery() : advanceJoin();
+    forcedRecovery.adoptFinish();
+    String step = forcedRecovery.isInProgress() ? forcedRecovery.advanceRecovery() : advanceJoin();
     joined = step == null;
     health.setStartupStep(joined ? "Committing this node's addresses and configuration" : step);
   }

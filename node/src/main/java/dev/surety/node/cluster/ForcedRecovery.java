@@ -6,6 +6,7 @@ import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.NodeStatus;
 import dev.surety.protocol.RecordRecovery;
+import dev.surety.protocol.Recovery;
 import dev.surety.protocol.ReplicaStatus;
 import dev.surety.protocol.SurvivorDisk;
 import dev.surety.raft.RaftNode;
@@ -116,7 +117,7 @@ record ForcedRecovery(
    * has compared its logs with the others', each of them must be able to resume it.
    */
   @Nullable String finishRecovery() throws IOException {
-    if (!options.isForcedRecovery() || marker.isFinished()) {
+    if (!isInProgress()) {
       return null;
     }
     ClusterMetadata current = copy.get();
@@ -130,11 +131,41 @@ record ForcedRecovery(
         }
       }
     }
+    recordFinish(current);
+    return null;
+  }
+
+  /**
+   * Finishes an interrupted recovery if another survivor runs without --force-recovery. A disk that
+   * has taken part can start so only after it has seen every survivor's replicas pass their check.
+   */
+  void adoptFinish() throws IOException {
+    ClusterMetadata current = copy.get();
+    if (!isInProgress() || current.getRecoveriesCount() == 0) {
+      return;
+    }
+    Recovery last = current.getRecoveriesList().getLast();
+    Map<String, Long> diskIds = last.getSurvivorDiskIdsMap();
+    boolean hasFinishedSurvivor =
+        view.listReachable().stream()
+            .filter(node -> node.getDiskId() != 0)
+            .filter(node -> node.getDiskId() == diskIds.getOrDefault(node.getNodeId(), 0L))
+            .filter(node -> view.matchRecoveries(current).test(node.getNodeId()))
+            .anyMatch(node -> !node.hasRecoveringFromCount());
+    if (hasFinishedSurvivor && last.getRecoveryCount() > marker.getStartCount()) {
+      recordFinish(current);
+    }
+  }
+
+  boolean isInProgress() {
+    return options.isForcedRecovery() && !marker.isFinished();
+  }
+
+  private void recordFinish(ClusterMetadata current) throws IOException {
     marker.recordFinish();
     LOG.atWarn()
         .addKeyValue("recovery_count", current.getConfiguration().getRecoveryCount())
         .log("Forced recovery finished; every provider is paused until an operator resumes it");
-    return null;
   }
 
   private static void logEmptyPartitions(ClusterMetadata current, Map<String, SurvivorDisk> disks) {

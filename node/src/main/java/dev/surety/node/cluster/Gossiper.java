@@ -116,7 +116,7 @@ final class Gossiper {
     boolean hasOwnCluster = reply.hasMetadata() && isOwnCluster(peerId, reply.getMetadata());
     if (hasOwnCluster && RecoveryHistory.haveDiverged(copy.get(), reply.getMetadata())) {
       divergedIds.add(peerId);
-      copy.checkDivergedPeers(divergedIds);
+      copy.checkDivergedPeers(divergedIds, reply.getMetadata(), view.matchRecoveries(copy.get()));
     } else {
       divergedIds.remove(peerId);
     }

@@ -22,6 +22,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -113,10 +114,15 @@ final class MetadataCopy implements AutoCloseable {
     return CompletableFuture.completedFuture(null);
   }
 
-  /** Ends the node if most of its metadata voters are among {@code divergedIds}. */
-  void checkDivergedPeers(Set<String> divergedIds) {
+  /**
+   * Ends the node if most of its metadata voters are among {@code divergedIds}, or if {@code
+   * other}, the metadata of one of them, supersedes its own.
+   */
+  void checkDivergedPeers(
+      Set<String> divergedIds, ClusterMetadata other, Predicate<String> hasOwnHistory) {
     List<String> voterIds = published.getMetadataGroup().getReplicaIdsList();
-    if (voterIds.stream().filter(divergedIds::contains).count() > voterIds.size() / 2) {
+    if (voterIds.stream().filter(divergedIds::contains).count() > voterIds.size() / 2
+        || RecoveryHistory.isSuperseded(published, other, hasOwnHistory)) {
       failures.failNode(
           "Cannot adopt the cluster's metadata",
           new IllegalStateException(

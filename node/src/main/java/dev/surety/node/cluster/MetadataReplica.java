@@ -120,7 +120,7 @@ final class MetadataReplica implements Replica {
       }
       MetadataCommand.Builder completed = command.toBuilder();
       RecoveryProposals.completeCommand(
-          completed, proposedState, copy.getNewest(), DiskIdentity::drawId);
+          completed, proposedState, copy.getNewest(), DiskIdentity::drawId, clock.getWallMs());
       stamped =
           completed
               .setFeatureVersion(MetadataRules.selectFeatureVersion(proposedState, command))

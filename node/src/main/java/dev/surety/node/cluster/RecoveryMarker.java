@@ -38,7 +38,7 @@ final class RecoveryMarker {
     }
     if (!forced && wasInterrupted) {
       throw new IOException(
-          "A forced recovery was interrupted; start every survivor with --force-recovery again");
+          "A forced recovery was interrupted; start this node with the same --force-recovery again");
     }
     if (!wasInterrupted) {
       Files.deleteIfExists(countFile);

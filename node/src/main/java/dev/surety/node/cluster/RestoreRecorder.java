@@ -58,24 +58,38 @@ final class RestoreRecorder {
 
   /**
    * Returns why a copy does not open its replicas yet, or null. The copies of a backup can differ
-   * in age, and a restore refuses one whose replicas its metadata does not know.
+   * in age, and a restore refuses one whose replicas its metadata does not know. So the timeout
+   * ends the wait for a node with replicas only if a metadata leader shows that the cluster is
+   * running.
    */
   @Nullable String findAwaitedMember(Duration uptime) {
-    if (uptime.compareTo(MEMBER_TIMEOUT) >= 0
+    boolean hasTimedOut = uptime.compareTo(MEMBER_TIMEOUT) >= 0;
+    if ((hasTimedOut && view.getLeaderId(Groups.METADATA) != null)
         || raft.getStoredGroupIds().stream().noneMatch(raft::isUncheckedCopy)) {
       return null;
     }
     ClusterMetadata current = metadata.getMetadata();
     for (Member member : current.getMembersList()) {
       NodeStatus status = view.getStatus(member.getId());
-      if (status == null
-          ? member.getState() != MemberState.MEMBER_STATE_DEAD
-          : status.getMetadataVersion() > current.getVersion()) {
+      boolean mayBeNewer =
+          status == null
+              ? member.getState() != MemberState.MEMBER_STATE_DEAD
+              : status.getMetadataVersion() > current.getVersion();
+      if (mayBeNewer && !hasTimedOut) {
         return "The data directory is a copy, and node '%s' may have newer metadata"
+            .formatted(member.getId());
+      }
+      if (mayBeNewer && holdsReplica(current, member.getId())) {
+        return "The restore waits for node '%s', which has replicas; if its copy is lost, start it with an empty data directory"
             .formatted(member.getId());
       }
     }
     return null;
+  }
+
+  private static boolean holdsReplica(ClusterMetadata current, String nodeId) {
+    return Groups.listGroups(current).stream()
+        .anyMatch(group -> Groups.includes(Groups.getPlacement(current, group), nodeId));
   }
 
   /** Called on the supervisor thread. Does not block. */

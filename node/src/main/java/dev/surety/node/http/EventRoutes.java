@@ -192,7 +192,8 @@ final class EventRoutes {
           }
           exchange.whenClosed(tailPermits::release);
           exchange.whenClosed(() -> tailShares.releaseAmount(exchange.getPrincipal(), 1));
-          tail.startStreaming(lastId == null ? page.getFirstOffset() : lastId.offset() + 1, page.getEndOffset());
+          tail.startStreaming(
+              lastId == null ? page.getFirstOffset() : lastId.offset() + 1, page.getEndOffset());
         });
   }
 }

@@ -42,7 +42,9 @@ final class TailIds {
     return id.offset() >= 0 && (firstRecoveryCount > 0 || !id.timeSuffix().isEmpty());
   }
 
-  /** Throws a 409 unless the stream has the record of {@code id}, with which {@code page} starts. */
+  /**
+   * Throws a 409 unless the stream has the record of {@code id}, with which {@code page} starts.
+   */
   void requireRecord(LastId id, ReadResponse page) {
     if (id.offset() >= page.getEndOffset()) {
       throw new ApiException(

@@ -127,7 +127,7 @@ class AdoptionCheckTest {
                 .putSurvivorDisks(id, SurvivorDisk.newBuilder().setDiskId(diskId).build()));
     MetadataCommand.Builder command = MetadataCommand.newBuilder().setRecordRecovery(recovery);
     if (listed) {
-      RecoveryProposals.completeCommand(command, state, state, state::getVersion);
+      RecoveryProposals.completeCommand(command, state, state, state::getVersion, /* nowMs= */ 1);
     }
     return MetadataRules.applyCommand(state, command.build()).getMetadata();
   }
