@@ -3,6 +3,7 @@
 
 Build 1 stores "coupon", build 2 removes that field, and build 3 only changes an unused constant. All have version 1.
 Expected: after the rollback from 3 to 2, the event has its obligation. With --without-trigger, build 3 is never deployed.
+With --versions, each build has its own version.
 """
 import sys
 
@@ -12,9 +13,10 @@ from support import require_precondition, wait_until
 
 STREAM = "project-1"
 SOURCE = """
-@ProcessorSpec(id = "billing", start = StartPosition.LATEST, eventTypes = {"invoice"})
+@ProcessorSpec(id = "billing", start = StartPosition.LATEST, version = TestProcessor.VERSION, eventTypes = {"invoice"})
 public class TestProcessor implements Processor {
   static final int BUILD_NUMBER = %d;
+  static final int VERSION = VERSION_VALUE;
   public record Account(String lastInvoice %s) {}
   static final StateKey<Account> ACCOUNT = StateKey.of("account", Account.class);
 
@@ -24,7 +26,9 @@ public class TestProcessor implements Processor {
     context.set(ACCOUNT, new Account(event.id() %s));
     context.recordObligation(Obligation.of("payments", "customer", Map.of()));
   }
-}"""
+}""".replace(
+    "VERSION_VALUE", "BUILD_NUMBER" if "--versions" in sys.argv else "1"
+)
 
 
 def replace_worker(old_worker, class_directory: str):

@@ -1,6 +1,11 @@
-# An emit loop never ends (open)
+# An emit loop never ended
 
-- **Source:** known bug 35, reproduced by a model with `crashes__emit_loop_never_ends`.
-- **Cause:** an emitted event is ordinary input, and nothing bounds how many descend from one event.
-- **Considered:** a limit on the depth must be in the thousands to keep the processors that page through work by emitting, and a loop that doubles fills the disk long before that. A limit on the descendants needs a counter for each source event, and would park valid programs. Neither was built.
-- **Remedy:** `surety processors pause`.
+- **Script:** `crashes__emit_loop_never_ends`
+- **Found by:** an earlier audit (a model).
+- **How it showed:** A processor that emits for each event that it emitted grew its stream until an operator paused it.
+- **Cause:** An emitted event is ordinary input, and nothing bounded how many descend from one event.
+- **Fix:** An emitted record names its root, the nearest ancestor that was not emitted. A commit is refused once 100,000 events were emitted for one root's emitted descendants, so the stream
+  parks with that reason. That lets each event of the largest output emit ten more. `retry` restarts the count.
+- **Rejected:** A limit on the depth does not end a loop that doubles. A count for each stream would park a long backlog. Dividing a budget among the children would park a processor that pages.
+- **Test:** `EmitLoopTest`.
+- **Cost:** One field in each emitted record, a second read of its source, and one stored entry for each root whose descendants emit. All from feature version 2. Speed not measured.

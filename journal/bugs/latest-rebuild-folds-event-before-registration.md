@@ -11,7 +11,8 @@ state changes.
 need opposite results. Starting later would leave events out on every stream created after the registration, and parking would stop all of those.
 docs/guarantees.md states the assumption.
 
-**Test.** `DeployTest.unversionedEntriesDoNotStoreWhetherAnUndeclaredEventPrecededTheRegistration` shows the equal heads.
+**Test.** `DeployTest.unversionedEntriesDoNotStoreWhetherAnUndeclaredEventPrecededTheRegistration` runs both executions, and finds every key and value of
+the two stores equal. It first compared only two heads, which left open whether records or the header could tell. The metadata of 0.1.0 has no time or offset of a registration either, and only a log that is not yet compacted has their order.
 `rebuildOmitsAnUndeclaredEventFromBeforeAnUnversionedRegistration` is expected to fail.
 
 **Cost.** None.

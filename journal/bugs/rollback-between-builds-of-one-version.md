@@ -1,23 +1,26 @@
-# A rollback between two builds of one version is not recognized (open)
+# A rollback between two builds of one version was not recognized
 
 Script: `deploys__rollback_between_builds_of_one_version`. Left open by [the fix for versions](rollback-drops-newer-state-fields.md), whose author (a model) wrote the first test.
 
-**How it shows.** The older build drops the newer one's `feeCharged`, so the fee is charged twice. It also takes the newer build's timer for an invoice.
+**How it showed.** The older build dropped the newer one's `feeCharged`, so the fee was charged twice. It also took the newer build's timer for an invoice.
 
-**Cause.** Only `version` shows a rollback, and its default is 1.
+**Cause.** Only `version` showed a rollback, and its default is 1.
 
-**The attempt that was undone.** In [build-order.patch](../experiments/build-order.patch), a worker reports a hash of its class files, and a partition orders the builds by their first
-connection. An older build counts as rolled back. That passed the script, but the tester of the change (a model) showed four new bugs in ordinary deploys, one of them a lost effect:
+**Fix.** A worker reports a hash of its class files, and a partition numbers the builds in the order of their first connection. Checkpoints, entries and timers store
+the newest version and build that wrote them, and the rollback rules compare with those. Failed events and rebuilds go to the newest build that has a worker.
 
-| Script | What happened | The tester's remedy |
-|---|---|---|
-| `deploys__later_build_rebuilds_state_without_new_state_version` | After a rollback and a rerun, any later build rebuilt the state, and its one-time fee was never charged | Rebuild only if the older code's rebuild has dropped something |
-| `deploys__failing_event_never_parks_beside_second_build` | A failing event alternated between two builds, and its count stayed 1 | Restart the count only towards a newer build |
-| `deploys__rollback_of_jar_parks_unchanged_processor` | A field that an earlier deploy had removed counted as newer code's | Store in each checkpoint the newest build that has committed to it |
-| `deploys__two_builds_repeat_a_rebuild_without_end` | Two builds reset each other's rebuild | Give a rebuild only to the newest build |
+**The first attempt was undone.** It flagged every stream once a newer build had connected. The tester of the change (a model) showed four bugs in ordinary deploys.
+All four also existed for versions, and each has its own file:
+[a lost fee](later-build-rebuilds-state-without-new-state-version.md), [an event that never parks](failing-event-never-parks-beside-second-build.md),
+[a needless park](rollback-of-jar-parks-unchanged-processor.md) and [a rebuild without end](two-builds-repeat-a-rebuild-without-end.md).
 
-These scripts pass without the patch, and a next attempt must keep them passing. The same four may apply to a rollback of `version`, which was not tried.
+**Rejected.** Always keeping unknown fields needs no order. But where an object may have been replaced, it must either park an ordinary deploy that removes a field, or guess.
+It would also revive stale values when a name is reused, and does nothing for timers.
 
-**Rejected.** Treating any other build as rolled back would park streams after an ordinary deploy that removes a field.
+**Assumption.** A build that the cluster has never seen counts as new. Its class without a field is exactly that of a deploy which removes the field.
 
-**Test.** `RollbackStateTest.keepsAFieldOfAnotherBuildOfTheSameVersion`, and the script. Both are expected to fail.
+**Test.** `RollbackBuildTest`, `MixedCodeTest`, and `RollbackStateTest.keepsAFieldOfAnotherBuildOfTheSameVersion`. That test ran both builds as one class, and the older one
+for the first time, which is a forward deploy. It now deploys the older build, the newer one, and the older one again, with the same assertion.
+
+**Cost.** One command and several fields of feature version 2: 9 bytes in a commit that changes state, and a few bytes in each checkpoint and stored object. A worker reads each jar's
+directory once more at its start. A permanent return to an earlier build needs a higher version. Speed not measured.

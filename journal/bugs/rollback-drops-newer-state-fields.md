@@ -10,8 +10,7 @@ No script. Found by an earlier audit (a model).
 and fails the event if the object may have been replaced or moved. The merge is that of an earlier, unreleased attempt. The flag follows from the partition's
 rolled-back versions, and needs no field in each checkpoint.
 
-**Still open.** Two builds of one version are not told apart (`keepsAFieldOfAnotherBuildOfTheSameVersion`, expected to fail). The earlier attempt numbered
-builds in each partition, which is a feature of its own. A replacement that only raises numbers looks like an update.
+**Limits.** Two builds of one version needed [another fix](rollback-between-builds-of-one-version.md), which also stores the writer in each checkpoint. A replacement that only raises numbers looks like an update.
 
 **Test.** `RollbackStateTest`.
 

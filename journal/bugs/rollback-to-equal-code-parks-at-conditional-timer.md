@@ -13,5 +13,5 @@ numbers of outputs differ, the code knows the name. The error no longer claims t
 
 **Test.** `RollbackTimerTest.olderCodeGetsItsOwnConditionalTimerBesideAnother`, and a further case of `waitsForTheVersionThatSetTheTimer`.
 
-**Cost.** Up to four more calls for such a timer. Equal code still parks if it handles the conditional timer in a default branch, or does nothing for it on both
-states: that looks the same as code that misreads or ignores it. Speed not measured.
+**Cost.** Up to four more calls for such a timer. Equal code still parked if it handled the conditional timer in a default branch, until
+[a second fix](rollback-to-equal-code-parks-in-default-branch.md). Speed not measured.

@@ -217,16 +217,21 @@ class DeployTest {
 
   @Test
   void unversionedEntriesDoNotStoreWhetherAnUndeclaredEventPrecededTheRegistration() {
-    appendUnversioned("before", List.of("discount"));
+    var other = new DeployTest();
+    other.deployFirstVersion();
+    AppendRequest discount =
+        AppendRequest.newBuilder().addEvents(createEvent("0", "discount")).build();
+
+    applyUnversioned(Command.newBuilder().setStream("s").setAppend(discount));
     registerUnversioned();
-    appendUnversioned("after", List.of("discount"));
-    appendUnversioned("before", List.of("usage"));
-    appendUnversioned("after", List.of("usage"));
+    other.registerUnversioned();
+    other.applyUnversioned(Command.newBuilder().setStream("s").setAppend(discount));
+    for (DeployTest execution : List.of(this, other)) {
+      execution.appendUnversioned("s", List.of("usage"));
+      execution.commitUnversioned("s", 1);
+    }
 
-    var heads =
-        fixture.partition.getState().scan(Table.STREAMS.createKey(), null, 2, StreamHead.parser());
-
-    assertThat(heads.entries().getFirst().value()).isEqualTo(heads.entries().getLast().value());
+    assertThat(fixture.dumpStore()).isNotEmpty().isEqualTo(other.fixture.dumpStore());
   }
 
   @Test

@@ -19,6 +19,7 @@ import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ProcessorFailure;
 import dev.surety.protocol.ReadRequest;
 import dev.surety.protocol.Selector;
+import dev.surety.protocol.StateEntry;
 import dev.surety.protocol.StreamRecord;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,6 +36,9 @@ abstract class OperatorTestBase {
   final Selector.Builder selector = Selector.newBuilder().setProcessorId("main");
   BiConsumer<Event, EventOutput.Builder> code = OperatorTestBase::recordCharge;
   Predicate<Event> failsEvent = event -> false;
+
+  /** Are part of each result. */
+  List<StateEntry> stateChanges = List.of();
 
   OperatorTestBase() {
     fixture.workerResponds = false;
@@ -90,7 +94,8 @@ abstract class OperatorTestBase {
             event.getEvent(), result.addOutputsBuilder().setSourceOffset(event.getOffset()));
       }
     }
-    fixture.partition.handleDeliveryResult(fixture, result.build());
+    fixture.partition.handleDeliveryResult(
+        fixture, result.addAllStateChanges(stateChanges).build());
     fixture.runUntilIdle();
   }
 

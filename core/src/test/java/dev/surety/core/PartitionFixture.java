@@ -52,6 +52,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -214,6 +215,16 @@ final class PartitionFixture
   void clearStore() {
     store = new MemoryStore();
     partition.replaceStore(new CorruptibleStore());
+  }
+
+  /** Returns every key and value in hexadecimal. */
+  List<String> dumpStore() {
+    partition.flushChanges();
+    return store.scan(new byte[0], new byte[] {-1}, Integer.MAX_VALUE, Long.MAX_VALUE).stream()
+        .map(
+            each ->
+                HexFormat.of().formatHex(each.key()) + "=" + HexFormat.of().formatHex(each.value()))
+        .toList();
   }
 
   void configure(UnaryOperator<ClusterConfiguration.Builder> change) {

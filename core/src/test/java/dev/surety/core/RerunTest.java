@@ -5,6 +5,7 @@ import static dev.surety.protocol.BulkAction.BULK_ACTION_CANCEL;
 import static dev.surety.protocol.BulkAction.BULK_ACTION_RERUN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.surety.protocol.BulkRequest;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Cause;
@@ -16,6 +17,7 @@ import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.StateEntry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -224,7 +226,14 @@ class RerunTest extends OperatorTestBase {
   @Test
   void higherVersionRebuildsOnceWhatRolledBackCodeHasRebuilt() {
     deployVersion(2, "usage");
+    stateChanges =
+        List.of(
+            StateEntry.newBuilder()
+                .setKey("fee")
+                .setValueJson(ByteString.copyFromUtf8("1"))
+                .build());
     appendWithoutOutput("usage1");
+    stateChanges = List.of();
     deployVersion(1, "usage");
     runAction(BULK_ACTION_RERUN);
     runWorker();

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +41,8 @@ final class UnsettableFields extends BeanDeserializerModifier {
     List<ValueField> fields = new ArrayList<>(ValueFields.getFields(bean.getBeanClass()));
     Set<String> boundKeys = new HashSet<>();
     Set<String> ownKeys = new HashSet<>();
-    boolean hasOtherMutator = bean.findAnySetterAccessor() != null;
+    boolean hasAnySetter = bean.findAnySetterAccessor() != null;
+    boolean hasOtherMutator = hasAnySetter;
     for (BeanPropertyDefinition property : bean.findProperties()) {
       ownKeys.add(property.getName());
       if (binding.findProperty(property.getName()) != null) {
@@ -50,13 +52,13 @@ final class UnsettableFields extends BeanDeserializerModifier {
       }
     }
     fields.removeIf(ValueField::isReadOnly);
-    if (bean.findAnySetterAccessor() != null) {
+    if (hasAnySetter) {
       fields.removeIf(UnsettableFields::canCollectKeys);
     }
     return fields.isEmpty()
         ? deserializer
         : new CheckingDeserializer(
-            deserializer, new Check(fields, boundKeys, ownKeys, hasOtherMutator));
+            deserializer, new Check(fields, boundKeys, ownKeys, hasOtherMutator, hasAnySetter));
   }
 
   private static boolean canCollectKeys(ValueField field) {
@@ -73,9 +75,13 @@ final class UnsettableFields extends BeanDeserializerModifier {
       List<ValueField> fields,
       Set<String> boundKeys,
       Set<String> ownKeys,
-      boolean hasOtherMutator) {
+      boolean hasOtherMutator,
+      boolean hasAnySetter) {
     boolean isLost(ValueField field, Object bean, JsonNode input) {
       Object value = field.readValue(bean);
+      if (hasAnySetter && value instanceof Collection<?> elements && !elements.isEmpty()) {
+        return false; // The any-setter has collected the key.
+      }
       boolean isStated = false;
       // The class's own JSON omits the field while it is 0, and must be read back.
       boolean isOwnJson = !boundKeys.isEmpty();

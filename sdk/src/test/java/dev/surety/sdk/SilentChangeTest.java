@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.time.Period;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.Calendar;
 import java.util.Collections;
 import java.util.Date;
@@ -227,6 +228,19 @@ class SilentChangeTest {
     }
   }
 
+  static class KeyCollector {
+    final List<String> extras = new ArrayList<>();
+
+    @JsonAnySetter
+    void addOther(String key, Object value) {
+      extras.add(key + "=" + value);
+    }
+  }
+
+  static final class KeyCollectorWithItems extends KeyCollector {
+    private final List<String> items = new ArrayList<>();
+  }
+
   static final class RenamedSetter {
     private long cents;
 
@@ -424,6 +438,13 @@ class SilentChangeTest {
   @Test
   void passesAKeyWithTheNameOfItsMapToAnAnySetter() {
     assertThat(decodeData("{'metadata':1}", Extensible.class).metadata).containsKey("metadata");
+  }
+
+  @Test
+  void passesAKeyWithTheNameOfItsListToAnAnySetter() {
+    assertThat(decodeData("{'extras':1}", KeyCollector.class).extras).containsExactly("extras=1");
+    assertThat(decodeData("{}", KeyCollectorWithItems.class).items).isEmpty();
+    assertInputIsRefused("{'items':['a']}", KeyCollectorWithItems.class, "items");
   }
 
   @Test

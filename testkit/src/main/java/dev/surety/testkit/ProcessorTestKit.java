@@ -168,11 +168,14 @@ public final class ProcessorTestKit {
 
   /**
    * Replaces the worker. Versions and start positions have the effect that they have on a cluster,
-   * except that a rollback takes no time.
+   * except that a rollback takes no time. Each class counts as a build of its own.
    */
   public void deploy(List<Supplier<? extends Processor>> newFactories) {
     List<LoadedProcessor> processors =
-        newFactories.stream().map(factory -> LoadedProcessor.of(factory.get())).toList();
+        newFactories.stream()
+            .map(factory -> LoadedProcessor.of(factory.get()))
+            .map(loaded -> loaded.withBuildId(loaded.processor().getClass().getName().hashCode()))
+            .toList();
     var runner = new HostRunner(processors, new StateCache(Long.MAX_VALUE));
     registerProcessors(processors.stream().map(LoadedProcessor::definition).toList());
     factories = List.copyOf(newFactories);

@@ -24,6 +24,12 @@ final class Releases {
   @ProcessorSpec(id = ID, start = StartPosition.EARLIEST)
   record Version1(Processor code) implements Release {}
 
+  @ProcessorSpec(id = ID, start = StartPosition.EARLIEST)
+  record SecondBuildOfVersion1(Processor code) implements Release {}
+
+  @ProcessorSpec(id = ID, start = StartPosition.EARLIEST)
+  record ThirdBuildOfVersion1(Processor code) implements Release {}
+
   @ProcessorSpec(id = ID, start = StartPosition.EARLIEST, version = 2)
   record Version2(Processor code) implements Release {}
 

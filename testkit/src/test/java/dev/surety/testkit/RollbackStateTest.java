@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.core.type.TypeReference;
 import dev.surety.sdk.Processor;
 import dev.surety.sdk.StateKey;
+import dev.surety.testkit.Releases.SecondBuildOfVersion1;
+import dev.surety.testkit.Releases.ThirdBuildOfVersion1;
 import dev.surety.testkit.Releases.Version1;
 import dev.surety.testkit.Releases.Version2;
 import dev.surety.testkit.Releases.Version3;
@@ -14,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Older code changes state to which a higher version has added a field. */
 class RollbackStateTest {
@@ -50,13 +51,47 @@ class RollbackStateTest {
   }
 
   @Test
-  @ExpectedToFail("A rollback between two builds of one version is not recognized")
   void keepsAFieldOfAnotherBuildOfTheSameVersion() {
-    runOlderCode((event, context) -> context.set(NEW, new NewAccount("a", 1, true)));
+    runOlderCode((event, context) -> {});
+    runCode(
+        new SecondBuildOfVersion1(
+            (event, context) -> context.set(NEW, new NewAccount("a", 1, true))));
 
     updateValue(OLD, new OldAccount("a", 2));
 
     assertThat(getValue(NEW)).isEqualTo(new NewAccount("a", 2, true));
+  }
+
+  @Test
+  void rollbackDropsAFieldThatAnEarlierVersionHasRemoved() {
+    runOlderCode((event, context) -> context.set(NEW, new NewAccount("a", 1, true)));
+    runCode(new Version3((event, context) -> context.set(OLD_LIST, List.of())));
+
+    runCode(new Version2(createUpdate(OLD, new OldAccount("b", 1))));
+
+    assertThat(getValue(NEW)).isEqualTo(new NewAccount("b", 1, null));
+  }
+
+  @Test
+  void rollbackDropsAFieldThatAnEarlierBuildHasRemoved() {
+    runOlderCode((event, context) -> context.set(NEW, new NewAccount("a", 1, true)));
+    runCode(new SecondBuildOfVersion1((event, context) -> {}));
+    runCode(new ThirdBuildOfVersion1((event, context) -> context.set(OLD_LIST, List.of())));
+
+    runCode(new SecondBuildOfVersion1(createUpdate(OLD, new OldAccount("b", 1))));
+
+    assertThat(getValue(NEW)).isEqualTo(new NewAccount("b", 1, null));
+  }
+
+  @Test
+  void keepsAFieldOfASpilledEntryThroughSeveralUpdates() {
+    String fee = "x".repeat(20_000);
+    storeValue(NEW, new NewAccount("a", 1, fee));
+
+    updateValue(OLD, new OldAccount("a", 2));
+    updateValue(OLD, new OldAccount("a", 3));
+
+    assertThat(getValue(NEW)).isEqualTo(new NewAccount("a", 3, fee));
   }
 
   @Test
@@ -184,7 +219,11 @@ class RollbackStateTest {
   }
 
   private void runOlderCode(Processor code) {
-    kit.deploy(() -> new Version1(code));
+    runCode(new Version1(code));
+  }
+
+  private void runCode(Releases.Release release) {
+    kit.deploy(() -> release);
     kit.append("s", "usage", 0);
   }
 

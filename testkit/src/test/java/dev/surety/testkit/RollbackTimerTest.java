@@ -16,7 +16,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A timer of version 2 fires while version 1 runs. */
 class RollbackTimerTest {
@@ -125,7 +124,6 @@ class RollbackTimerTest {
   }
 
   @Test
-  @ExpectedToFail("A default branch looks the same as code that takes the timer for another event")
   void olderCodeGetsItsOwnConditionalTimerInADefaultBranch() {
     assertTimerIsDelivered(
         (event, context) -> {
@@ -141,6 +139,24 @@ class RollbackTimerTest {
           }
         },
         1);
+  }
+
+  @Test
+  void olderCodeGetsItsOwnConditionalTimerThatHasNoOutput() {
+    assertTimerIsDelivered(
+        (event, context) -> {
+          if (event.timer().isEmpty()) {
+            int count = context.getStateKeyNames().size() + 1;
+            context.set(COUNT.forId(event.id()), count);
+            context.setTimer("idle", event.time().plus(DELAY.multipliedBy(1000)));
+            if (count == 2) {
+              recordEffect("receipt", context);
+              context.setTimer("threshold", event.time().plus(DELAY));
+            }
+          }
+        },
+        1);
+    assertThat(kit.getFailures()).isEmpty();
   }
 
   @Test

@@ -24,6 +24,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
+import java.util.zip.CRC32;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import org.objectweb.asm.ClassReader;
@@ -73,6 +74,13 @@ final class ClassScanner {
     return List.copyOf(new TreeSet<>(scanPaths(paths, (name, classFile) -> name)));
   }
 
+  /** Returns a hash of the class files, whatever their order, times and packaging are. */
+  static long computeBuildId(List<Path> paths) {
+    return scanPaths(paths, (name, classFile) -> classFile.computeChecksum()).stream()
+        .mapToLong(Long::longValue)
+        .sum();
+  }
+
   private static <T> List<T> scanPaths(List<Path> paths, BiFunction<String, ClassFile, T> reader) {
     List<T> classes = new ArrayList<>();
     for (Path path : paths) {
@@ -94,7 +102,7 @@ final class ClassScanner {
           jar.size() < MIN_PARALLEL_CLASS_COUNT ? jar.stream() : jar.stream().parallel();
       return entries
           .filter(entry -> isCandidate(entry.getName()))
-          .map(entry -> reader.apply(toClassName(entry.getName()), () -> jar.getInputStream(entry)))
+          .map(entry -> reader.apply(toClassName(entry.getName()), new JarClassFile(jar, entry)))
           .toList();
     }
   }
@@ -159,5 +167,28 @@ final class ClassScanner {
 
   private interface ClassFile {
     InputStream openStream() throws IOException;
+
+    /** Returns the CRC-32. */
+    default long computeChecksum() {
+      try (InputStream input = openStream()) {
+        var checksum = new CRC32();
+        checksum.update(input.readAllBytes());
+        return checksum.getValue();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private record JarClassFile(ZipFile jar, ZipEntry entry) implements ClassFile {
+    @Override
+    public InputStream openStream() throws IOException {
+      return jar.getInputStream(entry);
+    }
+
+    @Override
+    public long computeChecksum() {
+      return entry.getCrc();
+    }
   }
 }

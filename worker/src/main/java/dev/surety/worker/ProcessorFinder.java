@@ -68,7 +68,8 @@ final class ProcessorFinder {
               + paths
               + " has no class that implements dev.surety.sdk.Processor and has @ProcessorSpec");
     }
-    return processors;
+    long buildId = ClassScanner.computeBuildId(paths);
+    return processors.stream().map(processor -> processor.withBuildId(buildId)).toList();
   }
 
   static List<LoadedProcessor> loadProcessors(List<String> classNames, ClassLoader loader) {

@@ -162,6 +162,19 @@ class ProcessorFinderTest {
   }
 
   @Test
+  void buildIdDependsOnlyOnTheClassFiles() throws IOException {
+    addClass("user", "A", SPEC + " public class A implements Processor {" + METHOD + "}");
+    long firstId = loadHello(buildJar()).getBuildIdsOrThrow("a");
+    Path classes = directory.resolve("classes");
+    assertThat(loadHello(classes).getBuildIdsOrThrow("a")).isEqualTo(firstId).isNotZero();
+
+    addClass("user", "Account", "record Account(long total) {}");
+    buildJar();
+
+    assertThat(loadHello(classes).getBuildIdsOrThrow("a")).isNotEqualTo(firstId);
+  }
+
+  @Test
   void namesFileThatIsNoJar() throws IOException {
     Path file = Files.writeString(directory.resolve("broken.jar"), "text");
 

@@ -5,14 +5,15 @@ import dev.surety.core.record.RecordEvents;
 import dev.surety.core.state.IndirectOutputs;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.RerunSelection;
+import dev.surety.core.state.StateWriters;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.CodeRevision;
 import dev.surety.protocol.Commit;
 import dev.surety.protocol.DeliveredEvent;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.NewerTimer;
 import dev.surety.protocol.ProcessorDefinition;
-import dev.surety.protocol.ProcessorDeployment;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.TimerFired;
 import dev.surety.protocol.UndeclaredEvents;
@@ -86,12 +87,14 @@ final class DeliveryReader {
       PartitionState state,
       StreamKeys keys,
       Checkpoint checkpoint,
-      int workerVersion,
+      CodeRevision revision,
       int maxEventCount,
       Delivery.Builder delivery) {
     ProcessorDefinition processor = state.getProcessor(checkpoint.getProcessorId());
-    var rerun = new RerunSelection(state, keys, checkpoint, workerVersion);
-    delivery.setRolledBack(isRolledBack(state, processor, workerVersion));
+    var rerun = new RerunSelection(state, keys, checkpoint, revision.version());
+    if (StateWriters.hasNewerWriter(state, checkpoint, revision)) {
+      delivery.setRolledBack(true).setBuildNumber(revision.buildNumber());
+    }
     long offset = checkpoint.getCursor();
     long endOffset =
         Math.min(rerun.getEndOffset(), offset + Math.max(maxEventCount, MAX_RECORD_COUNT));
@@ -112,7 +115,7 @@ final class DeliveryReader {
             DeliveredEvent.Builder event =
                 createEvent(keys, offset, record).setRerun(rerun.requiresOutput(offset));
             if (record.getTimerFired().hasOrigin()
-                && record.getTimerFired().getOrigin().getProcessorVersion() > workerVersion) {
+                && revision.isOlderThan(CodeRevision.of(record.getTimerFired().getOrigin()))) {
               event.setNewerTimer(
                   describeTimer(state, keys, processor, record.getTimerFired())
                       .setReplayed(!rerun.isFirstRun(offset)));
@@ -152,22 +155,13 @@ final class DeliveryReader {
     StreamRecord source = state.getRecord(keys, sourceOffset);
     NewerTimer.Builder timer =
         NewerTimer.newBuilder()
+            .setSourceState(fired.getOrigin().getSourceState())
             .setTimerCount(
                 IndirectOutputs.getTimerCount(state, keys, processor.getId(), sourceOffset));
     if (EventFilter.matches(processor, source)) {
       timer.setSource(createEvent(keys, sourceOffset, source));
     }
     return timer;
-  }
-
-  /** A worker of a compatible version gets events before its rollback is registered. */
-  private static boolean isRolledBack(
-      PartitionState state, ProcessorDefinition registered, int workerVersion) {
-    ProcessorDeployment deployment = state.getDeployment(registered.getId());
-    return workerVersion < registered.getVersion()
-        || (deployment.getRolledBackDefinitionsCount() > 0
-            && deployment.getRolledBackDefinitionsList().stream()
-                .anyMatch(definition -> definition.getVersion() > workerVersion));
   }
 
   /** Whether a failure's cause can persist: a rerun, or a version that declares the event. */

@@ -3,13 +3,16 @@ package dev.surety.core.dispatch;
 import dev.surety.core.leader.IndexScanner;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.WorkerLink;
+import dev.surety.core.state.Builds;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.StateWriters;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.CheckpointCondition;
 import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.CodeRevision;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.Commit;
 import dev.surety.protocol.Delivery;
@@ -41,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Pushes committed events to workers and turns their results into atomic commits. A host is always
- * in exactly one state: ready, loading, delivered, committing, backing off or parked.
+ * in exactly one state: ready, loading, delivered, committing, backing off, deferred or parked.
  */
 public final class Dispatcher {
   /** Further hosts stay in the index of streams that are behind until a rescan has room. */
@@ -209,14 +212,18 @@ public final class Dispatcher {
     }
     selectionConfiguration = state.getConfiguration();
     List<ProcessorDefinition> running = new ArrayList<>();
+    List<WorkerSlot> slots = new ArrayList<>();
     for (ProcessorDefinition registered : state.getConfiguration().getProcessorsList()) {
       ProcessorQueue queue = getQueue(registered.getId());
+      slots.addAll(queue.slots);
+      queue.readyHosts.addAll(queue.deferredHosts);
+      queue.deferredHosts.clear();
       if (state.isStopped(registered.getId())) {
         queue.deactivateSlots();
         if (state.isRemoved(registered.getId())) {
           List.copyOf(queue.parkedHosts).forEach(this::unparkHost);
         }
-      } else if (queue.selectActiveSlots(registered)) {
+      } else if (queue.selectActiveSlots(state, registered)) {
         List.copyOf(queue.parkedHosts).forEach(this::unparkHost);
       }
       if (queue.hasActiveSlot()) {
@@ -224,6 +231,7 @@ public final class Dispatcher {
         reassignSilentDeliveries(queue);
       }
     }
+    reporter.reportBuilds(slots);
     reporter.reportProcessors(running);
   }
 
@@ -348,6 +356,11 @@ public final class Dispatcher {
       if (slot == null || !slot.hasOpenBatch() || !canJoinBatch(host, checkpoint, slot)) {
         slot = queue.chooseSlot(host.id.stream());
       }
+      if (slot != null
+          && (checkpoint.hasFailure() || isRebuilding(checkpoint))
+          && Builds.hasNewerBuild(state, queue.processorId, slot.getRevision(state))) {
+        slot = queue.chooseNewestSlot(state, host.id.stream());
+      }
       if (slot == null) {
         break;
       }
@@ -355,6 +368,11 @@ public final class Dispatcher {
           1 + dispatchHost(queue, queue.readyHosts.removeFirst(), keys, checkpoint, slot);
     }
     return false;
+  }
+
+  private boolean isRebuilding(Checkpoint checkpoint) {
+    return state.needsRebuild(checkpoint)
+        || checkpoint.getCursor() < checkpoint.getRebuildUntilOffset();
   }
 
   /** A large state is cached by the stream's own worker, and suspects are spread over all. */
@@ -366,14 +384,25 @@ public final class Dispatcher {
   /** Moves a ready host to its next state, and returns how many records that read. */
   private long dispatchHost(
       ProcessorQueue queue, Host host, StreamKeys keys, Checkpoint checkpoint, WorkerSlot slot) {
-    if (state.needsRebuild(checkpoint)
-        || (checkpoint.hasRebuildAtVersion()
-            && slot.processor.getVersion() >= checkpoint.getRebuildAtVersion())) {
+    CodeRevision revision = slot.getRevision(state);
+    ProcessorFailure failure = checkpoint.getFailure();
+    // While the registered version restarts, a standby would void its failure count or its rebuild.
+    if (revision.version() < state.getProcessor(queue.processorId).getVersion()
+        && (isRebuilding(checkpoint)
+            || (checkpoint.hasFailure() && failure.getProcessorVersion() > revision.version()))) {
+      if (failure.getParked()) {
+        parkHost(host);
+      } else {
+        queue.deferredHosts.add(host);
+      }
+      return 0;
+    }
+    if (state.needsRebuild(checkpoint) || StateWriters.mustRepeatRebuild(checkpoint, revision)) {
       return startRebuild(host, keys, checkpoint);
     }
-    ProcessorFailure failure = checkpoint.getFailure();
     if (failure.getParked()
         && slot.processor.getVersion() == failure.getProcessorVersion()
+        && !new CodeRevision(revision.version(), failure.getBuildNumber()).isOlderThan(revision)
         && !(slot.supportsRerun && failure.getError().equals(NO_RERUN_SUPPORT_ERROR))
         && DeliveryReader.canFailureRecur(state, keys, checkpoint)) {
       parkHost(host);
@@ -395,8 +424,7 @@ public final class Dispatcher {
     host.stateLoad = null;
     int eventLimit = single ? 1 : host.eventLimit;
     DeliveryReader.Range range =
-        DeliveryReader.readEvents(
-            state, keys, checkpoint, slot.processor.getVersion(), eventLimit, builder);
+        DeliveryReader.readEvents(state, keys, checkpoint, revision, eventLimit, builder);
     CheckpointCondition condition = createCondition(checkpoint);
     if (range.endOffset() == cursor) {
       submitPermanentFailure(host, checkpoint, slot, ROLLED_BACK_ERROR);
@@ -409,6 +437,7 @@ public final class Dispatcher {
               .setCondition(condition)
               .setNewEpoch(checkpoint.getEpoch())
               .setProcessorVersion(slot.processor.getVersion());
+      setBuildId(commit, slot);
       submitForHost(host, Command.newBuilder().setCommit(commit));
       return range.endOffset() - cursor;
     }
@@ -462,7 +491,7 @@ public final class Dispatcher {
         if (!checkpoint.getFailure().getParked() || state.needsRebuild(checkpoint)) {
           unparkHost(host);
         }
-      } else if (queue.readyHosts.size()
+      } else if (queue.readyHosts.size() + queue.deferredHosts.size()
           >= context.settings().memory().scaleLimit(MAX_READY_COUNT)) {
         scanner.requestEarlyPass();
       } else {
@@ -502,6 +531,12 @@ public final class Dispatcher {
     } else {
       commit.addAllStateChanges(EncodedStateEntries.listChanges(result));
     }
+    if (delivery.rebuilding
+        || result.getStateChangesCount() > 0
+        || !result.getEncodedStateChanges().isEmpty()
+        || result.getOutputsList().stream().anyMatch(each -> each.getTimerChangesCount() > 0)) {
+      setBuildId(commit, delivery.slot);
+    }
     String stream = delivery.host.id.stream();
     submitCommand(
         Command.newBuilder().setStream(stream).setCommit(commit),
@@ -521,6 +556,12 @@ public final class Dispatcher {
           }
         });
     onCommitSubmitted.accept(stream, result.getOutputsList());
+  }
+
+  private void setBuildId(Commit.Builder commit, WorkerSlot slot) {
+    if (state.getFeatureVersion() >= FeatureVersions.SECOND) {
+      commit.setBuildId(slot.buildId);
+    }
   }
 
   private void handleInvalidResult(PendingDelivery delivery, DeliveryResult result, String error) {
@@ -548,6 +589,10 @@ public final class Dispatcher {
             .setEventOffset(eventOffset)
             .setError(InputValidator.truncateMessage(error, Limits.MAX_MESSAGE_LENGTH))
             .setProcessorVersion(delivery.slot.processor.getVersion());
+    CodeRevision revision = delivery.slot.getRevision(state);
+    if (Builds.hasNewerBuild(state, host.id.processorId(), revision)) {
+      failure.setBuildNumber(revision.buildNumber());
+    }
     submitCommand(
         Command.newBuilder().setStream(host.id.stream()).setRecordFailure(failure),
         result -> backOffHost(host));

@@ -18,6 +18,7 @@ final class PendingDelivery {
   final CheckpointCondition condition;
   final int byteCount;
   final boolean stateIncluded;
+  final boolean rebuilding;
   final Isolation isolation;
 
   /** The records that were read for the delivery. */
@@ -43,6 +44,7 @@ final class PendingDelivery {
     byteCount = delivery.getSerializedSize();
     creditBytes = byteCount;
     stateIncluded = delivery.getStateIncluded();
+    rebuilding = condition.getCursor() < delivery.getRebuildUntilOffset();
     isolation = delivery.getIsolation();
     eventOffsets = new long[delivery.getEventsCount()];
     Arrays.setAll(eventOffsets, index -> delivery.getEvents(index).getOffset());

@@ -1,9 +1,12 @@
 package dev.surety.core.dispatch;
 
+import dev.surety.core.state.PartitionState;
+import dev.surety.protocol.CodeRevision;
 import dev.surety.protocol.Declarations;
 import dev.surety.protocol.ProcessorDefinition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,11 +22,16 @@ final class ProcessorQueue {
   final Deque<Host> loadingHosts = new ArrayDeque<>();
 
   final Set<Host> parkedHosts = new LinkedHashSet<>();
+
+  /** Hosts that a standby version must not take, until the workers or the registration change. */
+  final List<Host> deferredHosts = new ArrayList<>();
+
   final List<WorkerSlot> slots = new ArrayList<>();
 
   private List<WorkerSlot> activeSlots = List.of();
   private @Nullable ProcessorDefinition lastActiveDefinition;
   private int lastRegisteredVersion;
+  private int newestBuildNumber;
   private boolean supportsRerun;
   private @Nullable ProcessorDefinition successor;
 
@@ -36,7 +44,7 @@ final class ProcessorQueue {
    * the event types and state version of {@code registered}. Those that support reruns take
    * precedence. Returns whether the change can release a parked host.
    */
-  boolean selectActiveSlots(ProcessorDefinition registered) {
+  boolean selectActiveSlots(PartitionState state, ProcessorDefinition registered) {
     List<WorkerSlot> connected = slots.stream().filter(slot -> !slot.draining).toList();
     int version = connected.stream().mapToInt(slot -> slot.processor.getVersion()).max().orElse(0);
     List<WorkerSlot> newest =
@@ -58,7 +66,14 @@ final class ProcessorQueue {
     int previousVersion = lastRegisteredVersion;
     lastActiveDefinition = activeSlots.getFirst().processor;
     lastRegisteredVersion = registered.getVersion();
+    int previousBuildNumber = newestBuildNumber;
+    newestBuildNumber =
+        activeSlots.stream()
+            .mapToInt(slot -> slot.getRevision(state).buildNumber())
+            .max()
+            .orElseThrow();
     return previous == null
+        || newestBuildNumber > previousBuildNumber
         || !previous.equals(lastActiveDefinition)
         || lastRegisteredVersion != previousVersion
         || supportsRerun != supportedRerun;
@@ -97,8 +112,29 @@ final class ProcessorQueue {
 
   /** Returns the active worker for {@code stream}, or null if none has credit. */
   @Nullable WorkerSlot chooseSlot(String stream) {
+    return chooseSlot(stream, activeSlots);
+  }
+
+  /** Like {@link #chooseSlot(String)}, but omits the builds that a responsive one has followed. */
+  @Nullable WorkerSlot chooseNewestSlot(PartitionState state, String stream) {
+    CodeRevision newest =
+        activeSlots.stream()
+            .filter(slot -> !slot.silent)
+            .map(slot -> slot.getRevision(state))
+            .max(Comparator.comparingInt(CodeRevision::buildNumber))
+            .orElse(null);
+    return newest == null
+        ? null
+        : chooseSlot(
+            stream,
+            activeSlots.stream()
+                .filter(slot -> !slot.getRevision(state).isOlderThan(newest))
+                .toList());
+  }
+
+  private static @Nullable WorkerSlot chooseSlot(String stream, List<WorkerSlot> candidates) {
     WorkerSlot best = null;
-    for (WorkerSlot slot : activeSlots) {
+    for (WorkerSlot slot : candidates) {
       if (!slot.silent && slot.hasCredit() && (best == null || slot.isPreferredTo(best, stream))) {
         best = slot;
       }

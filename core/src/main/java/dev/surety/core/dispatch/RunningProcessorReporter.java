@@ -2,9 +2,14 @@ package dev.surety.core.dispatch;
 
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.protocol.Command;
+import dev.surety.protocol.ConnectedBuild;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.RecordBuilds;
 import dev.surety.protocol.SetRunningProcessors;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Commits which processors have a worker at this leader. A record that is appended while a
@@ -41,6 +46,38 @@ final class RunningProcessorReporter {
               pendingCount--;
               onApplied.run();
             });
+  }
+
+  /**
+   * Submits the builds that the log lacks, once for each slot.
+   *
+   * @param slots of registered processors, in the order in which each processor's workers connected
+   */
+  void reportBuilds(List<WorkerSlot> slots) {
+    if (context.state().getFeatureVersion() < FeatureVersions.SECOND) {
+      return;
+    }
+    Set<ConnectedBuild> builds = new LinkedHashSet<>();
+    for (WorkerSlot slot : slots) {
+      if (!slot.buildReported
+          && slot.buildId != 0
+          && slot.getRevision(context.state()).buildNumber() == 0) {
+        builds.add(
+            ConnectedBuild.newBuilder()
+                .setProcessorId(slot.processor.getId())
+                .setVersion(slot.processor.getVersion())
+                .setBuildId(slot.buildId)
+                .build());
+      }
+      slot.buildReported = true;
+    }
+    if (!builds.isEmpty()) {
+      context
+          .batcher()
+          .submit(
+              Command.newBuilder().setRecordBuilds(RecordBuilds.newBuilder().addAllBuilds(builds)),
+              result -> onApplied.run());
+    }
   }
 
   private List<ProcessorDefinition> listCommittedProcessors() {

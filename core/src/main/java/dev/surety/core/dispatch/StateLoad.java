@@ -8,6 +8,7 @@ import dev.surety.core.store.BufferedStore;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.EncodedStateEntries;
+import dev.surety.protocol.EntryWriters;
 import dev.surety.protocol.StateEntry;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,7 +97,7 @@ public final class StateLoad {
         state.scan(prefix, nextKey, pageEntryCount, StateEntry.parser());
     for (BufferedStore.Entry<StateEntry> entry : page.entries()) {
       entries.add(entry.value());
-      byteCount += entry.value().getSerializedSize();
+      byteCount += EntryWriters.measureEntry(entry.value());
     }
     if (entries.size() > PAGE_ENTRY_COUNT) {
       encodedEntries = encodedEntries.concat(EncodedStateEntries.encodeEntries(entries));

@@ -1,7 +1,10 @@
 package dev.surety.core.dispatch;
 
 import dev.surety.core.port.WorkerLink;
+import dev.surety.core.state.Builds;
+import dev.surety.core.state.PartitionState;
 import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.CodeRevision;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.ProcessorDefinition;
 import java.util.ArrayList;
@@ -21,6 +24,9 @@ final class WorkerSlot {
   final WorkerLink worker;
   final ProcessorDefinition processor;
 
+  /** 0 if the worker reports none. */
+  final long buildId;
+
   /** A worker of release 0.1.0 discards the output of an event that runs again. */
   final boolean supportsRerun;
 
@@ -30,6 +36,7 @@ final class WorkerSlot {
   /** While positive, the worker gets only the deliveries that no other can take. */
   int recentDeclineCount;
 
+  boolean buildReported;
   boolean draining;
   boolean silent;
 
@@ -43,9 +50,14 @@ final class WorkerSlot {
     this.connectionIndex = connectionIndex;
     this.worker = worker;
     this.processor = processor;
+    buildId = worker.getHello().getBuildIdsOrDefault(processor.getId(), 0);
     workerHash = worker.getHello().getWorkerId().hashCode();
     maxUncachedStateBytes = worker.getHello().getMaxUncachedStateBytes();
     supportsRerun = worker.getHello().getSupportsRerun() || maxUncachedStateBytes > 0;
+  }
+
+  CodeRevision getRevision(PartitionState state) {
+    return Builds.getRevision(state, processor.getId(), processor.getVersion(), buildId);
   }
 
   /** Marks an epoch, so that every later leader can tell which worker produced a checkpoint. */

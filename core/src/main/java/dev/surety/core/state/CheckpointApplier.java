@@ -2,6 +2,7 @@ package dev.surety.core.state;
 
 import dev.surety.core.record.RecordEvents;
 import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.CodeRevision;
 import dev.surety.protocol.Commit;
 import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.ErrorCode;
@@ -12,14 +13,15 @@ import dev.surety.protocol.Limits;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ObligationRequest;
 import dev.surety.protocol.OperatorAction;
-import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProcessorFailure;
 import dev.surety.protocol.ProcessorParked;
 import dev.surety.protocol.RecordFailure;
 import dev.surety.protocol.ResetState;
+import dev.surety.protocol.StateEntry;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.TimerOrigin;
 import dev.surety.protocol.UndeclaredEvents;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Applies the commands that move a processor's checkpoint. Each is conditional on the old one. */
@@ -53,30 +55,41 @@ final class CheckpointApplier {
         }
       }
     }
-    var changes = new StateChanges(stream, checkpoint, EncodedStateEntries.listChanges(commit));
+    CodeRevision revision = getRevision(stream, commit);
+    var changes =
+        new StateChanges(stream, checkpoint, EncodedStateEntries.listChanges(commit), revision);
     if (changes.getStateBytes() > Limits.MAX_STATE_BYTES) {
       return rejectAsInvalid(
           "state: the limit is %d bytes, actual %d"
               .formatted(Limits.MAX_STATE_BYTES, changes.getStateBytes()));
     }
+    List<EventOutput> firstRunOutputs =
+        commit.getOutputsList().stream()
+            .filter(
+                output ->
+                    output.getSourceOffset() >= checkpoint.getRebuildUntilOffset() && !isKeyScan)
+            .toList();
+    var emitChains = new EmitChains(stream);
+    String emitError = emitChains.addOutputs(firstRunOutputs);
+    if (emitError != null) {
+      return rejectAsInvalid(emitError);
+    }
+    emitChains.storeCounts();
     Checkpoint.Builder result =
         checkpoint.toBuilder().setCursor(commit.getNewCursor()).setEpoch(commit.getNewEpoch());
     changes.storeInto(result);
     if (commit.getNewCursor() > checkpoint.getFailure().getEventOffset()) {
       result.clearFailure();
     }
-    if (checkpoint.getCursor() < checkpoint.getRebuildUntilOffset()
-        && stream.state.isApplyingAtLeast(FeatureVersions.SECOND)) {
-      recordRebuildByOlderCode(stream.state, result, commit.getProcessorVersion());
+    if (stream.state.isApplyingAtLeast(FeatureVersions.SECOND)) {
+      StateWriters.recordCommit(stream.state, checkpoint, result, revision, changes);
     }
     stream.setCheckpoint(result);
     if (checkpoint.hasRerunVersion() && !stream.state.needsRebuild(checkpoint)) {
       RerunApplier.applyCommit(stream, checkpoint, commit);
     }
-    for (EventOutput output : commit.getOutputsList()) {
-      if (output.getSourceOffset() >= checkpoint.getRebuildUntilOffset() && !isKeyScan) {
-        applyOutput(stream, commit, output);
-      }
+    for (EventOutput output : firstRunOutputs) {
+      applyOutput(stream, commit, output);
     }
     if (commit.hasUndeclaredEvents()) {
       recordUndeclaredEvents(stream, checkpoint.getProcessorId(), commit.getUndeclaredEvents());
@@ -102,6 +115,7 @@ final class CheckpointApplier {
                     .setFailureCount(failureCount)
                     .setError(command.getError())
                     .setTimeMs(stream.nowMs)
+                    .setBuildNumber(command.getBuildNumber())
                     .setParked(failureCount >= MAX_FAILURE_COUNT || command.getPermanent())
                     .setProcessorVersion(command.getProcessorVersion())));
     if (failureCount == MAX_FAILURE_COUNT || command.getPermanent()) {
@@ -122,11 +136,15 @@ final class CheckpointApplier {
       return CommandResult.STALE;
     }
     String processorId = checkpoint.getProcessorId();
+    long removedHashSum = sumRemovedHashes(stream, checkpoint, command);
     for (String name : command.getSpilledKeysList()) {
       stream.store.delete(stream.keys.createKey(Table.SPILLED_STATE, processorId, name));
     }
     if (command.hasPartialBytes()) {
-      stream.setCheckpoint(
+      storeReset(
+          stream,
+          checkpoint,
+          removedHashSum,
           checkpoint.toBuilder()
               .setRebuildRequired(true)
               .setEpoch(command.getNewEpoch())
@@ -137,10 +155,14 @@ final class CheckpointApplier {
     }
     long startOffset =
         command.hasStartOffset() ? command.getStartOffset() : checkpoint.getStartOffset();
-    stream.setCheckpoint(
+    storeReset(
+        stream,
+        checkpoint,
+        removedHashSum,
         checkpoint.toBuilder()
             .clearRebuildRequired()
             .clearRebuildAtVersion()
+            .clearRebuildAtBuildNumber()
             .setKeyScanEndOffset(
                 SupersedeKeyScan.isActive(checkpoint) ? checkpoint.getPendingEnd() : 0)
             .clearInlineState()
@@ -155,24 +177,38 @@ final class CheckpointApplier {
     return CommandResult.APPLIED;
   }
 
-  /**
-   * The state that {@code workerVersion} rebuilds lacks what only higher versions store. One with
-   * another state version rebuilds it anyway.
-   */
-  private static void recordRebuildByOlderCode(
-      PartitionState state, Checkpoint.Builder checkpoint, int workerVersion) {
-    String processorId = checkpoint.getProcessorId();
-    Stream.concat(
-            Stream.of(state.getProcessor(processorId)),
-            state.getDeployment(processorId).getRolledBackDefinitionsList().stream())
-        .filter(definition -> definition.getStateVersion() == checkpoint.getStateVersion())
-        .mapToInt(ProcessorDefinition::getVersion)
-        .filter(version -> version > workerVersion)
-        .filter(
-            version ->
-                !checkpoint.hasRebuildAtVersion() || version < checkpoint.getRebuildAtVersion())
-        .min()
-        .ifPresent(checkpoint::setRebuildAtVersion);
+  /** Returns 0 unless a rerun compares states. */
+  private static long sumRemovedHashes(
+      StreamWriter stream, Checkpoint checkpoint, ResetState command) {
+    if (!checkpoint.hasRerunStateDifference()) {
+      return 0;
+    }
+    return Stream.concat(
+            command.hasPartialBytes() ? Stream.empty() : checkpoint.getInlineStateList().stream(),
+            command.getSpilledKeysList().stream()
+                .map(
+                    name ->
+                        stream.keys.createKey(
+                            Table.SPILLED_STATE, checkpoint.getProcessorId(), name))
+                .flatMap(key -> Stream.ofNullable(stream.store.get(key, StateEntry.parser()))))
+        .mapToLong(StateChanges::computeHash)
+        .sum();
+  }
+
+  private static void storeReset(
+      StreamWriter stream, Checkpoint previous, long removedHashSum, Checkpoint.Builder result) {
+    if (stream.state.isApplyingAtLeast(FeatureVersions.SECOND)) {
+      StateWriters.recordReset(stream.state, previous, result, removedHashSum);
+    }
+    stream.setCheckpoint(result);
+  }
+
+  static CodeRevision getRevision(StreamWriter stream, Commit commit) {
+    return Builds.getRevision(
+        stream.state,
+        commit.getCondition().getProcessorId(),
+        commit.getProcessorVersion(),
+        commit.getBuildId());
   }
 
   private static void recordUndeclaredEvents(
@@ -229,13 +265,16 @@ final class CheckpointApplier {
       StreamRecord.Builder emitted =
           ForgottenRecords.createEmittedRecord(
               stream, processorId, output.getSourceOffset(), source);
+      EmitChains.setRoot(stream, emitted, output.getSourceOffset(), source);
       stream.appendRecord(emitted.setOriginTimeMs(sourceTimeMs).setEvent(event).build());
     }
     for (int index = 0; index < output.getTimerChangesCount(); index++) {
       TimerOrigin origin =
           TimerOrigin.newBuilder()
               .setProcessorVersion(commit.getProcessorVersion())
+              .setBuildNumber(getRevision(stream, commit).buildNumber())
               .setSourceOffset(output.getSourceOffset())
+              .setSourceState(output.getTimerChanges(index).getSourceState())
               .build();
       TimerApplier.applyChange(
           stream,

@@ -52,7 +52,7 @@ final class DerivedIds {
     return HexFormat.of().formatHex(digest.digest(number.putInt(0, index).array()), 0, 16);
   }
 
-  private static MessageDigest createDigest() {
+  static MessageDigest createDigest() {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {

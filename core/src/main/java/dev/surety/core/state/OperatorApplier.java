@@ -228,6 +228,8 @@ final class OperatorApplier {
         // Otherwise, the records before the failed event can be of types that a deploy has added.
         result.setCursor(offset + 1);
       }
+    } else {
+      new EmitChains(stream).resetCount(offset);
     }
     stream.setCheckpoint(result);
     appendAction(

@@ -4,6 +4,7 @@ import dev.surety.core.effect.EffectRules;
 import dev.surety.core.record.RecordEvents;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.CodeRevision;
 import dev.surety.protocol.Commit;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.FeatureVersions;
@@ -15,6 +16,7 @@ import dev.surety.protocol.RerunEvent;
 import dev.surety.protocol.RerunMark;
 import dev.surety.protocol.RerunPhase;
 import dev.surety.protocol.StreamRecord;
+import dev.surety.protocol.TimerFired;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -184,6 +186,7 @@ final class RerunApplier {
     int version = request.getProcessorVersion();
     boolean hasIds = stream.state.isApplyingAtLeast(FeatureVersions.SECOND);
     if (hasIds) {
+      StateWriters.recordRerunRequest(stream.state, checkpoint);
       addRequestId(checkpoint, request);
     }
     stream.setCheckpoint(checkpoint.setRebuildRequired(true).setRerunVersion(version));
@@ -216,6 +219,8 @@ final class RerunApplier {
     RerunRules.Refusal refusal = rules.findRefusal(offset, mark, commit.getProcessorVersion());
     if (refusal != null) {
       recordRefusal(stream, processorId, offset, refusal.reason());
+    } else if (isTimerOfNewerBuild(stream, commit, offset)) {
+      recordRefusal(stream, processorId, offset, "newer_timer");
     } else if (IndirectOutputs.mayRepeatEffect(stream, processorId, output)) {
       recordRefusal(stream, processorId, offset, "indirect_effect");
     } else {
@@ -231,6 +236,14 @@ final class RerunApplier {
           recordObligations(stream, new SupersedeKeyScan(stream, previous), commit, output));
     }
     stream.store.put(RerunRules.createKey(stream.keys, processorId, offset), result.build());
+  }
+
+  /** Only the commit shows which build runs the event. */
+  private static boolean isTimerOfNewerBuild(StreamWriter stream, Commit commit, long offset) {
+    TimerFired timer = stream.state.getRecord(stream.keys, offset).getTimerFired();
+    return timer.hasOrigin()
+        && CheckpointApplier.getRevision(stream, commit)
+            .isOlderThan(CodeRevision.of(timer.getOrigin()));
   }
 
   /** Returns their offsets. The emitted events and timers of {@code output} are discarded. */

@@ -2,7 +2,12 @@ package dev.surety.core.state;
 
 import dev.surety.core.store.Key;
 import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.CodeRevision;
+import dev.surety.protocol.EntryWriters;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.StateEntry;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -20,27 +25,39 @@ final class StateChanges {
   private final StreamWriter stream;
   private final String processorId;
   private final boolean hadSpilledEntries;
+  private final boolean computesHashes;
   private final Map<String, StateEntry> inlineEntries = new LinkedHashMap<>();
   private final List<StateEntry> changes;
+  private final CodeRevision revision;
+  private final CodeRevision newestWriter;
 
   // By index in changes. A commit can have over a million, so none gets an object of its own.
   private final BitSet spilledDeletions = new BitSet();
   private final BitSet spilledInsertions = new BitSet();
+  private final BitSet updatesOfNewerEntries = new BitSet();
 
   private int inlineBytes;
   private int spilledEntryCount;
   private long stateBytes;
+  private long hashDifference;
 
-  StateChanges(StreamWriter stream, Checkpoint checkpoint, List<StateEntry> changes) {
+  /**
+   * @param revision the code that made {@code changes}
+   */
+  StateChanges(
+      StreamWriter stream, Checkpoint checkpoint, List<StateEntry> changes, CodeRevision revision) {
+    this.revision = revision;
+    newestWriter = StateWriters.getNewestWriter(stream.state, checkpoint);
     this.stream = stream;
     this.changes = changes;
     processorId = checkpoint.getProcessorId();
     spilledEntryCount = checkpoint.getSpilledEntryCount();
     hadSpilledEntries = spilledEntryCount > 0;
     stateBytes = checkpoint.getStateBytes();
+    computesHashes = checkpoint.hasRerunStateDifference();
     for (StateEntry entry : checkpoint.getInlineStateList()) {
       inlineEntries.put(entry.getKey(), entry);
-      inlineBytes += entry.getSerializedSize();
+      inlineBytes += EntryWriters.measureEntry(entry);
     }
     for (int index : findLastChanges(changes)) {
       if (index >= 0) {
@@ -56,10 +73,27 @@ final class StateChanges {
     return stateBytes;
   }
 
+  boolean isEmpty() {
+    return changes.isEmpty();
+  }
+
+  /** Returns what the changes add to the checkpoint's {@code rerun_state_difference}. */
+  long getHashDifference() {
+    return hashDifference;
+  }
+
+  static long computeHash(StateEntry entry) {
+    MessageDigest digest = DerivedIds.createDigest();
+    digest.update(entry.getKeyBytes().asReadOnlyByteBuffer());
+    digest.update((byte) 0);
+    digest.update(entry.getValueJson().asReadOnlyByteBuffer());
+    return ByteBuffer.wrap(digest.digest()).getLong();
+  }
+
   void storeInto(Checkpoint.Builder checkpoint) {
     spilledDeletions.stream().forEach(index -> stream.store.delete(createSpilledKey(index)));
     spilledInsertions.stream()
-        .forEach(index -> stream.store.insert(createSpilledKey(index), changes.get(index)));
+        .forEach(index -> stream.store.insert(createSpilledKey(index), createEntry(index)));
     checkpoint
         .clearInlineState()
         .addAllInlineState(inlineEntries.values())
@@ -93,7 +127,7 @@ final class StateChanges {
   private void removeEntry(int index) {
     StateEntry old = inlineEntries.remove(changes.get(index).getKey());
     if (old != null) {
-      inlineBytes -= old.getSerializedSize();
+      inlineBytes -= EntryWriters.measureEntry(old);
     } else if (hadSpilledEntries) {
       old = stream.store.get(createSpilledKey(index), StateEntry.parser());
       if (old != null) {
@@ -101,20 +135,35 @@ final class StateChanges {
         spilledEntryCount--;
       }
     }
-    stateBytes -= old == null ? 0 : old.getSerializedSize();
+    if (old != null) {
+      stateBytes -= EntryWriters.measureEntry(old);
+      hashDifference += computesHashes ? computeHash(old) : 0;
+      updatesOfNewerEntries.set(
+          index,
+          revision.isOlderThan(newestWriter) && EntryWriters.mayHaveNewerWriter(old, revision));
+    }
   }
 
   private void addEntry(int index) {
     StateEntry entry = changes.get(index);
-    int size = entry.getSerializedSize();
+    int size = EntryWriters.measureEntry(entry);
     stateBytes += size;
+    hashDifference -= computesHashes ? computeHash(entry) : 0;
     if (inlineBytes + size <= MAX_INLINE_BYTES) {
-      inlineEntries.put(entry.getKey(), entry);
+      inlineEntries.put(entry.getKey(), createEntry(index));
       inlineBytes += size;
     } else {
       spilledInsertions.set(index);
       spilledEntryCount++;
     }
+  }
+
+  /** Older code keeps the fields of newer code in an entry that it updates. */
+  private StateEntry createEntry(int index) {
+    return stream.state.isApplyingAtLeast(FeatureVersions.SECOND)
+        ? EntryWriters.markEntry(
+            changes.get(index), updatesOfNewerEntries.get(index) ? newestWriter : revision)
+        : changes.get(index);
   }
 
   private Key createSpilledKey(int index) {

@@ -175,6 +175,7 @@ public final class StateMachine {
               ConfigurationApplier.applyConfiguration(state, command.getConfigure(), nowMs);
           case SET_RUNNING_PROCESSORS ->
               ConfigurationApplier.applyRunningProcessors(state, command.getSetRunningProcessors());
+          case RECORD_BUILDS -> Builds.applyBuilds(state, command.getRecordBuilds());
           case ADVANCE_BACKFILL ->
               ConfigurationApplier.applyBackfill(
                   state, command.getAdvanceBackfill(), observer, nowMs);

@@ -40,6 +40,8 @@ public enum Table {
   SCANNED_KEYS('V'),
   /** Stream, processor and event offset in decimal to IndirectOutput. */
   INDIRECT_OUTPUTS('J'),
+  /** Stream and the offset of an event that was not emitted to EmitCount. */
+  EMIT_COUNTS('M'),
   /**
    * Provider, account and configuration version to the account's definition before that version.
    */

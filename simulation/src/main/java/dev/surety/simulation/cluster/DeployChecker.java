@@ -7,9 +7,11 @@ import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.CheckpointCondition;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
+import dev.surety.protocol.Commit;
 import dev.surety.protocol.Event;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.StartPosition;
@@ -17,11 +19,9 @@ import dev.surety.protocol.StreamHash;
 import dev.surety.protocol.StreamRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +60,19 @@ final class DeployChecker {
     }
   }
 
+  private static final class StateHistory {
+    int highestWriterVersion;
+
+    /** The index of the registration at the last reset. */
+    int resetIndex;
+
+    /** The index of the registration at the last reset without a change of the state version. */
+    int repeatedRebuildIndex;
+
+    long rebuildEndOffset;
+    boolean isRebuiltByOlderCode;
+  }
+
   private static final class PartitionHistory {
     /** By id, in the order of their appends. */
     final Map<String, LedgerEvent> events = new LinkedHashMap<>();
@@ -77,11 +90,8 @@ final class DeployChecker {
     /** The index of the last registration that changed the state version. */
     int rebuildIndex;
 
-    /** The streams to which rolled-back code has committed since their last reset. */
-    final Set<String> olderCodeStreams = new HashSet<>();
-
-    /** By stream, the index of the registration under which such a state was last rebuilt. */
-    final Map<String, Integer> repeatedRebuildIndexes = new HashMap<>();
+    /** By stream. */
+    final Map<String, StateHistory> states = new HashMap<>();
 
     boolean running;
   }
@@ -142,7 +152,7 @@ final class DeployChecker {
     for (int index = 0; index < results.size(); index++) {
       Command command = batch.getCommands(index);
       if (results.get(index) instanceof CommandResult.Applied) {
-        recordRepeatedRebuild(getHistory(partition), command, index);
+        checkRebuild(getHistory(partition), command, index);
       }
       if (results.get(index) instanceof CommandResult.Applied
           && command.getCommit().getCondition().getProcessorId().equals(LedgerRelease.ID)) {
@@ -165,19 +175,37 @@ final class DeployChecker {
   }
 
   /**
-   * A higher version rebuilds what older code has rebuilt, without a change of the state version.
+   * Only two things permit a rebuild: a change of the state version, and a rebuild by code that is
+   * older than a version which has changed the stream's state.
    */
-  private static void recordRepeatedRebuild(
-      PartitionHistory history, Command command, int commandIndex) {
+  private void checkRebuild(PartitionHistory history, Command command, int commandIndex) {
     int registrationCount = history.registrationCounts.get(commandIndex);
-    if (command.getCommit().getCondition().getProcessorId().equals(LedgerRelease.ID)
-        && history.rebuildIndex > 0
-        && history.registrations.subList(0, registrationCount).stream()
-            .anyMatch(code -> code.getVersion() > command.getCommit().getProcessorVersion())) {
-      history.olderCodeStreams.add(command.getStream());
-    } else if (command.getResetState().getCondition().getProcessorId().equals(LedgerRelease.ID)
-        && history.olderCodeStreams.remove(command.getStream())) {
-      history.repeatedRebuildIndexes.put(command.getStream(), registrationCount - 1);
+    StateHistory state =
+        history.states.computeIfAbsent(command.getStream(), stream -> new StateHistory());
+    Commit commit = command.getCommit();
+    CheckpointCondition reset = command.getResetState().getCondition();
+    if (commit.getCondition().getProcessorId().equals(LedgerRelease.ID)) {
+      state.isRebuiltByOlderCode |=
+          commit.getCondition().getCursor() < state.rebuildEndOffset
+              && commit.getProcessorVersion() < state.highestWriterVersion;
+      if (commit.getStateChangesCount() > 0) {
+        state.highestWriterVersion =
+            Math.max(state.highestWriterVersion, commit.getProcessorVersion());
+      }
+    } else if (reset.getProcessorId().equals(LedgerRelease.ID)) {
+      long stateVersionCount =
+          history.registrations.subList(state.resetIndex, registrationCount).stream()
+              .map(ProcessorDefinition::getStateVersion)
+              .distinct()
+              .count();
+      require(stateVersionCount > 1 || state.isRebuiltByOlderCode, "needless rebuild", command);
+      if (stateVersionCount == 1) {
+        state.repeatedRebuildIndex = registrationCount - 1;
+        counts.merge("deploy/repeated_rebuild", 1L, Long::sum);
+      }
+      state.resetIndex = registrationCount - 1;
+      state.rebuildEndOffset = Math.max(state.rebuildEndOffset, reset.getCursor());
+      state.isRebuiltByOlderCode = false;
     }
   }
 
@@ -222,7 +250,9 @@ final class DeployChecker {
   void checkStream(String stream, PartitionState state) {
     PartitionHistory history = getHistory(stream);
     int rebuildIndex =
-        Math.max(history.rebuildIndex, history.repeatedRebuildIndexes.getOrDefault(stream, 0));
+        Math.max(
+            history.rebuildIndex,
+            history.states.getOrDefault(stream, new StateHistory()).repeatedRebuildIndex);
     List<ProcessorDefinition> stateWriters =
         history.registrations.subList(rebuildIndex, history.registrations.size());
     String actual = readOffsets(stream, state);

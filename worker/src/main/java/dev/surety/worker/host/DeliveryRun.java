@@ -1,5 +1,6 @@
 package dev.surety.worker.host;
 
+import dev.surety.protocol.CodeRevision;
 import dev.surety.protocol.DeliveredEvent;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class DeliveryRun {
   private final Delivery delivery;
   private final Processor processor;
+  private final @Nullable CodeRevision rolledBackRevision;
   private final @Nullable HostState state;
   private final Consumer<DeliveryResult> onFinished;
   private final DeliveryResult.Builder result;
@@ -39,11 +41,15 @@ public final class DeliveryRun {
    */
   DeliveryRun(
       Delivery delivery,
-      Processor processor,
+      LoadedProcessor loaded,
       @Nullable HostState state,
       Consumer<DeliveryResult> onFinished) {
     this.delivery = delivery;
-    this.processor = processor;
+    processor = loaded.processor();
+    rolledBackRevision =
+        delivery.getRolledBack()
+            ? new CodeRevision(loaded.definition().getVersion(), delivery.getBuildNumber())
+            : null;
     this.state = state;
     this.onFinished = onFinished;
     result =
@@ -66,8 +72,7 @@ public final class DeliveryRun {
       boolean rebuilding =
           event.getImported()
               || (event.getOffset() < delivery.getRebuildUntilOffset() && !event.getRerun());
-      eventContext =
-          new EventContext(hostState, event.getOffset(), rebuilding, delivery.getRolledBack());
+      eventContext = new EventContext(hostState, event.getOffset(), rebuilding, rolledBackRevision);
       context = eventContext;
     }
     EventOutput output;

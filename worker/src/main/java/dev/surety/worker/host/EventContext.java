@@ -2,6 +2,7 @@ package dev.surety.worker.host;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.surety.protocol.CodeRevision;
 import dev.surety.protocol.Event;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.ObligationRequest;
@@ -16,10 +17,12 @@ import dev.surety.sdk.StateKey;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -31,14 +34,18 @@ final class EventContext implements ProcessorContext {
   private final boolean rebuilding;
   private final Map<String, StateEntry> changes = new LinkedHashMap<>(4);
   private final @Nullable UnknownFields unknownFields;
+  private final Set<String> readNames = new LinkedHashSet<>(4);
+  private boolean hasListedKeys;
   private EventOutput.@Nullable Builder output;
   private volatile boolean closed;
 
   /**
-   * @param rolledBack whether a higher version may have written {@code state}
+   * @param rolledBackRevision the running code, or null unless newer code may have written {@code
+   *     state}
    */
-  EventContext(HostState state, long offset, boolean rebuilding, boolean rolledBack) {
-    unknownFields = rolledBack ? new UnknownFields() : null;
+  EventContext(
+      HostState state, long offset, boolean rebuilding, @Nullable CodeRevision rolledBackRevision) {
+    unknownFields = rolledBackRevision == null ? null : new UnknownFields(rolledBackRevision);
     this.state = state;
     this.offset = offset;
     this.rebuilding = rebuilding;
@@ -63,7 +70,7 @@ final class EventContext implements ProcessorContext {
     for (StateEntry change : List.copyOf(changes.values())) {
       String name = change.getKey();
       changeState(
-          name, unknownFields.mergeValue(name, getCommittedValue(name), change.getValueJson()));
+          name, unknownFields.mergeValue(name, state.findEntry(name), change.getValueJson()));
     }
     unknownFields.checkRemovedObjects();
   }
@@ -73,7 +80,13 @@ final class EventContext implements ProcessorContext {
   }
 
   @Nullable EventOutput buildOutput() {
-    return output == null || rebuilding ? null : output.build();
+    if (output == null || rebuilding) {
+      return null;
+    }
+    if (output.getTimerChangesCount() > 0) {
+      SourceStates.addToTimers(output, state, hasListedKeys ? state.getKeys() : readNames);
+    }
+    return output.build();
   }
 
   @Override
@@ -82,6 +95,7 @@ final class EventContext implements ProcessorContext {
     if (unknownFields != null) {
       unknownFields.recordGet(key);
     }
+    readNames.add(key.name());
     StateEntry change = changes.get(key.name());
     ByteString value = change != null ? change.getValueJson() : getCommittedValue(key.name());
     return value.isEmpty() ? Optional.empty() : Optional.of(key.decodeValue(value.toByteArray()));
@@ -107,6 +121,7 @@ final class EventContext implements ProcessorContext {
   @Override
   public SortedSet<String> getStateKeyNames() {
     checkOpen();
+    hasListedKeys = true;
     SortedSet<String> names = new TreeSet<>(state.getKeys());
     for (StateEntry change : changes.values()) {
       if (change.getValueJson().isEmpty()) {

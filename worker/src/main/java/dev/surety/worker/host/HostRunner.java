@@ -60,6 +60,9 @@ public final class HostRunner {
             .setMaxUncachedStateBytes(maxUncachedStateBytes);
     for (LoadedProcessor loaded : processors.values()) {
       hello.addProcessors(loaded.definition());
+      if (loaded.buildId() != 0) {
+        hello.putBuildIds(loaded.definition().getId(), loaded.buildId());
+      }
     }
     return hello.build();
   }
@@ -99,7 +102,7 @@ public final class HostRunner {
         !delivery.getStateIncluded() || (cached != null && cached.state() == null);
     return new DeliveryRun(
         delivery,
-        loaded.processor(),
+        loaded,
         state,
         result -> {
           if (state == null || omittedByNode || state.getByteCount() > maxUncachedStateBytes) {

@@ -1,5 +1,6 @@
 package dev.surety.worker.host;
 
+import dev.surety.protocol.EntryWriters;
 import dev.surety.protocol.StateEntry;
 import java.util.Collection;
 import java.util.Map;
@@ -51,6 +52,6 @@ final class HostState {
   }
 
   private static int measureEntry(@Nullable StateEntry entry) {
-    return entry == null || entry.getValueJson().isEmpty() ? 0 : entry.getSerializedSize();
+    return entry == null || entry.getValueJson().isEmpty() ? 0 : EntryWriters.measureEntry(entry);
   }
 }

@@ -8,11 +8,23 @@ import dev.surety.sdk.Processor;
 import dev.surety.sdk.ProcessorSpec;
 import java.util.List;
 
-/** A processor and its registration. */
+/**
+ * A processor and its registration.
+ *
+ * @param buildId a hash of its code, or 0
+ */
 public record LoadedProcessor(
-    ProcessorDefinition definition, Processor processor, int maxConcurrency) {
+    ProcessorDefinition definition, Processor processor, int maxConcurrency, long buildId) {
+  public LoadedProcessor(ProcessorDefinition definition, Processor processor, int maxConcurrency) {
+    this(definition, processor, maxConcurrency, 0);
+  }
+
   public LoadedProcessor(ProcessorDefinition definition, Processor processor) {
     this(definition, processor, Integer.MAX_VALUE);
+  }
+
+  public LoadedProcessor withBuildId(long id) {
+    return new LoadedProcessor(definition, processor, maxConcurrency, id);
   }
 
   /** Reads the class's annotation. Throws IllegalArgumentException if it is missing or invalid. */

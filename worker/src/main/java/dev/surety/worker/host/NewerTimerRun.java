@@ -17,9 +17,10 @@ import java.util.Optional;
  * expect it. It would take the timer for another event, or use up its turn by ignoring it.
  *
  * <p>The code runs the timer's source event again, with its output discarded. It expects the timer
- * if it sets one of that name, or as many as the higher version did, since names can be random.
- * What it sets can depend on a state that is gone. So if it sets none, it only has to ask whether
- * the event is a timer, and if it sets others, it has to treat this name unlike an unknown one.
+ * if it sets one of that name, or as many as the higher version did, since names can be random. It
+ * runs on the entries that the higher version read, but these can be missing or incomplete. So if
+ * it sets none, it only has to ask whether the event is a timer, and if it sets others, it has to
+ * treat this name unlike an unknown one.
  */
 record NewerTimerRun(Processor processor, HostEvent event, HostState state) {
   private static final String UNKNOWN_NAME = "surety.unknown";
@@ -31,7 +32,8 @@ record NewerTimerRun(Processor processor, HostEvent event, HostState state) {
     Timer timer = event.timer().orElseThrow();
     NewerTimer origin = event.delivered().getNewerTimer();
     // The current state includes the source event, so the code may take that for a duplicate.
-    List<HostState> states = List.of(state, new HostState(List.of()));
+    List<HostState> states =
+        List.of(SourceStates.decodeState(origin.getSourceState()), state, new HostState(List.of()));
     List<List<String>> nameLists =
         origin.hasSource() ? states.stream().map(this::listTimerNames).toList() : List.of();
     boolean setsNoTimer = nameLists.stream().allMatch(List::isEmpty);
@@ -54,8 +56,9 @@ record NewerTimerRun(Processor processor, HostEvent event, HostState state) {
     }
     if (!observed.timerRead && !origin.getReplayed()) {
       throw new IllegalStateException(
-          ("timer \"%s\": a higher version has set it, and nothing shows that this code expects it."
-                  + " Deploy that version again, give this code a version above it, or skip the event")
+          ("timer \"%s\": a higher version or a newer build has set it, and nothing shows that this"
+                  + " code expects it. Deploy that again, give this code a version above it, or skip"
+                  + " the event")
               .formatted(timer.name()));
     }
     return observed.timerRead;
@@ -99,7 +102,7 @@ record NewerTimerRun(Processor processor, HostEvent event, HostState state) {
   private Optional<EventContext> probeEvent(Event input, HostState initialState) {
     var context =
         new EventContext(
-            initialState, input.offset(), /* rebuilding= */ false, /* rolledBack= */ false);
+            initialState, input.offset(), /* rebuilding= */ false, /* rolledBackRevision= */ null);
     try {
       processor.process(input, context);
       return Optional.of(context);

@@ -8,6 +8,9 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
+import dev.surety.protocol.CodeRevision;
+import dev.surety.protocol.EntryWriters;
+import dev.surety.protocol.StateEntry;
 import dev.surety.sdk.StateKey;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
@@ -20,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the fields of newer code in the state values that one event of rolled back code changes. A
@@ -44,6 +48,15 @@ final class UnknownFields {
   /** The field names of each added object. */
   private final Set<Set<String>> addedObjects = new HashSet<>();
 
+  private final CodeRevision revision;
+
+  /**
+   * @param revision the running code
+   */
+  UnknownFields(CodeRevision revision) {
+    this.revision = revision;
+  }
+
   void recordGet(StateKey<?> key) {
     readKeys.put(key.name(), key);
   }
@@ -60,14 +73,18 @@ final class UnknownFields {
   }
 
   /** Returns the value to commit for a changed key. An empty value is an absent one. */
-  ByteString mergeValue(String name, ByteString storedJson, ByteString writtenJson) {
+  ByteString mergeValue(String name, @Nullable StateEntry entry, ByteString writtenJson) {
     StateKey<?> key = (writtenJson.isEmpty() ? readKeys : writtenKeys).get(name);
     if (key == null) {
       return writtenJson;
     }
+    ByteString storedJson = entry == null ? ByteString.EMPTY : entry.getValueJson();
     JsonNode stored = storedJson.isEmpty() ? MISSING : parseTree(storedJson.toByteArray());
     JsonNode written = writtenJson.isEmpty() ? MISSING : parseTree(writtenJson.toByteArray());
     JsonNode known = stored.isContainerNode() ? readKnown(key, storedJson.toByteArray()) : stored;
+    if (entry != null && !EntryWriters.mayHaveNewerWriter(entry, revision)) {
+      stored = known; // A deploy has removed the other fields.
+    }
     JsonNode merged = written.deepCopy();
     mergeNode(name, stored, known, merged, replacedNames.contains(name));
     if (merged.equals(written)) {
@@ -260,7 +277,7 @@ final class UnknownFields {
 
   private static IllegalStateException createFailure(String path, String reason) {
     return new IllegalStateException(
-        ("state \"%s\": has data that only a higher version knows, and %s."
+        ("state \"%s\": has data that only a higher version or a newer build knows, and %s."
                 + " Deploy that again, or give this code a version above it to drop the data")
             .formatted(path, reason));
   }

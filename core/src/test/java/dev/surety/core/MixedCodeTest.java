@@ -1,0 +1,301 @@
+package dev.surety.core;
+
+import static dev.surety.protocol.BulkAction.BULK_ACTION_RERUN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.surety.core.port.WorkerLink;
+import dev.surety.core.state.StreamKeys;
+import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.DeliveredEvent;
+import dev.surety.protocol.Delivery;
+import dev.surety.protocol.DeliveryResult;
+import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.StateEntry;
+import dev.surety.protocol.WorkerHello;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Several versions or builds of one processor take turns at a stream. */
+class MixedCodeTest extends OperatorTestBase {
+  /** Stores the same entries for each event. */
+  private final class Worker implements WorkerLink {
+    final Deque<Delivery> deliveries = new ArrayDeque<>();
+    final List<Long> replayedOffsets = new ArrayList<>();
+    final ProcessorDefinition definition;
+    final long buildId;
+    final List<StateEntry> entries;
+    boolean fails;
+
+    Worker(int version, int stateVersion, long buildId, List<StateEntry> entries) {
+      this.buildId = buildId;
+      this.entries = entries;
+      definition =
+          fixture.partition.getConfiguration().getProcessors(0).toBuilder()
+              .setVersion(version)
+              .setStateVersion(stateVersion)
+              .build();
+    }
+
+    @Override
+    public WorkerHello getHello() {
+      return WorkerHello.newBuilder()
+          .setWorkerId("worker-" + buildId)
+          .setSupportsRerun(true)
+          .addProcessors(definition)
+          .putBuildIds("main", buildId)
+          .build();
+    }
+
+    @Override
+    public void sendDeliveries(List<Delivery> batch) {
+      deliveries.addAll(batch);
+    }
+
+    /** Processes one event, if it has a delivery. */
+    void answerDelivery() {
+      Delivery delivery = deliveries.pollFirst();
+      if (delivery == null) {
+        return;
+      }
+      DeliveredEvent event = delivery.getEvents(0);
+      if (event.getOffset() < delivery.getRebuildUntilOffset()) {
+        replayedOffsets.add(event.getOffset());
+      }
+      DeliveryResult.Builder result = DeliveryResult.newBuilder().setEpoch(delivery.getEpoch());
+      if (fails) {
+        result.setError("failed");
+      } else {
+        result.setProcessedCount(1).addAllStateChanges(entries);
+      }
+      fixture.partition.handleDeliveryResult(this, result.build());
+      fixture.advanceTime(Duration.ofSeconds(2));
+    }
+  }
+
+  private final List<Worker> connectedWorkers = new ArrayList<>();
+
+  @BeforeEach
+  void removeDefaultWorker() {
+    fixture.partition.removeWorker(fixture);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 1", "false, 1", "true, 3000", "false, 3000"})
+  void laterCodeKeepsAStateThatARerunHasReproduced(boolean raisesVersion, int keyCount) {
+    Worker first = deployWorker(new Worker(1, 0, 1, createEntries(keyCount)));
+    deployWorker(new Worker(raisesVersion ? 2 : 1, 0, 2, createEntries(keyCount)));
+    processEvents("usage1", "usage2");
+    rerunEvents(deployWorker(first));
+
+    Worker third = deployWorker(new Worker(raisesVersion ? 3 : 1, 0, 3, List.of()));
+    processEvents("usage3");
+
+    assertThat(third.replayedOffsets).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void newerCodeKeepsTheRebuiltStateOfAStreamThatItHasNotChanged(boolean raisesVersion) {
+    Worker first = deployWorker(new Worker(1, 0, 1, createEntries(2)));
+    processEvents("usage1");
+    Worker second = deployWorker(new Worker(raisesVersion ? 2 : 1, 0, 2, List.of()));
+    rerunEvents(deployWorker(new Worker(1, 0, first.buildId, createEntries(1))));
+
+    deployWorker(second);
+    processEvents("usage2");
+
+    assertThat(second.replayedOffsets).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 1", "false, 1", "true, 3000", "false, 3000"})
+  void newerCodeRebuildsOnceIfARerunHasDroppedAKey(boolean raisesVersion, int keyCount) {
+    Worker first = deployWorker(new Worker(1, 0, 1, createEntries(keyCount)));
+    Worker second =
+        deployWorker(new Worker(raisesVersion ? 2 : 1, 0, 2, createEntries(keyCount + 1)));
+    processEvents("usage1");
+    rerunEvents(deployWorker(first));
+    processEvents("usage2");
+    rerunEvents(first); // Reproduces the state of the first rerun.
+
+    deployWorker(second);
+    processEvents("usage3", "usage4");
+
+    assertThat(second.replayedOffsets).hasSize(2).startsWith(0L);
+  }
+
+  @Test
+  @ExpectedToFail("The rebuild that restores a higher version's keys also sets those of new code")
+  void laterVersionKeepsAStateThatARerunHasCorrected() {
+    deployWorker(new Worker(2, 0, 2, createEntries(2)));
+    processEvents("usage1");
+    rerunEvents(deployWorker(new Worker(1, 0, 1, createEntries(1))));
+
+    Worker third = deployWorker(new Worker(3, 0, 3, createEntries(3)));
+    appendEvents("usage2");
+    while (third.deliveries.getFirst().getEvents(0).getOffset() == 0) {
+      third.answerDelivery();
+    }
+
+    assertThat(third.deliveries.getFirst().getStateList())
+        .extracting(StateEntry::getKey)
+        .doesNotContain("key-2");
+  }
+
+  @Test
+  void failingEventIsParkedAlthoughAStandbyRunsBetweenTheTries() {
+    Worker newer = deployWorker(new Worker(2, 0, 2, List.of()));
+    Worker standby = connectWorker(new Worker(1, 0, 1, List.of()));
+    newer.fails = true;
+    standby.fails = true;
+    appendEvents("usage1");
+
+    for (int count = 0; count < 4; count++) {
+      answerOneDeliveryAndRestart(newer, standby);
+    }
+
+    assertThat(getFailure().getParked()).isTrue();
+    assertThat(getFailure().getProcessorVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void standbyRetriesAFailedEventOnceItIsRegistered() {
+    Worker newer = deployWorker(new Worker(2, 0, 2, List.of()));
+    Worker standby = connectWorker(new Worker(1, 0, 1, List.of()));
+    newer.fails = true;
+    appendEvents("usage1");
+    newer.answerDelivery();
+    disconnectWorker(newer);
+
+    registerDefinition(standby.definition);
+    runWorkers();
+
+    assertThat(getCheckpoint().getCursor()).isEqualTo(1);
+  }
+
+  @Test
+  void rebuildEndsAlthoughAStandbyRunsBetweenItsDeliveries() {
+    deployWorker(new Worker(2, 0, 2, createEntries(1)));
+    processEvents("usage1", "usage2", "usage3", "usage4", "usage5");
+    Worker newer = deployWorker(new Worker(4, 1, 4, createEntries(1)), /* runsWorker= */ false);
+    Worker standby = connectWorker(new Worker(3, 1, 3, createEntries(1)));
+
+    for (int count = 0; count < 5; count++) {
+      answerOneDeliveryAndRestart(newer, standby);
+    }
+
+    assertThat(newer.replayedOffsets).containsExactly(0L, 1L, 2L, 3L, 4L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void newestBuildTakesEveryRetryAndRebuild(long olderBuildId) {
+    deployWorker(new Worker(1, 0, 9, createEntries(1)));
+    processEvents("usage1", "usage2");
+    disconnectWorker(connectedWorkers.getFirst());
+    Worker older = connectWorker(new Worker(2, 1, olderBuildId, createEntries(1)));
+    Worker newer = connectWorker(new Worker(2, 1, 5, createEntries(2)));
+    registerDefinition(newer.definition);
+    runWorkers();
+    older.fails = true;
+
+    processEvents("usage3", "usage4");
+
+    assertThat(older.replayedOffsets).isEmpty();
+    assertThat(newer.replayedOffsets).containsExactly(0L, 1L);
+    assertThat(getCheckpoint().getCursor()).isEqualTo(4);
+  }
+
+  /** The standby has the time for one delivery while the worker is gone. */
+  private void answerOneDeliveryAndRestart(Worker worker, Worker standby) {
+    standby.answerDelivery();
+    worker.answerDelivery();
+    disconnectWorker(worker);
+    standby.answerDelivery();
+    connectWorker(worker);
+  }
+
+  private Worker deployWorker(Worker worker) {
+    return deployWorker(worker, /* runsWorker= */ true);
+  }
+
+  private Worker deployWorker(Worker worker, boolean runsWorker) {
+    List.copyOf(connectedWorkers).forEach(this::disconnectWorker);
+    registerDefinition(worker.definition);
+    connectWorker(worker);
+    if (runsWorker) {
+      runWorkers();
+    }
+    return worker;
+  }
+
+  private void registerDefinition(ProcessorDefinition definition) {
+    var configuration = fixture.partition.getConfiguration().toBuilder();
+    fixture.partition.offerConfiguration(
+        configuration
+            .setVersion(configuration.getVersion() + 1)
+            .setProcessors(0, definition)
+            .build());
+    fixture.advanceTime(Duration.ofSeconds(1));
+  }
+
+  private Worker connectWorker(Worker worker) {
+    connectedWorkers.add(worker);
+    fixture.partition.addWorker(worker);
+    fixture.advanceTime(Duration.ofSeconds(1));
+    return worker;
+  }
+
+  private void disconnectWorker(Worker worker) {
+    connectedWorkers.remove(worker);
+    worker.deliveries.clear();
+    fixture.partition.drainWorker(worker);
+    fixture.partition.removeWorker(worker);
+    fixture.advanceTime(Duration.ofSeconds(1));
+  }
+
+  private void processEvents(String... ids) {
+    appendEvents(ids);
+    runWorkers();
+  }
+
+  private void rerunEvents(Worker worker) {
+    worker.replayedOffsets.clear();
+    runAction(BULK_ACTION_RERUN);
+    runWorkers();
+    assertThat(worker.replayedOffsets).isNotEmpty();
+  }
+
+  private void runWorkers() {
+    fixture.advanceTime(Duration.ofSeconds(1));
+    for (int count = 0; count < 20; count++) {
+      connectedWorkers.forEach(Worker::answerDelivery);
+    }
+  }
+
+  private Checkpoint getCheckpoint() {
+    return fixture.partition.getState().findCheckpoint(new StreamKeys(STREAM), "main");
+  }
+
+  private static List<StateEntry> createEntries(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(
+            index ->
+                StateEntry.newBuilder()
+                    .setKey("key-" + index)
+                    .setValueJson(ByteString.copyFromUtf8("{}"))
+                    .build())
+        .toList();
+  }
+}

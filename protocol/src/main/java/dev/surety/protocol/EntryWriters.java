@@ -1,0 +1,32 @@
+package dev.surety.protocol;
+
+/** Marks a stored state entry with the newest code whose fields it can have. */
+public final class EntryWriters {
+  private EntryWriters() {}
+
+  /** Leaves a scalar unmarked, because it has no fields. */
+  public static StateEntry markEntry(StateEntry entry, CodeRevision writer) {
+    byte firstByte = entry.getValueJson().byteAt(0);
+    return firstByte == '{' || firstByte == '['
+        ? entry.toBuilder()
+            .setWriterVersion(writer.version())
+            .setWriterBuildNumber(writer.buildNumber())
+            .build()
+        : entry;
+  }
+
+  /** Whether code that is newer than {@code revision} may have written {@code entry}. */
+  public static boolean mayHaveNewerWriter(StateEntry entry, CodeRevision revision) {
+    return !entry.hasWriterVersion()
+        || revision.isOlderThan(
+            new CodeRevision(entry.getWriterVersion(), entry.getWriterBuildNumber()));
+  }
+
+  /** Returns the size that counts against the state limit, which excludes the mark. */
+  public static int measureEntry(StateEntry entry) {
+    return (entry.hasWriterVersion()
+            ? entry.toBuilder().clearWriterVersion().clearWriterBuildNumber().build()
+            : entry)
+        .getSerializedSize();
+  }
+}
