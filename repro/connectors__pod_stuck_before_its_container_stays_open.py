@@ -1,17 +1,20 @@
 #!/usr/bin/env python3
 """Two scheduled pods never reach their container: one's network setup keeps failing (ContainerCreating), and the other's
 injected init container cannot be pulled (PodInitializing). The TTL is 5 s and doubt_timeout is 10 s.
+The first has waited for an hour by its creationTimestamp, since a younger one may only be pulling its image.
 
 Expected: each has an outcome other than fulfilled within 40 s. Without the trigger, the pod's own image cannot be pulled.
 """
 import json
 import sys
+import time
 
 sys.dont_write_bytecode = True
 import connectors_support as mocks
 import support
 
 REASONS = {"network": "ContainerCreating", "init": "PodInitializing"}
+CREATION_TIMESTAMP = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() - 3600))
 clusters = {case: mocks.KubernetesMock() for case in REASONS}
 
 
@@ -22,6 +25,8 @@ def create_response(request):
         pull_reason = "ImagePullBackOff" if container["image"].islower() else "InvalidImageName"
         state = {"waiting": {"reason": REASONS[case] if mocks.HAS_TRIGGER else pull_reason}}
         pod["metadata"]["resourceVersion"] = "1"
+        if case == "network":
+            pod["metadata"]["creationTimestamp"] = CREATION_TIMESTAMP
         pod["spec"]["nodeName"] = "worker-1"
         pod["status"] = {"phase": "Pending", "containerStatuses": [{"name": "sandbox", "state": state}]}
         if mocks.HAS_TRIGGER and case == "init":

@@ -67,6 +67,8 @@ final class EvidenceMessages {
         createEvidence(toMessage(evidence.kind()), evidence.message(), redactor)
             .setHandle(handle)
             .setMisconfigured(evidence.kind() == Kind.APPLIED_BUT_MISCONFIGURED)
+            .setInconclusive(evidence.kind() == Kind.INCONCLUSIVE)
+            .setReplayed(evidence.kind() == Kind.REFUSED && HttpStatuses.isReplayed(response))
             .setScope(toMessage(evidence.scope()));
     if (message.getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED) {
       setResult(message, evidence.result(), response, body, redactor);
@@ -193,7 +195,7 @@ final class EvidenceMessages {
       case THROTTLED -> EvidenceKind.EVIDENCE_KIND_THROTTLED;
       case MISCONFIGURED -> EvidenceKind.EVIDENCE_KIND_MISCONFIGURED;
       case NOT_APPLIED -> EvidenceKind.EVIDENCE_KIND_NOT_APPLIED;
-      case PENDING -> EvidenceKind.EVIDENCE_KIND_PENDING;
+      case PENDING, INCONCLUSIVE -> EvidenceKind.EVIDENCE_KIND_PENDING;
       case ABSENT -> EvidenceKind.EVIDENCE_KIND_ABSENT;
       case PREPARED -> EvidenceKind.EVIDENCE_KIND_PREPARED;
       case MORE_PAGES -> EvidenceKind.EVIDENCE_KIND_MORE_PAGES;

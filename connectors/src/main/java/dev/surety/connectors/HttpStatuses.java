@@ -1,5 +1,6 @@
 package dev.surety.connectors;
 
+import dev.surety.sdk.connector.ProviderResponse;
 import dev.surety.sdk.connector.Evidence;
 
 /** What an HTTP status proves about a send by itself, whichever server on the path wrote it. */
@@ -23,5 +24,10 @@ public final class HttpStatuses {
             : common;
       }
     };
+  }
+
+  /** Whether the provider has repeated its stored response to the request's idempotency key. */
+  public static boolean isReplayed(ProviderResponse response) {
+    return response.getHeader("Idempotent-Replayed").orElse("").equals("true");
   }
 }

@@ -1,5 +1,7 @@
 package dev.surety.connectors;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.surety.sdk.connector.ProviderRequest;
@@ -24,7 +26,26 @@ final class Redactor {
   /** Of JSON text that is nested in strings up to three times. */
   private static final int MAX_BACKSLASH_COUNT = 7;
 
+  /** Base64 of base64 is searched, and no deeper nesting. */
+  private static final int MAX_DECODING_DEPTH = 2;
+
+  /** Either alphabet, with the line breaks and the escapes that its transport can add. */
+  private static final Pattern BASE64_RUN =
+      Pattern.compile(
+          "(?:[\\w+/-]|\\\\++/|\\\\++u002[bBfF]|%2[bBfF]|\\r?\\n|(?:\\\\r)?\\\\n)++");
+
+  private static final Pattern BASE64_FILLER = Pattern.compile("\\\\[rn]|[\\\\\\r\\n]");
+
+  /** An entity, whose ampersand may be escaped again. The groups are hexadecimal and decimal. */
+  private static final Pattern HTML_ENTITY =
+      Pattern.compile(
+          "&(?:amp;){0,2}(?:#x0*([0-9a-f]{1,4})|#0*([0-9]{1,5})|[a-z]{2,8});",
+          Pattern.CASE_INSENSITIVE);
+
   private final List<String> encodedSecrets;
+
+  /** No shorter run of base64 can hold a secret. */
+  private final int minRunLength;
 
   Redactor(Collection<String> secrets) {
     encodedSecrets =
@@ -33,17 +54,61 @@ final class Redactor {
             .distinct()
             .sorted(Comparator.comparingInt(String::length).reversed())
             .toList();
+    minRunLength =
+        encodedSecrets.stream()
+            .filter(secret -> secret.length() >= MIN_FRAGMENT_LENGTH)
+            .mapToInt(secret -> secret.length() * 4 / 3)
+            .min()
+            .orElse(Integer.MAX_VALUE);
   }
 
   String redactText(String text) {
     String result = text;
     for (int index = 0; index < encodedSecrets.size(); index++) {
-      String secret = encodedSecrets.get(index);
-      if (result.length() >= secret.length()) {
-        result = replaceEscaped(result.replace(secret, REPLACEMENT), secret);
-      }
+      result = replaceSecret(result, encodedSecrets.get(index));
     }
-    return result;
+    return redactBase64(result, MAX_DECODING_DEPTH);
+  }
+
+  private static String replaceSecret(String text, String secret) {
+    return text.length() < secret.length()
+        ? text
+        : replaceEscaped(text.replace(secret, REPLACEMENT), secret);
+  }
+
+  /** Replaces each run of base64 whose data has a secret in any of its encodings. */
+  private String redactBase64(String text, int depth) {
+    if (depth == 0 || text.length() < minRunLength) {
+      return text;
+    }
+    return BASE64_RUN
+        .matcher(text)
+        .replaceAll(
+            run ->
+                run.group().length() >= minRunLength
+                        && decodeRun(run.group()).anyMatch(data -> hasSecret(data, depth - 1))
+                    ? REPLACEMENT
+                    : Matcher.quoteReplacement(run.group()));
+  }
+
+  private boolean hasSecret(String data, int depth) {
+    // A shorter secret could occur in the random bytes of a wrong alignment.
+    return encodedSecrets.stream()
+            .filter(secret -> secret.length() >= MIN_FRAGMENT_LENGTH)
+            .anyMatch(secret -> !replaceSecret(data, secret).equals(data))
+        || !redactBase64(data, depth).equals(data);
+  }
+
+  /** Decodes {@code run} at each alignment, since other text can precede the base64. */
+  private static Stream<String> decodeRun(String run) {
+    String digits =
+        BASE64_FILLER
+            .matcher(
+                run.replaceAll("%2[bB]|\\\\u002[bB]|-", "+").replaceAll("%2[fF]|\\\\u002[fF]|_", "/"))
+            .replaceAll("");
+    return IntStream.range(0, 4)
+        .mapToObj(count -> "A".repeat(count) + digits + "A".repeat(-(count + digits.length()) & 3))
+        .map(aligned -> new String(Base64.getDecoder().decode(aligned), UTF_8));
   }
 
   private static Stream<String> listEncodings(String secret) {
@@ -55,7 +120,13 @@ final class Redactor {
             text ->
                 Stream.concat(
                     Stream.of(text, text.replace(' ', '+'), ProviderRequest.encodeComponent(text)),
-                    listBase64Encodings(text.getBytes(UTF_8))));
+                    Stream.concat(listHexEncodings(text.getBytes(UTF_8)), listBase64Encodings(text.getBytes(UTF_8)))));
+  }
+
+  private static Stream<String> listHexEncodings(byte[] secret) {
+    return Stream.of(HexFormat.of(), HexFormat.of().withUpperCase())
+        .map(format -> format.formatHex(secret))
+        .filter(text -> secret.length >= MIN_FRAGMENT_LENGTH);
   }
 
   /** Covers both alphabets, and every position of the secret within the encoded data. */
@@ -80,7 +151,7 @@ final class Redactor {
 
   /** Replaces each occurrence in which characters are escaped, or lines are wrapped. */
   private static String replaceEscaped(String text, String secret) {
-    if (text.indexOf('%') < 0 && text.indexOf('\\') < 0 && text.indexOf('\n') < 0) {
+    if (text.indexOf('%') < 0 && text.indexOf('&') < 0 && text.indexOf('\\') < 0 && text.indexOf('\n') < 0) {
       return text;
     }
     var result = new StringBuilder();
@@ -117,7 +188,7 @@ final class Redactor {
         .orElse(index);
   }
 
-  /** Returns the index after {@code expected} or its percent or JSON escape, or -1. */
+  /** Returns the index after {@code expected} or its percent, HTML or JSON escape, or -1. */
   private static int matchCharacter(String text, int index, char expected) {
     if (index >= text.length()) {
       return -1;
@@ -126,6 +197,11 @@ final class Redactor {
       int digitIndex = expected != '%' && text.startsWith("25", index + 1) ? index + 3 : index + 1;
       if (hasHexDigits(text, digitIndex, 2, expected)) {
         return digitIndex + 2;
+      }
+    } else if (text.charAt(index) == '&') {
+      Matcher entity = HTML_ENTITY.matcher(text).region(index, text.length());
+      if (entity.lookingAt() && mayStandFor(entity, expected)) {
+        return entity.end();
       }
     } else if (text.charAt(index) == '\\') {
       int nextIndex = index + 1;
@@ -143,6 +219,16 @@ final class Redactor {
       }
     }
     return text.charAt(index) == expected ? index + 1 : -1;
+  }
+
+  /** A named entity counts as any character but an ASCII letter or digit, which have no name. */
+  private static boolean mayStandFor(Matcher entity, char expected) {
+    if (entity.group(1) != null) {
+      return Integer.parseInt(entity.group(1), 16) == expected;
+    }
+    return entity.group(2) != null
+        ? Integer.parseInt(entity.group(2)) == expected
+        : expected > 'z' || !Character.isLetterOrDigit(expected);
   }
 
   private static boolean hasHexDigits(String text, int index, int digitCount, char expected) {

@@ -84,6 +84,8 @@ class HttpConnectorTest {
       SEND, 200, declined", UNKNOWN
       SEND, 200, open, APPLIED
       SEND, 200, failed, UNKNOWN
+      SEND, 200, bounced, UNKNOWN
+      SEND, 200, Succeeded, APPLIED
       SEND, 201, PAYMENT_REJECTED, UNKNOWN
       SEND, 200, processing, UNKNOWN
       SEND, 206, , UNKNOWN
@@ -138,10 +140,15 @@ class HttpConnectorTest {
 
   @ParameterizedTest
   @CsvSource({
-    "lookup_lag: 0s, 200, failed, PENDING",
-    "abort: true, 200, failed, UNKNOWN",
-    "lookup_lag: 0s, 200, bounced, PENDING",
-    "abort: true, 200, bounced, PENDING",
+    "lookup_lag: 0s, 200, failed, INCONCLUSIVE",
+    "abort: true, 200, failed, INCONCLUSIVE",
+    "abort: true, 200, CA, INCONCLUSIVE",
+    "abort: true, 200, queued, PENDING",
+    "abort: true, 200, transcoding, PENDING",
+    "abort: true, 202, CA, PENDING",
+    "abort: true, 200, succeeded, APPLIED",
+    "lookup_lag: 0s, 200, bounced, INCONCLUSIVE",
+    "abort: true, 200, bounced, INCONCLUSIVE",
     "abort: true, 202, , PENDING",
     "lookup_lag: 0s, 200, , APPLIED"
   })
@@ -152,6 +159,37 @@ class HttpConnectorTest {
     String body = state == null ? "{}" : "{\"state\":\"" + state + "\"}";
 
     assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, status, body))).isEqualTo(expectedKind);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {"name":"failed"} |        | UNKNOWN
+          ["failed"]        |        | UNKNOWN
+          false             |        | UNKNOWN
+          3                 |        | UNKNOWN
+          "not_sent"        |        | UNKNOWN
+          "abgelehnt"       |        | UNKNOWN
+          "CA"              |        | UNKNOWN
+          null              |        | APPLIED
+          "sent"            |        | APPLIED
+          "sent"            | open   | UNKNOWN
+          "absent"          | *      | UNKNOWN
+          "DECLINED"        | *      | UNKNOWN
+          "CA"              | TX, ca | APPLIED
+          3                 | 3      | APPLIED
+          {"name":"Ohio"}   | *      | APPLIED
+          """)
+  void takesOnlyAKnownStateForASuccess(String state, String appliedStates, String expectedKind) {
+    if (appliedStates != null) {
+      fixture.configure(PROVIDER + ", applied_states: '" + appliedStates + "'");
+    }
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 200, "{\"state\":" + state + '}')))
+        .isEqualTo(expectedKind);
   }
 
   @Test

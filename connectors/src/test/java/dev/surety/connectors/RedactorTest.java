@@ -1,5 +1,6 @@
 package dev.surety.connectors;
 
+import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,7 +17,7 @@ class RedactorTest {
   private final Redactor redactor = new Redactor(List.of(SECRET));
 
   @ParameterizedTest
-  @CsvSource({"/, %2B", "%2f, %2b", "%252F, %252B", "\\/, \\u002B", "\\\\\\/, \\\\u002b"})
+  @CsvSource({"/, %2B", "%2f, %2b", "%252F, %252B", "\\/, \\u002B", "\\\\\\/, \\\\u002b", "&#47;, &#043;", "&#x2F;, &#X2b;", "&sol;, &plus;", "&amp;#x2f;, &amp;#43;"})
   void redactsAnyMixOfEscapes(String slash, String plus) {
     String echo = SECRET.replace("/", slash).replace("+", plus);
 
@@ -40,6 +41,41 @@ class RedactorTest {
       assertThat(redactor.redactText(encoder.encodeToString(data)).replace("[redacted]", ""))
           .hasSizeLessThanOrEqualTo(maxKeptLength);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"%2F, %2B", "%2f, +", "\\/, +", "/, \\u002B", "&#x2F;, &#43;"})
+  void redactsBase64OfAnEscapedSecret(String slash, String plus) {
+    String escaped = SECRET.replace("/", slash).replace("+", plus);
+
+    for (String prefix : List.of("", "a", "token=", "{\"authorization\": \"Bearer ")) {
+      byte[] data = (prefix + escaped + "\"}").getBytes(UTF_8);
+      String base64 = Base64.getEncoder().encodeToString(data);
+      for (String echo :
+          List.of(
+              base64,
+              "x/" + base64,
+              base64.replace("/", "\\/").replace("+", "%2B"),
+              Base64.getUrlEncoder().encodeToString(data),
+              Base64.getMimeEncoder().encodeToString(data),
+              Base64.getEncoder().encodeToString(base64.getBytes(UTF_8)))) {
+        assertThat(redactor.redactText("id: " + echo + '.')).matches("id: \\[redacted]=*\\.");
+      }
+    }
+  }
+
+  @Test
+  void redactsHexadecimalBytes() {
+    String echo = HexFormat.of().formatHex(SECRET.getBytes(UTF_8));
+
+    assertThat(redactor.redactText(echo)).isEqualTo("[redacted]");
+  }
+
+  @Test
+  void keepsLongBase64WithoutASecret() {
+    String text = Base64.getMimeEncoder().encodeToString("data ".repeat(20_000).getBytes(UTF_8));
+
+    assertThat(redactor.redactText(text)).isEqualTo(text);
   }
 
   @Test

@@ -134,7 +134,7 @@ class ReplyBodyTest {
           {"rate":{"a":1}               | UNKNOWN
           {'state': 'declined'}         | UNKNOWN
           {"state":"unblocked"}         | APPLIED
-          {"state":"failover_complete"} | APPLIED
+          {"state":"failover_complete"} | UNKNOWN
           {"state":"paymentFailed"}     | UNKNOWN
           """)
   void tellsAWholeBodyFromOneThatMayDenyTheEffect(String body, String expectedKind) {

@@ -1,5 +1,8 @@
 package dev.surety.connectors;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.Collections;
+import java.time.Duration;
 import static dev.surety.connectors.GatewayFixture.KEY;
 import static dev.surety.connectors.GatewayFixture.getKindName;
 import static dev.surety.protocol.CallKind.CALL_KIND_ABORT;
@@ -433,8 +436,77 @@ class VendorConnectorsTest {
     configure("stripe_refund");
     String body = quote("{'error':{'code':'balance_insufficient'}}");
 
-    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 400, body, "Idempotent-Replayed: true")))
-        .isEqualTo("THROTTLED");
+    Evidence replay = fixture.runCall(CALL_KIND_SEND, 400, body, "Idempotent-Replayed: true");
+
+    assertThat(getKindName(replay)).isEqualTo("REFUSED");
+    assertThat(replay.getReplayed()).isTrue();
+    assertThat(fixture.runCall(CALL_KIND_SEND, 400, body).getReplayed()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ContainerCreating, '', 1, 7, PENDING",
+    "ContainerCreating, '', 11, 7, MORE_PAGES",
+    "PodInitializing, PodInitializing, 1, 7, PENDING",
+    "PodInitializing, PodInitializing, 11, 7, MORE_PAGES",
+    "PodInitializing, ImagePullBackOff, 1, 7, MORE_PAGES",
+    "CreateContainerError, '', 1, '', INCONCLUSIVE"
+  })
+  void kubernetesBarsAPodThatIsStuckBeforeItsContainer(
+      String reason, String initReason, int ageMinutes, String resourceVersion, String expectedKind)
+      throws IOException {
+    configure("kubernetes");
+    fixture.handle = fetchPodName();
+    String pod =
+        quote(
+                "{'metadata':{'name':'%s','resourceVersion':'%s','creationTimestamp':'%s'},'spec':{'nodeName':'n'},"
+                    + "'status':{'phase':'Pending','containerStatuses':[{'name':'sandbox','state':{'waiting':{'reason':'%s'}}}],"
+                    + "'initContainerStatuses':[{'name':'mesh','state':{'waiting':{'reason':'%s'}}}]}}")
+            .formatted(
+                fixture.handle,
+                resourceVersion,
+                Instant.now().minus(Duration.ofMinutes(ageMinutes)),
+                reason,
+                initReason);
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_LOOKUP, 200, pod))).isEqualTo("PENDING");
+    assertThat(getKindName(fixture.runCall(CALL_KIND_ABORT, 200, pod))).isEqualTo(expectedKind);
+  }
+
+  @Test
+  void kubernetesTriesAPlaceholderImageIfAPolicyRefusesTheTombstone() throws IOException {
+    configure("kubernetes");
+    String refusal = quote("{'kind':'Status','reason':'Forbidden','message':'denied by policy'}");
+
+    Evidence first = fixture.runCall(CALL_KIND_ABORT, 403, refusal);
+    assertThat(getKindName(first)).isEqualTo("MORE_PAGES");
+    fixture.pageCursor = first.getHandle();
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_ABORT, 403, refusal))).isEqualTo("REFUSED");
+    assertThat(fixture.getLastRequest().body()).contains("registry.k8s.io/pause");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A page over 8 MiB is abridged, and so proves no absence",
+      withExceptions = AssertionError.class)
+  void githubReadsPastAPageOfLargePullRequests() throws IOException {
+    configure("github");
+    String pullRequest =
+        quote("{'number':1,'created_at':'2020-01-01T00:00:00Z','head':{'ref':'other'},'body':'%s'}");
+    assertThat(lookUpPullRequests(pullRequest.formatted("漢"))).isEqualTo("MORE_PAGES");
+
+    assertThat(lookUpPullRequests(pullRequest.formatted("漢".repeat(65_536))))
+        .isEqualTo("MORE_PAGES");
+  }
+
+  /** Answers the first lookup with as many copies of {@code pullRequest} as it asks for. */
+  private String lookUpPullRequests(String pullRequest) {
+    fixture.runCall(CALL_KIND_LOOKUP, 200, "[]");
+    int count =
+        Integer.parseInt(fixture.getLastRequest().line().replaceAll(".*per_page=(\\d+).*", "$1"));
+    String page = '[' + String.join(",", Collections.nCopies(count, pullRequest)) + ']';
+    return getKindName(fixture.runCall(CALL_KIND_LOOKUP, 200, page));
   }
 
   @ParameterizedTest
@@ -562,7 +634,7 @@ class VendorConnectorsTest {
 
     fixture.pageCursor = fixture.runCall(CALL_KIND_ABORT, 200, stuck).getHandle();
     String barred = pod.formatted(fixture.handle, "surety.dev/WITHDRAWN", reason);
-    assertThat(getKindName(fixture.runCall(CALL_KIND_ABORT, 200, barred))).isEqualTo("PENDING");
+    assertThat(getKindName(fixture.runCall(CALL_KIND_ABORT, 200, barred))).isEqualTo("INCONCLUSIVE");
     assertThat(fixture.getLastRequest().line()).startsWith("PATCH ");
     assertThat(fixture.getLastRequest().body())
         .contains(quote("'resourceVersion':'7'"), "surety.dev/WITHDRAWN");

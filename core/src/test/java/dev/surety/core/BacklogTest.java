@@ -104,14 +104,14 @@ class BacklogTest {
     fixture.advanceTime(Duration.ofSeconds(6));
 
     assertThat(countQueuedRequests("other")).isEqualTo(1);
-    assertThat(countQueuedRequests("")).isEqualTo(124_999);
+    assertThat(countQueuedRequests("")).isEqualTo(249_999);
 
     // The lane's next head is of the full account, which is then charged for it.
     fixture.processor = event -> List.of(createObligation("t").build());
     fixture.append("z-last-in-key-order", createEvent("b", "t"));
     fixture.advanceTime(Duration.ofSeconds(1));
     assertThat(countQueuedRequests("other")).isZero();
-    assertThat(countQueuedRequests("")).isEqualTo(125_000);
+    assertThat(countQueuedRequests("")).isEqualTo(250_000);
   }
 
   /** Each blocked lane is on a stream of its own, so that only its account or target is heavy. */
@@ -120,6 +120,7 @@ class BacklogTest {
   void queuesAnotherLaneHoweverManyAccountsAndTargetsAreBlocked(int accountCount, int targetCount) {
     var memory = new PartitionMemory(2L << 20);
     memory.setReplicaCount(1);
+    memory.extraLanes.forceReserve(memory.extraLanes.getLimit());
     int maxLaneCount = memory.scaleLimit(125_000);
     var small = new PartitionFixture(KEYS_ONLY, PartitionSettings.DEFAULT.withMemory(memory));
     small.permitsAvailable = false;
@@ -158,7 +159,7 @@ class BacklogTest {
     small.stallsCall = call -> true;
     small.append(stream, createEvent("a", "t"));
     small.permitsAvailable = false;
-    for (int index = 0; index < 2 * memory.scaleLimit(125_000); index++) {
+    for (int index = 0; index < 2 * memory.scaleLimit(250_000); index++) {
       small.append("s-" + index, createEvent("a", "t"));
     }
 
@@ -174,6 +175,7 @@ class BacklogTest {
   void dividesOneLimitOfLanesAmongTheProviders() {
     var memory = new PartitionMemory(2L << 30);
     memory.setReplicaCount(500);
+    memory.extraLanes.forceReserve(memory.extraLanes.getLimit());
     int limit = memory.scaleLimit(125_000);
     var small = new PartitionFixture(KEYS_ONLY, PartitionSettings.DEFAULT.withMemory(memory));
     small.configure(next -> next.addProviders(next.getProviders(0).toBuilder().setName("chat")));
@@ -194,6 +196,33 @@ class BacklogTest {
   }
 
   @Test
+  void oneProviderExceedsItsPartWhileTheNodeHasMemoryAndReturnsIt() {
+    var memory = new PartitionMemory(2L << 30);
+    memory.setReplicaCount(500);
+    int limit = memory.scaleLimit(250_000);
+    var small = new PartitionFixture(KEYS_ONLY, PartitionSettings.DEFAULT.withMemory(memory));
+    small.configure(next -> next.addProviders(next.getProviders(0).toBuilder().setName("chat")));
+    small.permitsAvailable = false;
+    small.processor =
+        event ->
+            IntStream.range(0, limit + 100)
+                .mapToObj(index -> createObligation("t" + index).build())
+                .toList();
+    small.append("s", createEvent("a", "t"));
+    assertThat(small.queuedRequests.size()).isEqualTo(limit);
+    long usedBytes = memory.extraLanes.getUsed();
+
+    small.changeLeader();
+    small.advanceTime(Duration.ofSeconds(10));
+    assertThat(memory.extraLanes.getUsed()).isPositive().isEqualTo(usedBytes);
+
+    small.grantPermits();
+    small.advanceTime(Duration.ofMinutes(5));
+    assertThat(small.calls.size()).isEqualTo(limit + 100);
+    assertThat(memory.extraLanes.getUsed()).isZero();
+  }
+
+  @Test
   void resolutionWaitsForAFormerLeaderBesideAFullLaneTable() {
     var memory = new PartitionMemory(2L << 20);
     memory.setReplicaCount(1);
@@ -203,7 +232,7 @@ class BacklogTest {
     small.provider = call -> EvidenceKind.EVIDENCE_KIND_PENDING;
     small.append("zzzzzzzz", createEvent("a", "t"));
     small.permitsAvailable = false;
-    for (int index = 0; index < 2 * memory.scaleLimit(125_000); index++) {
+    for (int index = 0; index < 2 * memory.scaleLimit(250_000); index++) {
       small.append("s-" + index, createEvent("a", "t"));
     }
     small.restart();

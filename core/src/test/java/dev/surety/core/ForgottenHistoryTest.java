@@ -332,6 +332,30 @@ class ForgottenHistoryTest {
     assertThat(fixture.calls).extracting(call -> call.id().offset()).containsExactly(3L);
   }
 
+  @Test
+  void withheldObligationReleasesItsLaneAlthoughEachLookupRepeatsTheLast() {
+    createFixture(Contract.newBuilder().setKeyRetentionMs(600_000).setLookupLagMs(0).build());
+    fixture.changeProvider(provider -> provider.setDoubtTimeoutMs(600_000));
+    fixture.provider =
+        call ->
+            call.kind() == CallKind.CALL_KIND_SEND
+                ? EvidenceKind.EVIDENCE_KIND_APPLIED
+                : EvidenceKind.EVIDENCE_KIND_ABSENT;
+    fixture.append("s", createEvent("a", "t"), createEvent("b", "t"));
+    recordRestore(Duration.ofSeconds(1));
+    fixture.operate("s", OperatorRequest.newBuilder().setCancelOffset(2));
+
+    fixture.grantPermits();
+    fixture.advanceTime(Duration.ofMinutes(2));
+    assertThat(fixture.getObligation("s", 2).hasOpen()).isTrue();
+    fixture.advanceTime(Duration.ofMinutes(2));
+
+    assertThat(fixture.calls)
+        .filteredOn(call -> call.kind() == CallKind.CALL_KIND_SEND)
+        .extracting(call -> call.id().offset())
+        .containsExactly(3L);
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 1, CAUSE_NONE", "2, 2, CAUSE_NONE", "1, 2, CAUSE_OUTCOME_UNKNOWN"})
   void backlogIsSentOnlyIfItsProcessorHasTheVersionOfTheBackup(

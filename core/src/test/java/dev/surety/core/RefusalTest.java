@@ -1,5 +1,6 @@
 package dev.surety.core;
 
+import dev.surety.protocol.Evidence;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_APPLIED;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_PREPARED;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_REFUSED;
@@ -54,6 +55,31 @@ class RefusalTest extends EffectTestBase {
     advanceSeconds(15);
 
     assertThat(getState("invalid")).isEqualTo("failed/invalid");
+  }
+
+  /** The key retention is 10 minutes. A longer timeout waits for a reply that is no replay. */
+  @ParameterizedTest
+  @CsvSource({"120, 100, 160", "600, 1100, 1300"})
+  void failsAReplayedRefusalOnlyByTimeout(int timeoutSeconds, int openSeconds, int failedSeconds) {
+    startPartition(
+        KEYS.toBuilder().setKeyRetentionMs(600_000).build(),
+        EVIDENCE_KIND_APPLIED,
+        EVIDENCE_KIND_APPLIED);
+    fixture.changeProvider(provider -> provider.setRefusalTimeoutMs(timeoutSeconds * 1_000L));
+    fixture.provider =
+        call -> call.id().stream().equals("s") ? EVIDENCE_KIND_REFUSED : EVIDENCE_KIND_APPLIED;
+    fixture.replyTemplate =
+        call -> Evidence.newBuilder().setReplayed(call.id().stream().equals("s")).build();
+    recordObligation("s");
+
+    for (int index = 0; index < openSeconds; index++) {
+      recordObligation("valid" + index);
+      advanceSeconds(1);
+    }
+    assertThat(getState("s")).isEqualTo("refused");
+    advanceSeconds(failedSeconds - openSeconds);
+
+    assertThat(getState("s")).isEqualTo("failed/invalid");
   }
 
   @Test

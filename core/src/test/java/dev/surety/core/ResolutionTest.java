@@ -44,6 +44,40 @@ class ResolutionTest extends EffectTestBase {
   private final List<ErrorCode> responseCodes = new ArrayList<>();
 
   @Test
+  void pausesResendsSoThatARepeatedDenialSucceeds() {
+    startPartition(
+        KEYS.toBuilder().setKeyRetentionMs(3_600_000).setRequestLifetimeMs(20_000).build(),
+        EVIDENCE_KIND_UNKNOWN,
+        EVIDENCE_KIND_UNKNOWN);
+    recordObligation("s");
+    advanceSeconds(10);
+
+    resolveDoubt(EXPIRY);
+    advanceSeconds(30);
+    assertThat(responseCodes).containsExactly(ERROR_CODE_CONFLICT);
+    resolveDoubt(EXPIRY);
+    advanceSeconds(1);
+
+    assertThat(getState("s")).isEqualTo("expired/cancelled");
+  }
+
+  @Test
+  void resendsAgainIfADenialIsNotRepeated() {
+    startPartition(
+        KEYS.toBuilder().setKeyRetentionMs(3_600_000).setRequestLifetimeMs(20_000).build(),
+        EVIDENCE_KIND_UNKNOWN,
+        EVIDENCE_KIND_UNKNOWN);
+    recordObligation("s");
+    resolveDoubt(EXPIRY);
+    advanceSeconds(60);
+
+    setReplies(EVIDENCE_KIND_APPLIED, EVIDENCE_KIND_APPLIED);
+    advanceSeconds(7);
+
+    assertThat(getState("s")).isEqualTo(FULFILLED);
+  }
+
+  @Test
   void waitsForALookupThatDisprovesIt() {
     resolveDuringLookup(EVIDENCE_KIND_APPLIED);
 

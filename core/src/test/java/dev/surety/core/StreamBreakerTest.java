@@ -1,5 +1,7 @@
 package dev.surety.core;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_APPLIED;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -62,6 +64,25 @@ class StreamBreakerTest extends EffectTestBase {
     advanceSeconds(1);
 
     assertThat(getStatistics().getCounts().getFulfilledCount()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 20, 1", "20, 1, 20"})
+  void manyFirstSendsDoNotWaitForHangingProbes(int hangingCount, int healthyCount, int seconds) {
+    startPartition(LONG_KEYS, EVIDENCE_KIND_APPLIED, EVIDENCE_KIND_APPLIED);
+    fixture.stallsCall = call -> call.obligation().getRequest().getTarget().startsWith("hanging");
+    for (int index = 0; index < 8; index++) {
+      fixture.append("s", PartitionFixture.createEvent("first" + index, "hanging-first" + index));
+    }
+    advanceSeconds(2);
+
+    for (int index = 0; index < hangingCount + healthyCount; index++) {
+      String target = (index < hangingCount ? "hanging" : "healthy") + index;
+      fixture.append("s", PartitionFixture.createEvent("e" + index, target));
+    }
+    advanceSeconds(seconds);
+
+    assertThat(getStatistics().getCounts().getFulfilledCount()).isEqualTo(healthyCount);
   }
 
   private void recordTargets(String stream) {

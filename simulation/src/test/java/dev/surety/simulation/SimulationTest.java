@@ -6,7 +6,8 @@ import dev.surety.simulation.cluster.SimulatedCluster;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
   @Test
@@ -35,12 +36,11 @@ class SimulationTest {
             "surety.timer.fired");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The outcome is outcome_unknown although lookups found the effect absent",
-      withExceptions = AssertionError.class)
-  void justifiesOutcomeUnknownAfterAbsentLookups() {
-    assertThat(SimulatedCluster.runSeed(42632).counts()).isNotEmpty();
+  /** A withheld head blocked its lane until the key windows behind it had closed. */
+  @ParameterizedTest
+  @ValueSource(longs = {42632, 55432, 65692, 68492})
+  void justifiesOutcomeUnknownAfterAbsentLookups(long seed) {
+    assertThat(SimulatedCluster.runSeed(seed).counts()).isNotEmpty();
   }
 
   @Test

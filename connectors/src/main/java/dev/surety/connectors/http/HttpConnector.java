@@ -31,7 +31,7 @@ public final class HttpConnector implements Connector {
   @Override
   public List<Setting> getSettings() {
     return List.of(
-        Setting.optional(SIGNING_SECRET).asSecret(), Setting.optional(BEARER_TOKEN).asSecret());
+        Setting.optional(SIGNING_SECRET).asSecret(), Setting.optional(BEARER_TOKEN).asSecret(), ResultStates.APPLIED_STATES);
   }
 
   @Override
@@ -58,7 +58,7 @@ public final class HttpConnector implements Connector {
     call.notAfterMs().ifPresent(time -> request.setHeader("Surety-Not-After", Long.toString(time)));
     return new Exchange(
         addCredentials(call, request, call.idempotencyKey()),
-        response -> readSendResponse(call.contract(), response));
+        response -> readSendResponse(call, response));
   }
 
   @Override
@@ -101,7 +101,7 @@ public final class HttpConnector implements Connector {
   }
 
   /** A state in the body takes precedence over a 2xx or 4xx status. */
-  private static Evidence readSendResponse(Contract contract, ProviderResponse response) {
+  private static Evidence readSendResponse(Call call, ProviderResponse response) {
     int status = response.getStatus();
     String state = response.getJson().path("state").asText();
     boolean success = status / 100 == 2;
@@ -123,11 +123,12 @@ public final class HttpConnector implements Connector {
       return Evidence.applied(response.getJson().path("result"));
     }
     return success
-        ? readSuccess(contract, response, state)
-        : readFailure(contract, response, state);
+        ? readSuccess(call, response, state)
+        : readFailure(call.contract(), response, state);
   }
 
-  private static Evidence readSuccess(Contract contract, ProviderResponse response, String state) {
+  private static Evidence readSuccess(Call call, ProviderResponse response, String state) {
+    Contract contract = call.contract();
     int status = response.getStatus();
     // A provider with a lookup or an abort speaks the protocol, and can be asked for the outcome.
     boolean canBeAsked = contract.lookupLag().isPresent() || contract.abort();
@@ -135,17 +136,28 @@ public final class HttpConnector implements Connector {
       return Evidence.pending("");
     }
     JsonNode body = response.getJson();
-    if (INCONCLUSIVE_SUCCESSES.contains(status)) {
+    if (INCONCLUSIVE_SUCCESSES.contains(status)
+        || state.equals("absent")
+        || SuccessBodies.mayHideState(response)) {
       return Evidence.unknown(describeResponse(response));
     }
-    if (contract.lookupLag().isPresent() && body.hasNonNull("state") && !state.equals("absent")) {
-      return Evidence.pending("");
+    if (!body.hasNonNull("state")) {
+      return Evidence.applied(body);
     }
-    if (SuccessBodies.mayDenyEffect(response)) {
-      return Evidence.unknown(describeResponse(response));
+    if (contract.lookupLag().isPresent()) {
+      return Evidence.inconclusive(describeResponse(response));
     }
-    // For any other provider, acceptance is the only effect that can ever be observed.
-    return canBeAsked && body.hasNonNull("state") ? Evidence.pending("") : Evidence.applied(body);
+    if (ResultStates.isApplied(call, body.get("state"))) {
+      return Evidence.applied(body);
+    }
+    if (!contract.abort()) {
+      return Evidence.unknown(
+          "applied_states does not list the state %s of %s"
+              .formatted(body.get("state"), describeResponse(response)));
+    }
+    return ResultStates.mayBeUnfinished(body.get("state"))
+        ? Evidence.pending("")
+        : Evidence.inconclusive(describeResponse(response));
   }
 
   private static Evidence readFailure(Contract contract, ProviderResponse response, String state) {

@@ -10,14 +10,6 @@ import java.util.regex.Pattern;
 
 /** Whether the body of a 2xx response casts doubt on the success that its status reports. */
 final class SuccessBodies {
-  /** The protocol's states without an effect, and common words for failed or unfinished work. */
-  private static final Pattern UNAPPLIED_STATE =
-      Pattern.compile(
-          "(?<!un)(pending|declin|abort|absent|invalid|fail(?!over)|reject|error(?!.?free)|expire|denied"
-              + "|refus|cancel|void|blocked|timeout|timed.?out|insufficient|queued|processing|progress)"
-              + "|unsuccess|unknown|unpaid|incomplete|^not?[ _-]|waiting|^requires",
-          Pattern.CASE_INSENSITIVE);
-
   private static final Pattern STATE_FIELD =
       Pattern.compile("([\"']state[\"']|[{,]\\s*state)\\s*:");
 
@@ -29,14 +21,11 @@ final class SuccessBodies {
 
   private SuccessBodies() {}
 
-  static boolean mayDenyEffect(ProviderResponse response) {
-    return response.getJson().isMissingNode()
-        ? mayHideState(response)
-        : UNAPPLIED_STATE.matcher(response.getJson().path("state").asText()).find();
-  }
-
   /** Whether a body that has no JSON tree has a state, or is a part of one that could have. */
-  private static boolean mayHideState(ProviderResponse response) {
+  static boolean mayHideState(ProviderResponse response) {
+    if (!response.getJson().isMissingNode()) {
+      return false;
+    }
     String body = response.getBody().strip();
     boolean labelledAsJson =
         response.getHeader("Content-Type").orElse("").toLowerCase(Locale.ROOT).contains("json");

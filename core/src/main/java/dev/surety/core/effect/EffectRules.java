@@ -1,5 +1,7 @@
 package dev.surety.core.effect;
 
+import dev.surety.protocol.CallKind;
+import dev.surety.protocol.Evidence;
 import dev.surety.core.port.ProviderGateway;
 import dev.surety.core.port.TimeRange;
 import dev.surety.protocol.Attempt;
@@ -173,13 +175,19 @@ public final class EffectRules {
   /** Whether only an abort can prove the outcome of a doubt that is not withdrawn. */
   public static boolean needsAbortForProof(OpenObligation obligation, Contract contract) {
     return contract.getAbort()
-        && obligation.getKeyWindowClosed()
         && !Contracts.canProveAbsenceByLookup(contract)
         && !isWithdrawn(obligation)
         && !obligation.getAccepted()
         && !obligation.hasPreviousOffset()
         && mayHaveEffect(obligation)
-        && !ForgottenAttempts.hasOpenAttempt(obligation);
+        && (hasInconclusiveSend(obligation)
+            || (obligation.getKeyWindowClosed() && !ForgottenAttempts.hasOpenAttempt(obligation)));
+  }
+
+  /** A resend would get the same reply. */
+  public static boolean hasInconclusiveSend(OpenObligation obligation) {
+    return obligation.getHistory().getEvidenceList().stream()
+        .anyMatch(reply -> reply.getInconclusive() && reply.getCallKind() == CallKind.CALL_KIND_SEND);
   }
 
   /** Returns the outcome of a withdrawn obligation that is proven to have no effect. */
@@ -256,6 +264,13 @@ public final class EffectRules {
     if (Contracts.offersEvidence(contract)
         && now.earliestMs() - obligation.getDoubtStartedAtMs() < provider.getDoubtTimeoutMs()) {
       return false;
+    }
+    List<Evidence> replies = obligation.getHistory().getEvidenceList();
+    if (obligation.getAccepted()
+        && !contract.hasRequestLifetimeMs()
+        && !replies.isEmpty()
+        && replies.getLast().getInconclusive()) {
+      return true; // The provider has the key, so a delayed attempt adds no effect.
     }
     for (Attempt attempt : obligation.getHistory().getAttemptsList()) {
       boolean lapsed =

@@ -209,7 +209,7 @@ public final class EvidenceRules {
       obligation.clearLookup();
     }
     if (obligation.getAccepted() && !CORRECTABLE_KINDS.contains(kind)) {
-      obligation.setAcceptanceInDoubt(kind != EvidenceKind.EVIDENCE_KIND_PENDING);
+      obligation.setAcceptanceInDoubt(kind != EvidenceKind.EVIDENCE_KIND_PENDING || evidence.getInconclusive());
     }
   }
 

@@ -27,6 +27,8 @@ public enum HeapShare {
   /** Results and evidence, from their arrival until their log entry is applied. */
   COMMANDS(3),
   PROVIDER_CALLS(16),
+  /** The lanes that leaders track beyond each provider's fixed part. */
+  EXTRA_LANES(8),
   MEDIUM_REPLIES(4),
   LARGE_REPLIES(8),
   /** The unsent requests to one peer. */

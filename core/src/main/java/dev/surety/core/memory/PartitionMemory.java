@@ -12,6 +12,7 @@ public final class PartitionMemory {
   public final ResourceBudget calls;
   public final ResourceBudget commands;
   public final ResourceBudget deliveries;
+  public final ResourceBudget extraLanes;
   public final ResourceBudget stateLoads;
   private final long heapBytes;
   private volatile int bufferBytes = MAX_BUFFER_BYTES;
@@ -21,6 +22,7 @@ public final class PartitionMemory {
     calls = HeapShare.PROVIDER_CALLS.createBudget(heapBytes);
     commands = HeapShare.COMMANDS.createBudget(heapBytes);
     deliveries = HeapShare.DELIVERIES.createBudget(heapBytes);
+    extraLanes = HeapShare.EXTRA_LANES.createBudget(heapBytes);
     stateLoads = HeapShare.STATE_LOADS.createBudget(heapBytes);
   }
 

@@ -15,6 +15,9 @@ import java.util.Map;
  * has brought the same change, so that a restart undoes nothing that an operator did meanwhile.
  */
 public final class FileChanges {
+  /** The applied digest of a provider that a file omitted while it had open obligations. */
+  private static final String RETAINED_DIGEST = "retained";
+
   private FileChanges() {}
 
   /** Returns the names of the providers that {@code file} removes, unless they are retained. */
@@ -40,6 +43,10 @@ public final class FileChanges {
       List<ProviderDefinition> changes,
       List<String> removals) {
     if (!file.hasProviderDigests()) {
+      changes.stream()
+          .map(ProviderDefinition::getName)
+          .filter(name -> isRetained(state, name))
+          .forEach(name -> state.getAppliedProviderDigestsBuilder().putDigests(name, ""));
       return;
     }
     Map<String, String> digests = file.getProviderDigests().getDigestsMap();
@@ -52,6 +59,7 @@ public final class FileChanges {
         provider ->
             applied.putDigests(provider.getName(), digests.getOrDefault(provider.getName(), "")));
     removals.forEach(applied::removeDigests);
+    file.getRetainedProvidersList().forEach(name -> applied.putDigests(name, RETAINED_DIGEST));
     state.putNodeProviderDigests(file.getNodeId(), file.getProviderDigests());
   }
 
@@ -84,8 +92,13 @@ public final class FileChanges {
     }
     ProviderDigests previous = state.getNodeProviderDigestsMap().get(file.getNodeId());
     return state.getNodeProviderDigestsCount() == 0
+        || isRetained(state, name)
         || (state.getAppliedProviderDigests().containsDigests(name)
             && (previous == null ? !isKnownFile(state, file) : previous.containsDigests(name)));
+  }
+
+  private static boolean isRetained(ClusterMetadataOrBuilder state, String name) {
+    return RETAINED_DIGEST.equals(state.getAppliedProviderDigests().getDigestsMap().get(name));
   }
 
   private static boolean isKnownFile(ClusterMetadataOrBuilder state, ApplyConfigurationFile file) {

@@ -1,5 +1,6 @@
 package dev.surety.core.reconcile;
 
+import java.util.List;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.surety.core.effect.Attempts;
@@ -224,6 +225,7 @@ final class CallRunner {
       return false;
     }
     if (lane.progress != null) {
+      lane.progress.awaitsDenial = false;
       lane.progress.lookedUp = false;
       lane.progress.lookup = null;
     }
@@ -308,6 +310,9 @@ final class CallRunner {
       return;
     }
     evidence = watchRetention(call, watchRefusal(call, evidence, startNs), startNs);
+    if (evidence.getReplayed()) {
+      evidence = evidence.toBuilder().clearReplayed().build(); // Earlier releases lack the field.
+    }
     RecordEvidence command =
         RecordEvidence.newBuilder().setOffset(call.offset()).setEvidence(evidence).build();
     if (closed) {
@@ -330,7 +335,7 @@ final class CallRunner {
       } else {
         recordTimes(call, startNs, evidence);
         recordReply(call, evidence, obligation, transition.obligation());
-        if (!transition.obligation().equals(obligation) || isNews(obligation, evidence)) {
+        if (!transition.obligation().equals(obligation) || isNews(obligation, evidence) || endsWithheldDoubt(obligation, contract, evidence)) {
           submitEvidence(lane, command, idempotencyKey);
         }
       }
@@ -356,7 +361,7 @@ final class CallRunner {
       if (evidence.getResultAbridged()) {
         evidence.clearResultJson();
       }
-      evidence.clearResultAbridged().clearUnsendable();
+      evidence.clearResultAbridged().clearUnsendable().clearInconclusive();
     }
     if (call.kind() == CallKind.CALL_KIND_PREPARE) {
       evidence
@@ -404,7 +409,7 @@ final class CallRunner {
         call.kind() == CallKind.CALL_KIND_LOOKUP
             ? progress.lookupStart
             : RetentionClock.Reading.readClocks(context).rewindTo(startNs);
-    if (start != null && kind == EvidenceKind.EVIDENCE_KIND_PENDING) {
+    if (start != null && kind == EvidenceKind.EVIDENCE_KIND_PENDING && !evidence.getInconclusive()) {
       retention.recordNoEffect(start, call.provider());
     } else if (start != null
         && kind == EvidenceKind.EVIDENCE_KIND_ABSENT
@@ -452,7 +457,9 @@ final class CallRunner {
       progress.refusal =
           new RefusalWatch(log, scope, call.obligation().getRefusal().getElapsedMs(), nowNs);
     }
-    refusalPoller.addWatch(lane, progress.refusal);
+    if (!evidence.getReplayed()) {
+      refusalPoller.addWatch(lane, progress.refusal);
+    }
     return progress.refusal.classifyRefusal(
         evidence, state.getCurrentProvider(lane.id.provider()), startNs, nowNs);
   }
@@ -519,7 +526,19 @@ final class CallRunner {
       return false;
     }
     return history.getEvidenceCount() == 0
-        || history.getEvidenceList().getLast().getKind() != evidence.getKind();
+        || history.getEvidenceList().getLast().getKind() != evidence.getKind()
+        || history.getEvidenceList().getLast().getInconclusive() != evidence.getInconclusive();
+  }
+
+  /** The rule for a restored doubt reads the time of a committed lookup, also of a repeated one. */
+  private boolean endsWithheldDoubt(OpenObligation obligation, Contract contract, Evidence evidence) {
+    if (evidence.getKind() != EvidenceKind.EVIDENCE_KIND_ABSENT) {
+      return false;
+    }
+    AttemptHistory history =
+        EvidenceRules.listEvidence(obligation.getHistory(), evidence, context.getWallMs());
+    return ForgottenAttempts.isWithheldForGood(
+        obligation.toBuilder().setHistory(history).build(), contract, context.getTimeRange(), List.of());
   }
 
   private void submitEvidence(Lane lane, RecordEvidence command, String idempotencyKey) {

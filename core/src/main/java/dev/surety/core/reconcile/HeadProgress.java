@@ -67,6 +67,9 @@ final class HeadProgress {
   /** No call starts before this, because an operator waits to resolve the doubt. */
   long resolutionHoldEndNs = Long.MIN_VALUE;
 
+  /** An operator's denial came too early. Each resend would postpone the time for it. */
+  boolean awaitsDenial;
+
   /** Resolutions that were proposed and are not applied yet. */
   int resolutionCount;
 

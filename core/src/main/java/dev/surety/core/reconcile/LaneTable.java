@@ -15,8 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The lanes that a leader tracks, and the queue of those that it has to reconcile. */
 final class LaneTable {
-  /** For all providers together. Further lanes stay in the open-obligation index until a rescan. */
-  private static final int MAX_LANE_COUNT = 125_000;
+  /** For each provider. Further lanes stay in the open-obligation index until a rescan. */
+  private static final int MAX_PROVIDER_LANE_COUNT = 250_000;
+
+  /** The providers divide this many. Further lanes need the node's budget of extra lanes. */
+  private static final int RESERVED_LANE_COUNT = 125_000;
+
+  /** An estimate of the heap for one shared lane and its queued permit request. */
+  private static final long EXTRA_LANE_BYTES = 768;
 
   /** This many lanes need no accounting by owner, and are never evicted. */
   private static final int UNSHARED_LANE_COUNT = 75_000;
@@ -64,7 +70,7 @@ final class LaneTable {
       return lane;
     }
     ProviderLanes group = Objects.requireNonNull(groups.get(head.getProvider()));
-    int limit = getProviderLimit();
+    int limit = getProviderLimit() + group.extraCost;
     if (lane == null && group.totalCost < limit + Math.max(MIN_DOUBT_RESERVE_COUNT, limit / 8)) {
       lane =
           addLane(new Lane.Id(stream, group.provider, head.getTarget()), group, head.getAccount());
@@ -97,7 +103,7 @@ final class LaneTable {
     if (lane != null) {
       return lane;
     }
-    while (group.totalCost >= getProviderLimit()) {
+    while (group.totalCost >= getProviderLimit() + group.extraCost && !tryRaiseLimit(group, id)) {
       onLaneOmitted.run();
       Lane victim = group.shares.findVictim(id, account, isNew);
       if (victim == null) {
@@ -110,15 +116,32 @@ final class LaneTable {
 
   /** Each provider has a fixed part, so that no backlog excludes another provider. */
   private int getProviderLimit() {
-    int total = memory.scaleLimit(MAX_LANE_COUNT);
+    int total = memory.scaleLimit(RESERVED_LANE_COUNT);
     int providerCount = Math.max(1, context.state().getConfiguration().getProvidersCount());
     return Math.max(Math.min(total, MIN_PROVIDER_LANE_COUNT), total / providerCount);
+  }
+
+  private boolean tryRaiseLimit(ProviderLanes group, Lane.Id id) {
+    boolean isRaised =
+        getProviderLimit() + group.extraCost < memory.scaleLimit(MAX_PROVIDER_LANE_COUNT)
+            && memory.extraLanes.tryReserve(id.getCost() * EXTRA_LANE_BYTES);
+    if (isRaised) {
+      group.extraCost += id.getCost();
+    }
+    return isRaised;
+  }
+
+  private void releaseExtraCost(ProviderLanes group, int maxKeptCost) {
+    if (group.extraCost > maxKeptCost) {
+      memory.extraLanes.release((group.extraCost - maxKeptCost) * EXTRA_LANE_BYTES);
+      group.extraCost = maxKeptCost;
+    }
   }
 
   private Lane addLane(Lane.Id id, ProviderLanes group, String account) {
     var lane = new Lane(id, group);
     if (group.totalCost - group.shares.getTotalCost()
-        >= (long) getProviderLimit() * UNSHARED_LANE_COUNT / MAX_LANE_COUNT) {
+        >= (long) getProviderLimit() * UNSHARED_LANE_COUNT / RESERVED_LANE_COUNT) {
       group.shares.addLane(lane, account);
     }
     lanes.put(id, lane);
@@ -138,6 +161,7 @@ final class LaneTable {
     if (lanes.remove(lane.id, lane)) {
       lane.group.laneCount--;
       lane.group.totalCost -= lane.id.getCost();
+      releaseExtraCost(lane.group, Math.max(0, lane.group.totalCost - getProviderLimit()));
       if (lane.share != null) {
         lane.group.shares.removeLane(lane.share);
       }
@@ -196,6 +220,7 @@ final class LaneTable {
   void clear() {
     lanes.values().forEach(Lane::cancelPermitWait);
     lanes.clear();
+    groups.values().forEach(group -> releaseExtraCost(group, 0));
     markedLanes.clear();
   }
 }

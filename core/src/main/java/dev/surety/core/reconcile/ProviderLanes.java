@@ -12,6 +12,9 @@ final class ProviderLanes {
   /** The sum of {@link Lane.Id#getCost}. */
   int totalCost;
 
+  /** By how much the node's budget of extra lanes has raised the limit of {@link #totalCost}. */
+  int extraCost;
+
   int inDoubtCount;
   int refusedCount;
   int outdatedSettingsCount;

@@ -44,6 +44,28 @@ final class RefusalWatch {
     long elapsedMs = earlierElapsedMs + NANOSECONDS.toMillis(nowNs - firstRefusalNs);
     long timeoutMs =
         provider.getRefusalTimeoutMs() > 0 ? provider.getRefusalTimeoutMs() : DEFAULT_TIMEOUT_MS;
+    boolean isFinal =
+        refusal.getReplayed()
+            ? elapsedMs >= getReplayTimeoutMs(provider, timeoutMs)
+            : confirmRefusal(callStartNs, nowNs) || elapsedMs >= timeoutMs;
+    Evidence.Builder result = refusal.toBuilder().setRefusedForMs(elapsedMs);
+    if (isFinal && !refusal.getOutdatedSettings()) {
+      result.setKind(EvidenceKind.EVIDENCE_KIND_INVALID);
+    }
+    return result.build();
+  }
+
+  /**
+   * A replay does not show that its cause persists. So a timeout that lasts until the provider may
+   * forget the key also waits for the current reply that follows.
+   */
+  private static long getReplayTimeoutMs(ProviderDefinition provider, long timeoutMs) {
+    long retentionMs = provider.getContract().getKeyRetentionMs();
+    return timeoutMs < retentionMs ? timeoutMs : timeoutMs + retentionMs;
+  }
+
+  /** Advances the confirmation by other work, and returns whether it is complete. */
+  private boolean confirmRefusal(long callStartNs, long nowNs) {
     boolean othersSucceed = hasOtherWorkSucceeded(firstRefusalNs, nowNs);
     boolean followsSuccess = hasOtherWorkSucceeded(callStartNs - MAX_GAP_NS, nowNs);
     if (!followsSuccess && isConfirmationVoid()) {
@@ -52,12 +74,7 @@ final class RefusalWatch {
       confirmationEndNs = nowNs + CONFIRMATION_NS;
       confirmedRefusalCount = log.getFirstRefusalCount(scope);
     }
-    boolean isFinal = (othersSucceed && callStartNs >= confirmationEndNs) || elapsedMs >= timeoutMs;
-    Evidence.Builder result = refusal.toBuilder().setRefusedForMs(elapsedMs);
-    if (isFinal && !refusal.getOutdatedSettings()) {
-      result.setKind(EvidenceKind.EVIDENCE_KIND_INVALID);
-    }
-    return result.build();
+    return othersSucceed && callStartNs >= confirmationEndNs;
   }
 
   /**

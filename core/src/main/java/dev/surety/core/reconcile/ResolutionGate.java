@@ -31,7 +31,7 @@ public final class ResolutionGate {
   private static final long MAX_WAIT_NS = SECONDS.toNanos(7);
 
   /** After a timeout no new call starts for this long, so that a repeated request finds none. */
-  private static final long HOLD_NS = SECONDS.toNanos(30);
+  static final long HOLD_NS = SECONDS.toNanos(30);
 
   /** The time that a deposed leader needs to notice it, and to forward a reply. */
   private static final long FORMER_LEADER_MARGIN_NS = SECONDS.toNanos(3);
@@ -120,6 +120,7 @@ public final class ResolutionGate {
             ? getEarliestDenialNs(progress, head)
             : Long.MIN_VALUE;
     if (earliestDenialNs > nowNs) {
+      progress.awaitsDenial = true;
       if (nowNs < resolution.deadlineNs()) {
         return false;
       }

@@ -144,6 +144,9 @@ final class StepPlanner {
           dueNs = Math.min(dueNs, getProvingLookupNs(progress, contract, lapses));
         }
       }
+      if (step == Step.SEND && progress.awaitsDenial && lapses.lastLapseNs() != Long.MAX_VALUE) {
+        dueNs = Math.max(dueNs, lapses.lastLapseNs() + ResolutionGate.HOLD_NS);
+      }
       long holdEndNs = progress.resolutionCount > 0 ? Long.MAX_VALUE : progress.resolutionHoldEndNs;
       dueNs = Math.max(dueNs, Math.max(progress.retryAfterEndNs, holdEndNs));
     }

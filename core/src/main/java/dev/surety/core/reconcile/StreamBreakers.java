@@ -29,8 +29,8 @@ final class StreamBreakers {
   /** So the calls of a stream that recovers double with each round trip. */
   private static final int RELEASES_PER_REPLY = 2;
 
-  /** While doubts wait, only one of this many probes is a first send, which can add a doubt. */
-  private static final int PROBES_PER_FIRST_SEND = 8;
+  /** A first send can add a doubt, so a backlog of them probes once in this many intervals. */
+  private static final int INTERVALS_PER_FIRST_SEND = 8;
 
   private static final int PROBE_AGE_DIVISOR = 16;
   private static final long MIN_PROBE_INTERVAL_MS = 250;
@@ -57,7 +57,9 @@ final class StreamBreakers {
     private int failureCount;
     private long firstFailureNs;
     private long lastUseNs;
-    private int probeCount;
+    /** The probe intervals since no first send waited. */
+    private int sendIntervalCount;
+
     private boolean timerScheduled;
 
     private Breaker(Key key, ProviderLanes group) {
@@ -146,16 +148,18 @@ final class StreamBreakers {
 
   private void runTimer(Breaker breaker) {
     breaker.timerScheduled = false;
-    // A doubt blocks only its own lane, so a trickle of new work does not wait for hanging probes.
-    boolean hasFewSends =
+    breaker.sendIntervalCount = breaker.waitingSends.isEmpty() ? 0 : breaker.sendIntervalCount + 1;
+    // A doubt blocks only its own lane, so new work does not wait for hanging probes.
+    boolean isSendDue =
         !breaker.waitingSends.isEmpty()
-            && breaker.waitingSends.size() <= TRIP_CALL_COUNT
-            && breaker.unansweredCount < MAX_UNANSWERED_COUNT;
+            && breaker.unansweredCount < MAX_UNANSWERED_COUNT
+            && (Math.min(breaker.waitingSends.size(), breaker.sendIntervalCount) <= TRIP_CALL_COUNT
+                || breaker.sendIntervalCount % INTERVALS_PER_FIRST_SEND == 0);
     if (!isBlocking(breaker)) {
       releaseLanes(breaker, MAX_UNANSWERED_COUNT);
-    } else if (hasFewSends || (breaker.permitCount == 0 && breaker.hasWaitingLane())) {
+    } else if (isSendDue || (breaker.permitCount == 0 && breaker.hasWaitingLane())) {
       Lane probe =
-          pollLane(breaker, hasFewSends || ++breaker.probeCount % PROBES_PER_FIRST_SEND == 0);
+          pollLane(breaker, isSendDue);
       probe.isProbe = true;
       markLane.accept(probe);
     }

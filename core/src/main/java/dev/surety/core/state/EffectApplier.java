@@ -75,7 +75,10 @@ final class EffectApplier {
         && evidence.getCallKind() == CallKind.CALL_KIND_ABORT
         && stream.state.isApplyingAtLeast(FeatureVersions.SECOND)
         && EffectRules.needsAbortForProof(obligation, contract)) {
-      String message = "The request was aborted, because the key window closed without an answer";
+      String message =
+          EffectRules.hasInconclusiveSend(obligation)
+              ? "The request was aborted, because its reply was inconclusive"
+              : "The request was aborted, because the key window closed without an answer";
       obligation = EffectRules.withdraw(obligation, Cause.CAUSE_DECLINED, message);
     }
     EvidenceRules.Transition transition =

@@ -51,6 +51,8 @@ class ProviderUpdaterTest implements MetadataService, RequestRouter {
   @TempDir Path directory;
   private ClusterMetadata state = ClusterMetadata.newBuilder().setVersion(1).build();
 
+  private int openCount = 1;
+
   /** Runs before the next command is applied. */
   private Runnable concurrentChange = () -> {};
 
@@ -128,6 +130,24 @@ class ProviderUpdaterTest implements MetadataService, RequestRouter {
     assertThat(applyProviders(PAYMENTS)).isEqualTo(ErrorCode.ERROR_CODE_CONFLICT);
 
     assertThat(listUrlPaths()).containsExactly("old", "busy");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaterFileRemovesARetainedProviderUnlessItWasAppliedAgain(boolean isAppliedAgain)
+      throws IOException {
+    String busy = formatProvider("busy", "busy", "");
+    startNode("n1", PAYMENTS, busy);
+    startNode("n1", PAYMENTS);
+    assertThat(listUrlPaths()).containsExactly("old", "busy");
+    openCount = 0;
+    if (isAppliedAgain) {
+      applyProviders(PAYMENTS, busy);
+    }
+
+    startNode("n1", MOVED_PAYMENTS);
+
+    assertThat(listUrlPaths()).isEqualTo(isAppliedAgain ? List.of("new", "busy") : List.of("new"));
   }
 
   @Test
@@ -220,7 +240,7 @@ class ProviderUpdaterTest implements MetadataService, RequestRouter {
   @Override
   public CompletableFuture<PartitionResponse> routeRequest(
       int partition, PartitionRequest request) {
-    var counts = ProviderCounts.newBuilder().setOpenCount(1);
+    var counts = ProviderCounts.newBuilder().setOpenCount(openCount);
     PartitionResponse.Builder response = PartitionResponse.newBuilder();
     response
         .getStatisticsBuilder()

@@ -41,7 +41,8 @@ public record Evidence(
     MORE_PAGES,
     REFUSED,
     UNTRACEABLE,
-    APPLIED_BUT_MISCONFIGURED
+    APPLIED_BUT_MISCONFIGURED,
+    INCONCLUSIVE
   }
 
   /** The calls that a refusal applies to. */
@@ -142,6 +143,15 @@ public record Evidence(
   /** Accepted and still in progress. The runtime polls with {@code handle}, and never resends. */
   public static Evidence pending(String handle) {
     return create(Kind.PENDING, "", handle);
+  }
+
+  /**
+   * The provider has the request, but the reply shows neither progress nor a result. After a send,
+   * the runtime asks by lookup, or by abort if the contract has no lookup. Polls that keep getting
+   * this reply end in outcome_unknown after doubt_timeout.
+   */
+  public static Evidence inconclusive(String message) {
+    return create(Kind.INCONCLUSIVE, message, "");
   }
 
   /** A lookup examined everything that could hold the effect, and did not find it. */

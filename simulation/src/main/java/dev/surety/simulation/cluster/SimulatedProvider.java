@@ -223,6 +223,7 @@ final class SimulatedProvider {
 
   private EvidenceKind handleAbort(ProviderCall call, Operation operation) {
     if (contract.hasKeyRetentionMs()
+        && operation.state != EvidenceKind.EVIDENCE_KIND_PENDING
         && timeline.getWallMs() - call.recordedAtMs()
             >= contract.getKeyRetentionMs() / 2 - 2 * cluster.scenario.maxClockOffsetMs()) {
       cluster.checker.recordRejection(call); // An abort after the key window ends as declined.

@@ -30,7 +30,7 @@ import java.util.stream.Stream;
  */
 public final class ConnectorConformance {
   private static final Set<Kind> EFFECT_OR_DOUBT =
-      EnumSet.of(Kind.APPLIED, Kind.PENDING, Kind.UNKNOWN);
+      EnumSet.of(Kind.APPLIED, Kind.PENDING, Kind.INCONCLUSIVE, Kind.UNKNOWN);
 
   private final ConformanceSubject subject;
   private final Contract contract;
@@ -276,12 +276,12 @@ public final class ConnectorConformance {
               expectKind(
                   "an unfinished send",
                   obligation.runExchange(obligation.buildSend()),
-                  Set.of(Kind.PENDING));
+                  Set.of(Kind.PENDING, Kind.INCONCLUSIVE));
               if (contract.keyRetention().isPresent()) {
                 expectKind(
                     "a resend of unfinished work",
                     obligation.runExchange(obligation.buildSend()),
-                    Set.of(Kind.PENDING, Kind.UNKNOWN));
+                    Set.of(Kind.PENDING, Kind.INCONCLUSIVE, Kind.UNKNOWN));
               }
               waitForSettlement();
               return obligation.runLookup();

@@ -48,7 +48,7 @@ final class ForeignResponses {
     }
     if (status / 100 == 2 || status == 302 || status == 303) {
       return contract.lookupLag().isPresent()
-          ? Set.of(Kind.APPLIED, Kind.PENDING, Kind.UNKNOWN)
+          ? Set.of(Kind.APPLIED, Kind.PENDING, Kind.INCONCLUSIVE, Kind.UNKNOWN)
           : Set.of(Kind.APPLIED, Kind.UNKNOWN);
     }
     return status < 200 || status >= 500 || AMBIGUOUS_CLIENT_ERRORS.contains(status)

@@ -122,19 +122,26 @@ final class TrialObligation {
    */
   Evidence pollUntilSettled(Evidence first, boolean withAbort) {
     long deadlineNs = System.nanoTime() + subject.getSettlementTime().plus(CALL_TIMEOUT).toNanos();
-    if (first.kind() != Kind.PENDING) {
+    if (first.kind() == Kind.INCONCLUSIVE && contract.lookupLag().isEmpty() && contract.abort()) {
+      return runAbort();
+    }
+    if (!isUnsettled(first)) {
       return first;
     }
     if (contract.lookupLag().isEmpty()) {
-      throw new AssertionError("PENDING requires a contract with lookup_lag");
+      throw new AssertionError(first.kind() + " requires a contract with lookup_lag");
     }
     Evidence evidence;
     do {
       sleep(POLL_INTERVAL);
       evidence = withAbort ? runAbort() : runLookup();
-    } while ((evidence.kind() == Kind.PENDING || evidence.kind() == Kind.ABSENT)
+    } while ((isUnsettled(evidence) || evidence.kind() == Kind.ABSENT)
         && System.nanoTime() < deadlineNs);
     return evidence;
+  }
+
+  private static boolean isUnsettled(Evidence evidence) {
+    return evidence.kind() == Kind.PENDING || evidence.kind() == Kind.INCONCLUSIVE;
   }
 
   /** Makes the request without showing its response to the connector. */
