@@ -10,10 +10,6 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Replication | A spill's wait blocks its event loop on a hung disk |
 | Restore | In one run, 1,221 of 1,527 restored obligations ended as `outcome_unknown`, against 23 of 939 on 0.2.0 with other faults. Later fixes withhold still more. No checker bounds this |
 | Deploys | A rollback to other types still waits for every partition's quorum |
-| Effects | `resolve --expired` kept answering "Try again in 13 s" while resends continued. A provider that one file omits while it has open obligations is not removed by a later file |
-| Effects | A healthy target behind more than eight untried, hanging ones of its stream still waits |
-| Connectors | `{"state":{"name":"failed"}}`, or a failure word that is not listed, is `fulfilled` under a contract with only keys. Base64 of an escaped token, and HTML entities, are not redacted |
-| Connectors | A doubt waits for an operator if a user's connector finds its payload invalid, or a policy forbids a pod's image. GitHub pages over 8 MiB prove no absence |
 | Memory | Events with many attributes on three nodes with the default heap. Healthy readers of 25 MB pages were cut off once. Dozens of providers with a backlog each on a small heap |
 | Workers | Above about 400 computing handlers a core, rounding stops the timeout's clock. A worker that reaches one node makes the others sick. All processors share one limit of the heap |
 | SDK and client | One large append to a partition without a leader holds all of a client's upload permits |

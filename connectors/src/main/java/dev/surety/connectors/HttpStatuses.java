@@ -1,7 +1,7 @@
 package dev.surety.connectors;
 
-import dev.surety.sdk.connector.ProviderResponse;
 import dev.surety.sdk.connector.Evidence;
+import dev.surety.sdk.connector.ProviderResponse;
 
 /** What an HTTP status proves about a send by itself, whichever server on the path wrote it. */
 public final class HttpStatuses {

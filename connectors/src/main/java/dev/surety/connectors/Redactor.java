@@ -1,7 +1,5 @@
 package dev.surety.connectors;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.surety.sdk.connector.ProviderRequest;
@@ -10,6 +8,8 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -31,8 +31,7 @@ final class Redactor {
 
   /** Either alphabet, with the line breaks and the escapes that its transport can add. */
   private static final Pattern BASE64_RUN =
-      Pattern.compile(
-          "(?:[\\w+/-]|\\\\++/|\\\\++u002[bBfF]|%2[bBfF]|\\r?\\n|(?:\\\\r)?\\\\n)++");
+      Pattern.compile("(?:[\\w+/-]|\\\\++/|\\\\++u002[bBfF]|%2[bBfF]|\\r?\\n|(?:\\\\r)?\\\\n)++");
 
   private static final Pattern BASE64_FILLER = Pattern.compile("\\\\[rn]|[\\\\\\r\\n]");
 
@@ -104,7 +103,8 @@ final class Redactor {
     String digits =
         BASE64_FILLER
             .matcher(
-                run.replaceAll("%2[bB]|\\\\u002[bB]|-", "+").replaceAll("%2[fF]|\\\\u002[fF]|_", "/"))
+                run.replaceAll("%2[bB]|\\\\u002[bB]|-", "+")
+                    .replaceAll("%2[fF]|\\\\u002[fF]|_", "/"))
             .replaceAll("");
     return IntStream.range(0, 4)
         .mapToObj(count -> "A".repeat(count) + digits + "A".repeat(-(count + digits.length()) & 3))
@@ -120,7 +120,9 @@ final class Redactor {
             text ->
                 Stream.concat(
                     Stream.of(text, text.replace(' ', '+'), ProviderRequest.encodeComponent(text)),
-                    Stream.concat(listHexEncodings(text.getBytes(UTF_8)), listBase64Encodings(text.getBytes(UTF_8)))));
+                    Stream.concat(
+                        listHexEncodings(text.getBytes(UTF_8)),
+                        listBase64Encodings(text.getBytes(UTF_8)))));
   }
 
   private static Stream<String> listHexEncodings(byte[] secret) {
@@ -151,7 +153,10 @@ final class Redactor {
 
   /** Replaces each occurrence in which characters are escaped, or lines are wrapped. */
   private static String replaceEscaped(String text, String secret) {
-    if (text.indexOf('%') < 0 && text.indexOf('&') < 0 && text.indexOf('\\') < 0 && text.indexOf('\n') < 0) {
+    if (text.indexOf('%') < 0
+        && text.indexOf('&') < 0
+        && text.indexOf('\\') < 0
+        && text.indexOf('\n') < 0) {
       return text;
     }
     var result = new StringBuilder();

@@ -139,7 +139,9 @@ final class GatewayFixture implements Clock, AutoCloseable {
   }
 
   static String getKindName(Evidence evidence) {
-    return evidence.getInconclusive() ? "INCONCLUSIVE" : evidence.getKind().name().replace("EVIDENCE_KIND_", "");
+    return evidence.getInconclusive()
+        ? "INCONCLUSIVE"
+        : evidence.getKind().name().replace("EVIDENCE_KIND_", "");
   }
 
   @Override

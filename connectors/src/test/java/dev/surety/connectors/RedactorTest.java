@@ -1,10 +1,10 @@
 package dev.surety.connectors;
 
-import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,7 +17,17 @@ class RedactorTest {
   private final Redactor redactor = new Redactor(List.of(SECRET));
 
   @ParameterizedTest
-  @CsvSource({"/, %2B", "%2f, %2b", "%252F, %252B", "\\/, \\u002B", "\\\\\\/, \\\\u002b", "&#47;, &#043;", "&#x2F;, &#X2b;", "&sol;, &plus;", "&amp;#x2f;, &amp;#43;"})
+  @CsvSource({
+    "/, %2B",
+    "%2f, %2b",
+    "%252F, %252B",
+    "\\/, \\u002B",
+    "\\\\\\/, \\\\u002b",
+    "&#47;, &#043;",
+    "&#x2F;, &#X2b;",
+    "&sol;, &plus;",
+    "&amp;#x2f;, &amp;#43;"
+  })
   void redactsAnyMixOfEscapes(String slash, String plus) {
     String echo = SECRET.replace("/", slash).replace("+", plus);
 

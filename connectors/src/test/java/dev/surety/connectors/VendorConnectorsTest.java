@@ -1,8 +1,5 @@
 package dev.surety.connectors;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.Collections;
-import java.time.Duration;
 import static dev.surety.connectors.GatewayFixture.KEY;
 import static dev.surety.connectors.GatewayFixture.getKindName;
 import static dev.surety.protocol.CallKind.CALL_KIND_ABORT;
@@ -19,9 +16,11 @@ import dev.surety.protocol.Evidence;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests and responses that the vendor mocks do not cover. JSON here uses single quotes. */
 class VendorConnectorsTest {
@@ -493,7 +493,8 @@ class VendorConnectorsTest {
   void githubReadsPastAPageOfLargePullRequests() throws IOException {
     configure("github");
     String pullRequest =
-        quote("{'number':1,'created_at':'2020-01-01T00:00:00Z','head':{'ref':'other'},'body':'%s'}");
+        quote(
+            "{'number':1,'created_at':'2020-01-01T00:00:00Z','head':{'ref':'other'},'body':'%s'}");
     assertThat(lookUpPullRequests(pullRequest.formatted("漢"))).isEqualTo("MORE_PAGES");
 
     assertThat(lookUpPullRequests(pullRequest.formatted("漢".repeat(65_536))))
@@ -634,7 +635,8 @@ class VendorConnectorsTest {
 
     fixture.pageCursor = fixture.runCall(CALL_KIND_ABORT, 200, stuck).getHandle();
     String barred = pod.formatted(fixture.handle, "surety.dev/WITHDRAWN", reason);
-    assertThat(getKindName(fixture.runCall(CALL_KIND_ABORT, 200, barred))).isEqualTo("INCONCLUSIVE");
+    assertThat(getKindName(fixture.runCall(CALL_KIND_ABORT, 200, barred)))
+        .isEqualTo("INCONCLUSIVE");
     assertThat(fixture.getLastRequest().line()).startsWith("PATCH ");
     assertThat(fixture.getLastRequest().body())
         .contains(quote("'resourceVersion':'7'"), "surety.dev/WITHDRAWN");

@@ -88,6 +88,7 @@ final class PartitionFixture
 
   /** The handle or page cursor of the provider's reply. */
   Function<ProviderCall, String> replyHandle = call -> "";
+
   Function<ProviderCall, Evidence> replyTemplate = call -> Evidence.getDefaultInstance();
 
   /** Selects the calls that get no reply before {@link #finishStalledCalls}. */

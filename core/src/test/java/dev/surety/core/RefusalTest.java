@@ -1,6 +1,5 @@
 package dev.surety.core;
 
-import dev.surety.protocol.Evidence;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_APPLIED;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_PREPARED;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_REFUSED;
@@ -8,6 +7,7 @@ import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.core.port.ProviderCall;
+import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.OperatorRequest;
 import java.time.Duration;

@@ -1,7 +1,5 @@
 package dev.surety.core;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_APPLIED;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +8,8 @@ import dev.surety.protocol.Contract;
 import dev.surety.protocol.WaitReason;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One stream has many targets that hang or fail. */
 class StreamBreakerTest extends EffectTestBase {

@@ -31,7 +31,9 @@ public final class HttpConnector implements Connector {
   @Override
   public List<Setting> getSettings() {
     return List.of(
-        Setting.optional(SIGNING_SECRET).asSecret(), Setting.optional(BEARER_TOKEN).asSecret(), ResultStates.APPLIED_STATES);
+        Setting.optional(SIGNING_SECRET).asSecret(),
+        Setting.optional(BEARER_TOKEN).asSecret(),
+        ResultStates.APPLIED_STATES);
   }
 
   @Override

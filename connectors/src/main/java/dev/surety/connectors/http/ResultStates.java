@@ -34,7 +34,9 @@ final class ResultStates {
     String text = state.asText();
     return !UNAPPLIED_STATE.matcher(text).matches()
         && Arrays.stream(
-                call.settings().getOrDefault(APPLIED_STATES.name(), DEFAULT_APPLIED_STATES).split(","))
+                call.settings()
+                    .getOrDefault(APPLIED_STATES.name(), DEFAULT_APPLIED_STATES)
+                    .split(","))
             .map(String::strip)
             .anyMatch(name -> name.equals("*") || (!name.isEmpty() && name.equalsIgnoreCase(text)));
   }

@@ -1,12 +1,12 @@
 package dev.surety.core.effect;
 
-import dev.surety.protocol.CallKind;
-import dev.surety.protocol.Evidence;
 import dev.surety.core.port.ProviderGateway;
 import dev.surety.core.port.TimeRange;
 import dev.surety.protocol.Attempt;
+import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Contract;
+import dev.surety.protocol.Evidence;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.Outcome;
 import dev.surety.protocol.OutcomeKind;
@@ -187,7 +187,8 @@ public final class EffectRules {
   /** A resend would get the same reply. */
   public static boolean hasInconclusiveSend(OpenObligation obligation) {
     return obligation.getHistory().getEvidenceList().stream()
-        .anyMatch(reply -> reply.getInconclusive() && reply.getCallKind() == CallKind.CALL_KIND_SEND);
+        .anyMatch(
+            reply -> reply.getInconclusive() && reply.getCallKind() == CallKind.CALL_KIND_SEND);
   }
 
   /** Returns the outcome of a withdrawn obligation that is proven to have no effect. */

@@ -209,7 +209,8 @@ public final class EvidenceRules {
       obligation.clearLookup();
     }
     if (obligation.getAccepted() && !CORRECTABLE_KINDS.contains(kind)) {
-      obligation.setAcceptanceInDoubt(kind != EvidenceKind.EVIDENCE_KIND_PENDING || evidence.getInconclusive());
+      obligation.setAcceptanceInDoubt(
+          kind != EvidenceKind.EVIDENCE_KIND_PENDING || evidence.getInconclusive());
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.surety.core.reconcile;
 
-import java.util.List;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.surety.core.effect.Attempts;
@@ -39,6 +38,7 @@ import dev.surety.protocol.RefusalScope;
 import dev.surety.protocol.Sender;
 import dev.surety.protocol.StartAttempt;
 import dev.surety.protocol.StreamRecord;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -335,7 +335,9 @@ final class CallRunner {
       } else {
         recordTimes(call, startNs, evidence);
         recordReply(call, evidence, obligation, transition.obligation());
-        if (!transition.obligation().equals(obligation) || isNews(obligation, evidence) || endsWithheldDoubt(obligation, contract, evidence)) {
+        if (!transition.obligation().equals(obligation)
+            || isNews(obligation, evidence)
+            || endsWithheldDoubt(obligation, contract, evidence)) {
           submitEvidence(lane, command, idempotencyKey);
         }
       }
@@ -409,7 +411,9 @@ final class CallRunner {
         call.kind() == CallKind.CALL_KIND_LOOKUP
             ? progress.lookupStart
             : RetentionClock.Reading.readClocks(context).rewindTo(startNs);
-    if (start != null && kind == EvidenceKind.EVIDENCE_KIND_PENDING && !evidence.getInconclusive()) {
+    if (start != null
+        && kind == EvidenceKind.EVIDENCE_KIND_PENDING
+        && !evidence.getInconclusive()) {
       retention.recordNoEffect(start, call.provider());
     } else if (start != null
         && kind == EvidenceKind.EVIDENCE_KIND_ABSENT
@@ -531,14 +535,18 @@ final class CallRunner {
   }
 
   /** The rule for a restored doubt reads the time of a committed lookup, also of a repeated one. */
-  private boolean endsWithheldDoubt(OpenObligation obligation, Contract contract, Evidence evidence) {
+  private boolean endsWithheldDoubt(
+      OpenObligation obligation, Contract contract, Evidence evidence) {
     if (evidence.getKind() != EvidenceKind.EVIDENCE_KIND_ABSENT) {
       return false;
     }
     AttemptHistory history =
         EvidenceRules.listEvidence(obligation.getHistory(), evidence, context.getWallMs());
     return ForgottenAttempts.isWithheldForGood(
-        obligation.toBuilder().setHistory(history).build(), contract, context.getTimeRange(), List.of());
+        obligation.toBuilder().setHistory(history).build(),
+        contract,
+        context.getTimeRange(),
+        List.of());
   }
 
   private void submitEvidence(Lane lane, RecordEvidence command, String idempotencyKey) {

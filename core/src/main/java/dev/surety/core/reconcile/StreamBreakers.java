@@ -57,6 +57,7 @@ final class StreamBreakers {
     private int failureCount;
     private long firstFailureNs;
     private long lastUseNs;
+
     /** The probe intervals since no first send waited. */
     private int sendIntervalCount;
 
@@ -158,8 +159,7 @@ final class StreamBreakers {
     if (!isBlocking(breaker)) {
       releaseLanes(breaker, MAX_UNANSWERED_COUNT);
     } else if (isSendDue || (breaker.permitCount == 0 && breaker.hasWaitingLane())) {
-      Lane probe =
-          pollLane(breaker, isSendDue);
+      Lane probe = pollLane(breaker, isSendDue);
       probe.isProbe = true;
       markLane.accept(probe);
     }
