@@ -521,6 +521,48 @@ class RerunTest extends OperatorTestBase {
     assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("", "");
   }
 
+  @Test
+  void refusesAnOutcomeThatWasReplacedBeforeFeatureVersion2() {
+    startAtFirstFeatureVersion();
+    recordCompensatedObligation();
+    var compensatingCode = code;
+    code = (event, output) -> {};
+    runAction(BULK_ACTION_CANCEL);
+    runWorker();
+    code =
+        (event, output) -> {
+          if (event.getType().equals("placed")) {
+            recordCharge(event, output);
+          }
+        };
+    deployVersion(2, "placed");
+    runAction(BULK_ACTION_RERUN);
+    runWorker();
+    fixture.configure(next -> next.setFeatureVersion(FeatureVersions.SECOND));
+    code = compensatingCode;
+    deployVersion(3, "placed", OUTCOME_TYPE);
+
+    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("open", "replaced");
+  }
+
+  @Test
+  void omitsAPendingOutcomeThatWasReplacedBeforeFeatureVersion2() {
+    startAtFirstFeatureVersion();
+    recordCompensatedObligation();
+    fixture.configure(next -> next.addPausedProcessorIds("main"));
+    runAction(BULK_ACTION_CANCEL);
+    runAction(BULK_ACTION_RERUN);
+    fixture.configure(ClusterConfiguration.Builder::clearPausedProcessorIds);
+    answerDelivery();
+    fixture.deliveries.clear();
+
+    fixture.configure(next -> next.setFeatureVersion(FeatureVersions.SECOND));
+    runWorker();
+    fixture.grantPermits();
+
+    assertThat(listCalledTargets()).containsExactly("placed1");
+  }
+
   private void startAtFirstFeatureVersion() {
     fixture.configure(next -> next.setFeatureVersion(FeatureVersions.SECOND - 1));
     fixture.clearStore();

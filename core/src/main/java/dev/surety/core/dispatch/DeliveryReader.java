@@ -4,6 +4,7 @@ import dev.surety.core.record.EventFilter;
 import dev.surety.core.record.RecordEvents;
 import dev.surety.core.state.IndirectOutputs;
 import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.ReplacedOutcomes;
 import dev.surety.core.state.RerunSelection;
 import dev.surety.core.state.StateWriters;
 import dev.surety.core.state.StreamKeys;
@@ -113,7 +114,7 @@ final class DeliveryReader {
           }
           if (!rerun.isOmitted(offset, record)) {
             DeliveredEvent.Builder event =
-                createEvent(keys, offset, record).setRerun(rerun.requiresOutput(offset));
+                createEvent(state, keys, offset, record).setRerun(rerun.requiresOutput(offset));
             if (record.getTimerFired().hasOrigin()
                 && revision.isOlderThan(CodeRevision.of(record.getTimerFired().getOrigin()))) {
               event.setNewerTimer(
@@ -141,11 +142,11 @@ final class DeliveryReader {
   }
 
   private static DeliveredEvent.Builder createEvent(
-      StreamKeys keys, long offset, StreamRecord record) {
+      PartitionState state, StreamKeys keys, long offset, StreamRecord record) {
     return DeliveredEvent.newBuilder()
         .setOffset(offset)
         .setTimeMs(RecordEvents.getTimeMs(record))
-        .setImported(record.getImported() || record.getObligationSettled().getReplaced())
+        .setImported(record.getImported() || ReplacedOutcomes.isReplaced(state, keys, record))
         .setEvent(RecordEvents.toEvent(keys.getStream(), offset, record));
   }
 
@@ -159,7 +160,7 @@ final class DeliveryReader {
             .setTimerCount(
                 IndirectOutputs.getTimerCount(state, keys, processor.getId(), sourceOffset));
     if (EventFilter.matches(processor, source)) {
-      timer.setSource(createEvent(keys, sourceOffset, source));
+      timer.setSource(createEvent(state, keys, sourceOffset, source));
     }
     return timer;
   }

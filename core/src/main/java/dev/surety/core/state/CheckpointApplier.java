@@ -233,7 +233,7 @@ final class CheckpointApplier {
 
   private static void applyOutput(StreamWriter stream, Commit commit, EventOutput output) {
     StreamRecord source = ForgottenOrder.readSource(stream, commit, output.getSourceOffset());
-    if (source.getImported() || source.getObligationSettled().getReplaced()) {
+    if (source.getImported() || ReplacedOutcomes.isReplaced(stream.state, stream.keys, source)) {
       return;
     }
     String processorId = commit.getCondition().getProcessorId();

@@ -3,15 +3,36 @@ package dev.surety.core.state;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.ObligationRecorded;
+import dev.surety.protocol.ObligationSettled;
 import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.StreamRecord;
+import java.util.Objects;
 
 /**
  * Keeps a rerun apart from the retry or compensation of any processor. Either a processor follows
  * up an obligation's outcome, or a rerun replaces the obligation, and the first excludes the other.
  */
-final class ReplacedOutcomes {
+public final class ReplacedOutcomes {
   private ReplacedOutcomes() {}
+
+  /**
+   * Whether {@code record} is the outcome of an obligation that a rerun has replaced. Before
+   * feature version 2, a rerun stored that only in the mark of the obligation's source event.
+   */
+  public static boolean isReplaced(PartitionState state, StreamKeys keys, StreamRecord record) {
+    ObligationSettled settled = record.getObligationSettled();
+    if (settled.getReplaced()
+        || !record.hasObligationSettled()
+        || settled.getOutcome().getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED
+        || state.getFeatureVersion() < FeatureVersions.SECOND) {
+      return settled.getReplaced();
+    }
+    long offset = settled.getObligationOffset();
+    ObligationRecorded recorded =
+        Objects.requireNonNull(state.findStoredRecord(keys, offset)).getObligationRecorded();
+    return new RerunRules(state, keys.getStream(), recorded.getProcessorId())
+        .isReplaced(recorded, offset);
+  }
 
   static boolean isOutcomeOf(String processorId, StreamRecord record) {
     return record.hasObligationSettled()

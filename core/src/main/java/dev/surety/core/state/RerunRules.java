@@ -103,7 +103,7 @@ public final class RerunRules {
     if (stream.state.mayRepeatForgottenWork(event.getRecoveryCount())) {
       return new Refusal("predates_restore", -1);
     }
-    if (event.getObligationSettled().getReplaced()) {
+    if (ReplacedOutcomes.isReplaced(stream.state, stream.keys, event)) {
       return new Refusal("replaced", -1);
     }
     if (event.getTimerFired().hasOrigin()

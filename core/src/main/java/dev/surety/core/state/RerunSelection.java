@@ -55,7 +55,7 @@ public final class RerunSelection {
 
   /** Whether the processor does not get {@code record}, although it declares its type. */
   public boolean isOmitted(long offset, StreamRecord record) {
-    if ((isOwnOutcome(record) && record.getObligationSettled().getReplaced())
+    if ((isOwnOutcome(record) && ReplacedOutcomes.isReplaced(state, keys, record))
         || (scanning && isOwnOutcome(record) && isPending(getSourceOffset(record)))
         // The commit of another version only ends the scan.
         || (isInKeyScan() && !running)) {
