@@ -28,6 +28,7 @@ class SimulationTest {
             "restore/timer_in_doubt",
             "restore/chained_effect_in_doubt",
             "restore/second",
+            "restore/receipt",
             "deploy/rollback",
             "deploy/rebuild",
             "deploy/inherited_event",

@@ -117,6 +117,11 @@ final class DeployChecker {
     violations.add(message);
   }
 
+  /** The restored logs are then recorded again. */
+  void clearHistory() {
+    partitions.clear();
+  }
+
   boolean isRunningEverywhere() {
     return partitions.values().stream().allMatch(history -> history.running);
   }

@@ -112,12 +112,31 @@ final class PromiseChecker {
   void checkCommit(int partition, CommandBatch batch) {
     StateMachine machine = machines.get(partition);
     for (var command : batch.getCommandsList()) {
+      restores.recordConfiguration(partition, command.getConfigure());
       var evidence = command.getRecordEvidence();
       if (evidence.getEvidence().getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED) {
         getTracked(new ObligationId(command.getStream(), evidence.getOffset()))
             .committedProofCount++;
       }
     }
+    for (String stream : applyBatch(partition, batch)) {
+      var keys = new StreamKeys(stream);
+      List<StreamRecord> records = getRecords(stream);
+      int firstOffset = records.size();
+      while (records.size() < machine.getState().getHead(keys).getNextOffset()) {
+        StreamRecord record = machine.getState().getRecord(keys, records.size());
+        restores.checkWithholding(stream, records, firstOffset, record.getObligationSettled());
+        checkRecord(new ObligationId(stream, records.size()), record);
+        deploys.checkRecord(stream, records.size(), record);
+        reruns.checkRecord(records, record);
+        records.add(record);
+      }
+    }
+  }
+
+  /** Returns the streams that {@code batch} has changed. */
+  private List<String> applyBatch(int partition, CommandBatch batch) {
+    StateMachine machine = machines.get(partition);
     deploys.recordBatch(partition, batch);
     List<String> changedStreams = new ArrayList<>();
     var results =
@@ -141,15 +160,21 @@ final class PromiseChecker {
               }
             });
     deploys.recordResults(partition, batch, results);
-    for (String stream : changedStreams) {
-      var keys = new StreamKeys(stream);
-      List<StreamRecord> records = getRecords(stream);
-      while (records.size() < machine.getState().getHead(keys).getNextOffset()) {
-        StreamRecord record = machine.getState().getRecord(keys, records.size());
-        checkRecord(new ObligationId(stream, records.size()), record);
-        deploys.checkRecord(stream, records.size(), record);
-        reruns.checkRecord(records, record);
-        records.add(record);
+    return changedStreams;
+  }
+
+  /** Rebuilds the partition's state and its model of deploys from {@code log}. */
+  private void replayLog(int partition, List<CommandBatch> log) {
+    stores.set(partition, new MemoryStore());
+    machines.set(partition, new StateMachine(stores.get(partition), /* hashSeed= */ 0));
+    Map<String, Integer> endOffsets = new HashMap<>();
+    for (CommandBatch batch : log) {
+      for (String stream : applyBatch(partition, batch)) {
+        int endOffset = (int) getState(stream).getHead(new StreamKeys(stream)).getNextOffset();
+        for (int offset = endOffsets.getOrDefault(stream, 0); offset < endOffset; offset++) {
+          deploys.checkRecord(stream, offset, getRecords(stream).get(offset));
+        }
+        endOffsets.put(stream, endOffset);
       }
     }
   }
@@ -161,13 +186,10 @@ final class PromiseChecker {
    */
   void restoreLogs(List<List<CommandBatch>> logs, boolean isLate) {
     restores.recordRestore(isLate);
+    deploys.clearHistory();
     for (int partition = 0; partition < logs.size(); partition++) {
-      stores.set(partition, new MemoryStore());
-      var machine = new StateMachine(stores.get(partition), /* hashSeed= */ 0);
-      for (CommandBatch batch : logs.get(partition)) {
-        machine.applyBatch(machine.getState().getAppliedIndex() + 1, batch, StateObserver.NONE);
-      }
-      machines.set(partition, machine);
+      replayLog(partition, logs.get(partition));
+      restores.recordBackup(partition, machines.get(partition).getState().getConfiguration());
     }
     obligations.clear();
     withdrawnIds.clear();
@@ -353,9 +375,7 @@ final class PromiseChecker {
               (!tracked.pendingForLong || isAbortedAfterRestore(settled))
                   && (!scenario.resolvable()
                       || (hasAssumedAttempt(settled)
-                          && restores.explainsUnknown(
-                              getRecords(id.stream()).get((int) id.offset()),
-                              withdrawnIds.contains(id)))
+                          && restores.explainsUnknown(tracked.recorded, withdrawnIds.contains(id)))
                       || !canResolveDoubt(settled));
           case UNRECOGNIZED -> false;
         };

@@ -3,10 +3,16 @@ package dev.surety.simulation.cluster;
 import dev.surety.core.port.ProviderCall;
 import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.Cause;
+import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ObligationSettled;
+import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.StreamHash;
 import dev.surety.protocol.StreamRecord;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** What restores have removed from the streams, and what that allows and forbids afterwards. */
@@ -21,10 +27,16 @@ final class RestoreChecker {
 
   private final Set<String> changedProviders = new HashSet<>();
 
+  /** By partition and processor id, the versions of its backups and those registered since. */
+  private final Map<Integer, Map<String, Set<Integer>>> versions = new HashMap<>();
+
+  private final Set<String> withheldKeys = new HashSet<>();
+
   private boolean mayHaveEndedWindows;
 
   void recordRestore(boolean isLate) {
     mayHaveEndedWindows |= isLate;
+    withheldKeys.clear();
   }
 
   void forgetRecords(List<StreamRecord> records) {
@@ -61,11 +73,59 @@ final class RestoreChecker {
     }
   }
 
+  /** A processor that the backup lacks counts as its first version. */
+  void recordBackup(int partition, ClusterConfiguration restored) {
+    Map<String, Set<Integer>> known = versions.computeIfAbsent(partition, index -> new HashMap<>());
+    for (String id : List.of(SimulatedProcessors.MAIN_ID, SimulatedProcessors.CHAIN_ID)) {
+      Set<Integer> seen = known.computeIfAbsent(id, unused -> new HashSet<>());
+      if (restored.getProcessorsList().stream().noneMatch(each -> each.getId().equals(id))) {
+        seen.add(1);
+      }
+    }
+    recordConfiguration(partition, restored);
+  }
+
+  void recordConfiguration(int partition, ClusterConfiguration configuration) {
+    for (ProcessorDefinition processor : configuration.getProcessorsList()) {
+      Set<Integer> seen = versions.getOrDefault(partition, Map.of()).get(processor.getId());
+      if (seen != null) {
+        seen.add(processor.getVersion());
+      }
+    }
+  }
+
+  /**
+   * Only an uncertain key permits outcome_unknown in the entry that records the obligation.
+   *
+   * @param firstOffset of the records that this entry has appended
+   */
+  void checkWithholding(
+      String stream, List<StreamRecord> records, int firstOffset, ObligationSettled settled) {
+    if (settled.getOutcome().getCause() == Cause.CAUSE_OUTCOME_UNKNOWN
+        && settled.getObligationOffset() >= firstOffset) {
+      var recorded = records.get((int) settled.getObligationOffset()).getObligationRecorded();
+      PromiseChecker.require(mayHaveOtherKey(stream, recorded), "needless withholding", recorded);
+      withheldKeys.add(recorded.getIdempotencyKey());
+    }
+  }
+
   /** Whether the doubt that a restore has added to {@code recorded} may stay unresolved. */
-  boolean explainsUnknown(StreamRecord recorded, boolean isWithdrawn) {
+  boolean explainsUnknown(ObligationRecorded recorded, boolean isWithdrawn) {
     return mayHaveEndedWindows
         || isWithdrawn
-        || changedProviders.contains(recorded.getObligationRecorded().getRequest().getProvider())
-        || recorded.getForgottenTime().getAmbiguityDepth() > 0;
+        || changedProviders.contains(recorded.getRequest().getProvider())
+        || withheldKeys.contains(recorded.getIdempotencyKey());
+  }
+
+  /**
+   * The simulated obligations follow clients' events, or fulfilled outcomes at a processor that
+   * reads no state. So only another version of their processor can have derived other keys.
+   */
+  private boolean mayHaveOtherKey(String stream, ObligationRecorded recorded) {
+    return versions
+        .getOrDefault(StreamHash.getPartition(stream, Scenario.PARTITION_COUNT), Map.of())
+        .getOrDefault(recorded.getProcessorId(), Set.of())
+        .stream()
+        .anyMatch(version -> version != recorded.getProcessorVersion());
   }
 }

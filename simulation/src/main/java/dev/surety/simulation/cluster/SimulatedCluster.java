@@ -83,7 +83,7 @@ public final class SimulatedCluster {
     rerunsEvents = seed >= FIRST_RERUN_SEED;
     removesProcessor = seed >= FIRST_REMOVAL_SEED;
     changesDeclarations = seed % 3 == 0;
-    restoresCopies = seed % 5 == 2 && !changesDeclarations;
+    restoresCopies = seed % 5 == 2;
     restoreCount = restoresCopies ? 1 + (int) (seed % 2) : 0;
     configuration =
         ClusterConfiguration.newBuilder()
@@ -198,6 +198,9 @@ public final class SimulatedCluster {
       reconnectNodes();
       faults = true;
       clients.startRequests();
+      if (deploys != null) {
+        deploys.startChanges();
+      }
       runWithFaults();
     }
     if (rerunsEvents) {
@@ -354,6 +357,10 @@ public final class SimulatedCluster {
                 .getProcessorId()
                 .equals(SimulatedProcessors.CHAIN_ID)) {
           counts.merge("restore/chained_effect_in_doubt", 1L, Long::sum);
+        }
+        if (record.hasEmitOrigin()
+            && record.getEvent().getType().equals(LedgerRelease.RECEIPT_TYPE)) {
+          counts.merge("restore/receipt", 1L, Long::sum);
         }
         if (record.getRecoveryCount() > 1) {
           counts.merge("restore/second", 1L, Long::sum);

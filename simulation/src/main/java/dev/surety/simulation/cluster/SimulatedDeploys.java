@@ -48,6 +48,7 @@ final class SimulatedDeploys {
 
   private int highestVersion;
   private int eventCount;
+  private int periodCount;
   private int finalUpdateCount;
   private boolean finished;
 
@@ -60,11 +61,19 @@ final class SimulatedDeploys {
             List.of(StartPosition.START_POSITION_EARLIEST, StartPosition.START_POSITION_LATEST));
     faultyVersion = timeline.random.nextInt(2 * MAX_VERSION);
     policyClockRate = timeline.drawItem(List.of(1L, 10L, 50L));
+    startChanges();
+  }
+
+  /** Runs for one period of faults. A restore starts another. */
+  void startChanges() {
+    int period = ++periodCount;
+    finished = false;
+    finalUpdateCount = 0;
     long durationMs = cluster.scenario.faultDurationMs();
     timeline.repeatWhile(cluster::hasFaults, durationMs / 12, this::appendEvents);
     timeline.repeatWhile(
         cluster::hasFaults, durationMs / timeline.drawItem(List.of(2, 5, 12)), this::changeWorkers);
-    timeline.repeatWhile(() -> !finished, 300, this::updateRegistration);
+    timeline.repeatWhile(() -> !finished && period == periodCount, 300, this::updateRegistration);
   }
 
   /** Whether the registration has reached the highest version that is left running. */
@@ -140,7 +149,7 @@ final class SimulatedDeploys {
     }
     ProcessorDefinition registered = DeployChecker.findDefinition(cluster.getConfiguration());
     killWorkers(each -> registered != null && Declarations.areConflicting(registered, each));
-    if (!cluster.hasFaults()) {
+    if (!cluster.hasFaults() && !cluster.restore.isInProgress()) {
       killWorkers(definition -> definition.getVersion() == faultyVersion);
       int version =
           workers.stream().mapToInt(worker -> worker.definition().getVersion()).max().orElse(0);

@@ -44,6 +44,12 @@ class RestoreMutantTest extends MutantTest {
             Detector.runTest(
                 "core.ForgottenHistoryTest#expiredOrSupersededObligationIsNotSentAfterItsSuccessorMayHaveBeen")),
         new Mutant(
+            "BACKLOG_OF_THE_SAME_VERSION_IS_WITHHELD",
+            "core.state.ForgottenVersions",
+            "recovered.getSinceCount() > source.getRecoveryCount()",
+            "true",
+            Detector.simulate("needless withholding")),
+        new Mutant(
             "EACH_RESTORED_DOUBT_IS_WATCHED_IN_TURN",
             RULES,
             "next.setDoubtWatchedMs(settled.getDoubtWatchedMs());",
