@@ -22,7 +22,6 @@ Model testers named these. None is reproduced on real processes unless it says s
 |---|---|
 | The simulation's `declined` | It accepts a late abort of pending work |
 | `WorkerGatewayTest.handlesStartedBeforeTheClose` | A half-close no longer covers a reset |
-| The consensus simulation | It has no process of 0.2.0, replaces only processes that passed their disk check, and never rebuilds two discarded logs |
 | `LeadershipTest`'s penalty cases | They lack the earlier random loads |
 
 ## Fixes that no tester has tried to break

@@ -4,7 +4,7 @@
 - **Symptom:** a node hung during an upgrade, and was replaced with the new release. Its old process resumed, and formed a quorum with a lagging node.
 - **Cause:** `RunFence` never refused the run id 0, so that a node can go back.
 - **Fix:** a node refuses it once its metadata has feature version 2, from which no node may go back.
-- **Still open:** the bug of c278b74 remains at a node that has not learned of feature version 2. `RunFenceTest.replacedProcessWithoutARunIdIsRefusedBeforeRunIdsAreRequired` is expected to fail.
+- **Remainder:** a node that has not learned of feature version 2 was [fixed later](replaced-process-forms-second-quorum-during-upgrade.md).
 - **Rejected design:** accepting the run id 0 only after a disk check from it. A peer that was down, or on c278b74, during that check would refuse a node that has gone back, and the next step of the upgrade would lose its quorum.
 - **Test:** `RunFenceTest.processWithoutARunIdIsRefusedOnceRunIdsAreRequired`.
 - **Cost:** none.

@@ -10,5 +10,5 @@
 - **Fix:** a process that suspends a trusted replica keeps its term and the end of its log in memory. If the log is discarded, its disk report has both. `DiskVerdict` does not count it as lost
   if a reported log is at least as new. If none is, an acknowledged entry may be missing, and the group waits as before.
 - **Rejected design:** storing the position as the replica's log floor. An uncommitted last entry could then block the group after one damaged disk, and an old copy of the disk would claim too little.
-- **Tests:** `DiskTrustTest.twoLogsThatAreDiscardedAtOnceAreRebuiltFromTheThird` and `twoDiscardedLogsAreNotRebuiltFromOneThatLacksTheirEntries`. The consensus simulation does not suspend replicas.
+- **Tests:** `DiskTrustTest.twoLogsThatAreDiscardedAtOnceAreRebuiltFromTheThird` and `twoDiscardedLogsAreNotRebuiltFromOneThatLacksTheirEntries`.
 - **Cost:** one optional field in the disk report, which c278b74 ignores.

@@ -69,7 +69,8 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private int ticksSinceRead;
 
   PeerConnection(Channel channel, Route route, Handshake handshake, PeerTransport transport) {
-    peerRunId = handshake.getPeerRunId();
+    peerRunId =
+        handshake.getPeerRunId() > 0 ? handshake.getPeerRunId() : transport.createConnectionId();
     provedSecret = handshake.getProvedSecret();
     this.channel = channel;
     this.route = route;
@@ -81,6 +82,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
             .scheduleWithFixedDelay(this::runTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
   }
 
+  /** If the peer has no run id, returns a negative id of this connection. */
   long getPeerRunId() {
     return peerRunId;
   }
@@ -160,7 +162,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     byte kind = payload.readByte();
     long requestId = payload.readLong();
     if (kind == MESSAGES) {
-      transport.receiveMessages(peerId, peerRunId, payload);
+      transport.receiveMessages(route, peerRunId, payload);
       return;
     }
     byte[] body = ByteBufUtil.getBytes(payload);
@@ -176,7 +178,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
       }
       default ->
           transport
-              .serveRequest(peerId, kind, body)
+              .serveRequest(peerId, peerRunId, kind, body)
               .whenComplete((reply, error) -> writeReply(requestId, reply, error));
     }
   }

@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +38,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongPredicate;
@@ -61,6 +63,14 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
     void readMessage(String senderId, long senderRunId, ByteBuf input);
   }
 
+  /** Like {@link Handler}. See {@link PeerConnection#getPeerRunId} for {@code senderRunId}. */
+  public interface InternalHandler {
+    CompletableFuture<byte[]> handleRequest(String senderId, long senderRunId, byte[] request);
+  }
+
+  /** See {@link PeerConnection#getPeerRunId} for {@code runId}. */
+  public record Reply(long runId, ByteBuffer body) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
   private static final int FIRST_PUBLIC_SERVICE_ID = 16;
   private static final int SERVICE_COUNT = 128;
@@ -84,7 +94,8 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
     }
   }
 
-  private final long runId = DiskIdentity.drawId();
+  private final long runId = (DiskIdentity.drawId() >>> 1) | 1;
+  private final AtomicLong lastConnectionId = new AtomicLong();
   private final RaftNodeOptions options;
   private final Executor blockingExecutor;
   private final ConnectionListener connectionListener;
@@ -92,7 +103,8 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
   private volatile Predicate<String> replicaFilter = _ -> true;
   private final Map<Route, Link> links = new ConcurrentHashMap<>();
   private final Set<Integer> controlServiceIds = ConcurrentHashMap.newKeySet();
-  private final AtomicReferenceArray<Handler> handlers = new AtomicReferenceArray<>(SERVICE_COUNT);
+  private final AtomicReferenceArray<InternalHandler> handlers =
+      new AtomicReferenceArray<>(SERVICE_COUNT);
   private final @Nullable PeerTlsContexts tlsContexts;
 
   /** By peer, when its bulk lane last carried nothing although its control lane did. */
@@ -315,19 +327,35 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
     }
   }
 
-  void receiveMessages(String senderId, long senderRunId, ByteBuf input) {
+  long createConnectionId() {
+    return lastConnectionId.decrementAndGet();
+  }
+
+  /**
+   * Entries from a process without a run id count as coming from the control lane's connection,
+   * which gets their acknowledgements. Any leader's entries are safe to store.
+   */
+  void receiveMessages(Route route, long connectedRunId, ByteBuf input) {
+    String senderId = route.peerId();
+    PeerConnection control =
+        connectedRunId < 0 && route.lane() == Lane.BULK
+            ? findConnection(new Route(senderId, Lane.CONTROL))
+            : null;
+    long senderRunId =
+        control != null && control.getPeerRunId() < 0 ? control.getPeerRunId() : connectedRunId;
     while (input.isReadable()) {
       messageReader.readMessage(senderId, senderRunId, input);
     }
   }
 
-  CompletableFuture<byte[]> serveRequest(String senderId, int serviceId, byte[] request) {
+  CompletableFuture<byte[]> serveRequest(
+      String senderId, long senderRunId, int serviceId, byte[] request) {
     try {
-      Handler handler = handlers.get(serviceId);
+      InternalHandler handler = handlers.get(serviceId);
       if (handler == null) {
         throw new IOException("service " + serviceId + " is not running on " + options.nodeId());
       }
-      return handler.handleRequest(senderId, request);
+      return handler.handleRequest(senderId, senderRunId, request);
     } catch (IOException | RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -361,12 +389,18 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
 
   @Override
   public void registerHandler(int serviceId, Handler handler) {
-    registerInternalHandler(requirePublicId(serviceId), Lane.BULK, handler);
+    registerInternalHandler(
+        requirePublicId(serviceId),
+        Lane.BULK,
+        (senderId, _, request) -> handler.handleRequest(senderId, request));
   }
 
   @Override
   public void registerControlHandler(int serviceId, Handler handler) {
-    registerInternalHandler(requirePublicId(serviceId), Lane.CONTROL, handler);
+    registerInternalHandler(
+        requirePublicId(serviceId),
+        Lane.CONTROL,
+        (senderId, _, request) -> handler.handleRequest(senderId, request));
   }
 
   private static int requirePublicId(int serviceId) {
@@ -377,7 +411,7 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
   }
 
   /** Like {@link #registerHandler}, for the ids below 16. This node's requests use {@code lane}. */
-  public void registerInternalHandler(int serviceId, Lane lane, Handler handler) {
+  public void registerInternalHandler(int serviceId, Lane lane, InternalHandler handler) {
     handlers.set(serviceId, handler);
     if (lane == Lane.CONTROL) {
       controlServiceIds.add(serviceId);
@@ -419,19 +453,35 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
       String nodeId, int serviceId, byte[] request, Duration timeout) {
     Objects.checkIndex(serviceId, SERVICE_COUNT);
     if (nodeId.equals(options.nodeId())) {
-      return serveRequest(nodeId, serviceId, request)
+      return serveRequest(nodeId, runId, serviceId, request)
           .copy()
           .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
     }
     var route = new Route(nodeId, controlServiceIds.contains(serviceId) ? Lane.CONTROL : Lane.BULK);
     PeerConnection connection = findConnection(route);
-    if (connection != null) {
-      return connection.sendRequest(serviceId, request, timeout);
-    }
+    return connection == null
+        ? failUnconnectedRequest(route)
+        : connection.sendRequest(serviceId, request, timeout);
+  }
+
+  /** Like {@link #sendRequest} to another node, but the reply also names the process. */
+  public CompletableFuture<Reply> sendControlRequest(
+      String nodeId, int serviceId, byte[] request, Duration timeout) {
+    var route = new Route(nodeId, Lane.CONTROL);
+    PeerConnection connection = findConnection(route);
+    return connection == null
+        ? failUnconnectedRequest(route)
+        : connection
+            .sendRequest(serviceId, request, timeout)
+            .thenApply(body -> new Reply(connection.getPeerRunId(), ByteBuffer.wrap(body)));
+  }
+
+  private <T> CompletableFuture<T> failUnconnectedRequest(Route route) {
     Link link = links.get(route);
     String reason = link == null ? "its address is unknown" : link.lastDialError;
     return CompletableFuture.failedFuture(
-        new IOException(nodeId + " is not connected" + (reason == null ? "" : ": " + reason)));
+        new IOException(
+            route.peerId() + " is not connected" + (reason == null ? "" : ": " + reason)));
   }
 
   @Override

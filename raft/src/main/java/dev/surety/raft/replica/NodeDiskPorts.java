@@ -3,8 +3,10 @@ package dev.surety.raft.replica;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.surety.raft.RestoreRecord;
 import dev.surety.raft.consensus.VoteFloor;
+import dev.surety.raft.net.PeerTransport;
 import dev.surety.raft.proto.DiskReport;
 import dev.surety.raft.proto.DiskReportRequest;
+import dev.surety.raft.proto.KnownRuns;
 import dev.surety.raft.proto.ReplicaState;
 import dev.surety.raft.trust.DiskCheckPorts;
 import dev.surety.raft.trust.NodeDisk;
@@ -108,7 +110,7 @@ record NodeDiskPorts(
       String nodeId, DiskReportRequest.Builder request, Consumer<@Nullable DiskReport> onReport) {
     context
         .network()
-        .sendRequest(
+        .sendControlRequest(
             nodeId,
             ReplicaService.DISK_REPORT,
             request.setGroupId(storage.log().getGroupId()).build().toByteArray(),
@@ -119,9 +121,14 @@ record NodeDiskPorts(
         .whenComplete((report, _) -> replicaThread.execute(() -> onReport.accept(report)));
   }
 
-  private static DiskReport parseReport(byte[] reply) {
+  private static DiskReport parseReport(PeerTransport.Reply reply) {
     try {
-      return DiskReport.parseFrom(reply);
+      DiskReport report = DiskReport.parseFrom(reply.body());
+      return reply.runId() > 0
+          ? report
+          : report.toBuilder()
+              .setKnownRuns(KnownRuns.newBuilder().setConnectionId(reply.runId()))
+              .build();
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }

@@ -193,7 +193,19 @@ public final class Replica implements ReplicatedLog {
   }
 
   CompletableFuture<DiskReport> answerReportRequest(String senderId, DiskReportRequest request) {
-    return startCall(report -> check.answerRequest(senderId, request, report::complete));
+    return startCall(
+        result ->
+            check.answerRequest(
+                senderId,
+                request,
+                report -> {
+                  if (report == null) {
+                    result.completeExceptionally(
+                        new IOException("this process of " + senderId + " is not admitted"));
+                  } else {
+                    result.complete(report);
+                  }
+                }));
   }
 
   public void onConnectionChange(String nodeId, boolean isConnected) {

@@ -6,6 +6,7 @@ import dev.surety.raft.net.Lane;
 import dev.surety.raft.net.PeerTransport;
 import dev.surety.raft.proto.DiskReport;
 import dev.surety.raft.proto.DiskReportRequest;
+import dev.surety.raft.proto.KnownRuns;
 import dev.surety.raft.proto.SnapshotRequest;
 import dev.surety.raft.snapshot.Throttle;
 import io.netty.buffer.ByteBuf;
@@ -45,13 +46,13 @@ public final class ReplicaService {
     transport.registerInternalHandler(
         DISK_REPORT,
         Lane.CONTROL,
-        (senderId, bytes) ->
+        (senderId, senderRunId, bytes) ->
             transport.acceptsReplicasOf(senderId)
-                ? serveReport(senderId, bytes)
+                ? serveReport(senderId, senderRunId, bytes)
                 : CompletableFuture.failedFuture(
                     new IllegalStateException("node " + senderId + " may have another history")));
     transport.registerInternalHandler(
-        SNAPSHOT_CHUNK, Lane.BULK, (_, bytes) -> callBlocking(() -> serveSnapshot(bytes)));
+        SNAPSHOT_CHUNK, Lane.BULK, (_, _, bytes) -> callBlocking(() -> serveSnapshot(bytes)));
   }
 
   private void readMessage(
@@ -63,9 +64,15 @@ public final class ReplicaService {
     }
   }
 
-  private CompletableFuture<byte[]> serveReport(String senderId, byte[] bytes) {
+  private CompletableFuture<byte[]> serveReport(String senderId, long senderRunId, byte[] bytes) {
     try {
       DiskReportRequest request = DiskReportRequest.parseFrom(bytes);
+      if (senderRunId < 0) {
+        request =
+            request.toBuilder()
+                .setKnownRuns(KnownRuns.newBuilder().setConnectionId(senderRunId))
+                .build();
+      }
       if (request.getAcceptsAbsence() && !replicas.containsKey(request.getGroupId())) {
         DiskReport absence = describeAbsence.apply(request.getGroupId());
         if (absence != null) {

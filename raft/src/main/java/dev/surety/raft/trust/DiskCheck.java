@@ -88,7 +88,7 @@ public final class DiskCheck {
     this.mode = mode;
     fence = new RunFence(nodeId, ports);
     boolean isResumed = mode == StartMode.RESUMED && getCondition() == DiskCondition.INTACT;
-    tokens = new TokenExchange(nodeId, ports, isResumed, fence, this::mergeRuns);
+    tokens = new TokenExchange(nodeId, ports, isResumed, fence, this::mergeReport);
     recoveryTerm = mode == StartMode.FORCED ? core.joinForcedRecovery() : 0;
     // The log alone cannot show that there is no other voter, because it may be an old copy.
     isSoleVoter =
@@ -136,7 +136,8 @@ public final class DiskCheck {
     if (senderId.equals(nodeId) || fence.acceptsMessages(senderId, runId)) {
       core.handleMessage(senderId, message, nowNs);
     } else {
-      tokens.requestReport(senderId, /* hasPassed= */ true, _ -> {});
+      // A process without a run id repeats its token only for a peer that is in its check.
+      tokens.requestReport(senderId, /* hasPassed= */ runId > 0, _ -> {});
     }
   }
 
@@ -154,10 +155,24 @@ public final class DiskCheck {
     nextRequestNs = Long.MIN_VALUE;
   }
 
-  /** Answers once the sender's token, and everything that the report names, is durable. */
+  /**
+   * Answers once the sender's token, and everything that the report names, is durable. Answers with
+   * null if the sender has no run id and is not admitted.
+   */
   public void answerRequest(
-      String senderId, DiskReportRequest request, Consumer<DiskReport> onReport) {
-    mergeRuns(senderId, request.getKnownRuns());
+      String senderId, DiskReportRequest request, Consumer<@Nullable DiskReport> onReport) {
+    KnownRuns runs = request.getKnownRuns();
+    mergeRuns(senderId, runs);
+    if (fence.addLegacyRequest(senderId, request)) {
+      handleLegacyRun(senderId);
+    }
+    if (RunFence.isLegacy(runs) && !fence.isFromNewestRun(senderId, runs)) {
+      onReport.accept(null);
+      if (fence.needsReport(senderId, runs)) {
+        tokens.requestReport(senderId, passedVerdict != null, _ -> {});
+      }
+      return;
+    }
     HeldToken heldToken = tokens.storeToken(senderId, request);
     DiskReport report = createReport().setHeldToken(heldToken).build();
     ports.runAfterWrites(() -> onReport.accept(report));
@@ -218,12 +233,27 @@ public final class DiskCheck {
     } else if (fence.isSupersededIn(other) && !(isSoleVoter && isOnlyVoterOf(core.getVoters()))) {
       throw new SupersededRunException(nodeId, senderId);
     }
-    for (String peerId : fence.mergeRuns(senderId, other)) {
-      reports.remove(peerId);
-      earlierReporterIds.remove(peerId);
-      tokens.forgetHolder(peerId);
-      fence.resetInformedPeers(Quorums.listMembers(core.getVoters()));
+    fence.mergeRuns(senderId, other).forEach(this::forgetEarlierRun);
+  }
+
+  private void mergeReport(String senderId, DiskReport report) {
+    mergeRuns(senderId, report.getKnownRuns());
+    if (fence.addLegacyReport(senderId, report)) {
+      handleLegacyRun(senderId);
     }
+  }
+
+  /** A process without a run id does not make its peers agree on its run. */
+  private void handleLegacyRun(String peerId) {
+    forgetEarlierRun(peerId);
+    tokens.forgetHolders();
+  }
+
+  private void forgetEarlierRun(String peerId) {
+    reports.remove(peerId);
+    earlierReporterIds.remove(peerId);
+    tokens.forgetHolder(peerId);
+    fence.resetInformedPeers(Quorums.listMembers(core.getVoters()));
   }
 
   /** A report from after a restore that this disk missed counts, so that the verdict names it. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public interface DiskCheckPorts {
   NodeDisk getDisk();
 
-  /** Returns the id of this process, which its peers get with each of its messages. */
+  /** Returns the positive id of this process, which its peers get with each of its messages. */
   long getRunId();
 
   /** Returns the wall-clock time at which this process started. It may be wrong. */
@@ -55,7 +55,10 @@ public interface DiskCheckPorts {
    */
   boolean hasHungDisk(String nodeId);
 
-  /** Calls {@code onReport} once, with null if the request fails. */
+  /**
+   * Calls {@code onReport} once, with null if the request fails. The report of a process without a
+   * run id names its connection.
+   */
   void requestReport(
       String nodeId, DiskReportRequest.Builder request, Consumer<@Nullable DiskReport> onReport);
 

@@ -219,7 +219,7 @@ record DiskVerdict(
         voterIds.stream()
             .filter(id -> getCondition(reports, id) != DiskCondition.INTACT)
             .filter(id -> getCondition(reports, id) != DiskCondition.COPIED)
-            .filter(id -> !isDiscardedLogCovered(reports.get(id), newestLog))
+            .filter(id -> !isDiscardedLogCovered(reports.get(id), voterIds, reports))
             .sorted()
             .toList();
     boolean isNewGroup =
@@ -233,11 +233,17 @@ record DiskVerdict(
             + " is missing or damaged, so acknowledged entries may be lost; restore the data, or force a recovery";
   }
 
-  /** A log that is at least as new as the discarded one has all of its committed entries. */
-  private static boolean isDiscardedLogCovered(@Nullable DiskReport report, LogPosition newestLog) {
+  /**
+   * A log that is at least as new as the discarded one has all of its committed entries. Only a
+   * voter can be elected to send them.
+   */
+  private static boolean isDiscardedLogCovered(
+      @Nullable DiskReport report, List<String> voterIds, Map<String, DiskReport> reports) {
     return report != null
         && report.hasDiscardedLog()
-        && !LogPositions.isOlder(newestLog, report.getDiscardedLog());
+        && voterIds.stream()
+            .map(id -> reports.getOrDefault(id, DiskReport.getDefaultInstance()).getLastLog())
+            .anyMatch(log -> !LogPositions.isOlder(log, report.getDiscardedLog()));
   }
 
   private static DiskCondition getCondition(Map<String, DiskReport> reports, String nodeId) {

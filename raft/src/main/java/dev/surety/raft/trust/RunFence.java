@@ -1,5 +1,7 @@
 package dev.surety.raft.trust;
 
+import dev.surety.raft.proto.DiskReport;
+import dev.surety.raft.proto.DiskReportRequest;
 import dev.surety.raft.proto.KnownRuns;
 import dev.surety.raft.proto.ReplicaRun;
 import dev.surety.raft.proto.ReplicaState;
@@ -9,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the earlier processes of a node id out of the group, since they may only be suspended.
@@ -21,15 +24,18 @@ import java.util.concurrent.ConcurrentHashMap;
  * <p>A generation is at least the start time of its process. That orders two processes that no peer
  * has seen in turn. A wrong clock can only make the wrong one of them exit.
  *
- * <p>A process of a release without run ids has the run id 0. It is refused only once {@link
- * DiskCheckPorts#requiresRunIds} holds.
+ * <p>In place of a run id, a process of a release without run ids has the negative id of its
+ * connection. {@link LegacyFence} admits it until {@link DiskCheckPorts#requiresRunIds} holds.
  */
 final class RunFence {
   private static final Comparator<ReplicaRun> ORDER =
-      Comparator.comparingLong(ReplicaRun::getGeneration).thenComparingLong(ReplicaRun::getRunId);
+      Comparator.comparingLong(ReplicaRun::getGeneration)
+          .thenComparingLong(ReplicaRun::getRunId)
+          .thenComparing(ReplicaRun::getDiskId, Long::compareUnsigned);
 
   private final String nodeId;
   private final DiskCheckPorts ports;
+  private final LegacyFence legacyFence;
 
   /** Also read by {@link #isNewestRun} on other threads. */
   private final Map<String, ReplicaRun> runs = new ConcurrentHashMap<>();
@@ -41,8 +47,13 @@ final class RunFence {
     this.nodeId = nodeId;
     this.ports = ports;
     ReplicaState state = ports.getState();
+    legacyFence = new LegacyFence(nodeId, state);
     if (state != null) {
       runs.putAll(state.getRunsMap());
+      if (LegacyFence.hasLegacyReleaseRun(state)) {
+        // That release did not record the disks that were replaced meanwhile.
+        runs.replaceAll((_, run) -> run.toBuilder().clearDiskId().build());
+      }
     }
     advancePast(getRun(nodeId));
   }
@@ -57,7 +68,9 @@ final class RunFence {
 
   /** Thread-safe. */
   boolean isNewestRun(String peerId, long runId) {
-    return runId == 0 ? !ports.requiresRunIds() : runId == getRun(peerId).getRunId();
+    return runId > 0
+        ? runId == getRun(peerId).getRunId()
+        : !ports.requiresRunIds() && legacyFence.isAdmitted(peerId, runId);
   }
 
   /**
@@ -65,7 +78,7 @@ final class RunFence {
    * messages count, and thereby before it becomes a voter.
    */
   boolean acceptsMessages(String peerId, long runId) {
-    return isNewestRun(peerId, runId) && (runId == 0 || informedIds.contains(peerId));
+    return isNewestRun(peerId, runId) && (runId < 0 || informedIds.contains(peerId));
   }
 
   void resetInformedPeers(Set<String> voterIds) {
@@ -82,12 +95,53 @@ final class RunFence {
 
   /** Returns whether {@code other} comes from the newest known run of {@code peerId}. */
   boolean isFromNewestRun(String peerId, KnownRuns other) {
-    return isNewestRun(peerId, getRun(other, peerId).getRunId());
+    return isNewestRun(
+        peerId, isLegacy(other) ? other.getConnectionId() : getRun(other, peerId).getRunId());
+  }
+
+  /** Returns whether the sender of {@code other} has no run id. */
+  static boolean isLegacy(KnownRuns other) {
+    return other.getConnectionId() < 0;
+  }
+
+  /** Returns whether only a report can decide on the sender of {@code other}. */
+  boolean needsReport(String peerId, KnownRuns other) {
+    return !ports.requiresRunIds() && !legacyFence.hasReport(peerId, other.getConnectionId());
+  }
+
+  /** Returns whether {@code request} admits a new run without a run id. */
+  boolean addLegacyRequest(String peerId, DiskReportRequest request) {
+    return isLegacy(request.getKnownRuns())
+        && !ports.requiresRunIds()
+        && adoptLegacyRun(peerId, legacyFence.addRequest(peerId, getRun(peerId), request));
+  }
+
+  /** Returns whether {@code report} admits a new run without a run id. */
+  boolean addLegacyReport(String peerId, DiskReport report) {
+    return isLegacy(report.getKnownRuns())
+        && !ports.requiresRunIds()
+        && !isForeign(report.getClusterId())
+        && adoptLegacyRun(peerId, legacyFence.addReport(peerId, getRun(peerId), report));
+  }
+
+  private boolean adoptLegacyRun(String peerId, @Nullable ReplicaRun run) {
+    if (run != null) {
+      runs.put(peerId, run);
+      storeRuns();
+    }
+    return run != null;
+  }
+
+  /** Requires that {@code token} comes from the newest run of {@code peerId}. */
+  void recordToken(String peerId, long token) {
+    if (!ports.requiresRunIds() && legacyFence.recordToken(peerId, token)) {
+      storeRuns();
+    }
   }
 
   /** Returns whether the sender of {@code other} refuses the earlier runs of this node. */
   boolean isHeldBy(KnownRuns other) {
-    return other.getRunsCount() == 0 || getRun(other, nodeId).equals(getRun(nodeId));
+    return isLegacy(other) || getRun(other, nodeId).equals(getRun(nodeId));
   }
 
   /** Returns whether {@code other} names a newer run of this node, in this node's history. */
@@ -105,7 +159,7 @@ final class RunFence {
    */
   boolean advanceOwnRun(String senderId, KnownRuns other) {
     ReplicaRun held = getRun(other, nodeId);
-    if (isForeign(other) || !isOlder(getRun(nodeId), held)) {
+    if (isForeign(other.getClusterId()) || !isOlder(getRun(nodeId), held)) {
       return false;
     }
     if (isSupersededIn(other) && held.getGeneration() <= ports.getWallClockMs()) {
@@ -122,9 +176,11 @@ final class RunFence {
         .getRunsMap()
         .forEach(
             (id, run) -> {
-              boolean isRelevant = id.equals(senderId) ? !isForeign(other) : sharesHistory(other);
+              boolean isRelevant =
+                  id.equals(senderId) ? !isForeign(other.getClusterId()) : sharesHistory(other);
               if (isRelevant && !id.equals(nodeId) && isOlder(getRun(id), run)) {
                 runs.put(id, run);
+                legacyFence.forgetConnection(id);
                 changedIds.add(id);
               }
             });
@@ -137,7 +193,7 @@ final class RunFence {
   /** A replica without a state has to keep counting as empty. It asks again after a restart. */
   void storeRuns() {
     if (ports.getState() != null) {
-      ports.updateState(state -> state.putAllRuns(runs));
+      ports.updateState(state -> legacyFence.writeTo(state.putAllRuns(runs)));
     }
   }
 
@@ -148,18 +204,24 @@ final class RunFence {
         Math.max(
             ports.getStartTimeMs(),
             earlier.getGeneration() + (earlier.getRunId() == runId ? 0 : 1));
-    runs.put(nodeId, ReplicaRun.newBuilder().setGeneration(generation).setRunId(runId).build());
+    runs.put(
+        nodeId,
+        ReplicaRun.newBuilder()
+            .setGeneration(generation)
+            .setRunId(runId)
+            .setDiskId(ports.getDisk().marker().getDiskId())
+            .build());
     storeRuns();
   }
 
   /** A restore sets generations back, so a disk from before it may have higher ones. */
   private boolean sharesHistory(KnownRuns other) {
-    return !isForeign(other) && other.getRecoveryCount() >= ports.getRestores().recoveryCount();
+    return !isForeign(other.getClusterId())
+        && other.getRecoveryCount() >= ports.getRestores().recoveryCount();
   }
 
-  private boolean isForeign(KnownRuns other) {
+  private boolean isForeign(String otherId) {
     String ownId = ports.getClusterId();
-    String otherId = other.getClusterId();
     return !ownId.isEmpty() && !otherId.isEmpty() && !ownId.equals(otherId);
   }
 

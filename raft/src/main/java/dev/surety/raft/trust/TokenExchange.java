@@ -5,10 +5,11 @@ import dev.surety.raft.proto.DiskMarker;
 import dev.surety.raft.proto.DiskReport;
 import dev.surety.raft.proto.DiskReportRequest;
 import dev.surety.raft.proto.HeldToken;
-import dev.surety.raft.proto.KnownRuns;
 import dev.surety.raft.proto.ReplicaState;
 import dev.surety.raft.proto.Voters;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -23,22 +24,25 @@ final class TokenExchange {
   private final long token;
   private final RunFence fence;
 
-  /** Gets the known runs of every reply, before the caller that asked gets the report. */
-  private final BiConsumer<String, KnownRuns> onKnownRuns;
+  /** Gets every report, before the caller that asked for it. */
+  private final BiConsumer<String, DiskReport> onEveryReport;
 
   private final Set<String> pendingIds = new HashSet<>();
 
   /** The peers that hold {@link #token}. */
   private final Set<String> holderIds = new HashSet<>();
 
+  /** By disk id, the token that {@link #token} first replaced at a peer without run ids. */
+  private final Map<Long, Long> replacedTokens = new HashMap<>();
+
   TokenExchange(
       String nodeId,
       DiskCheckPorts ports,
       boolean isResumed,
       RunFence fence,
-      BiConsumer<String, KnownRuns> onKnownRuns) {
+      BiConsumer<String, DiskReport> onEveryReport) {
     this.fence = fence;
-    this.onKnownRuns = onKnownRuns;
+    this.onEveryReport = onEveryReport;
     this.nodeId = nodeId;
     this.ports = ports;
     DiskMarker marker = ports.getDisk().marker();
@@ -70,7 +74,8 @@ final class TokenExchange {
           if (report != null && report.getIsAbsent()) {
             onReport.accept(report);
           } else if (report != null) {
-            onKnownRuns.accept(peerId, report.getKnownRuns());
+            checkReplacedToken(peerId, report);
+            onEveryReport.accept(peerId, report);
             fence.recordInformedPeer(peerId, report.getKnownRuns());
             if (report.getHeldToken().getToken() == token
                 && fence.isFromNewestRun(peerId, report.getKnownRuns())) {
@@ -84,6 +89,20 @@ final class TokenExchange {
     } else {
       // The generation is durable first, so that the next run on this disk has a higher one.
       ports.runAfterWrites(() -> ports.requestReport(peerId, request, onReply));
+    }
+  }
+
+  /**
+   * A peer without run ids stores the token of any process. Throws a {@link SupersededRunException}
+   * if it has stored a new one since this run's. A peer that has dropped its tokens reports 0.
+   */
+  private void checkReplacedToken(String peerId, DiskReport report) {
+    HeldToken held = report.getHeldToken();
+    if (RunFence.isLegacy(report.getKnownRuns()) && held.getToken() == token) {
+      Long earlier = replacedTokens.putIfAbsent(report.getDiskId(), held.getReplacedToken());
+      if (earlier != null && held.getReplacedToken() != 0 && earlier != held.getReplacedToken()) {
+        throw new SupersededRunException(nodeId, peerId);
+      }
     }
   }
 
@@ -106,6 +125,7 @@ final class TokenExchange {
       holderIds.remove(senderId);
     }
     if (fence.isFromNewestRun(senderId, request.getKnownRuns())) {
+      fence.recordToken(senderId, request.getToken());
       updateExistingState(state -> DiskProofs.replaceHeldToken(state, senderId, request));
     }
     return getStateOrDefault().getHeldTokensOrDefault(senderId, HeldToken.getDefaultInstance());
@@ -114,6 +134,11 @@ final class TokenExchange {
   /** A peer that reconnects may have restarted without its tokens. */
   void forgetHolder(String peerId) {
     holderIds.remove(peerId);
+  }
+
+  /** Makes {@link #distributeToken} tell every voter the known runs. */
+  void forgetHolders() {
+    holderIds.clear();
   }
 
   /** Requires that the replica has passed its check, and will never vote or acknowledge again. */

@@ -125,6 +125,21 @@ class DiskVerdictTest {
   }
 
   @Test
+  void discardedLogsAreLostIfOnlyALearnerHasTheirEntries() {
+    DiskReport discarded =
+        EMPTY.toBuilder()
+            .setCondition(DiskCondition.DAMAGED)
+            .setDiscardedLog(LogPositions.of(2, 9))
+            .build();
+    DiskReport current = createReport(2, 9, "a", "b", "c");
+    DiskReport lagging = createReport(2, 8, "a", "b", "c");
+
+    assertThat(findReason(Map.of("a", discarded, "b", discarded, "c", current))).isNull();
+    assertThat(findReason(Map.of("a", discarded, "b", discarded, "c", lagging, "d", current)))
+        .contains("force a recovery");
+  }
+
+  @Test
   void diskThatARestoreReplacedStaysInQuarantine() {
     DiskReport.Builder own = createReport(2, 9, "a", "b", "c").toBuilder().setDiskId(1);
     DiskReport peer = own.clone().setRecoveryCount(1).putRestoredDiskIds("a", 3).build();

@@ -4,14 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.surety.raft.RestoreRecord;
+import dev.surety.raft.proto.DiskMarker;
+import dev.surety.raft.proto.DiskReport;
+import dev.surety.raft.proto.DiskReportRequest;
 import dev.surety.raft.proto.KnownRuns;
+import dev.surety.raft.proto.Voters;
 import java.lang.reflect.Proxy;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Processes with empty disks, whose runs reach each other through the peer b. */
 class RunFenceTest {
+  private static final long OLD_DISK_ID = 100;
+  private static final long DISK_ID = 200;
+
   private long wallClockMs = 3_000;
   private boolean requiresRunIds;
 
@@ -49,23 +54,80 @@ class RunFenceTest {
   @Test
   void processWithoutARunIdIsRefusedOnceRunIdsAreRequired() {
     RunFence fence = createFence("b", 3, 0);
-    fence.resetInformedPeers(Set.of("a"));
-    assertThat(fence.acceptsMessages("a", 0)).isTrue();
+    connectLegacyProcess(fence, -1, OLD_DISK_ID, 10, /* hasPassed= */ true);
+    assertThat(fence.acceptsMessages("a", -1)).isTrue();
 
     requiresRunIds = true;
 
-    assertThat(fence.acceptsMessages("a", 0)).isFalse();
-    assertThat(fence.isFromNewestRun("a", KnownRuns.getDefaultInstance())).isFalse();
+    assertThat(fence.acceptsMessages("a", -1)).isFalse();
+    assertThat(fence.isFromNewestRun("a", KnownRuns.newBuilder().setConnectionId(-1).build()))
+        .isFalse();
   }
 
   @Test
-  @ExpectedToFail("A resumed process without a run id looks like a node that has gone back")
   void replacedProcessWithoutARunIdIsRefusedBeforeRunIdsAreRequired() {
     RunFence fence = createFence("b", 3, 0);
+    connectLegacyProcess(fence, -1, OLD_DISK_ID, 10, /* hasPassed= */ true);
 
     fence.mergeRuns("a", createFence("a", 1, 2_000).describeRuns());
+    assertThat(fence.acceptsMessages("a", -1)).isFalse();
 
-    assertThat(fence.acceptsMessages("a", 0)).isFalse();
+    connectLegacyProcess(fence, -2, OLD_DISK_ID, 10, /* hasPassed= */ true);
+    assertThat(fence.acceptsMessages("a", -2)).isFalse();
+  }
+
+  @Test
+  void nodeThatWentBackWhileThePeerWasDownIsAdmitted() {
+    RunFence fence = createFence("b", 3, 0);
+    fence.mergeRuns("a", createFence("a", 1, 2_000).describeRuns());
+
+    connectLegacyProcess(fence, -1, DISK_ID, 10, /* hasPassed= */ true);
+
+    assertThat(fence.acceptsMessages("a", -1)).isTrue();
+    assertThat(fence.acceptsMessages("a", -2)).isFalse();
+  }
+
+  @Test
+  void processThatWasReplacedDuringItsCheckIsRefused() {
+    RunFence fence = createFence("b", 3, 0);
+    connectLegacyProcess(fence, -1, OLD_DISK_ID, 10, /* hasPassed= */ false);
+    connectLegacyProcess(fence, -2, DISK_ID, 20, /* hasPassed= */ false);
+
+    connectLegacyProcess(fence, -3, OLD_DISK_ID, 10, /* hasPassed= */ false);
+
+    assertThat(fence.acceptsMessages("a", -3)).isFalse();
+    assertThat(fence.acceptsMessages("a", -2)).isTrue();
+  }
+
+  @Test
+  void emptiedReplicaThatRepeatsItsFirstTokenIsAdmitted() {
+    RunFence fence = createFence("b", 3, 0);
+    connectLegacyProcess(fence, -1, DISK_ID, 10, /* hasPassed= */ false);
+    connectLegacyProcess(fence, -2, DISK_ID, 20, /* hasPassed= */ false);
+
+    connectLegacyProcess(fence, -2, DISK_ID, 10, /* hasPassed= */ false);
+
+    assertThat(fence.acceptsMessages("a", -2)).isTrue();
+  }
+
+  /** Gives {@code fence} a request and a report of a process of a that runs release 0.2.0. */
+  private static void connectLegacyProcess(
+      RunFence fence, long connectionId, long diskId, long token, boolean hasPassed) {
+    KnownRuns runs = KnownRuns.newBuilder().setConnectionId(connectionId).build();
+    fence.addLegacyRequest(
+        "a",
+        DiskReportRequest.newBuilder()
+            .setKnownRuns(runs)
+            .setToken(token)
+            .setHasPassed(hasPassed)
+            .build());
+    fence.addLegacyReport(
+        "a",
+        DiskReport.newBuilder()
+            .setKnownRuns(runs)
+            .setDiskId(diskId)
+            .setVoters(Voters.newBuilder().addNodeIds("a").addNodeIds("b"))
+            .build());
   }
 
   private KnownRuns passThroughPeer(RunFence... senders) {
@@ -89,6 +151,9 @@ class RunFenceTest {
                   case "requiresRunIds" -> requiresRunIds;
                   case "getClusterId" -> "cluster";
                   case "getRestores" -> RestoreRecord.NONE;
+                  case "getDisk" ->
+                      new NodeDisk(
+                          DiskMarker.newBuilder().setDiskId(DISK_ID).build(), "", false, true);
                   case "getState" -> null;
                   default -> throw new UnsupportedOperationException(method.getName());
                 });

@@ -26,6 +26,9 @@ final class ConsensusChecker {
   /** The one node whose disk may lack what it has acknowledged, until it has caught up. */
   @Nullable String faultyDiskId;
 
+  /** By node id, the replicas that discard their logs at once, until each has caught up. */
+  final Map<String, ReplicaProcess> discardedReplicas = new HashMap<>();
+
   /** The nodes whose replica has been out of quarantine at least once. */
   final Set<String> readyIds = new HashSet<>();
 
@@ -76,7 +79,9 @@ final class ConsensusChecker {
     }
     recordCommits(process);
     if (process.getQuarantineReason() == null
-        && getMachine.apply(core.getNodeId()) == process.machine) {
+        && getMachine.apply(core.getNodeId()) == process.machine
+        && !process.machine.hasUncheckedPredecessor) {
+      discardedReplicas.computeIfPresent(core.getNodeId(), (_, old) -> old == process ? old : null);
       readyIds.add(core.getNodeId());
       faultyDiskId = core.getNodeId().equals(faultyDiskId) ? null : faultyDiskId;
     }
@@ -124,6 +129,7 @@ final class ConsensusChecker {
     int holderCount = 0;
     for (String voterId : voterIds) {
       if (voterId.equals(faultyDiskId)
+          || discardedReplicas.containsKey(voterId)
           || getMachine.apply(voterId).disk.containsEntry(committed.getLast().entry())) {
         holderCount++;
       }

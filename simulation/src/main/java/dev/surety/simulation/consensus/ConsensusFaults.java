@@ -1,11 +1,16 @@
 package dev.surety.simulation.consensus;
 
+import dev.surety.raft.consensus.LogPositions;
+import dev.surety.raft.consensus.Quorums;
+import dev.surety.raft.proto.ReplicaState;
+import dev.surety.raft.proto.TokenHistory;
 import dev.surety.simulation.cluster.Timeline;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The faults of one seed, which draws a subset of the kinds. */
 final class ConsensusFaults {
@@ -17,6 +22,8 @@ final class ConsensusFaults {
   private final List<String> initialIds;
   private final long maxDurationMs;
   private int diskFaultCount;
+  private int discardedLogCount;
+  private int releaseSwitchCount;
 
   ConsensusFaults(SimulatedGroup group, GroupOwner owner) {
     this.group = group;
@@ -38,15 +45,31 @@ final class ConsensusFaults {
             _ -> cutRandomLinks(),
             this::damageDisk,
             this::replaceRunningMachine,
+            this::discardTwoLogs,
+            this::reopenReplica,
             this::transferLeadership,
             this::takeLeadership,
             _ -> owner.startRandomMove());
     allKinds.stream().filter(_ -> timeline.drawChance(0.55)).forEach(kinds::add);
     kinds.add(_ -> group.network.restoreLinks());
+    group.isUpgrading = timeline.drawChance(0.3);
+    if (group.isUpgrading) {
+      group.listMachines().forEach(machine -> machine.hasLegacyRelease = timeline.drawChance(0.6));
+      kinds.add(this::switchRelease);
+      kinds.add(this::replaceRunningMachine);
+    }
   }
 
   int getDiskFaultCount() {
     return diskFaultCount;
+  }
+
+  int getDiscardedLogCount() {
+    return discardedLogCount;
+  }
+
+  int getReleaseSwitchCount() {
+    return releaseSwitchCount;
   }
 
   void injectFault() {
@@ -83,6 +106,66 @@ final class ConsensusFaults {
   private void restartLater(Machine machine, Consumer<Machine> stop) {
     stop.accept(machine);
     timeline.schedule(timeline.drawNs(maxDurationMs), () -> owner.startReplica(machine));
+  }
+
+  private void switchRelease(Machine machine) {
+    releaseSwitchCount++;
+    machine.hasLegacyRelease = timeline.drawChance(0.4);
+    group.ifRunning(machine.nodeId, ReplicaProcess::stopCleanly);
+  }
+
+  private void reopenReplica(Machine machine) {
+    ReplicaProcess process = machine.process;
+    if (process != null && !process.isLegacy()) {
+      owner.reopenReplica(process, /* discardsLog= */ false);
+    }
+  }
+
+  /** Two running replicas meet damage in their databases and snapshots. */
+  private void discardTwoLogs(Machine first) {
+    Machine second = group.getMachine(timeline.drawItem(owner.getReplicaIds()));
+    List<ReplicaProcess> processes =
+        Stream.of(first, second)
+            .distinct()
+            .filter(machine -> owner.getReplicaIds().contains(machine.nodeId))
+            .map(machine -> machine.process)
+            .filter(process -> process != null && process.getQuarantineReason() == null)
+            .toList();
+    if (!mayLoseDisk()
+        || group.isUpgrading
+        || processes.size() < 2
+        || owner.getReplicaIds().size() < 3) {
+      return;
+    }
+    // The only peer that still has its runs may be a replaced process.
+    group.listMachines().forEach(group::stopPredecessor);
+    for (ReplicaProcess process : processes) {
+      discardedLogCount++;
+      group.checker.discardedReplicas.put(process.machine.nodeId, process);
+      owner.reopenReplica(process, /* discardsLog= */ true);
+    }
+  }
+
+  /**
+   * Returns whether the group has to wait for a forced recovery: a replica that discarded its log
+   * has forgotten where that ended, or no voter's log is as new.
+   */
+  boolean hasLostDiscardedLogs() {
+    List<ReplicaProcess> processes = group.listProcesses();
+    return group.checker.discardedReplicas.size() > 1
+        && processes.stream()
+            .filter(each -> group.checker.discardedReplicas.containsKey(each.machine.nodeId))
+            .map(ReplicaProcess::getSuspendedFloor)
+            .allMatch(
+                floor ->
+                    floor == null
+                        || processes.stream()
+                            .filter(
+                                each ->
+                                    Quorums.listMembers(each.getCore().getVoters())
+                                        .contains(each.machine.nodeId))
+                            .map(each -> each.getCore().getLog().getLastPosition())
+                            .allMatch(last -> LogPositions.isOlder(last, floor.log())));
   }
 
   private void isolateMachine(Machine machine) {
@@ -123,6 +206,7 @@ final class ConsensusFaults {
   /** The promises cover one faulty disk at a time, once a group with several replicas is ready. */
   private boolean mayLoseDisk() {
     return group.checker.faultyDiskId == null
+        && group.checker.discardedReplicas.isEmpty()
         && group.checker.readyIds.containsAll(initialIds)
         && owner.getReplicaIds().size() > 1;
   }
@@ -134,6 +218,7 @@ final class ConsensusFaults {
   private void startDiskFault(Machine machine) {
     diskFaultCount++;
     group.checker.faultyDiskId = machine.nodeId;
+    group.removeFencingPeer(machine);
     List<Machine> peers =
         owner.getReplicaIds().stream()
             .filter(id -> !id.equals(machine.nodeId))
@@ -147,11 +232,47 @@ final class ConsensusFaults {
   /** An operator replaces a machine that only hangs, and whose process later resumes. */
   private void replaceRunningMachine(Machine machine) {
     ReplicaProcess process = machine.process;
-    if (mayLoseDisk() && process != null && process.getQuarantineReason() == null) {
-      startDiskFault(machine);
-      process.pause(timeline.drawNs(3_000));
-      owner.startReplica(group.replaceMachine(machine));
+    if (!mayLoseDisk() || process == null) {
+      return;
     }
+    startDiskFault(machine);
+    process.pause(timeline.drawNs(3_000));
+    Machine replacement = group.replaceMachine(machine);
+    replacement.hasUncheckedPredecessor = process.getQuarantineReason() != null;
+    replacement.hasLegacyRelease &= timeline.drawChance(0.5);
+    boolean isImage = timeline.drawChance(0.3);
+    if (isImage) {
+      replacement.disk = machine.disk.copy();
+      replacement.hasCopiedFiles = timeline.drawChance(0.5);
+    }
+    owner.getReplicaIds().stream()
+        .filter(id -> canRefuse(group.getMachine(id), process, isImage))
+        .forEach(replacement.fencingPeerIds::add);
+    owner.startReplica(replacement);
+  }
+
+  /**
+   * Release 0.2.0 refuses no process. A process of that release differs from a run on an image of
+   * its disk only for a peer that has seen its token.
+   */
+  private boolean canRefuse(Machine peer, ReplicaProcess replaced, boolean isImage) {
+    ReplicaProcess process = peer.process;
+    if (owner.isMoving()
+        || !owner.isPlaced(replaced.machine)
+        || process == null
+        || process.isLegacy()) {
+      return false;
+    }
+    ReplicaState held = peer.disk.state;
+    ReplicaState own = replaced.getState();
+    return !(isImage && replaced.isLegacy())
+        || (replaced.getQuarantineReason() == null
+            && held != null
+            && own != null
+            && held.getTokenHistoriesOrDefault(
+                    replaced.machine.nodeId, TokenHistory.getDefaultInstance())
+                .getTokensList()
+                .contains(own.getToken()));
   }
 
   private void reconnectPredecessor(Machine machine) {

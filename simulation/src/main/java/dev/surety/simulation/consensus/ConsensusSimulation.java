@@ -84,6 +84,10 @@ public final class ConsensusSimulation {
             readCount,
             "voter changes",
             (long) owner.getFinishedMoveCount(),
+            "discarded logs",
+            (long) faults.getDiscardedLogCount(),
+            "release switches",
+            (long) faults.getReleaseSwitchCount(),
             "disk faults",
             (long) faults.getDiskFaultCount()));
   }
@@ -91,6 +95,9 @@ public final class ConsensusSimulation {
   private void checkRecovery() {
     timeline.repeatWhile(() -> true, 500, () -> group.listMachines().forEach(owner::startReplica));
     timeline.runFor(MAX_FAULT_DELAY_MS);
+    if (faults.hasLostDiscardedLogs()) {
+      return;
+    }
     waitUntil("the voters change", () -> !owner.isMoving());
     long index = checker.getCommitIndex() + 2;
     waitUntil(

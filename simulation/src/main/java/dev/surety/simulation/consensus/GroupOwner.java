@@ -1,6 +1,7 @@
 package dev.surety.simulation.consensus;
 
 import dev.surety.raft.KnownVoters;
+import dev.surety.raft.StartMode;
 import dev.surety.raft.proto.LogPosition;
 import dev.surety.raft.trust.NodeDisk;
 import java.util.ArrayList;
@@ -56,6 +57,21 @@ final class GroupOwner {
         machine, new KnownVoters(isStored || moveCount == 0 ? replicaIds : List.of(), lastMove));
   }
 
+  /** Closes the replica and opens it again in the same process, with or without its log. */
+  void reopenReplica(ReplicaProcess process, boolean discardsLog) {
+    Machine machine = process.machine;
+    process.suspendReplica(
+        mayResume -> {
+          if (discardsLog) {
+            machine.disk.clearReplica(NodeDisk.LOST_STATE);
+          }
+          StartMode mode = mayResume && !discardsLog ? StartMode.RESUMED : StartMode.CHECKED;
+          machine.process =
+              new ReplicaProcess(
+                  group, machine, new KnownVoters(replicaIds, lastMove), mode, process);
+        });
+  }
+
   /** Any number of voters may change at once. */
   void startRandomMove() {
     if (isMoving() || group.checker.getCommitIndex() == 0) {
@@ -105,9 +121,8 @@ final class GroupOwner {
   void deleteIfMovedAway(Machine machine) {
     if (!isPlaced(machine) && !isMoving()) {
       machine.process = null;
-      machine.disk.state = null;
-      machine.disk.snapshot = null;
-      machine.disk.resetLog(1);
+      machine.disk.clearReplica(null);
+      group.removeFencingPeer(machine);
     }
   }
 }

@@ -67,6 +67,12 @@ final class LogDisk {
     entries.addAll(newEntries);
   }
 
+  void clearReplica(@Nullable ReplicaState newState) {
+    state = newState;
+    snapshot = null;
+    resetLog(1);
+  }
+
   void resetLog(long nextIndex) {
     entries.clear();
     firstIndex = nextIndex;

@@ -16,6 +16,9 @@ final class Machine {
   /** The disk's files are copies, which the next start can tell. */
   boolean hasCopiedFiles;
 
+  /** The next process runs release 0.2.0. */
+  boolean hasLegacyRelease;
+
   long maxSyncMs = 2;
   @Nullable ReplicaProcess process;
 
@@ -24,6 +27,12 @@ final class Machine {
 
   /** The peers whose connections go to {@link #predecessor}. */
   final Set<String> predecessorPeerIds = new HashSet<>();
+
+  /** During an upgrade, the peers that {@link #predecessor} may reach. */
+  final Set<String> fencingPeerIds = new HashSet<>();
+
+  /** {@link #predecessor} was in its disk check, so it may still become the newest run. */
+  boolean hasUncheckedPredecessor;
 
   Machine(String nodeId) {
     this.nodeId = nodeId;

@@ -9,6 +9,7 @@ import dev.surety.raft.consensus.RaftMessage;
 import dev.surety.raft.consensus.VoteFloor;
 import dev.surety.raft.proto.DiskReport;
 import dev.surety.raft.proto.DiskReportRequest;
+import dev.surety.raft.proto.KnownRuns;
 import dev.surety.raft.proto.ReplicaState;
 import dev.surety.raft.trust.DiskCheck;
 import dev.surety.raft.trust.DiskCheckPorts;
@@ -42,19 +43,36 @@ final class ReplicaProcess implements DiskCheckPorts {
   private final long clockOffsetNs;
 
   private final long runId;
+  private final boolean isLegacy;
+  private final @Nullable VoteFloor suspendedFloor;
+
+  /** The runs that the last request of a process of release 0.2.0 would have named. */
+  private KnownRuns unsentRuns = KnownRuns.getDefaultInstance();
 
   private long wakeNs = Long.MAX_VALUE;
   private long resumeNs;
   private boolean isStopping;
 
   ReplicaProcess(SimulatedGroup group, Machine machine, KnownVoters voters) {
+    this(group, machine, voters, StartMode.CHECKED, null);
+  }
+
+  /** {@code suspended} is the replica that the same process has closed. */
+  ReplicaProcess(
+      SimulatedGroup group,
+      Machine machine,
+      KnownVoters voters,
+      StartMode mode,
+      @Nullable ReplicaProcess suspended) {
     this.group = group;
     this.machine = machine;
     listener = new CheckedListener(group.checker);
     timeline = group.timeline;
     clockOffsetNs = timeline.drawNs(1_000_000);
-    runId = drawId();
-    disk = openDisk();
+    runId = suspended == null ? (drawId() >>> 1) | 1 : suspended.runId;
+    disk = suspended == null ? openDisk() : suspended.disk;
+    isLegacy = suspended == null && machine.hasLegacyRelease;
+    suspendedFloor = suspended == null ? null : suspended.check.findVoteFloor();
     storage = new SimulatedStorage(this, machine);
     snapshots = new SimulatedSnapshots(this, machine, listener);
     if (machine.disk.snapshot != null) {
@@ -67,7 +85,7 @@ final class ReplicaProcess implements DiskCheckPorts {
             new ConsensusPorts(this::sendMessage, storage, snapshots, listener, timeline.random),
             group.timeouts,
             group.windowBytes);
-    check = new DiskCheck(core, this, "group", voters, StartMode.CHECKED, getNowNs());
+    check = new DiskCheck(core, this, "group", voters, mode, getNowNs());
     schedule(0, () -> {});
   }
 
@@ -125,6 +143,41 @@ final class ReplicaProcess implements DiskCheckPorts {
         });
   }
 
+  /** Passes to {@code onDone} whether the replica may resume without a disk check. */
+  void suspendReplica(Consumer<Boolean> onDone) {
+    submitInput(
+        () -> {
+          isStopping = true;
+          core.close(getNowNs());
+          check.suspendCheck(onDone);
+        });
+  }
+
+  boolean isLegacy() {
+    return isLegacy;
+  }
+
+  /** Returns the run id by which this process knows {@code peer}. */
+  private long identifyPeer(ReplicaProcess peer) {
+    if (isLegacy) {
+      return LegacyRelease.PEER_RUN_ID;
+    }
+    return peer.isLegacy
+        ? Long.MIN_VALUE
+            | (peer.runId + group.countConnections(machine.nodeId, peer.machine.nodeId))
+        : peer.runId;
+  }
+
+  /** Returns what the disk check gets in place of the runs that {@code peer} has sent. */
+  private KnownRuns receiveRuns(ReplicaProcess peer, KnownRuns sent) {
+    if (isLegacy) {
+      return LegacyRelease.createPeerRuns(peer.machine.nodeId, unsentRuns);
+    }
+    return peer.isLegacy
+        ? KnownRuns.newBuilder().setConnectionId(identifyPeer(peer)).build()
+        : sent;
+  }
+
   void handleConnectionChange(String peerId, boolean isConnected) {
     submitInput(
         isConnected
@@ -148,8 +201,10 @@ final class ReplicaProcess implements DiskCheckPorts {
         recipientId,
         () -> {
           ReplicaProcess recipient = group.findConnectedProcess(machine, recipientId);
-          if (recipient != null && check.maySendMessage(recipientId, recipient.runId, message)) {
-            recipient.receiveMessage(machine.nodeId, runId, message);
+          if (recipient != null
+              && (isLegacy
+                  || check.maySendMessage(recipientId, identifyPeer(recipient), message))) {
+            recipient.receiveMessage(machine.nodeId, recipient.identifyPeer(this), message);
           }
         });
   }
@@ -220,12 +275,12 @@ final class ReplicaProcess implements DiskCheckPorts {
 
   @Override
   public boolean requiresRunIds() {
-    return true;
+    return !group.isUpgrading;
   }
 
   @Override
   public @Nullable VoteFloor getSuspendedFloor() {
-    return null;
+    return suspendedFloor;
   }
 
   @Override
@@ -246,12 +301,16 @@ final class ReplicaProcess implements DiskCheckPorts {
 
   @Override
   public @Nullable ReplicaState getState() {
-    return storage.getState();
+    ReplicaState state = storage.getState();
+    return isLegacy && state != null ? LegacyRelease.hideUnknownFields(state) : state;
   }
 
   @Override
   public void updateState(UnaryOperator<ReplicaState.Builder> update) {
-    storage.updateState(update);
+    storage.updateState(
+        isLegacy
+            ? state -> LegacyRelease.keepUnknownFields(state.build(), update.apply(state))
+            : update);
   }
 
   @Override
@@ -277,17 +336,40 @@ final class ReplicaProcess implements DiskCheckPorts {
     reply.thenAccept(report -> schedule(0, () -> onReport.accept(report)));
     ReplicaProcess peer = group.findConnectedProcess(machine, nodeId);
     timeline.schedule(peer == null ? 0 : REQUEST_TIMEOUT_NS, () -> reply.complete(null));
+    if (isLegacy) {
+      unsentRuns = request.getKnownRuns();
+      LegacyRelease.removeNewFields(request);
+    }
     if (peer != null) {
       group.network.sendInOrder(
-          machine.nodeId, nodeId, () -> peer.answerRequest(machine.nodeId, request.build(), reply));
+          machine.nodeId, nodeId, () -> peer.answerRequest(this, request, reply));
     }
   }
 
   private void answerRequest(
-      String senderId, DiskReportRequest request, CompletableFuture<@Nullable DiskReport> reply) {
-    Consumer<DiskReport> sendReply =
-        report -> group.network.sendMessage(machine.nodeId, senderId, () -> reply.complete(report));
-    submitInput(() -> check.answerRequest(senderId, request, sendReply));
+      ReplicaProcess sender,
+      DiskReportRequest.Builder request,
+      CompletableFuture<@Nullable DiskReport> reply) {
+    String senderId = sender.machine.nodeId;
+    Consumer<@Nullable DiskReport> sendReply =
+        report ->
+            group.network.sendMessage(
+                machine.nodeId,
+                senderId,
+                () -> reply.complete(report == null ? null : sender.receiveReport(this, report)));
+    request.setKnownRuns(receiveRuns(sender, request.getKnownRuns()));
+    if (isLegacy) {
+      request.clearIsSeal();
+    }
+    submitInput(() -> check.answerRequest(senderId, request.build(), sendReply));
+  }
+
+  private DiskReport receiveReport(ReplicaProcess peer, DiskReport sent) {
+    DiskReport.Builder report = sent.toBuilder();
+    if (isLegacy || peer.isLegacy) {
+      report.clearDiscardedLog();
+    }
+    return report.setKnownRuns(receiveRuns(peer, sent.getKnownRuns())).build();
   }
 
   @Override
@@ -299,7 +381,7 @@ final class ReplicaProcess implements DiskCheckPorts {
   public String toString() {
     return "%s(term %d, leader %s, entries %d to %d, committed %d, delivered %d, voters %s%s, %s)"
         .formatted(
-            machine.nodeId,
+            machine.nodeId + (isLegacy ? " on 0.2.0" : ""),
             core.getTerm(),
             core.getLeaderId(),
             core.getLog().getBaseIndex() + 1,

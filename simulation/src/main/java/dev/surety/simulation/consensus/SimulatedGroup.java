@@ -5,6 +5,7 @@ import dev.surety.raft.RaftNodeOptions;
 import dev.surety.raft.consensus.Timeouts;
 import dev.surety.simulation.cluster.Timeline;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,12 @@ final class SimulatedGroup {
   final Timeouts timeouts = Timeouts.of(RaftNodeOptions.DEFAULT_ELECTION_TIMEOUT);
   final int windowBytes;
   final boolean hasWitnesses;
+
+  /** Processes of release 0.2.0 may run. */
+  boolean isUpgrading;
+
   private final Map<String, Machine> machines = new LinkedHashMap<>();
+  private final Map<String, Integer> connectionCounts = new HashMap<>();
 
   SimulatedGroup(Timeline timeline, List<String> nodeIds, long minLatencyMs) {
     this.timeline = timeline;
@@ -54,11 +60,17 @@ final class SimulatedGroup {
     return findConnectedMachine(nodeId, sender.nodeId) == sender ? recipient.process : null;
   }
 
+  /** Returns a number that changes when either node connects again. */
+  int countConnections(String firstId, String secondId) {
+    return connectionCounts.getOrDefault(firstId, 0) + connectionCounts.getOrDefault(secondId, 0);
+  }
+
   private Machine findConnectedMachine(String senderId, String nodeId) {
     Machine machine = getMachine(nodeId);
     return machine.predecessor != null
             && machine.predecessor.process != null
             && machine.predecessorPeerIds.contains(senderId)
+            && (!isUpgrading || machine.fencingPeerIds.contains(senderId))
         ? machine.predecessor
         : machine;
   }
@@ -68,6 +80,7 @@ final class SimulatedGroup {
     var machine = new Machine(replaced.nodeId);
     stopPredecessor(replaced);
     machine.predecessor = replaced;
+    machine.hasLegacyRelease = replaced.hasLegacyRelease;
     machines.put(machine.nodeId, machine);
     return machine;
   }
@@ -84,6 +97,16 @@ final class SimulatedGroup {
       killProcess(machine.predecessor);
       machine.predecessor = null;
     }
+    if (machine.hasUncheckedPredecessor) {
+      // The disk of the predecessor is lost, so the machine's own disk is an old copy.
+      machine.hasUncheckedPredecessor = false;
+      killProcess(machine);
+    }
+  }
+
+  /** Keeps every replaced process away from {@code peer}, which may no longer recognize it. */
+  void removeFencingPeer(Machine peer) {
+    machines.values().forEach(machine -> machine.fencingPeerIds.remove(peer.nodeId));
   }
 
   void ifRunning(String nodeId, Consumer<ReplicaProcess> action) {
@@ -108,6 +131,9 @@ final class SimulatedGroup {
   }
 
   void startProcess(Machine machine, KnownVoters voters) {
+    if (machine.hasLegacyRelease) {
+      removeFencingPeer(machine);
+    }
     machine.process = new ReplicaProcess(this, machine, voters);
     announceConnection(machine.nodeId, true);
   }
@@ -124,6 +150,7 @@ final class SimulatedGroup {
   }
 
   private void announceConnection(String nodeId, boolean isConnected) {
+    connectionCounts.merge(nodeId, 1, Integer::sum);
     for (ReplicaProcess peer : listProcesses()) {
       if (!peer.machine.nodeId.equals(nodeId)) {
         network.sendMessage(

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -153,12 +154,116 @@ class ConsensusScenarioTest {
     Machine replaced = replaceLeaderAndCommitWithoutC();
     replaceDisk("c", new LogDisk());
     verifyRecovery();
-    cutLinks("c", "ab");
-    commitEntry();
+    commitWithoutC();
 
     resumeBeside(replaced, "c");
 
     assertThat(replaced.process).isNull();
+    verifyRecovery();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void replacedProcessOfThePreviousReleaseFormsNoSecondQuorum(
+      boolean isReplacementLegacy, boolean isImage) {
+    verifyFenceOfLegacyProcess(isReplacementLegacy, isImage);
+  }
+
+  @Test
+  void replacedProcessOfThePreviousReleaseIsRefusedByItsToken() {
+    verifyFenceOfLegacyProcess(/* isReplacementLegacy= */ true, /* isImage= */ true);
+  }
+
+  @Test
+  void replacedProcessOfThePreviousReleaseIsRefusedByItsDisk() {
+    switchRelease("b", /* isLegacy= */ true);
+    cutLinks("c", "ab");
+    restartReplica("a", /* isLegacy= */ true);
+    Machine replaced = replaceMachine("a", /* isLegacy= */ false, new LogDisk());
+    commitWithoutC();
+
+    resumeBeside(replaced, "c");
+
+    assertThat(getCore("c").getLeaderId()).isNull();
+  }
+
+  @Test
+  void replacedProcessIsRefusedByAPeerThatWasUpgradedAfterTheReplacement() {
+    switchRelease("c", /* isLegacy= */ true);
+    switchRelease("a", /* isLegacy= */ true);
+    Machine replaced = replaceMachine("a", /* isLegacy= */ true, new LogDisk());
+    commitWithoutC();
+    restartReplica("c", /* isLegacy= */ false);
+
+    resumeBeside(replaced, "c");
+
+    assertThat(getCore("c").getLeaderId()).isNull();
+  }
+
+  @Test
+  void replacedProcessExitsBesideAPeerOfThePreviousRelease() {
+    switchRelease("c", /* isLegacy= */ true);
+    switchRelease("a", /* isLegacy= */ false);
+    Machine replaced = replaceMachine("a", /* isLegacy= */ false, new LogDisk());
+    commitWithoutC();
+
+    resumeBeside(replaced, "c");
+
+    assertThat(replaced.process).isNull();
+  }
+
+  @Test
+  void nodeGoesBackWhileAPeerIsDown() {
+    switchRelease("b", /* isLegacy= */ true);
+    group.killProcess(group.getMachine("c"));
+    restartReplica("a", /* isLegacy= */ true);
+    verifyRecovery();
+
+    group.killProcess(group.getMachine("b"));
+
+    commitEntry("ac");
+  }
+
+  @Test
+  void diskThatWasReplacedDuringARollbackIsAdmittedAfterTheNextUpgrade() {
+    List.of("a", "b", "c").forEach(id -> switchRelease(id, /* isLegacy= */ true));
+    replaceDisk("a", new LogDisk());
+    verifyRecovery();
+    switchRelease("c", /* isLegacy= */ false);
+
+    group.killProcess(group.getMachine("b"));
+
+    commitEntry("ac");
+  }
+
+  private void verifyFenceOfLegacyProcess(boolean isReplacementLegacy, boolean isImage) {
+    switchRelease("a", /* isLegacy= */ true);
+    switchRelease("c", /* isLegacy= */ false);
+    LogDisk disk = isImage ? group.getMachine("a").disk.copy() : new LogDisk();
+    Machine replaced = replaceMachine("a", isReplacementLegacy, disk);
+    commitWithoutC();
+
+    resumeBeside(replaced, "c");
+
+    assertThat(getCore("c").getLeaderId()).isNull();
+    group.stopPredecessor(group.getMachine("a"));
+    verifyRecovery();
+    group.killProcess(group.getMachine("b"));
+    commitEntry("ac");
+  }
+
+  private void restartReplica(String nodeId, boolean isLegacy) {
+    group.isUpgrading = true;
+    Machine machine = group.getMachine(nodeId);
+    machine.hasLegacyRelease = isLegacy;
+    group.killProcess(machine);
+    timeline.runFor(10);
+    owner.startReplica(machine);
+    timeline.runFor(3_000);
+  }
+
+  private void switchRelease(String nodeId, boolean isLegacy) {
+    restartReplica(nodeId, isLegacy);
     verifyRecovery();
   }
 
@@ -177,20 +282,33 @@ class ConsensusScenarioTest {
 
   /** Returns the old machine of a, whose process is paused. */
   private Machine replaceLeaderAndCommitWithoutC() {
-    Machine replaced = group.getMachine("a");
-    replaced.process.pause(20_000 * Timeline.NS_PER_MS);
-    group.checker.faultyDiskId = "a";
-    group.replaceMachine(replaced);
-    verifyRecovery();
-    cutLinks("c", "ab");
-    commitEntry();
+    Machine replaced = replaceMachine("a", /* isLegacy= */ false, new LogDisk());
+    commitWithoutC();
     return replaced;
   }
 
-  private void commitEntry() {
+  /** Returns the old machine, whose process is paused. */
+  private Machine replaceMachine(String nodeId, boolean isLegacy, LogDisk disk) {
+    Machine replaced = group.getMachine(nodeId);
+    replaced.process.pause(20_000 * Timeline.NS_PER_MS);
+    group.checker.faultyDiskId = nodeId;
+    Machine replacement = group.replaceMachine(replaced);
+    replacement.hasLegacyRelease = isLegacy;
+    replacement.disk = disk;
+    verifyRecovery();
+    return replaced;
+  }
+
+  private void commitWithoutC() {
+    cutLinks("c", "ab");
+    commitEntry("ab");
+  }
+
+  /** Each letter is the id of a node that may lead. */
+  private void commitEntry(String nodeIds) {
     timeline.runFor(3_000);
     long index = group.checker.getCommitIndex();
-    proposeEntry(getCore("a").isLeader() ? "a" : "b");
+    Stream.of(nodeIds.split("")).filter(id -> getCore(id).isLeader()).forEach(this::proposeEntry);
     assertThat(group.checker.getCommitIndex()).isGreaterThan(index);
   }
 
@@ -198,6 +316,7 @@ class ConsensusScenarioTest {
   private void resumeBeside(Machine replaced, String peerId) {
     group.network.restoreLinks();
     cutLinks(peerId, "b");
+    group.getMachine(replaced.nodeId).fencingPeerIds.add(peerId);
     group.connectPredecessor(group.getMachine(replaced.nodeId), List.of(peerId));
     timeline.runFor(30_000);
   }
