@@ -10,8 +10,7 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Replication | A spill's wait blocks its event loop on a hung disk |
 | Restore | In one run, 1,221 of 1,527 restored obligations ended as `outcome_unknown`, against 23 of 939 on 0.2.0 with other faults. Later fixes withhold still more. No checker bounds this |
 | Deploys | A rollback to other types still waits for every partition's quorum |
-| Memory | Events with many attributes on three nodes with the default heap. Healthy readers of 25 MB pages were cut off once. Dozens of providers with a backlog each on a small heap |
-| Workers | Above about 400 computing handlers a core, rounding stops the timeout's clock. A worker that reaches one node makes the others sick. All processors share one limit of the heap |
+| Memory | Healthy readers of 25 MB pages were cut off once. A worker of another SDK can send a result with millions of attributes in emitted events, which the node parses |
 | SDK and client | One large append to a partition without a leader holds all of a client's upload permits |
 | Network | HTTP responses have no checksum without TLS |
 | Speed | Throughput may have fallen by a quarter, and the median resume of `deploy-production` rose by 22%. The leader's new check of each result's JSON is one suspect. Nothing was profiled |
@@ -21,7 +20,6 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Check | Gap |
 |---|---|
 | The simulation's `declined` | It accepts a late abort of pending work |
-| `WorkerGatewayTest.handlesStartedBeforeTheClose` | A half-close no longer covers a reset |
 | `LeadershipTest`'s penalty cases | They lack the earlier random loads |
 
 ## Fixes that no tester has tried to break

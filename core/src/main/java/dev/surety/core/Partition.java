@@ -22,6 +22,7 @@ import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.DeliveryResult;
+import dev.surety.protocol.DeliveryStarted;
 import dev.surety.protocol.FlushedChanges;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
@@ -222,9 +223,9 @@ public final class Partition {
     }
   }
 
-  public void handleDeliveryStarted(WorkerLink worker, long epoch) {
+  public void handleDeliveryStarted(WorkerLink worker, DeliveryStarted started) {
     if (leader != null) {
-      leader.dispatcher.handleStarted(worker, epoch);
+      leader.dispatcher.handleStarted(worker, started);
     }
   }
 

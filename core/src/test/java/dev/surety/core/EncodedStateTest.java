@@ -4,14 +4,20 @@ import static dev.surety.core.PartitionFixture.createEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.surety.core.leader.CommandCosts;
 import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.port.WorkerLink;
+import dev.surety.core.query.Responses;
 import dev.surety.core.state.StreamKeys;
+import dev.surety.protocol.AppendRequest;
+import dev.surety.protocol.Command;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.GetStreamRequest;
+import dev.surety.protocol.Limits;
 import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ResourceBudget;
 import dev.surety.protocol.StateEntry;
 import dev.surety.protocol.StreamView;
@@ -126,7 +132,6 @@ class EncodedStateTest {
   }
 
   @Test
-  @ExpectedToFail("A state is read in one task of its partition")
   void answersAnAppendWhileALargeStateIsRead() {
     sendResult(EncodedStateEntries.encodeEntries(ENTRIES));
     List<String> answered = new ArrayList<>();
@@ -139,6 +144,109 @@ class EncodedStateTest {
     fixture.runUntilIdle();
 
     assertThat(answered).containsExactly("append", "state");
+  }
+
+  @Test
+  void readOfALargeStateEndsWithOneVersionWhileEventsKeepChangingIt() {
+    var entries = new ArrayList<>(ENTRIES);
+    for (int index = 0; index < 50_000; index++) {
+      entries.add(ENTRIES.getFirst().toBuilder().setKey("m" + index).build());
+    }
+    sendResult(EncodedStateEntries.encodeEntries(entries));
+    fixture.advanceTime(Duration.ofMillis(10));
+    var append = AppendRequest.newBuilder();
+    IntStream.range(0, 1000).forEach(index -> append.addEvents(createEvent("e" + index, "t")));
+    fixture.send(PartitionRequest.newBuilder().setStream("s").setAppend(append));
+
+    // Each result writes its number to the first and the last spilled key.
+    var worker = new CountingWorker(List.of("k11000", "m9999"));
+    List<PartitionResponse> responses = new ArrayList<>();
+    List<Integer> resultCounts = new ArrayList<>();
+    fixture.partition.handleRequest(
+        createStateRead(),
+        response -> {
+          responses.add(response);
+          resultCounts.add(worker.resultCount);
+        });
+    while (worker.resultCount < 1000) {
+      fixture.runOneRound();
+      worker.answerDelivery();
+    }
+
+    assertThat(resultCounts).singleElement().matches(count -> count > 0 && count < 10);
+    assertThat(responses.getFirst().getStream().getStateList())
+        .hasSize(entries.size())
+        .filteredOn(entry -> worker.keys.contains(entry.getKey()))
+        .extracting(entry -> entry.getValueJson().toStringUtf8())
+        .containsOnly("-" + resultCounts.getFirst());
+  }
+
+  @Test
+  void endOfTheTermAnswersAReadOfALargeState() {
+    sendResult(EncodedStateEntries.encodeEntries(ENTRIES));
+    List<PartitionResponse> responses = new ArrayList<>();
+    fixture.partition.handleRequest(createStateRead(), responses::add);
+    fixture.runOneRound();
+
+    fixture.partition.stopLeading();
+
+    assertThat(responses).containsExactly(Responses.NOT_LEADER);
+  }
+
+  @Test
+  @ExpectedToFail("A commit is one command, which every replica applies in one task")
+  void writesAtMostOneBatchOfBytesForEachCommand() {
+    fixture.workerResponds = false;
+    fixture.append("s".repeat(1000), createEvent("a", "t"));
+    List<StateEntry> entries =
+        IntStream.range(0, 100_000)
+            .mapToObj(index -> ENTRIES.getFirst().toBuilder().setKey("k" + index).build())
+            .toList();
+    fixture.commitsStalled = true;
+
+    fixture.partition.handleDeliveryResult(
+        fixture,
+        DeliveryResult.newBuilder()
+            .setEpoch(fixture.deliveries.getLast().getEpoch())
+            .setProcessedCount(1)
+            .setEncodedStateChanges(EncodedStateEntries.encodeEntries(entries))
+            .build());
+    fixture.advanceTime(Duration.ofSeconds(1));
+
+    Command command = fixture.entries.getLast().getCommands(0);
+    assertThat(CommandCosts.estimateWrittenBytes(fixture.partition.getState(), command))
+        .isLessThan(Limits.MAX_BATCH_BYTES);
+  }
+
+  private static PartitionRequest createStateRead() {
+    return PartitionRequest.newBuilder()
+        .setStream("s")
+        .setGetStream(GetStreamRequest.newBuilder().setStateProcessorId("main"))
+        .build();
+  }
+
+  /** Processes one event of each delivery. */
+  private final class CountingWorker {
+    final List<String> keys;
+    int resultCount;
+    private int idleRoundCount;
+
+    CountingWorker(List<String> keys) {
+      this.keys = keys;
+    }
+
+    void answerDelivery() {
+      if (fixture.deliveries.isEmpty()) {
+        assertThat(++idleRoundCount).as("rounds without a delivery").isLessThan(100);
+        return;
+      }
+      idleRoundCount = 0;
+      var result = DeliveryResult.newBuilder().setEpoch(fixture.deliveries.getLast().getEpoch());
+      fixture.deliveries.clear();
+      ByteString value = ByteString.copyFromUtf8("-" + ++resultCount);
+      keys.forEach(key -> result.addStateChangesBuilder().setKey(key).setValueJson(value));
+      fixture.partition.handleDeliveryResult(fixture, result.setProcessedCount(1).build());
+    }
   }
 
   private void sendResult(ByteString changes) {

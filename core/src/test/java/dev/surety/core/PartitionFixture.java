@@ -308,14 +308,19 @@ final class PartitionFixture
 
   long runUntilIdle() {
     while (true) {
-      while (!tasks.isEmpty()) {
-        tasks.removeFirst().run();
-      }
-      long nextNs = partition.runPending();
+      long nextNs = runOneRound();
       if (tasks.isEmpty() && nextNs > nowNs) {
         return nextNs;
       }
     }
+  }
+
+  /** Runs the queued tasks and the pending work once. Returns when there is more to do. */
+  long runOneRound() {
+    while (!tasks.isEmpty()) {
+      tasks.removeFirst().run();
+    }
+    return partition.runPending();
   }
 
   @Override

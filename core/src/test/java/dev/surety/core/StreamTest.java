@@ -11,6 +11,7 @@ import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.DeliveredEvent;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
+import dev.surety.protocol.DeliveryStarted;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.ListFailuresRequest;
 import dev.surety.protocol.OperatorRequest;
@@ -145,7 +146,9 @@ class StreamTest {
     for (int count = 0; count < 5; count++) {
       var checkpoint = fixture.partition.getState().findCheckpoint(new StreamKeys("s"), "main");
       assertThat(checkpoint.getFailure().getParked()).isFalse();
-      fixture.partition.handleDeliveryStarted(fixture, fixture.deliveries.getLast().getEpoch());
+      fixture.partition.handleDeliveryStarted(
+          fixture,
+          DeliveryStarted.newBuilder().setEpoch(fixture.deliveries.getLast().getEpoch()).build());
       replaceWorker();
     }
     assertThat(getFailure().getParked()).isTrue();

@@ -3,6 +3,7 @@ package dev.surety.core;
 import static dev.surety.core.PartitionFixture.KEYS_ONLY;
 import static dev.surety.core.PartitionFixture.createEvent;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
 import dev.surety.core.port.WorkerLink;
@@ -11,6 +12,7 @@ import dev.surety.core.state.Table;
 import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
+import dev.surety.protocol.DeliveryStarted;
 import dev.surety.protocol.Isolation;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.StateEntry;
@@ -117,6 +119,43 @@ class WorkerChoiceTest {
   }
 
   @Test
+  void serialDeliveriesThatOverlappedAreRepeatedSequentiallyBeforeOneIsExclusive() {
+    allWorkers.stream().skip(1).forEach(fixture.partition::removeWorker);
+    appendTogether(listStreams(2));
+    crashWorker();
+    assertThat(crashWorker().values()).containsOnly(Isolation.ISOLATION_SERIAL);
+    for (Delivery delivery : listDeliveries()) {
+      fixture.partition.handleDeliveryStarted(
+          allWorkers.getFirst(),
+          DeliveryStarted.newBuilder().setEpoch(delivery.getEpoch()).setOverlapped(true).build());
+    }
+
+    assertThat(crashWorker().values()).containsOnly(Isolation.ISOLATION_SERIAL);
+    assertThat(listDeliveries()).hasSize(2).allMatch(Delivery::getSequential);
+    assertThat(crashWorker("s1"))
+        .containsEntry("s0", Isolation.ISOLATION_SERIAL)
+        .containsEntry("s1", Isolation.ISOLATION_EXCLUSIVE);
+  }
+
+  @Test
+  void countsTheLossesOfADeliveryThatAreNoFailures() {
+    allWorkers.stream().skip(1).forEach(fixture.partition::removeWorker);
+    appendTogether(listStreams(2));
+
+    for (int count = 0; count < 6; count++) {
+      crashWorker("s1");
+    }
+
+    assertThat(listDeliveries())
+        .extracting(Delivery::getStream, Delivery::getLossCount)
+        .containsExactlyInAnyOrder(tuple("s0", 6), tuple("s1", 3));
+  }
+
+  private List<Delivery> listDeliveries() {
+    return messages.stream().flatMap(message -> message.deliveries().stream()).toList();
+  }
+
+  @Test
   void simultaneousKillOfAllWorkersCountsAsOneLoss() {
     appendTogether(listStreams(200));
 
@@ -218,7 +257,10 @@ class WorkerChoiceTest {
         .filter(message -> message.worker().equals(worker))
         .flatMap(message -> message.deliveries().stream())
         .filter(delivery -> delivery.getTraced() || !eventData.isEmpty())
-        .forEach(delivery -> fixture.partition.handleDeliveryStarted(worker, delivery.getEpoch()));
+        .forEach(
+            delivery ->
+                fixture.partition.handleDeliveryStarted(
+                    worker, DeliveryStarted.newBuilder().setEpoch(delivery.getEpoch()).build()));
   }
 
   /** The partition reassigns the deliveries of each worker before it notices the next loss. */
@@ -328,7 +370,10 @@ class WorkerChoiceTest {
     messages.stream()
         .flatMap(message -> message.deliveries().stream())
         .filter(delivery -> List.of(startedStreams).contains(delivery.getStream()))
-        .forEach(delivery -> fixture.partition.handleDeliveryStarted(worker, delivery.getEpoch()));
+        .forEach(
+            delivery ->
+                fixture.partition.handleDeliveryStarted(
+                    worker, DeliveryStarted.newBuilder().setEpoch(delivery.getEpoch()).build()));
     messages.clear();
     fixture.partition.removeWorker(worker);
     fixture.partition.addWorker(worker);

@@ -51,6 +51,13 @@ public final class EncodedStateEntries extends AbstractList<StateEntry> implemen
     return encoded.isEmpty() ? parsed : new EncodedStateEntries(encoded);
   }
 
+  /** Returns about the serialized size of {@code entries}, without parsing encoded ones. */
+  public static long countBytes(List<StateEntry> entries) {
+    return entries instanceof EncodedStateEntries encoded
+        ? encoded.bytes.length
+        : entries.stream().mapToLong(StateEntry::getSerializedSize).sum();
+  }
+
   @Override
   public StateEntry get(int index) {
     int position = positions[index];

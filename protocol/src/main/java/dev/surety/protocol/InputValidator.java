@@ -59,6 +59,16 @@ public final class InputValidator {
     }
   }
 
+  /** Must precede the encoding of {@code attributes}, which no other method looks into. */
+  public static void validateAttributes(Map<String, String> attributes) {
+    long byteCount = 0;
+    for (Map.Entry<String, String> attribute : attributes.entrySet()) {
+      byteCount += countUtf8Bytes("attribute name", attribute.getKey());
+      byteCount += countUtf8Bytes("attribute value", attribute.getValue());
+    }
+    checkMaximum("attributes", byteCount, Limits.MAX_ATTRIBUTE_BYTES, "bytes");
+  }
+
   public static void validateStateChange(StateEntry change) {
     validateName("state key", change.getKey());
     checkData("state value", change.getValueJson());
@@ -99,12 +109,7 @@ public final class InputValidator {
     validateOptionalName("datacontenttype", event.getDataContentType());
     checkData("data", event.getData());
     if (event.getAttributesCount() > 0) {
-      long byteCount = 0;
-      for (Map.Entry<String, String> attribute : event.getAttributesMap().entrySet()) {
-        byteCount += countUtf8Bytes("attribute name", attribute.getKey());
-        byteCount += countUtf8Bytes("attribute value", attribute.getValue());
-      }
-      checkMaximum("attributes", byteCount, Limits.MAX_ATTRIBUTE_BYTES, "bytes");
+      validateAttributes(event.getAttributesMap());
     }
   }
 

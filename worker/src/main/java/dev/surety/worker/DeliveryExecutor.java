@@ -82,6 +82,7 @@ final class DeliveryExecutor {
   private final Map<HostId, DeliveryTask> tasksByHost = new HashMap<>();
   private final ExclusiveGate exclusiveGate = new ExclusiveGate(this::queueTask);
   private final SuspectGate suspects = new SuspectGate(exclusiveGate::addTask);
+  private final CrashLoopGate crashLoopGate = new CrashLoopGate(this::isolateTask);
   private final Set<ProcessorThread> abandonedThreads = ConcurrentHashMap.newKeySet();
   private final List<ResultSink> unflushedSinks = new ArrayList<>();
   private final AtomicInteger loggedFailureCount = new AtomicInteger();
@@ -118,7 +119,9 @@ final class DeliveryExecutor {
       IntToDoubleFunction measureWaitFraction) {
     this.runner = runner;
     this.measureWaitFraction = measureWaitFraction;
-    memory = new DeliveryMemory(runner.getCache(), maxHeapBytes);
+    memory =
+        new DeliveryMemory(
+            runner.getCache(), maxHeapBytes, runner.createHello("").getProcessorsCount());
     this.eventTimeout = eventTimeout;
     this.onFatalError = onFatalError;
     heapGuard = new HeapGuard(runner.getCache(), onFatalError);
@@ -153,11 +156,10 @@ final class DeliveryExecutor {
       loggedFailureCount.set(0);
     }
     suspects.advanceTime(tickMs);
+    crashLoopGate.advanceTime(tickMs);
     if (tickMs % REVIEW_INTERVAL_MS == 0) {
       reviewRunningTasks();
-      if (draining || exclusiveGate.hasExclusiveTask()) {
-        declineWaitingTasks();
-      }
+      declineWaitingTasks();
     }
     for (ProcessorPool pool : pools.values()) {
       pool.wakeThread();
@@ -192,7 +194,13 @@ final class DeliveryExecutor {
         predecessor.successors = new ArrayList<>();
       }
       predecessor.successors.add(task);
-    } else if (task.isSuspect()) {
+    } else {
+      crashLoopGate.addTask(task);
+    }
+  }
+
+  private void isolateTask(DeliveryTask task) {
+    if (task.isSuspect()) {
       suspects.addTask(task);
     } else {
       exclusiveGate.addTask(task);
@@ -224,7 +232,8 @@ final class DeliveryExecutor {
           continue;
         }
         if (thread.busy) {
-          thread.coreWaitMs.addAndGet(Math.round(waitFraction * REVIEW_INTERVAL_MS));
+          // Rounded down, because a whole interval would stop the timeout's clock.
+          thread.coreWaitMs.addAndGet((long) (waitFraction * REVIEW_INTERVAL_MS));
         }
         if (task.isLarge()
             && !task.announced
@@ -240,6 +249,12 @@ final class DeliveryExecutor {
 
   private void declineWaitingTasks() {
     try {
+      crashLoopGate
+          .removeHeldTasks(task -> draining || !CrashLoopGate.isStarved(task))
+          .forEach(this::declineTask);
+      if (!draining && !exclusiveGate.hasExclusiveTask()) {
+        return;
+      }
       if (draining) {
         suspects.removeWaitingTasks().forEach(this::declineTask);
       }
@@ -265,6 +280,7 @@ final class DeliveryExecutor {
     tasksByHost.remove(task.host);
     if (task.isSuspect()) {
       suspects.completeTask(task);
+      crashLoopGate.completeTask(task);
     }
     if (task.successors != null) {
       task.successors.forEach(this::addTask);

@@ -2,6 +2,8 @@ package dev.surety.worker;
 
 import dev.surety.protocol.Delivery;
 import dev.surety.worker.host.StateCache;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Bounds the heap that queued and running deliveries take with their states. Not thread-safe. */
 final class DeliveryMemory {
@@ -13,9 +15,17 @@ final class DeliveryMemory {
 
   private final StateCache cache;
   private final long maxHeapBytes;
+
+  /** What each processor may take whatever the others have. Together, a tenth of the heap. */
+  private final long guaranteedBytes;
+
+  /** The part of {@link #reservedBytes} for large deliveries, by processor id. */
+  private final Map<String, Long> largeBytes = new HashMap<>();
+
   private long reservedBytes;
 
-  DeliveryMemory(StateCache cache, long maxHeapBytes) {
+  DeliveryMemory(StateCache cache, long maxHeapBytes, int processorCount) {
+    guaranteedBytes = maxHeapBytes / 10 / Math.max(1, processorCount);
     this.cache = cache;
     this.maxHeapBytes = maxHeapBytes;
   }
@@ -23,16 +33,20 @@ final class DeliveryMemory {
   /** The last admitted task may pass the limit, so that a state of any size can run. */
   boolean tryReserve(DeliveryTask task) {
     Delivery delivery = task.delivery;
-    if (task.isLarge() && reservedBytes >= maxHeapBytes / 5 * 2) {
-      return false;
-    }
     task.heapBytes =
         delivery.getSerializedSize()
             + (delivery.getStateIncluded()
                 ? (long) delivery.getStateCount() * StateCache.ENTRY_OVERHEAD_BYTES
                 : cache.getHeapBytes(task.host));
+    String processorId = delivery.getProcessorId();
+    if (task.isLarge()
+        && reservedBytes >= maxHeapBytes / 5 * 2
+        && largeBytes.getOrDefault(processorId, 0L) + task.heapBytes > guaranteedBytes) {
+      return false;
+    }
     reservedBytes += task.heapBytes;
     if (task.isLarge()) {
+      largeBytes.merge(processorId, task.heapBytes, Long::sum);
       cache.evictHostsAbove(maxHeapBytes / 2 - reservedBytes);
     }
     return true;
@@ -50,5 +64,8 @@ final class DeliveryMemory {
 
   void releaseBytes(DeliveryTask task) {
     reservedBytes -= task.heapBytes;
+    if (task.isLarge()) {
+      largeBytes.merge(task.delivery.getProcessorId(), -task.heapBytes, Long::sum);
+    }
   }
 }

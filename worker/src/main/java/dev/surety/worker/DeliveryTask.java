@@ -3,7 +3,6 @@ package dev.surety.worker;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.DeliveryStarted;
-import dev.surety.protocol.Isolation;
 import dev.surety.worker.host.HostId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +12,7 @@ final class DeliveryTask {
   final Delivery delivery;
   final ResultSink sink;
   final HostId host;
-  final Isolation isolation;
+  final SuspectLevel level;
 
   /** Later deliveries for the same host, which a node sends only after it gave up on this one. */
   @Nullable List<DeliveryTask> successors;
@@ -24,20 +23,24 @@ final class DeliveryTask {
   /** Whether a tick has told the node that the delivery is running. */
   boolean announced;
 
+  /** Whether {@link SuspectGate} has admitted it. */
+  boolean admitted;
+
+  /** Whether it is serial, and another suspect has run beside it. */
+  volatile boolean overlapped;
+
   DeliveryTask(Delivery delivery, ResultSink sink) {
     this.delivery = delivery;
     this.sink = sink;
     host = HostId.of(delivery);
-    isolation =
-        delivery.getTraced() && delivery.getIsolation() == Isolation.ISOLATION_UNSPECIFIED
-            ? Isolation.ISOLATION_SERIAL
-            : delivery.getIsolation();
+    level = SuspectLevel.of(delivery);
   }
 
   DeliveryStarted createStarted() {
     return DeliveryStarted.newBuilder()
         .setPartition(delivery.getPartition())
         .setEpoch(delivery.getEpoch())
+        .setOverlapped(overlapped)
         .build();
   }
 
@@ -57,10 +60,10 @@ final class DeliveryTask {
   }
 
   boolean isExclusive() {
-    return isolation == Isolation.ISOLATION_EXCLUSIVE;
+    return level == SuspectLevel.EXCLUSIVE;
   }
 
   boolean isSuspect() {
-    return isolation != Isolation.ISOLATION_UNSPECIFIED;
+    return level != SuspectLevel.NONE;
   }
 }

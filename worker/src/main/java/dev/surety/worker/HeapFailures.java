@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class HeapFailures {
   private static final int MAX_FAILURE_COUNT = 100;
 
-  private record Failure(long offset, int isolationLevel, String error) {}
+  private record Failure(long offset, SuspectLevel level, String error) {}
 
   private final Map<HostId, Failure> failures = new ConcurrentHashMap<>();
 
@@ -22,14 +22,14 @@ final class HeapFailures {
       failures.clear();
     }
     long offset = task.delivery.getEvents(result.getProcessedCount()).getOffset();
-    failures.put(task.host, new Failure(offset, task.isolation.getNumber(), result.getError()));
+    failures.put(task.host, new Failure(offset, task.level, result.getError()));
   }
 
   /** Returns the result that the node has missed, as the task's higher isolation shows, or null. */
   @Nullable DeliveryResult takeMissedResult(DeliveryTask task) {
     Failure failure = failures.remove(task.host);
     if (failure == null
-        || task.isolation.getNumber() <= failure.isolationLevel()
+        || task.level.compareTo(failure.level()) <= 0
         || task.delivery.getEvents(0).getOffset() != failure.offset()) {
       return null;
     }

@@ -1,6 +1,5 @@
 package dev.surety.worker;
 
-import dev.surety.protocol.Isolation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -11,23 +10,31 @@ import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Admits the deliveries that a lost worker held, as their {@link Isolation} allows. Only those of
- * one level run together, the least isolated first, so that they complete before a likelier suspect
- * ends the process again. Processors take turns. Not thread-safe.
+ * Admits the deliveries that a lost worker held, as their {@link SuspectLevel} allows. Only those
+ * of one level run together, the least isolated first, so that they complete before a likelier
+ * suspect ends the process again. Processors take turns. Not thread-safe.
  */
 final class SuspectGate {
   static final int GROUP_SIZE = 32;
 
-  /** After this time, a slow delivery no longer holds up the others, unless it is exclusive. */
+  /** After this time, a slow delivery no longer holds up those of the levels up to SERIAL. */
   static final int MAX_HOLD_MS = 1000;
 
-  private final NavigableMap<Isolation, SequencedMap<String, Queue<DeliveryTask>>> waitingTasks =
+  private final NavigableMap<SuspectLevel, SequencedMap<String, Queue<DeliveryTask>>> waitingTasks =
       new TreeMap<>();
   private final SequencedMap<DeliveryTask, Long> admissionTimesMs = new LinkedHashMap<>();
   private final Consumer<DeliveryTask> onAdmitted;
-  private Isolation admittedLevel = Isolation.ISOLATION_UNSPECIFIED;
+  private SuspectLevel admittedLevel = SuspectLevel.NONE;
+
+  /** The admitted tasks that are not complete, however long they have run. */
+  private int runningCount;
+
+  /** The running task that was admitted while none other ran. */
+  private @Nullable DeliveryTask firstTask;
+
   private long nowMs;
 
   SuspectGate(Consumer<DeliveryTask> onAdmitted) {
@@ -36,7 +43,7 @@ final class SuspectGate {
 
   void addTask(DeliveryTask task) {
     waitingTasks
-        .computeIfAbsent(task.isolation, level -> new LinkedHashMap<>())
+        .computeIfAbsent(task.level, level -> new LinkedHashMap<>())
         .computeIfAbsent(task.delivery.getProcessorId(), id -> new ArrayDeque<>())
         .add(task);
     admitTasks();
@@ -44,6 +51,10 @@ final class SuspectGate {
 
   void completeTask(DeliveryTask task) {
     admissionTimesMs.remove(task);
+    runningCount -= task.admitted ? 1 : 0;
+    if (task.equals(firstTask)) {
+      firstTask = null;
+    }
     admitTasks();
   }
 
@@ -56,7 +67,7 @@ final class SuspectGate {
 
   void advanceTime(long nowMs) {
     this.nowMs = nowMs;
-    while (admittedLevel != Isolation.ISOLATION_EXCLUSIVE
+    while (admittedLevel != SuspectLevel.EXCLUSIVE
         && !admissionTimesMs.isEmpty()
         && nowMs - admissionTimesMs.firstEntry().getValue() > MAX_HOLD_MS) {
       admissionTimesMs.pollFirstEntry();
@@ -76,17 +87,33 @@ final class SuspectGate {
         waitingTasks.pollFirstEntry();
       }
       admissionTimesMs.put(task, nowMs);
+      recordAdmission(task);
       onAdmitted.accept(task);
     }
   }
 
-  private boolean hasCapacity(Isolation level) {
-    int limit =
-        switch (level) {
-          case ISOLATION_PARALLEL -> Integer.MAX_VALUE;
-          case ISOLATION_GROUP -> GROUP_SIZE;
-          default -> 1;
-        };
-    return admissionTimesMs.size() < (level == admittedLevel ? limit : 1);
+  /** A loss says little about a serial task that overlaps another, so its node has to know. */
+  private void recordAdmission(DeliveryTask task) {
+    task.admitted = true;
+    if (runningCount++ == 0) {
+      firstTask = task;
+      return;
+    }
+    task.overlapped = task.level == SuspectLevel.SERIAL;
+    if (firstTask != null && firstTask.level == SuspectLevel.SERIAL && !firstTask.overlapped) {
+      firstTask.overlapped = true;
+      firstTask.sink.queueStarted(firstTask.createStarted());
+    }
+  }
+
+  private boolean hasCapacity(SuspectLevel level) {
+    return switch (level) {
+      case NONE, PARALLEL -> admissionTimesMs.isEmpty() || level == admittedLevel;
+      case GROUP -> admissionTimesMs.size() < (level == admittedLevel ? GROUP_SIZE : 1);
+      case SERIAL ->
+          admissionTimesMs.isEmpty()
+              && (firstTask == null || firstTask.level != SuspectLevel.SEQUENTIAL);
+      case SEQUENTIAL, EXCLUSIVE -> runningCount == 0;
+    };
   }
 }

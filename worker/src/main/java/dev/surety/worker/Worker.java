@@ -49,7 +49,10 @@ public final class Worker implements AutoCloseable {
             new Credentials(options.tokenFile(), options.caFile()),
             warmUp.handle(
                 (ignored, error) ->
-                    runner.createHello(id).toBuilder().setLimitsMemory(true).build()),
+                    runner.createHello(id).toBuilder()
+                        .setLimitsMemory(true)
+                        .setAcceptsEncodedAttributes(true)
+                        .build()),
             executor,
             onFatalError);
   }

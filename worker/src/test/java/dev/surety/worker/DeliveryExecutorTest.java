@@ -23,6 +23,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -40,22 +41,26 @@ class DeliveryExecutorTest implements ResultSink {
   private static final int HEAP_BYTES = 10 << 20;
 
   private final BlockingQueue<DeliveryStarted> startedMessages = new LinkedBlockingQueue<>();
+  private final BlockingQueue<DeliveryStarted> writtenStartedMessages = new LinkedBlockingQueue<>();
   private final Semaphore busySamples = new Semaphore(0);
   private volatile double waitFraction;
   private final BlockingQueue<DeliveryResult> results = new LinkedBlockingQueue<>();
   private final BlockingQueue<String> fatalErrors = new LinkedBlockingQueue<>();
   private final Semaphore blockedEvents = new Semaphore(0);
   private final Semaphore releases = new Semaphore(0);
-  private final DeliveryExecutor executor =
-      new DeliveryExecutor(
-          new HostRunner(
-              List.of(loadProcessor("test", Integer.MAX_VALUE), loadProcessor("limited", 3)),
-              new StateCache(0)),
-          EVENT_TIMEOUT,
-          fatalErrors::add,
-          HEAP_BYTES,
-          this::measureWaitFraction);
+  private DeliveryExecutor executor = createExecutor(EVENT_TIMEOUT);
   private volatile boolean spinning = true;
+
+  private DeliveryExecutor createExecutor(Duration eventTimeout) {
+    return new DeliveryExecutor(
+        new HostRunner(
+            List.of(loadProcessor("test", Integer.MAX_VALUE), loadProcessor("limited", 3)),
+            new StateCache(0)),
+        eventTimeout,
+        fatalErrors::add,
+        HEAP_BYTES,
+        this::measureWaitFraction);
+  }
 
   private double measureWaitFraction(int busyCount) {
     if (busyCount > 0) {
@@ -151,6 +156,100 @@ class DeliveryExecutorTest implements ResultSink {
   }
 
   @Test
+  void reportsEachSerialDeliveryThatOverlapsAnother() throws Exception {
+    submit(createSerialDelivery("a", 1));
+    assertStartedCount(1);
+    submit(createSerialDelivery("b", 2));
+    assertThat(writtenStartedMessages).singleElement().matches(each -> !each.getOverlapped());
+
+    runTicks(SuspectGate.MAX_HOLD_MS / DeliveryExecutor.TICK_MS + 1);
+    assertStartedCount(1);
+
+    assertThat(Stream.concat(startedMessages.stream(), writtenStartedMessages.stream()))
+        .filteredOn(DeliveryStarted::getOverlapped)
+        .extracting(DeliveryStarted::getEpoch)
+        .containsExactly(1L, 2L);
+  }
+
+  @Test
+  void sequentialDeliveriesWaitForEachOtherAndPauseNoOrdinaryOne() throws Exception {
+    submit(createSerialDelivery("a", 1).setSequential(true));
+    submit(createSerialDelivery("b", 2).setSequential(true));
+    submit(createSerialDelivery("c", 3));
+    submit(createDelivery("d", 4, "block").setIsolation(Isolation.ISOLATION_EXCLUSIVE));
+    runTicks(1000);
+    assertStartedCount(1);
+
+    submit(createDelivery("ordinary", 5, "ok"));
+    assertThat(results.take().getProcessedCount()).isEqualTo(1);
+    for (int count = 0; count < 3; count++) {
+      releases.release();
+      assertStartedCount(1);
+    }
+  }
+
+  /** The processor "test" stands for the one whose events keep ending the worker. */
+  @Test
+  void starvedDeliveriesOfOneProcessorCompleteBeforeThoseOfTheNextStart() throws Exception {
+    submit(createStarvedDelivery("crashing", 1, 8));
+    submit(createDelivery("new", 2, "block"));
+    submit(createStarvedDelivery("healthy", 3, 8).setProcessorId("limited"));
+    runTicks(CrashLoopGate.COLLECTION_MS / DeliveryExecutor.TICK_MS + 1);
+    assertStartedCount(1);
+    assertThat(results.take()).matches(result -> result.getEpoch() == 2 && result.getDeclined());
+
+    submit(createDelivery("new", 4, "block"));
+    assertStartedCount(0);
+    releases.release();
+
+    assertThat(results.take().getEpoch()).isEqualTo(3);
+    assertStartedCount(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, 1 2", "9, 2", "10, 3 4", "11, 4"})
+  void eachLossGivesTheFirstRunToAnotherProcessorOrItsLikeliestSuspect(
+      int lossCount, String expectedEpochs) throws Exception {
+    submit(createStarvedDelivery("a", 1, 6).setProcessorId("limited"));
+    submit(createStarvedDelivery("b", 2, 7).setProcessorId("limited"));
+    submit(createStarvedDelivery("c", 3, 6));
+    submit(createStarvedDelivery("d", 4, lossCount));
+
+    runTicks(CrashLoopGate.COLLECTION_MS / DeliveryExecutor.TICK_MS + 1);
+
+    assertStartedCount(expectedEpochs.split(" ").length);
+    assertThat(writtenStartedMessages)
+        .extracting(started -> String.valueOf(started.getEpoch()))
+        .containsExactlyInAnyOrder(expectedEpochs.split(" "));
+    releases.release(4);
+    for (int count = 0; count < 4; count++) {
+      assertThat(results.take().getProcessedCount()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void drainDeclinesTheStarvedDeliveriesThatAreHeld() throws Exception {
+    submit(createStarvedDelivery("a", 1, 7));
+
+    executor.startDraining();
+    runTicks(200);
+
+    assertThat(results).singleElement().matches(DeliveryResult::getDeclined);
+  }
+
+  private Delivery.Builder createSerialDelivery(String stream, long epoch) {
+    return createDelivery(stream, epoch, "block")
+        .setIsolation(Isolation.ISOLATION_SERIAL)
+        .setTraced(true);
+  }
+
+  private Delivery.Builder createStarvedDelivery(String stream, long epoch, int lossCount) {
+    return createSerialDelivery(stream, epoch)
+        .setIsolation(Isolation.ISOLATION_GROUP)
+        .setLossCount(lossCount);
+  }
+
+  @Test
   void exclusiveDeliveryRunsBesideNoOther() throws Exception {
     submit(createDelivery("earlier", 1, "block").setProcessorId("limited"));
     assertStartedCount(1);
@@ -190,6 +289,34 @@ class DeliveryExecutorTest implements ResultSink {
     do { // The memory is released just after the result is queued.
       submit(addState(createDelivery("b", 4, "ok"), HEAP_BYTES / 2));
     } while (results.take().getDeclined());
+  }
+
+  @Test
+  void blockedLargeStatesOfOneProcessorLeaveMemoryForAnother() throws Exception {
+    submit(addState(createDelivery("a", 1, "block"), HEAP_BYTES / 2));
+    assertStartedCount(1);
+
+    submit(addState(createDelivery("b", 2, "block").setProcessorId("limited"), HEAP_BYTES / 30));
+    assertThat(results).isEmpty();
+    assertStartedCount(1);
+    submit(addState(createDelivery("c", 3, "ok").setProcessorId("limited"), HEAP_BYTES / 30));
+
+    assertThat(results.take().getDeclined()).isTrue();
+  }
+
+  @Test
+  void computingEventTimesOutHoweverManyShareItsCore() throws Exception {
+    executor.close();
+    executor = createExecutor(Duration.ofSeconds(1));
+    waitFraction = 0.999;
+    submit(createDelivery("s", 1, "spin"));
+    blockedEvents.acquire();
+    busySamples.drainPermits();
+    busySamples.acquire(3);
+
+    runTicks(1000 * 1000 / DeliveryExecutor.TICK_MS);
+
+    assertThat(results).singleElement().matches(result -> result.getError().contains("timed out"));
   }
 
   @Test
@@ -406,5 +533,7 @@ class DeliveryExecutorTest implements ResultSink {
   public void writeResults() {}
 
   @Override
-  public void writeStarted(DeliveryStarted started) {}
+  public void writeStarted(DeliveryStarted started) {
+    writtenStartedMessages.add(started);
+  }
 }

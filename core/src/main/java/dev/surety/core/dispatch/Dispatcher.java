@@ -17,6 +17,7 @@ import dev.surety.protocol.Command;
 import dev.surety.protocol.Commit;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
+import dev.surety.protocol.DeliveryStarted;
 import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.EventOutput;
@@ -44,11 +45,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Pushes committed events to workers and turns their results into atomic commits. A host is always
- * in exactly one state: ready, loading, delivered, committing, backing off, deferred or parked.
+ * in exactly one state: ready, loading, delivered, committing, backing off, deferred, paused or
+ * parked.
  */
 public final class Dispatcher {
   /** Further hosts stay in the index of streams that are behind until a rescan has room. */
-  private static final int MAX_READY_COUNT = 100_000;
+  private static final int MAX_READY_BYTES = 24 << 20;
+
+  /** Further parked hosts stay in that index too. */
+  private static final int MAX_PARKED_BYTES = 9 << 20;
 
   /** Records that one processor may read in one call, before other work gets a turn. */
   private static final int RECORD_BUDGET = 1024;
@@ -86,6 +91,14 @@ public final class Dispatcher {
 
   private final RunningProcessorReporter reporter;
   private final StateLoadPermits loadPermits;
+  private final HostBudget readyBudget;
+  private final HostBudget parkedBudget;
+
+  /** The host whose state has to stay as it is. */
+  private Host.@Nullable Id pausedId;
+
+  /** That host, once it has left the ready ones. */
+  private @Nullable Host pausedHost;
 
   /** The configuration for which the active workers were selected. Null if that is due again. */
   private @Nullable ClusterConfiguration selectionConfiguration;
@@ -105,6 +118,8 @@ public final class Dispatcher {
     this.onCommitSubmitted = onCommitSubmitted;
     nextEpoch = context.ports().random().nextLong(1, 1L << 62);
     loadPermits = new StateLoadPermits(context);
+    readyBudget = new HostBudget(context, MAX_READY_BYTES);
+    parkedBudget = new HostBudget(context, MAX_PARKED_BYTES);
     reporter = new RunningProcessorReporter(context, () -> selectionConfiguration = null);
     scanner =
         new IndexScanner<>(
@@ -148,6 +163,19 @@ public final class Dispatcher {
     if (host != null) {
       unparkHost(host);
     }
+  }
+
+  /** Starts nothing more for one host until {@link #resumePausedHost}. */
+  public void pauseHost(String stream, String processorId) {
+    pausedId = new Host.Id(stream, processorId);
+  }
+
+  public void resumePausedHost() {
+    if (pausedHost != null) {
+      resumeHost(pausedHost);
+    }
+    pausedId = null;
+    pausedHost = null;
   }
 
   public void addWorker(WorkerLink worker) {
@@ -216,8 +244,7 @@ public final class Dispatcher {
     for (ProcessorDefinition registered : state.getConfiguration().getProcessorsList()) {
       ProcessorQueue queue = getQueue(registered.getId());
       slots.addAll(queue.slots);
-      queue.readyHosts.addAll(queue.deferredHosts);
-      queue.deferredHosts.clear();
+      queue.resumeDeferredHosts();
       if (state.isStopped(registered.getId())) {
         queue.deactivateSlots();
         if (state.isRemoved(registered.getId())) {
@@ -240,10 +267,10 @@ public final class Dispatcher {
     return getQueue(processorId).getSuccessor();
   }
 
-  public void handleStarted(WorkerLink worker, long epoch) {
-    PendingDelivery delivery = deliveries.get(epoch);
+  public void handleStarted(WorkerLink worker, DeliveryStarted started) {
+    PendingDelivery delivery = deliveries.get(started.getEpoch());
     if (delivery != null && delivery.slot.worker.equals(worker)) {
-      delivery.markStarted();
+      delivery.markStarted(started.getOverlapped());
     }
   }
 
@@ -324,7 +351,7 @@ public final class Dispatcher {
         return true;
       }
     }
-    queue.readyHosts.addFirst(queue.loadingHosts.removeFirst());
+    queue.addFirstReadyHost(queue.loadingHosts.removeFirst());
     return true;
   }
 
@@ -348,8 +375,13 @@ public final class Dispatcher {
       var keys = new StreamKeys(host.id.stream());
       Checkpoint checkpoint = state.findCheckpoint(keys, queue.processorId);
       if (checkpoint == null || !state.isBehind(checkpoint)) {
-        hosts.remove(queue.readyHosts.removeFirst().id);
+        hosts.remove(queue.removeFirstReadyHost().id);
         recordCount++;
+        continue;
+      }
+      if (pausedId != null && pausedId.equals(host.id)) {
+        pausedHost = queue.removeFirstReadyHost();
+        pausedHost.stateLoad = null; // No permit covers it any longer.
         continue;
       }
       // With many workers, choosing by stream alone would cost one message for each delivery.
@@ -364,8 +396,7 @@ public final class Dispatcher {
       if (slot == null) {
         break;
       }
-      recordCount +=
-          1 + dispatchHost(queue, queue.readyHosts.removeFirst(), keys, checkpoint, slot);
+      recordCount += 1 + dispatchHost(queue, queue.removeFirstReadyHost(), keys, checkpoint, slot);
     }
     return false;
   }
@@ -393,7 +424,7 @@ public final class Dispatcher {
       if (failure.getParked()) {
         parkHost(host);
       } else {
-        queue.deferredHosts.add(host);
+        queue.addDeferredHost(host);
       }
       return 0;
     }
@@ -413,7 +444,6 @@ public final class Dispatcher {
       return 1;
     }
     long cursor = checkpoint.getCursor();
-    Isolation isolation = host.suspects.getIsolation(cursor);
     boolean single = host.suspects.isSingle(cursor) || host.isInRejectedCommit(cursor);
     Delivery.Builder builder = Delivery.newBuilder();
     boolean includesState = host.stateNeeded || !slot.isStateCached(checkpoint);
@@ -459,6 +489,7 @@ public final class Dispatcher {
       }
     }
     host.stateNeeded = false;
+    host.suspects.setIsolation(builder, cursor);
     Delivery delivery =
         builder
             .setPartition(context.partition())
@@ -466,8 +497,6 @@ public final class Dispatcher {
             .setBaseEpoch(checkpoint.getEpoch())
             .setStream(host.id.stream())
             .setProcessorId(queue.processorId)
-            .setTraced(host.suspects.isTraced(cursor))
-            .setIsolation(isolation)
             .setRebuildUntilOffset(checkpoint.getRebuildUntilOffset())
             .build();
     slot.addDelivery(delivery);
@@ -491,8 +520,7 @@ public final class Dispatcher {
         if (!checkpoint.getFailure().getParked() || state.needsRebuild(checkpoint)) {
           unparkHost(host);
         }
-      } else if (queue.readyHosts.size() + queue.deferredHosts.size()
-          >= context.settings().memory().scaleLimit(MAX_READY_COUNT)) {
+      } else if (!queue.readyShare.hasCapacity()) {
         scanner.requestEarlyPass();
       } else {
         host = new Host(id);
@@ -510,7 +538,7 @@ public final class Dispatcher {
         && !queue.hasActiveSlot()) {
       parkHost(host);
     } else {
-      queue.readyHosts.addLast(host);
+      queue.addLastReadyHost(host);
     }
   }
 
@@ -686,11 +714,18 @@ public final class Dispatcher {
   }
 
   private void parkHost(Host host) {
-    getQueue(host.id.processorId()).parkedHosts.add(host);
+    if (!getQueue(host.id.processorId()).tryAddParkedHost(host)) {
+      hosts.remove(host.id);
+    }
   }
 
   private void unparkHost(Host host) {
-    if (getQueue(host.id.processorId()).parkedHosts.remove(host)) {
+    ProcessorQueue queue = getQueue(host.id.processorId());
+    if (queue.removeParkedHost(host)) {
+      if (queue.hasOmittedParkedHost) {
+        queue.hasOmittedParkedHost = false;
+        scanner.requestEarlyPass();
+      }
       resumeHost(host);
     }
   }
@@ -700,7 +735,8 @@ public final class Dispatcher {
   }
 
   private ProcessorQueue getQueue(String processorId) {
-    return queues.computeIfAbsent(processorId, ProcessorQueue::new);
+    return queues.computeIfAbsent(
+        processorId, id -> new ProcessorQueue(id, readyBudget, parkedBudget));
   }
 
   private CheckpointCondition createCondition(Checkpoint checkpoint) {

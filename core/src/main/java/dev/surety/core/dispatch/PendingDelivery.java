@@ -27,6 +27,9 @@ final class PendingDelivery {
   /** The worker has called the processor for this delivery. */
   boolean started;
 
+  /** Another suspect has run beside this serial delivery. */
+  boolean overlapped;
+
   private int creditBytes;
 
   private final long[] eventOffsets;
@@ -55,8 +58,9 @@ final class PendingDelivery {
     return started && isolation == Isolation.ISOLATION_EXCLUSIVE;
   }
 
-  void markStarted() {
+  void markStarted(boolean overlapped) {
     started = true;
+    this.overlapped |= overlapped;
     if (slot.worker.getHello().getLimitsMemory()) {
       slot.returnByteCredit(creditBytes);
       creditBytes = 0;

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** One processor's hosts that wait for a worker, in round-robin order, and its workers. */
 final class ProcessorQueue {
   final String processorId;
+
+  /** Only this class changes it, as it does {@link #parkedHosts}. */
   final Deque<Host> readyHosts = new ArrayDeque<>();
 
   /** Hosts whose state takes several tasks to read. Only the first holds a part of it. */
@@ -24,10 +26,16 @@ final class ProcessorQueue {
   final Set<Host> parkedHosts = new LinkedHashSet<>();
 
   /** Hosts that a standby version must not take, until the workers or the registration change. */
-  final List<Host> deferredHosts = new ArrayList<>();
+  private final List<Host> deferredHosts = new ArrayList<>();
 
   final List<WorkerSlot> slots = new ArrayList<>();
 
+  final HostBudget.Share readyShare;
+
+  /** Whether a parked host was left to a rescan. Then {@link #parkedHosts} is not empty. */
+  boolean hasOmittedParkedHost;
+
+  private final HostBudget.Share parkedShare;
   private List<WorkerSlot> activeSlots = List.of();
   private @Nullable ProcessorDefinition lastActiveDefinition;
   private int lastRegisteredVersion;
@@ -35,8 +43,57 @@ final class ProcessorQueue {
   private boolean supportsRerun;
   private @Nullable ProcessorDefinition successor;
 
-  ProcessorQueue(String processorId) {
+  ProcessorQueue(String processorId, HostBudget readyBudget, HostBudget parkedBudget) {
     this.processorId = processorId;
+    readyShare = readyBudget.new Share();
+    parkedShare = parkedBudget.new Share();
+  }
+
+  void addFirstReadyHost(Host host) {
+    readyHosts.addFirst(host);
+    readyShare.addHost(host);
+  }
+
+  void addLastReadyHost(Host host) {
+    readyHosts.addLast(host);
+    readyShare.addHost(host);
+  }
+
+  Host removeFirstReadyHost() {
+    Host host = readyHosts.removeFirst();
+    readyShare.removeHost(host);
+    return host;
+  }
+
+  /** A deferred host counts like a ready one. */
+  void addDeferredHost(Host host) {
+    deferredHosts.add(host);
+    readyShare.addHost(host);
+  }
+
+  void resumeDeferredHosts() {
+    readyHosts.addAll(deferredHosts);
+    deferredHosts.clear();
+  }
+
+  /** Returns false if the budget of parked hosts has no capacity. */
+  boolean tryAddParkedHost(Host host) {
+    if (!parkedShare.hasCapacity()) {
+      hasOmittedParkedHost = true;
+      return false;
+    }
+    parkedHosts.add(host);
+    parkedShare.addHost(host);
+    return true;
+  }
+
+  /** Returns whether {@code host} was parked. */
+  boolean removeParkedHost(Host host) {
+    boolean wasParked = parkedHosts.remove(host);
+    if (wasParked) {
+      parkedShare.removeHost(host);
+    }
+    return wasParked;
   }
 
   /**

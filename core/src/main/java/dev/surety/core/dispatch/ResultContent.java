@@ -48,6 +48,9 @@ final class ResultContent {
     if (JsonContent.isJsonType(event.getDataContentType())) {
       checkJson("data", event.getData());
     }
+    if (!event.getEncodedAttributes().isEmpty()) {
+      throw new InvalidInputException("encoded_attributes: expected none in an emitted event");
+    }
     for (String name : event.getAttributesMap().keySet()) {
       if (!ATTRIBUTE_NAME.matcher(name).matches()) {
         throw new InvalidInputException(

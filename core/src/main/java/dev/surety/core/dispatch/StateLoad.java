@@ -31,7 +31,7 @@ public final class StateLoad {
   private long epoch;
   private int unreadCount;
 
-  StateLoad(StreamKeys keys, Checkpoint checkpoint) {
+  public StateLoad(StreamKeys keys, Checkpoint checkpoint) {
     epoch = checkpoint.getEpoch();
     unreadCount = checkpoint.getSpilledEntryCount();
     long countPerPage = (long) PAGE_BYTES * unreadCount / Math.max(1, checkpoint.getStateBytes());
@@ -40,25 +40,20 @@ public final class StateLoad {
     nextKey = unreadCount == 0 ? null : prefix;
   }
 
-  /** Reads the inline entries, and then all spilled ones. */
-  public static ByteString readEncodedState(
-      PartitionState state, StreamKeys keys, Checkpoint checkpoint) {
-    var load = new StateLoad(keys, checkpoint);
-    while (!load.isComplete()) {
-      load.readPage(state);
-    }
+  /** Returns the inline entries of {@code checkpoint}, and then the spilled ones read so far. */
+  public ByteString encodeState(Checkpoint checkpoint) {
     return EncodedStateEntries.encodeEntries(checkpoint.getInlineStateList())
-        .concat(load.encodedEntries)
-        .concat(EncodedStateEntries.encodeEntries(load.entries));
+        .concat(encodedEntries)
+        .concat(EncodedStateEntries.encodeEntries(entries));
   }
 
-  static boolean fitsOnePage(Checkpoint checkpoint) {
+  public static boolean fitsOnePage(Checkpoint checkpoint) {
     return checkpoint.getSpilledEntryCount() <= PAGE_ENTRY_COUNT
         && checkpoint.getStateBytes() <= PAGE_BYTES;
   }
 
   /** Every change of a state gives its checkpoint a new epoch. */
-  boolean isValidFor(Checkpoint current) {
+  public boolean isValidFor(Checkpoint current) {
     return current.getEpoch() == epoch;
   }
 
@@ -70,7 +65,7 @@ public final class StateLoad {
     byteCount = 0;
   }
 
-  boolean isComplete() {
+  public boolean isComplete() {
     return nextKey == null;
   }
 
@@ -89,7 +84,7 @@ public final class StateLoad {
     return byteCount;
   }
 
-  void readPage(PartitionState state) {
+  public void readPage(PartitionState state) {
     if (nextKey == null) {
       return;
     }

@@ -1,5 +1,6 @@
 package dev.surety.core.dispatch;
 
+import dev.surety.protocol.Delivery;
 import dev.surety.protocol.Isolation;
 
 /**
@@ -19,6 +20,12 @@ final class SuspectRange {
 
   private int uncountedLossCount;
   private boolean hasRepeatedLoss;
+  private boolean sequential;
+
+  /** The losses at {@link #lossCursor} that have not failed the event there. */
+  private int lossCount;
+
+  private long lossCursor;
 
   Isolation getIsolation(long cursor) {
     return startOffset <= cursor && cursor < endOffset
@@ -30,7 +37,19 @@ final class SuspectRange {
     return getIsolation(cursor).getNumber() >= Isolation.ISOLATION_GROUP_VALUE;
   }
 
-  boolean isTraced(long cursor) {
+  /** Sets the fields of {@code delivery} that say how a worker isolates it. */
+  void setIsolation(Delivery.Builder delivery, long cursor) {
+    Isolation current = getIsolation(cursor);
+    if (current != Isolation.ISOLATION_UNSPECIFIED) {
+      delivery
+          .setIsolation(current)
+          .setTraced(isTraced(cursor))
+          .setSequential(sequential && current == Isolation.ISOLATION_SERIAL)
+          .setLossCount(cursor == lossCursor ? lossCount : 0);
+    }
+  }
+
+  private boolean isTraced(long cursor) {
     return isSingle(cursor)
         || (hasRepeatedLoss && getIsolation(cursor) == Isolation.ISOLATION_PARALLEL);
   }
@@ -45,6 +64,8 @@ final class SuspectRange {
       endOffset = delivery.range.endOffset();
       uncountedLossCount = 0;
       hasRepeatedLoss = false;
+      sequential = false;
+      lossCount = 0;
     } else if (delivery.slot.connectionIndex < connectionCountAtLoss) {
       // One deploy ends all old workers, and a delivery can pass through several of them.
       hasRepeatedLoss = true;
@@ -54,11 +75,18 @@ final class SuspectRange {
         return;
       }
     }
-    isolation = getIsolationAfterLoss(delivery, hasFewSuspects);
+    long cursor = delivery.condition.getCursor();
+    lossCount = (cursor == lossCursor ? lossCount : 0) + (delivery.isRunningAlone() ? 0 : 1);
+    lossCursor = cursor;
+    if (delivery.overlapped && delivery.isolation == Isolation.ISOLATION_SERIAL && !sequential) {
+      sequential = true; // Each slow delivery beside the crash would otherwise pause a worker.
+    } else {
+      isolation = getIsolationAfterLoss(delivery, hasFewSuspects);
+    }
     connectionCountAtLoss = connectionCount;
-    // An exclusive delivery pauses its worker, so that level covers only the event that started.
+    // These levels hold up other deliveries, so they cover only the event that started.
     endOffset =
-        isolation == Isolation.ISOLATION_EXCLUSIVE
+        sequential || isolation == Isolation.ISOLATION_EXCLUSIVE
             ? delivery.range.endOffset()
             : Math.max(endOffset, delivery.range.endOffset());
   }

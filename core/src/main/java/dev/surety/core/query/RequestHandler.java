@@ -1,13 +1,11 @@
 package dev.surety.core.query;
 
 import dev.surety.core.dispatch.Dispatcher;
-import dev.surety.core.dispatch.StateLoad;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.core.reconcile.CleanupRunner;
 import dev.surety.core.reconcile.Reconciler;
 import dev.surety.core.state.CommandResult;
-import dev.surety.core.state.HeadUpdater;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
@@ -15,10 +13,11 @@ import dev.surety.core.time.CommandDeadlines;
 import dev.surety.protocol.AppendResponse;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Command;
+import dev.surety.protocol.EncodedAttributes;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.FailurePage;
 import dev.surety.protocol.FailureView;
-import dev.surety.protocol.GetStreamRequest;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.ListFailuresRequest;
 import dev.surety.protocol.OffsetValue;
@@ -28,7 +27,6 @@ import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.PartitionStatistics;
 import dev.surety.protocol.ProviderStatistics;
-import dev.surety.protocol.StreamView;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -49,6 +47,7 @@ public final class RequestHandler {
   private final Dispatcher dispatcher;
   private final Reconciler reconciler;
   private final RecordReader records;
+  private final StreamViewReader streams;
   private final ObligationQueries obligations;
   private final OutcomeReader outcomes;
   private final CleanupRunner cleanups;
@@ -69,6 +68,7 @@ public final class RequestHandler {
     this.cleanups = cleanups;
     bulkAppends = new BulkAppendQueue(context.batcher());
     records = new RecordReader(context);
+    streams = new StreamViewReader(context, dispatcher);
     obligations = new ObligationQueries(state, reconciler);
     outcomes = new OutcomeReader(context, obligations);
   }
@@ -79,7 +79,10 @@ public final class RequestHandler {
     switch (request.getRequestCase()) {
       case APPEND ->
           submitCommand(
-              command.setAppend(request.getAppend()),
+              command.setAppend(
+                  state.getFeatureVersion() >= FeatureVersions.SECOND
+                      ? request.getAppend()
+                      : EncodedAttributes.decodeAppend(request.getAppend())),
               request.getDeadlineMs(),
               offsets ->
                   PartitionResponse.newBuilder()
@@ -131,6 +134,7 @@ public final class RequestHandler {
   public void close() {
     closed = true;
     records.close();
+    streams.close();
     bulkAppends.close();
   }
 
@@ -197,7 +201,7 @@ public final class RequestHandler {
     } else if (request.hasGetObligation()) {
       onResponse.accept(obligations.getObligation(keys, request.getGetObligation().getOffset()));
     } else if (request.hasGetStream()) {
-      onResponse.accept(getStream(keys, request.getGetStream()));
+      streams.readStream(keys, request.getGetStream(), onResponse);
     } else if (request.hasBulk()) {
       new BulkOperation(context, dispatcher, request.getBulk(), onResponse).runPage(keys);
     } else if (request.hasListStreams()) {
@@ -219,21 +223,8 @@ public final class RequestHandler {
     }
     var keys = new StreamKeys(stream);
     return offsets.isEmpty()
-        ? getStream(keys, GetStreamRequest.getDefaultInstance())
+        ? streams.readHead(keys)
         : obligations.getObligation(keys, offsets.getFirst());
-  }
-
-  private PartitionResponse getStream(StreamKeys keys, GetStreamRequest request) {
-    StreamView.Builder view =
-        StreamView.newBuilder()
-            .setHead(HeadUpdater.describeHead(state, keys, dispatcher::findSuccessor));
-    Checkpoint checkpoint = state.findCheckpoint(keys, request.getStateProcessorId());
-    if (checkpoint != null && request.getAcceptsEncodedState()) {
-      view.setEncodedState(StateLoad.readEncodedState(state, keys, checkpoint));
-    } else if (checkpoint != null) {
-      view.addAllState(state.getProcessorState(keys, checkpoint));
-    }
-    return PartitionResponse.newBuilder().setStream(view).build();
   }
 
   private PartitionResponse listFailures(StreamKeys keys, ListFailuresRequest request) {

@@ -18,7 +18,14 @@ final class DeadlineQueue {
   /** The latest deadlines beyond this count are left to a later rescan. */
   private static final int MAX_DEADLINE_COUNT = 500_000;
 
-  private record Deadline(long timeMs, long offset, String stream) {}
+  /** A deadline counts once more for each time its stream's name has this length. */
+  private static final int NAME_LENGTH_PER_DEADLINE = 64;
+
+  private record Deadline(long timeMs, long offset, String stream) {
+    int getCost() {
+      return 1 + stream.length() / NAME_LENGTH_PER_DEADLINE;
+    }
+  }
 
   private final LeaderContext context;
 
@@ -28,6 +35,8 @@ final class DeadlineQueue {
               .thenComparingLong(Deadline::offset)
               .thenComparing(Deadline::stream));
 
+  private int totalCost;
+
   DeadlineQueue(LeaderContext context) {
     this.context = context;
   }
@@ -36,16 +45,18 @@ final class DeadlineQueue {
     if (obligation.hasExpiresAtMs()
         && !EffectRules.isWithdrawn(obligation)
         && !context.isBeyondHorizon(obligation.getExpiresAtMs())) {
-      deadlines.add(new Deadline(obligation.getExpiresAtMs(), offset, stream));
-      if (deadlines.size() > context.settings().memory().scaleLimit(MAX_DEADLINE_COUNT)) {
-        deadlines.removeLast();
+      var deadline = new Deadline(obligation.getExpiresAtMs(), offset, stream);
+      totalCost += deadlines.add(deadline) ? deadline.getCost() : 0;
+      while (totalCost > context.settings().memory().scaleLimit(MAX_DEADLINE_COUNT)) {
+        totalCost -= deadlines.removeLast().getCost();
       }
     }
   }
 
   void removeDeadline(String stream, long offset, OpenObligation obligation) {
     if (obligation.hasExpiresAtMs()) {
-      deadlines.remove(new Deadline(obligation.getExpiresAtMs(), offset, stream));
+      var deadline = new Deadline(obligation.getExpiresAtMs(), offset, stream);
+      totalCost -= deadlines.remove(deadline) ? deadline.getCost() : 0;
     }
   }
 
@@ -59,6 +70,7 @@ final class DeadlineQueue {
         break; // The next applied entry runs this again.
       }
       Deadline deadline = deadlines.removeFirst();
+      totalCost -= deadline.getCost();
       context
           .batcher()
           .submit(

@@ -3,6 +3,7 @@ package dev.surety.core.record;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
+import dev.surety.protocol.EncodedAttributes;
 import dev.surety.protocol.Event;
 import dev.surety.protocol.ObligationId;
 import dev.surety.protocol.ObligationRecorded;
@@ -65,9 +66,13 @@ public final class RecordEvents {
 
   /** Returns the time that a processor sees. An imported event has that of its time attribute. */
   public static long getTimeMs(StreamRecord record) {
-    if (record.getImported() && record.getEvent().containsAttributes("time")) {
+    String time =
+        record.getImported()
+            ? EncodedAttributes.decodeEvent(record.getEvent()).getAttributesMap().get("time")
+            : null;
+    if (time != null) {
       try {
-        return Instant.parse(record.getEvent().getAttributesOrThrow("time")).toEpochMilli();
+        return Instant.parse(time).toEpochMilli();
       } catch (DateTimeException e) {
         return record.getTimeMs(); // RFC 3339 allows zone offsets and digits that Instant does not.
       }
@@ -80,7 +85,7 @@ public final class RecordEvents {
    * belong to another trace.
    */
   public static Event getEnvelope(Event event) {
-    return event.toBuilder()
+    return EncodedAttributes.decodeEvent(event).toBuilder()
         .clearData()
         .removeAttributes("traceparent")
         .removeAttributes("tracestate")

@@ -73,6 +73,11 @@ final class AppendApplier {
                     .formatted(event.getId()));
       } else if (event.getData().size() <= original.event().getData().size()) {
         original = new Original(original.offset(), event);
+      } else {
+        // The stored event's attributes are parsed, and those of the repeat can be encoded.
+        original =
+            new Original(
+                original.offset(), event.toBuilder().setData(original.event().getData()).build());
       }
       originals.put(id, original);
       offsets.add(original.offset());

@@ -15,6 +15,7 @@ import dev.surety.protocol.Backfill;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Deployments;
+import dev.surety.protocol.EncodedAttributes;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.LaneEnds;
 import dev.surety.protocol.OffsetValue;
@@ -221,10 +222,12 @@ public final class PartitionState {
 
   public @Nullable StreamRecord findRecord(StreamKeys keys, long offset) {
     StreamRecord stored = findStoredRecord(keys, offset);
-    return stored == null ? null : SeparatePayloads.loadPayload(store, keys, offset, stored);
+    return stored == null
+        ? null
+        : EncodedAttributes.decodeRecord(SeparatePayloads.loadPayload(store, keys, offset, stored));
   }
 
-  /** Like {@link #findRecord}, but the record may lack a large payload, which is not read. */
+  /** Like {@link #findRecord}, but a large payload is not read and attributes may be encoded. */
   public @Nullable StreamRecord findStoredRecord(StreamKeys keys, long offset) {
     return store.get(keys.createKey(Table.RECORDS, offset), StreamRecord.parser());
   }
@@ -239,19 +242,21 @@ public final class PartitionState {
 
   /**
    * Returns the records from {@code offset} up to {@code endOffset}, which must all exist, or up to
-   * the one with which they reach {@code maxBytes}.
+   * the one with which they reach {@code maxBytes}. Their attributes may be encoded.
    */
   public List<StreamRecord> getRecords(
       StreamKeys keys, long offset, long endOffset, long maxBytes) {
     int count = Math.toIntExact(endOffset - offset);
     List<StreamRecord> records = new ArrayList<>();
+    var attributes = new PageAttributeEncoder(getFeatureVersion());
     long byteCount = 0;
     if (count >= MIN_SCAN_RECORD_COUNT) {
       // No record is ever deleted, and the base store has a prefix of each stream.
       Key from = keys.createKey(Table.RECORDS, offset);
       Key to = keys.createKey(Table.RECORDS, endOffset);
       for (StreamRecord stored :
-          store.scanWritten(from, to, count, maxBytes, StreamRecord.parser())) {
+          store.scanWritten(
+              from, to, count, maxBytes, StreamRecord.parser(), attributes::encodeExcess)) {
         records.add(SeparatePayloads.loadPayload(store, keys, offset + records.size(), stored));
         byteCount += records.getLast().getSerializedSize();
         if (byteCount >= maxBytes) {
@@ -260,7 +265,9 @@ public final class PartitionState {
       }
     }
     while (records.size() < count && byteCount < maxBytes) {
-      StreamRecord record = getRecord(keys, offset + records.size());
+      long nextOffset = offset + records.size();
+      StreamRecord stored = attributes.encodeExcess(getStoredRecord(keys, nextOffset));
+      StreamRecord record = SeparatePayloads.loadPayload(store, keys, nextOffset, stored);
       records.add(record);
       byteCount += record.getSerializedSize();
     }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -165,9 +166,13 @@ public final class BufferedStore {
     return new Page<>(entries, cutKey);
   }
 
-  /** Returns the current values of the keys that {@link BaseStore#scan} finds, so of no new key. */
+  /**
+   * Returns the current values of the keys that {@link BaseStore#scan} finds, so of no new key.
+   *
+   * @param convert replaces each value before the next one is parsed
+   */
   public <T extends MessageLite> List<T> scanWritten(
-      Key from, Key to, int limit, long maxBytes, Parser<T> parser) {
+      Key from, Key to, int limit, long maxBytes, Parser<T> parser, UnaryOperator<T> convert) {
     List<BaseStore.Entry> stored = base.scan(from.getBytes(), to.getBytes(), limit, maxBytes);
     baseReadCount += stored.size();
     List<T> values = new ArrayList<>(stored.size());
@@ -175,7 +180,7 @@ public final class BufferedStore {
       Change change = findChange(new Key(entry.key()));
       Object value = change == null ? entry.value() : change.value();
       if (value != null) {
-        values.add(decodeValue(value, parser));
+        values.add(convert.apply(decodeValue(value, parser)));
       }
     }
     return values;

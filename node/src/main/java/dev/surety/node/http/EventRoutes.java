@@ -10,6 +10,8 @@ import dev.surety.node.http.event.RecordWriter;
 import dev.surety.node.http.event.Refusals;
 import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.AppendResponse;
+import dev.surety.protocol.EncodedAttributes;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.PartitionRequest;
@@ -111,14 +113,17 @@ final class EventRoutes {
         });
   }
 
-  static PartitionRequest createAppend(
-      String stream, AppendRequest.Builder events, long expectedOffset) {
+  PartitionRequest createAppend(String stream, AppendRequest.Builder events, long expectedOffset) {
     if (expectedOffset >= 0) {
       events.setExpectedOffset(expectedOffset);
     }
     AppendRequest append = events.build();
     if (append.getEventsCount() > 0) {
       InputValidator.validateAppend(stream, append);
+    }
+    if (FeatureVersions.getCommitted(api.backend().metadata().getMetadata().getConfiguration())
+        < FeatureVersions.SECOND) {
+      append = EncodedAttributes.decodeAppend(append); // The leader may be of release 0.2.0.
     }
     return PartitionRequest.newBuilder().setStream(stream).setAppend(append).build();
   }

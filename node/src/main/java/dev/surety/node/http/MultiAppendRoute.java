@@ -50,7 +50,7 @@ final class MultiAppendRoute {
   }
 
   /** Returns a completed future, which has failed if the append is refused. */
-  private static CompletableFuture<PartitionRequest> createRequest(
+  private CompletableFuture<PartitionRequest> createRequest(
       StreamAppend append, Principal principal, HttpHeaders headers) {
     try {
       String stream = append.stream();
@@ -69,7 +69,7 @@ final class MultiAppendRoute {
         throw Refusals.createInvalid("events", "expected at least one event");
       }
       return CompletableFuture.completedFuture(
-          EventRoutes.createAppend(stream, events, expectedOffset));
+          eventRoutes.createAppend(stream, events, expectedOffset));
     } catch (ApiException | InvalidInputException e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -6,6 +6,7 @@ import dev.surety.core.record.StoredJson;
 import dev.surety.node.http.Route.Access;
 import dev.surety.node.http.event.Refusals;
 import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.FailureView;
 import dev.surety.protocol.GetStreamRequest;
 import dev.surety.protocol.ListFailuresRequest;
@@ -155,7 +156,7 @@ final class StreamRoutes {
         api.pages().readState(exchange.getStream(), processorId),
         entries ->
             exchange.sendPage(
-                entries.stream().mapToLong(StateEntry::getSerializedSize).sum(),
+                EncodedStateEntries.countBytes(entries),
                 json -> {
                   json.writeObjectFieldStart("state");
                   for (StateEntry entry : entries) {

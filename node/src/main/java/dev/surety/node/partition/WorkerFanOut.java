@@ -55,8 +55,7 @@ public final class WorkerFanOut implements WorkerRegistry {
   @Override
   public void handleDeliveryStarted(WorkerLink worker, DeliveryStarted started) {
     partitions.postTask(
-        started.getPartition(),
-        partition -> partition.handleDeliveryStarted(worker, started.getEpoch()));
+        started.getPartition(), partition -> partition.handleDeliveryStarted(worker, started));
   }
 
   @Override

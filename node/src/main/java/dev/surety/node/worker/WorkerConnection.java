@@ -3,7 +3,9 @@ package dev.surety.node.worker;
 import dev.surety.core.port.WorkerLink;
 import dev.surety.node.BarrierTimeoutException;
 import dev.surety.node.WorkerRegistry;
+import dev.surety.protocol.DeliveredEvent;
 import dev.surety.protocol.Delivery;
+import dev.surety.protocol.EncodedAttributes;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.NodeMessage;
@@ -55,6 +57,9 @@ final class WorkerConnection implements WorkerLink {
   /** Smaller messages are bounded by the credit of a worker, and skip the shared counter. */
   private static final int MIN_BUDGETED_BYTES = 4 << 10;
 
+  /** Counts toward the size of a message, so that few parsed attributes are held at once. */
+  private static final int PARSED_ATTRIBUTE_BYTES = 140;
+
   /** Silence is counted in timer ticks, so that a pause of this node does not evict its workers. */
   private static final int MAX_SILENT_TICK_COUNT =
       WorkerProtocol.READ_TIMEOUT_MS / WorkerProtocol.HEARTBEAT_INTERVAL_MS;
@@ -104,6 +109,8 @@ final class WorkerConnection implements WorkerLink {
   }
 
   void start() {
+    // A failed write would close the socket before the worker's last messages are read.
+    channel.config().setAutoClose(false);
     channel
         .pipeline()
         .addLast(
@@ -154,6 +161,11 @@ final class WorkerConnection implements WorkerLink {
       long byteCount = 0;
       while (index < deliveries.size() && byteCount < WorkerProtocol.TARGET_MESSAGE_BYTES) {
         Delivery delivery = deliveries.get(index++);
+        if (!hello.getAcceptsEncodedAttributes()) {
+          Delivery.Builder decoded = delivery.toBuilder();
+          byteCount += decodeAttributes(decoded) * PARSED_ATTRIBUTE_BYTES;
+          delivery = decoded.build();
+        }
         if (delivery.getEncodedState().isEmpty()) {
           byteCount += delivery.getSerializedSize();
           message.addDeliveries(delivery);
@@ -163,6 +175,19 @@ final class WorkerConnection implements WorkerLink {
       }
       writeMessage(message);
     }
+  }
+
+  /** Returns the number of attributes that it has decoded. */
+  private static long decodeAttributes(Delivery.Builder delivery) {
+    long attributeCount = 0;
+    for (int index = 0; index < delivery.getEventsCount(); index++) {
+      DeliveredEvent event = delivery.getEvents(index);
+      if (!event.getEvent().getEncodedAttributes().isEmpty()) {
+        delivery.setEvents(index, EncodedAttributes.decodeDeliveredEvent(event));
+        attributeCount += delivery.getEvents(index).getEvent().getAttributesCount();
+      }
+    }
+    return attributeCount;
   }
 
   private void handleMessage(WorkerMessage message) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +51,19 @@ class MultiAppendTest extends NodeTestBase {
     assertThat(api.get("/v1/streams/acme%2Fa/events").body()).contains("\"data\":1.0");
     assertThat(api.get("/v1/streams/acme%2Fconflict/events").json().path("records")).hasSize(1);
     assertThat(api.get("/v1/streams/other/events").json().path("records")).isEmpty();
+  }
+
+  @Test
+  void returnsTheAttributesOfEveryEventOfALargeAppend() throws Exception {
+    String events =
+        IntStream.range(0, 100)
+            .mapToObj(id -> "{\"id\":\"%d\",\"type\":\"t\",\"index\":%d}".formatted(id, id))
+            .collect(Collectors.joining(","));
+
+    api.post("/v1/appends", "[" + createAppend("attributes", events) + "]").json();
+
+    assertThat(api.get("/v1/streams/attributes/events").json().findValuesAsText("index"))
+        .isEqualTo(IntStream.range(0, 100).mapToObj(String::valueOf).toList());
   }
 
   @Test

@@ -25,6 +25,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** A real gateway on a real HTTP server, in front of a registry that records its calls. */
 final class FakeNode implements WorkerRegistry, AutoCloseable {
@@ -43,6 +44,9 @@ final class FakeNode implements WorkerRegistry, AutoCloseable {
   final BlockingQueue<Object> calls = new LinkedBlockingQueue<>();
 
   final Semaphore refusals = new Semaphore(0);
+
+  /** Runs on the socket's event loop. */
+  volatile Consumer<WorkerLink> startedListener = worker -> {};
 
   /** If positive, the status of the response to every request. */
   volatile int refusalStatus;
@@ -127,6 +131,7 @@ final class FakeNode implements WorkerRegistry, AutoCloseable {
   @Override
   public void handleDeliveryStarted(WorkerLink worker, DeliveryStarted started) {
     calls.add(started);
+    startedListener.accept(worker);
   }
 
   @Override

@@ -14,6 +14,7 @@ import dev.surety.protocol.DeliveredEvent;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.DeliveryStarted;
+import dev.surety.protocol.EncodedAttributes;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.Member;
@@ -64,7 +65,9 @@ class WorkerGatewayTest {
   public static final class EchoProcessor implements Processor {
     @Override
     public void process(Event event, ProcessorContext context) {
-      context.recordObligation(Obligation.of("chat", "general", event.data()));
+      context.recordObligation(
+          Obligation.of(
+              "chat", event.attributes().getOrDefault("subject", "general"), event.data()));
     }
   }
 
@@ -329,6 +332,71 @@ class WorkerGatewayTest {
       assertThat(node.takeCall(DeliveryStarted.class).getEpoch()).isEqualTo(5);
       node.takeCall(FakeNode.Removed.class);
     }
+  }
+
+  /** A process that exits with unread input resets its socket. */
+  @Test
+  void handlesStartedBeforeAResetThatAWriteFindsFirst() throws Exception {
+    var isReset = new CompletableFuture<Void>();
+    var isListening = new CompletableFuture<Void>();
+    try (Socket socket = openRawSocket(HELLO)) {
+      node.takeCall(FakeNode.Added.class);
+      node.startedListener =
+          link -> {
+            isListening.complete(null);
+            isReset.join();
+            link.sendDeliveries(List.of(createDelivery(9, 1).build()));
+          };
+      writeMessage(
+          socket, WorkerMessage.newBuilder().setStarted(DeliveryStarted.newBuilder().setEpoch(4)));
+      isListening.get();
+      writeMessage(
+          socket, WorkerMessage.newBuilder().setStarted(DeliveryStarted.newBuilder().setEpoch(5)));
+      socket.setSoLinger(true, 0);
+    } finally {
+      isReset.complete(null);
+    }
+
+    assertThat(node.takeCall(DeliveryStarted.class).getEpoch()).isEqualTo(4);
+    assertThat(node.takeCall(DeliveryStarted.class).getEpoch()).isEqualTo(5);
+    node.takeCall(FakeNode.Removed.class);
+  }
+
+  @Test
+  void decodesAttributesForAWorkerThatDoesNotAcceptThemEncoded() throws Exception {
+    Delivery.Builder expected = createDelivery(1, 1);
+    expected.getEventsBuilder(0).getEventBuilder().putAttributes("subject", "order");
+    Delivery.Builder encoded = expected.clone();
+    encoded
+        .getEventsBuilder(0)
+        .setEvent(
+            EncodedAttributes.encodeEvent(expected.getEvents(0).getEvent(), ByteString.EMPTY));
+    try (Socket socket = openRawSocket(HELLO)) {
+      node.takeCall(FakeNode.Added.class).worker().sendDeliveries(List.of(encoded.build()));
+
+      var input = new DataInputStream(socket.getInputStream());
+      NodeMessage message;
+      do {
+        message = NodeMessage.parseFrom(input.readNBytes(input.readInt()));
+      } while (message.getDeliveriesCount() == 0);
+
+      assertThat(message.getDeliveriesList()).containsExactly(expected.build());
+    }
+  }
+
+  @Test
+  void processorSeesEncodedAttributes() throws Exception {
+    startWorker(FakeNode.TOKEN, node.getUrl());
+    Delivery.Builder delivery = createDelivery(1, 1);
+    delivery
+        .getEventsBuilder(0)
+        .getEventBuilder()
+        .setEncodedAttributes(EncodedAttributes.encodeAttributes(Map.of("subject", "order")));
+
+    node.takeCall(FakeNode.Added.class).worker().sendDeliveries(List.of(delivery.build()));
+
+    assertThat(node.takeCall(DeliveryResult.class).getOutputs(0).getObligations(0).getTarget())
+        .isEqualTo("order");
   }
 
   @Test

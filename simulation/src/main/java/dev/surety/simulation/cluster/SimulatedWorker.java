@@ -3,6 +3,7 @@ package dev.surety.simulation.cluster;
 import dev.surety.core.port.WorkerLink;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
+import dev.surety.protocol.DeliveryStarted;
 import dev.surety.protocol.WorkerHello;
 import dev.surety.worker.host.HostRunner;
 import dev.surety.worker.host.LoadedProcessor;
@@ -93,7 +94,11 @@ final class SimulatedWorker {
       }
       var partition = process.getPartition(delivery.getPartition());
       if (delivery.getTraced()) {
-        process.post(0, () -> partition.handleDeliveryStarted(this, delivery.getEpoch()));
+        process.post(
+            0,
+            () ->
+                partition.handleDeliveryStarted(
+                    this, DeliveryStarted.newBuilder().setEpoch(delivery.getEpoch()).build()));
       }
       DeliveryResult result = runner.runDelivery(delivery);
       process.post(timeline.drawLatencyNs(), () -> partition.handleDeliveryResult(this, result));

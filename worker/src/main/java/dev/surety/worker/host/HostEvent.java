@@ -2,6 +2,7 @@ package dev.surety.worker.host;
 
 import com.google.protobuf.ByteString;
 import dev.surety.protocol.DeliveredEvent;
+import dev.surety.protocol.EncodedAttributes;
 import dev.surety.sdk.Event;
 import java.time.Instant;
 import java.util.Map;
@@ -9,6 +10,10 @@ import java.util.Map;
 /** Presents a delivered event to a processor. */
 public record HostEvent(String stream, DeliveredEvent delivered) implements Event {
   private static final ByteString JSON_NULL = ByteString.copyFromUtf8("null");
+
+  public HostEvent {
+    delivered = EncodedAttributes.decodeDeliveredEvent(delivered);
+  }
 
   @Override
   public long offset() {

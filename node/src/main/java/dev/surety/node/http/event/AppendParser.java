@@ -2,8 +2,11 @@ package dev.surety.node.http.event;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.google.protobuf.ByteString;
 import dev.surety.protocol.AppendRequest;
+import dev.surety.protocol.EncodedAttributes;
 import dev.surety.protocol.Event;
+import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.Limits;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -11,6 +14,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -27,6 +31,9 @@ public final class AppendParser {
     BINARY
   }
 
+  /** Once an append has more attributes, its events keep them encoded. */
+  private static final int MAX_PARSED_ATTRIBUTE_COUNT = 8;
+
   private static final String HEADER_PREFIX = "ce-";
   private static final AsciiString ID = AsciiString.cached("ce-id");
   private static final AsciiString SPEC_VERSION = AsciiString.cached("ce-specversion");
@@ -35,14 +42,32 @@ public final class AppendParser {
   private final String stream;
   private final HttpHeaders headers;
   private final AppendRequest.Builder request = AppendRequest.newBuilder();
-  private final @Nullable String traceparent;
+
+  /** The attributes of the request's headers, for each event without a traceparent. */
+  private final Map<String, String> traceAttributes;
+
+  private @Nullable ByteString encodedTraceAttributes;
+  private int attributeCount;
 
   private AppendParser(String stream, HttpHeaders headers) {
     this.stream = stream;
     this.headers = headers;
-    // W3C Trace Context requires that a malformed header is ignored.
-    String header = headers.get(TRACEPARENT);
-    traceparent = header != null && EventAttributes.isTraceparent(header) ? header : null;
+    traceAttributes = readTraceAttributes(headers);
+  }
+
+  /** W3C Trace Context requires that a malformed header is ignored. */
+  private static Map<String, String> readTraceAttributes(HttpHeaders headers) {
+    String traceparent = headers.get(TRACEPARENT);
+    if (traceparent == null || !EventAttributes.isTraceparent(traceparent)) {
+      return Map.of();
+    }
+    Map<String, String> attributes = new LinkedHashMap<>();
+    attributes.put("traceparent", traceparent);
+    String tracestate = String.join(",", headers.getAll("tracestate"));
+    if (EventAttributes.isTracestate(tracestate)) {
+      attributes.put("tracestate", tracestate);
+    }
+    return attributes;
   }
 
   /** Returns null if {@code headers} select no supported mode. */
@@ -126,13 +151,31 @@ public final class AppendParser {
   }
 
   private void addEvent(Event.Builder event) {
-    if (traceparent != null && !event.containsAttributes("traceparent")) {
-      event.putAttributes("traceparent", traceparent);
-      String tracestate = String.join(",", headers.getAll("tracestate"));
-      if (EventAttributes.isTracestate(tracestate) && !event.containsAttributes("tracestate")) {
-        event.putAttributes("tracestate", tracestate);
-      }
+    boolean inheritsTrace = !traceAttributes.isEmpty() && !event.containsAttributes("traceparent");
+    int count = event.getAttributesCount() + (inheritsTrace ? traceAttributes.size() : 0);
+    attributeCount += count;
+    if (count == 0 || attributeCount <= MAX_PARSED_ATTRIBUTE_COUNT) {
+      request.addEvents(inheritsTrace ? addTraceAttributes(event) : event);
+      return;
     }
-    request.addEvents(event.build());
+    InputValidator.validateAttributes(
+        (inheritsTrace ? addTraceAttributes(event.clone()) : event).getAttributesMap());
+    request.addEvents(
+        EncodedAttributes.encodeEvent(
+            event, inheritsTrace ? getEncodedTraceAttributes() : ByteString.EMPTY));
+  }
+
+  private Event.Builder addTraceAttributes(Event.Builder event) {
+    traceAttributes.forEach(
+        (name, value) -> event.putAttributes(name, event.getAttributesOrDefault(name, value)));
+    return event;
+  }
+
+  /** All events share these bytes, which can be 25 times the size of an event in the body. */
+  private ByteString getEncodedTraceAttributes() {
+    if (encodedTraceAttributes == null) {
+      encodedTraceAttributes = EncodedAttributes.encodeAttributes(traceAttributes);
+    }
+    return encodedTraceAttributes;
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
 import dev.surety.core.record.RecordEvents;
 import dev.surety.core.record.StoredJson;
+import dev.surety.protocol.EncodedAttributes;
 import dev.surety.protocol.Event;
 import dev.surety.protocol.ReadResponse;
 import dev.surety.protocol.StreamRecord;
@@ -33,7 +34,7 @@ public final class RecordWriter {
       lastTimeMs = record.getTimeMs();
       lastTime = Instant.ofEpochMilli(lastTimeMs).toString();
     }
-    Event event = RecordEvents.toEvent(stream, offset, record);
+    Event event = EncodedAttributes.decodeEvent(RecordEvents.toEvent(stream, offset, record));
     json.writeStartObject();
     json.writeNumberField("offset", offset);
     json.writeStringField("committed_at", lastTime);
