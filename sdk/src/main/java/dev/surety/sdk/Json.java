@@ -137,14 +137,6 @@ public final class Json {
     return decodeTree("field", encode("field", value)).equals(ValueComparison::compareLeaves, tree);
   }
 
-  /** Returns JSON that does not depend on the iteration order of a map. */
-  static String encodeSorted(@Nullable Object value) {
-    return new String(
-        writeValue(
-            "set element", MAPPER.writer(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS), value),
-        UTF_8);
-  }
-
   static BeanDescription describeWrittenClass(Class<?> type) {
     return MAPPER.getSerializationConfig().introspect(MAPPER.constructType(type));
   }

@@ -61,6 +61,10 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
   @Override
   public JsonDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription bean, JsonDeserializer<?> deserializer) {
+    return listRequired(deserializer).isEmpty() ? deserializer : new CheckingDeserializer(deserializer);
+  }
+
+  private static List<BeanPropertyDefinition> listRequired(JsonDeserializer<?> deserializer) {
     List<BeanPropertyDefinition> required = new ArrayList<>();
     if (ExactDeserializers.unwrapDeserializer(deserializer)
         instanceof BeanDeserializerBase beanDeserializer) {
@@ -73,7 +77,7 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
                 }
               });
     }
-    return required.isEmpty() ? deserializer : new CheckingDeserializer(deserializer, required);
+    return required;
   }
 
   /** Returns whether an annotation of {@code field} or of its class lets JSON omit a zero. */
@@ -182,14 +186,15 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
 
     private final transient List<BeanPropertyDefinition> required;
 
-    CheckingDeserializer(JsonDeserializer<?> delegate, List<BeanPropertyDefinition> required) {
+    /** An annotation of the enclosing property can remove properties from {@code delegate}. */
+    CheckingDeserializer(JsonDeserializer<?> delegate) {
       super(delegate);
-      this.required = required;
+      required = listRequired(delegate);
     }
 
     @Override
     protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> delegate) {
-      return new CheckingDeserializer(delegate, required);
+      return new CheckingDeserializer(delegate);
     }
 
     @Override

@@ -23,6 +23,12 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Set;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+
 import java.util.Spliterator;
 import java.util.concurrent.CopyOnWriteArraySet;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SetOrder extends BeanSerializerModifier {
   private static final long serialVersionUID = 1;
+  private static final Set<Class<?>> HASH_TABLES = Set.of(HashSet.class, HashMap.class, ConcurrentHashMap.class);
 
   @Override
   public JsonSerializer<?> modifyCollectionSerializer(
@@ -48,59 +55,43 @@ final class SetOrder extends BeanSerializerModifier {
         : serializer;
   }
 
-  private static Collection<?> sortElements(
-      Collection<?> set, JsonSerializer<Collection<?>> serializer) {
-    // Events that are already stored have a HashSet's own order, which is the same in every JVM
-    // if the hash codes are.
-    if (set.spliterator().hasCharacteristics(Spliterator.ORDERED)
-        || (set instanceof HashSet && set.stream().allMatch(SetOrder::hasStableHashCode))) {
+  private static Collection<?> sortElements(Collection<?> set) {
+    if (set.size() < 2 || hasStableOrder(set)) {
       return set;
     }
+    var keys = new SortKeys(set);
     record Entry(String sortKey, @Nullable Object element) {}
     return set.stream()
-        .map(element -> new Entry(createSortKey(element, serializer), element))
+        .map(element -> new Entry(keys.computeKey(element), element))
         .sorted(Comparator.comparing(Entry::sortKey))
         .map(Entry::element)
         .toList();
   }
 
+  /**
+   * Events that are already stored have a hash table's own order, which is the same in every JVM if
+   * the hash codes are. A map's views are nested in its class.
+   */
+  private static boolean hasStableOrder(Collection<?> set) {
+    Class<?> owner = set.getClass().getNestHost();
+    return set.spliterator().hasCharacteristics(Spliterator.ORDERED)
+        || owner == TreeMap.class
+        || (HASH_TABLES.contains(owner) && set.stream().allMatch(SetOrder::hasStableHashCode));
+  }
+
   private static boolean hasStableHashCode(@Nullable Object element) {
+    if (element instanceof List<?> list) {
+      return list.stream().allMatch(SetOrder::hasStableHashCode);
+    }
+    if (element instanceof Map.Entry<?, ?> entry) {
+      return hasStableHashCode(entry.getKey()) && hasStableHashCode(entry.getValue());
+    }
     return element == null
         || ValueComparison.isLosslessScalar(element.getClass())
+        || (element.getClass().getPackageName().equals("java.time") && !(element instanceof Enum))
         || (element instanceof Record
             && ValueFields.getFields(element.getClass()).stream()
                 .allMatch(field -> hasStableHashCode(field.readValue(element))));
-  }
-
-  /** Constants get the order of an EnumSet, which an unmodifiable view does not declare. */
-  @SuppressWarnings("EnumOrdinal") // The order of declaration is the sort order.
-  private static String createSortKey(
-      @Nullable Object element, JsonSerializer<Collection<?>> serializer) {
-    return element instanceof Enum<?> constant
-        ? HexFormat.of().toHexDigits(constant.ordinal())
-        : Json.encodeSorted(new SingleElement(element, serializer));
-  }
-
-  /** Writes an element as its set would, whose property may choose the serializer. */
-  private static final class SingleElement extends JsonSerializable.Base {
-    private final @Nullable Object element;
-    private final JsonSerializer<Collection<?>> serializer;
-
-    SingleElement(@Nullable Object element, JsonSerializer<Collection<?>> serializer) {
-      this.element = element;
-      this.serializer = serializer;
-    }
-
-    @Override
-    public void serialize(JsonGenerator json, SerializerProvider provider) throws IOException {
-      serializer.serialize(Collections.singletonList(element), json, provider);
-    }
-
-    @Override
-    public void serializeWithType(
-        JsonGenerator json, SerializerProvider provider, TypeSerializer types) throws IOException {
-      serialize(json, provider);
-    }
   }
 
   /** Jackson passes the type ids of a property's elements only to a ContainerSerializer. */
@@ -157,7 +148,7 @@ final class SetOrder extends BeanSerializerModifier {
     @Override
     public void serialize(Collection<?> set, JsonGenerator json, SerializerProvider provider)
         throws IOException {
-      delegate.serialize(sortElements(set, delegate), json, provider);
+      delegate.serialize(sortElements(set), json, provider);
     }
 
     /** The type id names the set's own class, so the set is not replaced. */

@@ -43,10 +43,12 @@ final class UnsettableFields extends BeanDeserializerModifier {
     Set<String> ownKeys = new HashSet<>();
     boolean hasAnySetter = bean.findAnySetterAccessor() != null;
     boolean hasOtherMutator = hasAnySetter;
+    boolean canCompute = false;
     for (BeanPropertyDefinition property : bean.findProperties()) {
       ownKeys.add(property.getName());
       if (binding.findProperty(property.getName()) != null) {
         boundKeys.add(property.getName());
+        canCompute |= property.hasConstructorParameter() || property.hasSetter();
         hasOtherMutator |=
             !fields.removeIf(field -> field.field().getName().equals(property.getInternalName()));
       }
@@ -58,7 +60,7 @@ final class UnsettableFields extends BeanDeserializerModifier {
     return fields.isEmpty()
         ? deserializer
         : new CheckingDeserializer(
-            deserializer, new Check(fields, boundKeys, ownKeys, hasOtherMutator, hasAnySetter));
+            deserializer, new Check(fields, boundKeys, ownKeys, hasOtherMutator || canCompute, hasAnySetter));
   }
 
   private static boolean canCollectKeys(ValueField field) {
@@ -69,7 +71,7 @@ final class UnsettableFields extends BeanDeserializerModifier {
   /**
    * @param boundKeys the keys that set a property
    * @param ownKeys the keys of all properties, also those that are only written
-   * @param hasOtherMutator whether a setter or parameter of another name may set the fields
+   * @param hasOtherMutator whether a setter or constructor may set or compute the fields
    */
   private record Check(
       List<ValueField> fields,

@@ -12,6 +12,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -111,6 +112,52 @@ class MissingPrimitiveTest {
     Order order = StateKey.of("order", Order.class).decodeValue("{\"cents\":0}".getBytes(UTF_8));
     assertThat(order.quantity).isOne();
     assertThat(order.gift).isFalse();
+  }
+
+  static class Customer {
+    public String name = "a";
+    public int loginCount;
+  }
+
+  static class Cart {
+    @JsonIgnoreProperties("loginCount")
+    public Customer customer = new Customer();
+
+    public Customer payer = new Customer();
+  }
+
+  @Test
+  void requiresNoPrimitiveThatTheEnclosingPropertyIgnores() {
+    assertThat(decodeData("{'customer':{'name':'b'}}", Cart.class).customer.name).isEqualTo("b");
+    var key = StateKey.of("cart", Cart.class);
+    assertThat(key.decodeValue(key.encodeValue(new Cart())).customer.name).isEqualTo("a");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> decodeData("{'payer':{'name':'b'}}", Cart.class))
+        .withMessageStartingWith("data, field \"payer.loginCount\"");
+  }
+
+  static final class Charge {
+    private final long cents;
+    private final long discount;
+
+    @JsonCreator
+    Charge(@JsonProperty("cents") long cents) {
+      this.cents = cents;
+      discount = cents >= 10_000 ? 500 : 0;
+    }
+
+    public long getCents() {
+      return cents;
+    }
+
+    long discount() {
+      return discount;
+    }
+  }
+
+  @Test
+  void ignoresAnUnknownKeyBesideAComputedFieldThatIsZero() {
+    assertThat(decodeData("{'cents':700,'note':'gift'}", Charge.class).discount()).isZero();
   }
 
   private static <T> T decodeData(String json, Class<T> type) {

@@ -9,6 +9,19 @@ import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import java.time.DayOfWeek;
+import com.fasterxml.jackson.annotation.JsonIdentityInfo;
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.annotation.ObjectIdGenerators;
+import java.util.AbstractMap;
+import java.util.Currency;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -46,6 +59,18 @@ class SetOrderTest {
     }
   }
 
+  record Price(String sku, Map<Currency, Long> cents) {}
+
+  record Task(String name, Set<Task> subtasks) {}
+
+  @JsonIdentityInfo(generator = ObjectIdGenerators.PropertyGenerator.class, property = "id")
+  static final class Cart {
+    public String id = "cart";
+    public Set<Line> lines = new HashSet<>();
+  }
+
+  record Line(Cart cart, String sku) {}
+
   record Labels(@JsonSerialize(contentUsing = ToStringSerializer.class) Set<Label> labels) {}
 
   @Test
@@ -79,6 +104,76 @@ class SetOrderTest {
   void sortsBySerializersThatOnlyThePropertyDeclares() {
     assertThat(encodeData(new Labels(Set.of(new Label("b"), new Label("a"), new Label("c")))))
         .isEqualTo("{'labels':['a','b','c']}");
+  }
+
+  @Test
+  void sortsElementsWithMapsWhoseKeysAreNotComparable() {
+    var cents = Map.of(Currency.getInstance("USD"), 5L);
+    assertThat(encodeData(Set.of(new Price("b", cents), new Price("a", cents))))
+        .isEqualTo("[{'sku':'a','cents':{'USD':5}},{'sku':'b','cents':{'USD':5}}]");
+  }
+
+  @Test
+  void sortsElementsThatReferToTheirOwner() {
+    var cart = new Cart();
+    List.of("c", "a", "b").forEach(sku -> cart.lines.add(new Line(cart, sku)));
+    assertThat(new String(Json.encode("payload", cart), UTF_8).replace('"', '\''))
+        .isEqualTo(
+            "{'id':'cart','lines':[{'cart':'cart','sku':'a'},{'cart':'cart','sku':'b'},{'cart':'cart','sku':'c'}]}");
+  }
+
+  @Test
+  void writesEachElementOfNestedSetsOnce() {
+    var writeCount = new AtomicInteger();
+    Object nested =
+        new Object() {
+          @JsonValue
+          public int incrementCount() {
+            return writeCount.incrementAndGet();
+          }
+        };
+    for (int depth = 0; depth < 12; depth++) {
+      nested = Set.of(nested, depth);
+    }
+    Json.encode("payload", nested);
+    assertThat(writeCount).hasValue(1);
+  }
+
+  @Test
+  void sortsElementsThatDifferOnlyAfterALongPrefixOrInANestedSet() {
+    String name = "x".repeat(1000);
+    List<Task> tasks =
+        Stream.of("a", "b", "c", "d")
+            .map(leaf -> new Task(name, Set.of(new Task(leaf, Set.of()), new Task("z", Set.of()))))
+            .toList();
+    // Both sets iterate in the order of insertion, without declaring it.
+    assertThat(encodeData(createUnorderedView(tasks)))
+        .isEqualTo(encodeData(createUnorderedView(List.of(tasks.get(3), tasks.get(1), tasks.get(2), tasks.get(0)))));
+  }
+
+  @Test
+  void keepsTheOrderOfViewsThatAreTheSameInEveryJvm() {
+    var map = new HashMap<>(Map.of("p", 1, "a", 2));
+    assertThat(encodeData(map.keySet())).isEqualTo("['p','a']");
+    assertThat(encodeData(new ConcurrentHashMap<>(map).keySet())).isEqualTo("['p','a']");
+    assertThat(encodeData(new HashSet<>(List.of(List.of("q"), List.of("b")))))
+        .isEqualTo("[['q'],['b']]");
+    assertThat(Json.encode("payload", new TreeMap<>(map).descendingMap().entrySet()))
+        .asString(UTF_8)
+        .isEqualTo("[{\"p\":1},{\"a\":2}]");
+  }
+
+  private static <T> Set<T> createUnorderedView(List<T> elements) {
+    var map =
+        new AbstractMap<T, T>() {
+          @Override
+          public Set<Entry<T, T>> entrySet() {
+            return elements.stream()
+                .map(element -> Map.entry(element, element))
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+          }
+        };
+    return map.keySet();
   }
 
   private static String encodeData(Object value) {
