@@ -413,6 +413,16 @@ test('data keeps its order of keys, and no text changes the direction of its nei
   });
 });
 
+test('only strings that run from right to left get an element of their own', async () => {
+  const ids = Array.from({ length: 500 }, (_, index) => `u${index}`);
+  await appendEvent('many-strings', 'noted', JSON.stringify([...ids, 'אב']));
+  await usePage(async (page) => {
+    await openStream(page, 'many-strings');
+    const content = page.locator('pre', { hasText: 'u499' }).first();
+    assert.equal(await content.evaluate((element) => element.childNodes.length), 3);
+  });
+});
+
 test('names that differ in whitespace look different, and an unknown provider is an error', async () => {
   for (const stream of ['space a', 'space  a', 'space a ', 'space\u00a0a']) {
     await appendEvent(stream, 'noted', '1');

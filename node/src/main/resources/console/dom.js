@@ -1,7 +1,7 @@
 // Builds elements. Every string becomes a text node, and nothing is parsed as HTML.
 
 import { restoreKey, STRING_PATTERN } from './api.js';
-import { escapeControls, escapeName } from './text.js';
+import { escapeControls, escapeName, hasRightToLeftText } from './text.js';
 
 /** @typedef {Node | string | null} Child */
 /** @typedef {"good" | "warning" | "bad" | "muted"} Severity */
@@ -159,9 +159,12 @@ export function createJson(value, indent = 0) {
     if (index % 2 === 0) {
       return part;
     }
-    return createElement('bdi', '', parts[index + 1]?.startsWith(':') ? restoreKey(part) : part);
+    const string = parts[index + 1]?.startsWith(':') ? restoreKey(part) : part;
+    return hasRightToLeftText(string) ? createElement('bdi', '', string) : string;
   });
-  return createElement('pre', '', ...children, suffix);
+  const element = createElement('pre', '', ...children, suffix);
+  element.normalize();
+  return element;
 }
 
 /** @param {string} timestamp */

@@ -9,7 +9,9 @@ export function patchChildren(target, source) {
   /** @type {Map<string, ChildNode[]>} */
   const unusedNodes = new Map();
   for (const node of target.childNodes) {
-    unusedNodes.set(getKey(node), [...(unusedNodes.get(getKey(node)) ?? []), node]);
+    const nodes = unusedNodes.get(getKey(node)) ?? [];
+    nodes.push(node);
+    unusedNodes.set(getKey(node), nodes);
   }
   const children = [...source.childNodes].map((node) => {
     const existing = unusedNodes.get(getKey(node))?.shift();

@@ -20,3 +20,11 @@ export function escapeControls(text) {
 export function escapeName(name) {
   return name.replaceAll('\\', '\\\\').replace(/^ | $|(?<= ) |[^\S ]/g, escapeUnits);
 }
+
+/**
+ * Tests for the blocks that Unicode reserves for scripts that run from right to left.
+ * @param {string} text
+ */
+export function hasRightToLeftText(text) {
+  return /[\u0590-\u08ff\ufb1d-\ufdff\ufe70-\ufeff\u{10800}-\u{10fff}\u{1e800}-\u{1efff}]/u.test(text);
+}
