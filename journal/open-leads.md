@@ -11,7 +11,6 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Restore | In one run, 1,221 of 1,527 restored obligations ended as `outcome_unknown`, against 23 of 939 on 0.2.0 with other faults. Later fixes withhold still more. No checker bounds this |
 | Deploys | A rollback to other types still waits for every partition's quorum |
 | Memory | Healthy readers of 25 MB pages were cut off once. A worker of another SDK can send a result with millions of attributes in emitted events, which the node parses |
-| SDK and client | One large append to a partition without a leader holds all of a client's upload permits |
 | Network | HTTP responses have no checksum without TLS |
 | Speed | Throughput may have fallen by a quarter, and the median resume of `deploy-production` rose by 22%. The leader's new check of each result's JSON is one suspect. Nothing was profiled |
 

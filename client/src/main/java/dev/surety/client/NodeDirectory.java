@@ -39,7 +39,7 @@ final class NodeDirectory {
 
   /**
    * Returns the leader, else a node without a recent failure, else the one that failed first, else
-   * a suspected one. Returns null if no node is eligible.
+   * one that is not ready, else one that does not answer. Returns null if no node is eligible.
    */
   @Nullable String selectNode(@Nullable String stream, Predicate<String> isEligible) {
     String leader = findLeader(stream);
@@ -143,6 +143,6 @@ final class NodeDirectory {
       return health.getFailureAgeNs();
     }
     health.startProbe();
-    return health.getFailureAgeNs() - 2 * NodeHealth.FAILURE_MEMORY_NS;
+    return health.getFailureAgeNs() - (health.isUnready() ? 2 : 4) * NodeHealth.FAILURE_MEMORY_NS;
   }
 }

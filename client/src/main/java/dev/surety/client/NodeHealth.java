@@ -24,6 +24,7 @@ final class NodeHealth {
 
   private boolean probing;
   private boolean probeFailed;
+  private boolean isUnready;
 
   /** {@code sendProbe} returns the status of the node's readiness check, and has a timeout. */
   NodeHealth(Supplier<CompletableFuture<Integer>> sendProbe) {
@@ -51,9 +52,18 @@ final class NodeHealth {
 
   /** Returns whether the node failed its last probe, or answers nothing during the current one. */
   synchronized boolean isSuspected() {
+    return probeFailed || isSilent();
+  }
+
+  /** Returns whether the node answers that it is not ready. It may still serve most partitions. */
+  synchronized boolean isUnready() {
+    return isUnready && !isSilent();
+  }
+
+  private boolean isSilent() {
     long nowNs = System.nanoTime();
     long silenceNs = Math.min(nowNs - probeStartNs, nowNs - responseNs);
-    return probeFailed || (probing && silenceNs > SILENCE_TIMEOUT_NS + 2 * minRoundTripNs);
+    return probing && silenceNs > SILENCE_TIMEOUT_NS + 2 * minRoundTripNs;
   }
 
   /** Does nothing during a probe or shortly after one, so any number of callers share it. */
@@ -71,15 +81,16 @@ final class NodeHealth {
         .whenComplete(
             (status, failure) -> {
               // A node answers 200 or 503. Any other status is that of another server.
-              finishProbe(failure != null || status != 200);
+              finishProbe(failure == null ? status : 0);
               if (failure == null) {
                 recordResponse(startNs);
               }
             });
   }
 
-  private synchronized void finishProbe(boolean failed) {
+  private synchronized void finishProbe(int status) {
     probing = false;
-    probeFailed = failed;
+    probeFailed = status != 200;
+    isUnready = status == 503;
   }
 }

@@ -46,7 +46,7 @@ final class RequestExecution<T> {
   private final NodeDirectory nodes;
   private final Request request;
   private final Transport.BodyType<T> bodyType;
-  private long startNs;
+  private final long startNs;
   private final CommandDeadline deadline;
   private final List<Attempt<T>> unanswered = new ArrayList<>(1);
   private final Semaphore completions = new Semaphore(0);
@@ -63,6 +63,8 @@ final class RequestExecution<T> {
   private @Nullable AttemptFailure failure;
   private long nextAttemptMs;
   private long timeoutMs;
+  private long retryTimeoutMs;
+  private boolean hasUploadTimedOut;
   private int failureCount;
   private boolean ambiguous;
   private boolean refused;
@@ -76,35 +78,25 @@ final class RequestExecution<T> {
     this.startNs = startNs;
     deadline = new CommandDeadline(transport);
     timeoutMs = transport.getRequestTimeoutMs();
+    retryTimeoutMs = transport.getRetryTimeoutMs();
   }
 
   /** Hedges share their request's permit, because a silent node may be holding all the others. */
-  Response<T> runAttempts(RequestPermits permits) throws InterruptedException {
+  Response<T> runAttempts(Semaphore permits, UploadLimiter uploads) throws InterruptedException {
     try {
-      return repeatAttempts(permits);
+      return repeatAttempts(permits, uploads);
     } finally {
       deadline.waitForAbandonedAttempts();
     }
   }
 
-  private Response<T> repeatAttempts(RequestPermits permits) throws InterruptedException {
+  private Response<T> repeatAttempts(Semaphore permits, UploadLimiter uploads)
+      throws InterruptedException {
     while (true) {
-      if (transport.isClosed()) {
-        throw new SuretyException(0, "The client is closed", ambiguous, null);
-      }
-      permits.acquirePermits();
-      if (failureCount == 0 && request.isLarge()) {
-        startNs = System.nanoTime(); // The wait for other uploads is no failure of this request.
-      }
-      try {
-        sendAttempt(selectFirstNode());
-        Response<T> response = waitForAttempts();
-        if (response != null) {
-          return response;
-        }
-      } finally {
-        permits.releasePermits();
-        unanswered.forEach(this::cancelAttempt);
+      Response<T> response =
+          hasUploadTimedOut ? runLimitedAttempt(permits, uploads) : runAttempt(permits);
+      if (response != null) {
+        return response;
       }
       if (selectNode() == null) {
         long nowMs = getElapsedMs();
@@ -117,6 +109,35 @@ final class RequestExecution<T> {
             Objects.requireNonNull(failure), ambiguous && !request.method().equals("GET"));
       }
       Thread.sleep(Math.max(0, nextAttemptMs - getElapsedMs()));
+    }
+  }
+
+  private @Nullable Response<T> runLimitedAttempt(Semaphore permits, UploadLimiter uploads)
+      throws InterruptedException {
+    // The wait for uploads that succeed is no failure of this request.
+    retryTimeoutMs += NANOSECONDS.toMillis(uploads.acquirePermits(request));
+    hasUploadTimedOut = false;
+    Response<T> response = null;
+    try {
+      response = canRepeat() ? runAttempt(permits) : null;
+      return response;
+    } finally {
+      uploads.releasePermits(request, response != null);
+    }
+  }
+
+  /** Returns null if the attempt and its hedges have failed. */
+  private @Nullable Response<T> runAttempt(Semaphore permits) throws InterruptedException {
+    if (transport.isClosed()) {
+      throw new SuretyException(0, "The client is closed", ambiguous, null);
+    }
+    permits.acquire();
+    try {
+      sendAttempt(selectFirstNode());
+      return waitForAttempts();
+    } finally {
+      permits.release();
+      unanswered.forEach(this::cancelAttempt);
     }
   }
 
@@ -226,6 +247,7 @@ final class RequestExecution<T> {
       if (e instanceof TimeoutException && request.isLarge()) {
         // The kernel's send buffer hides whether an upload is still moving.
         timeoutMs *= 2;
+        hasUploadTimedOut = true;
       }
       recordFailure(
           url, AttemptFailure.fromException(url, e.getCause() == null ? e : e.getCause()));
@@ -244,6 +266,10 @@ final class RequestExecution<T> {
     }
     if (status == 0 || status >= 500 || newFailure.foreign()) {
       nodes.getHealth(url).recordFailure();
+    }
+    if (status == 0 || newFailure.foreign()) {
+      // A node that fails at once causes no wait, and so no other probe.
+      nodes.getHealth(url).startProbe();
     }
     if (failure == null || !refused) {
       failure = newFailure;
@@ -273,7 +299,7 @@ final class RequestExecution<T> {
   private boolean canRepeat() {
     return !refused
         && !(ambiguous && request.repetition() == Request.Repetition.NEVER)
-        && Math.max(nextAttemptMs, getElapsedMs()) <= transport.getRetryTimeoutMs();
+        && Math.max(nextAttemptMs, getElapsedMs()) <= retryTimeoutMs;
   }
 
   private void cancelAttempt(Attempt<T> attempt) {

@@ -44,16 +44,13 @@ final class Transport implements AutoCloseable {
 
   private static final int MAX_CONCURRENT_REQUESTS = 256;
 
-  /** Large bodies share the link. Without a limit, all of them would time out together. */
-  private static final int MAX_UPLOAD_BYTES = 4 << 20;
-
   private final HttpClient http;
   private final NodeDirectory nodes;
   private final Supplier<String> token;
   private final Duration requestTimeout;
   private final Duration retryTimeout;
   private final Semaphore requestPermits = new Semaphore(MAX_CONCURRENT_REQUESTS, true);
-  private final Semaphore uploadPermits = new Semaphore(MAX_UPLOAD_BYTES, true);
+  private final UploadLimiter uploads = new UploadLimiter();
   private volatile boolean closed;
 
   Transport(
@@ -156,11 +153,9 @@ final class Transport implements AutoCloseable {
   }
 
   private <T> Response<T> executeRequest(Request request, BodyType<T> bodyType, long startNs) {
-    int uploadBytes =
-        request.isLarge() ? Math.min(request.body().bytes.length, MAX_UPLOAD_BYTES) : 0;
     try {
       return new RequestExecution<>(this, request, bodyType, startNs)
-          .runAttempts(new RequestPermits(requestPermits, uploadPermits, uploadBytes));
+          .runAttempts(requestPermits, uploads);
     } catch (InterruptedException e) {
       throw SuretyException.createInterrupted(e, true);
     }

@@ -61,7 +61,9 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
   @Override
   public JsonDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription bean, JsonDeserializer<?> deserializer) {
-    return listRequired(deserializer).isEmpty() ? deserializer : new CheckingDeserializer(deserializer);
+    return listRequired(deserializer).isEmpty()
+        ? deserializer
+        : new CheckingDeserializer(deserializer);
   }
 
   private static List<BeanPropertyDefinition> listRequired(JsonDeserializer<?> deserializer) {

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.BeanProperty;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonMappingException;
-import com.fasterxml.jackson.databind.JsonSerializable;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.SerializerProvider;
@@ -17,19 +16,16 @@ import com.fasterxml.jackson.databind.type.CollectionType;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import java.io.IOException;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
-import java.util.HashSet;
-import java.util.HexFormat;
-import java.util.Set;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.Spliterator;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-
-import java.util.Spliterator;
 import java.util.concurrent.CopyOnWriteArraySet;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class SetOrder extends BeanSerializerModifier {
   private static final long serialVersionUID = 1;
-  private static final Set<Class<?>> HASH_TABLES = Set.of(HashSet.class, HashMap.class, ConcurrentHashMap.class);
+  private static final Set<Class<?>> HASH_TABLES =
+      Set.of(HashSet.class, HashMap.class, ConcurrentHashMap.class);
 
   @Override
   public JsonSerializer<?> modifyCollectionSerializer(

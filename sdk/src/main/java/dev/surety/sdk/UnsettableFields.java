@@ -60,7 +60,8 @@ final class UnsettableFields extends BeanDeserializerModifier {
     return fields.isEmpty()
         ? deserializer
         : new CheckingDeserializer(
-            deserializer, new Check(fields, boundKeys, ownKeys, hasOtherMutator || canCompute, hasAnySetter));
+            deserializer,
+            new Check(fields, boundKeys, ownKeys, hasOtherMutator || canCompute, hasAnySetter));
   }
 
   private static boolean canCollectKeys(ValueField field) {

@@ -3,32 +3,31 @@ package dev.surety.sdk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonIdentityInfo;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.annotation.ObjectIdGenerators;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import java.time.DayOfWeek;
-import com.fasterxml.jackson.annotation.JsonIdentityInfo;
-import com.fasterxml.jackson.annotation.JsonValue;
-import com.fasterxml.jackson.annotation.ObjectIdGenerators;
 import java.util.AbstractMap;
-import java.util.Currency;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-
 import java.util.Collections;
+import java.util.Currency;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Equal data has the same JSON in every JVM, so that a restarted producer can repeat it. */
@@ -148,7 +147,10 @@ class SetOrderTest {
             .toList();
     // Both sets iterate in the order of insertion, without declaring it.
     assertThat(encodeData(createUnorderedView(tasks)))
-        .isEqualTo(encodeData(createUnorderedView(List.of(tasks.get(3), tasks.get(1), tasks.get(2), tasks.get(0)))));
+        .isEqualTo(
+            encodeData(
+                createUnorderedView(
+                    List.of(tasks.get(3), tasks.get(1), tasks.get(2), tasks.get(0)))));
   }
 
   @Test

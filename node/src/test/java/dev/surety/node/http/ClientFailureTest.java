@@ -194,22 +194,93 @@ class ClientFailureTest {
   }
 
   @Test
-  void limitsTheBytesOfLargeAppendsInFlight() throws Exception {
+  void prefersANodeThatIsNotReadyToOneThatRefusesConnections() throws Exception {
+    first.readinessStatus = 503;
+    String deadUrl = second.getUrl();
+    second.close();
+    try (SuretyClient client =
+        createBuilder(first.getUrl(), deadUrl).retryTimeout(Duration.ofSeconds(20)).build()) {
+      var slow = client.appendAsync("s", EVENT);
+      Call call = first.calls.take();
+      first.probes.acquire(); // The wait has made the client probe the node.
+      Thread.sleep(300);
+      call.sendResponse(200, STORED);
+      slow.get();
+
+      var next = client.appendAsync("s", EVENT);
+      while (!next.isDone()) {
+        if ((call = first.calls.poll(10, TimeUnit.MILLISECONDS)) != null) {
+          call.sendResponse(200, STORED);
+        }
+      }
+
+      assertThat(next.get()).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void sendsALargeAppendBesideUnansweredOnes() throws Exception {
     try (SuretyClient client = createBuilder(first.getUrl()).build()) {
-      NewEvent event = NewEvent.of("1", "t", "x".repeat(1_000_000));
-      IntStream.range(0, 5).forEach(index -> client.appendAsync("s" + index, event));
+      startLargeAppends(client, 6);
       List<Call> calls = new ArrayList<>();
-      while (calls.size() < 4) {
+      while (calls.size() < 6) {
         calls.add(first.calls.take());
       }
-      Call excess = first.calls.poll(1, TimeUnit.SECONDS);
       for (Call call : calls) {
         call.sendResponse(200, STORED);
       }
-      (excess == null ? first.calls.take() : excess).sendResponse(200, STORED);
 
-      assertThat(excess).isNull();
+      assertThat(calls.stream().map(call -> call.exchange().getRequestURI()))
+          .doesNotHaveDuplicates();
     }
+  }
+
+  @Test
+  void repeatsLargeAppendsOneByOneAfterATimeout() throws Exception {
+    try (SuretyClient client =
+        createBuilder(first.getUrl()).requestTimeout(Duration.ofMillis(500)).build()) {
+      long startNs = System.nanoTime();
+      var offsets = startLargeAppends(client, 3);
+      for (int count = 0; count < 6; count++) {
+        first.calls.take();
+      }
+      Duration elapsed = Duration.ofNanos(System.nanoTime() - startNs);
+      while (!offsets.stream().allMatch(CompletableFuture::isDone)) {
+        Call call = first.calls.poll(10, TimeUnit.MILLISECONDS);
+        try {
+          if (call != null) {
+            call.sendResponse(200, STORED);
+          }
+        } catch (IOException e) {
+          // The client has abandoned this attempt.
+        }
+      }
+
+      // The third repeat follows a first attempt and two repeats, whose timeout is doubled.
+      assertThat(elapsed).isGreaterThan(Duration.ofMillis(2400));
+    }
+  }
+
+  @Test
+  void countsTheWaitForFailingUploadsAgainstTheRetryTimeout() throws Exception {
+    try (SuretyClient client =
+        createBuilder(first.getUrl())
+            .requestTimeout(Duration.ofMillis(500))
+            .retryTimeout(Duration.ofMillis(1500))
+            .build()) {
+      for (var offset : startLargeAppends(client, 12)) {
+        assertThat(getFailure(offset).mayHaveTakenEffect()).isTrue();
+      }
+
+      assertThat(first.calls).as("not every append is repeated").hasSizeLessThan(24);
+    }
+  }
+
+  private static List<CompletableFuture<Long>> startLargeAppends(SuretyClient client, int count) {
+    NewEvent event = NewEvent.of("1", "t", "x".repeat(1_000_000));
+    return IntStream.range(0, count)
+        .mapToObj(index -> client.appendAsync("s" + index, event))
+        .toList();
   }
 
   @Test
