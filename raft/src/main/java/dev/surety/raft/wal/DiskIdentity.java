@@ -2,6 +2,7 @@ package dev.surety.raft.wal;
 
 import dev.surety.raft.DiskOptions;
 import dev.surety.raft.proto.DiskMarker;
+import dev.surety.raft.proto.MarkerRun;
 import dev.surety.raft.trust.MarkerRules;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -27,6 +28,9 @@ public final class DiskIdentity {
   private static final Logger LOG = LoggerFactory.getLogger(DiskIdentity.class);
   private static final SecureRandom RANDOM = new SecureRandom();
 
+  /** Odd, and changes the bits of both the offset and the size in a batch marker. */
+  private static final long SALT_INCREMENT = 0x9E3779B97F4A7C15L;
+
   private final Path file;
   private final DiskOptions options;
   private final boolean isFileCopy;
@@ -51,6 +55,24 @@ public final class DiskIdentity {
   }
 
   /**
+   * Returns whether {@code header} was written after the run of which this directory is a copy. The
+   * next start's segment continues a stopped node's log exactly. Valid before {@link #recordStart}.
+   */
+  boolean isOfLaterRun(SegmentHeader header) {
+    MarkerRun run = marker.getRun();
+    return isFileCopy
+        && marker.hasRun()
+        && run.getFileId().equals(marker.getFileId())
+        && header.sequence() >= run.getFirstSequence()
+        && header.salt() != computeSalt(header.sequence());
+  }
+
+  /** Returns the salt of a segment of the run that the marker names. */
+  long computeSalt(long sequence) {
+    return marker.getRun().getSaltSeed() + sequence * SALT_INCREMENT;
+  }
+
+  /**
    * Compares the recovered log with the witness. Must return before the log is written.
    *
    * @param lastSalt of the last valid segment, or 0 if there is none
@@ -59,6 +81,11 @@ public final class DiskIdentity {
   void recordStart(long logEnd, long lastSalt, boolean hadMarker) throws IOException {
     DiskMarker stored = marker;
     boolean isCopy = isFileCopy || (hadMarker && stored.getDiskId() == 0);
+    MarkerRun.Builder run =
+        MarkerRun.newBuilder()
+            .setFirstSequence(WriteAheadLog.getSequence(logEnd) + 1)
+            .setSaltSeed(drawId());
+    stored = stored.toBuilder().setRun(run).build();
     if (stored.getDiskId() == 0) {
       // Derived, so that a backup from just before the first marker finds the same witness.
       long originId =
@@ -164,8 +191,11 @@ public final class DiskIdentity {
     Path temporaryFile = file.resolveSibling("marker.tmp");
     Files.deleteIfExists(temporaryFile);
     FileTime createdAt = Files.getLastModifiedTime(Files.createFile(temporaryFile));
-    byte[] body = marker.toBuilder().setFileId(readFileId(temporaryFile)).build().toByteArray();
-    Files.write(temporaryFile, DurableFiles.prependChecksum(body));
+    DiskMarker.Builder bound = marker.toBuilder().setFileId(readFileId(temporaryFile));
+    if (marker.hasRun()) {
+      bound.getRunBuilder().setFileId(bound.getFileId());
+    }
+    Files.write(temporaryFile, DurableFiles.prependChecksum(bound.build().toByteArray()));
     // Where a file system has no birth time, the JDK reports the modification time.
     Files.setLastModifiedTime(temporaryFile, createdAt);
     DurableFiles.syncPath(temporaryFile);

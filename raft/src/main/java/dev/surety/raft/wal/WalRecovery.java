@@ -38,6 +38,7 @@ final class WalRecovery {
 
   private final Visitor visitor;
   private final List<Path> files;
+  private final DiskIdentity identity;
   private final boolean isCopy;
   private int validFileCount;
   private long lastSequence;
@@ -49,14 +50,15 @@ final class WalRecovery {
 
   private boolean hasLeftovers;
 
-  WalRecovery(Path directory, Visitor visitor, boolean isCopy) throws IOException {
-    this.isCopy = isCopy;
+  WalRecovery(Path directory, Visitor visitor, DiskIdentity identity) throws IOException {
+    this.identity = identity;
+    isCopy = identity.isFileCopy();
     this.visitor = visitor;
     files = SegmentFiles.listSegments(directory);
   }
 
   /** Returns the header of the segment that continues the log. */
-  SegmentHeader recoverLog(long salt) throws IOException {
+  SegmentHeader recoverLog() throws IOException {
     String damage = null;
     long maxBytes = files.stream().mapToLong(file -> file.toFile().length()).max().orElse(0);
     try (Arena arena = Arena.ofConfined()) {
@@ -84,7 +86,7 @@ final class WalRecovery {
       FullDisk.retryWrite(() -> rewriteLastBatch(files.get(validFileCount - 1)));
     }
     visitor.finishRecovery(WriteAheadLog.createPosition(lastSequence, lastSize), lastSalt);
-    return new SegmentHeader(lastSequence + 1, lastSize, salt);
+    return new SegmentHeader(lastSequence + 1, lastSize, identity.computeSalt(lastSequence + 1));
   }
 
   /**
@@ -121,7 +123,9 @@ final class WalRecovery {
       return file + " has an invalid header";
     }
     if (validFileCount > 0
-        && (header.sequence() != lastSequence + 1 || header.previousSize() != lastSize)) {
+        && (header.sequence() != lastSequence + 1
+            || header.previousSize() != lastSize
+            || identity.isOfLaterRun(header))) {
       hasLeftovers = isCopy;
       return isCopy
           ? null

@@ -14,7 +14,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -69,9 +68,7 @@ final class WriteAheadLog implements AutoCloseable {
     this.segmentBytes = segmentBytes;
     this.identity = identity;
     this.stateRecords = stateRecords;
-    header =
-        new WalRecovery(directory, visitor, identity.isFileCopy())
-            .recoverLog(ThreadLocalRandom.current().nextLong());
+    header = new WalRecovery(directory, visitor, identity).recoverLog();
     for (long sequence = header.sequence() - 1;
         Files.exists(SegmentHeader.getPath(directory, sequence));
         sequence--) {
@@ -122,7 +119,7 @@ final class WriteAheadLog implements AutoCloseable {
         channel.close();
         header =
             new SegmentHeader(
-                header.sequence() + 1, usedBytes, ThreadLocalRandom.current().nextLong());
+                header.sequence() + 1, usedBytes, identity.computeSalt(header.sequence() + 1));
         startSegment();
       }
       long position =

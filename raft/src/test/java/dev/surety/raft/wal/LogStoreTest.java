@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.surety.raft.DiskOptions;
+import dev.surety.raft.proto.DiskMarker;
 import dev.surety.raft.trust.NodeDisk;
 import java.io.IOException;
 import java.net.URI;
@@ -310,6 +311,30 @@ class LogStoreTest {
 
     try (var store = new LogStore(directory, SEGMENT_BYTES, options)) {
       assertThat(store.getIdentity().getMarker().getIsCopy()).isFalse();
+    }
+  }
+
+  /** Release 0.2.0 keeps the marker's unknown fields, which then describe an earlier run. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyIgnoresTheLaterRunsOfTheDirectoryThatItOverwrote(boolean isMarkerOfEarlierRelease)
+      throws IOException {
+    writeLog(40);
+    Path markerFile = directory.resolve("marker");
+    DiskMarker.Builder marker =
+        DiskMarker.parseFrom(DurableFiles.readChecksummedFile(markerFile)).toBuilder();
+    try (var store = new LogStore(directory, SEGMENT_BYTES)) {
+      store.getGroup("g").appendRecords(List.of(createEntry("g", 41, 1)));
+    }
+
+    if (isMarkerOfEarlierRelease) {
+      marker.setFileId("another inode");
+    }
+    Files.write(markerFile, DurableFiles.prependChecksum(marker.build().toByteArray()));
+
+    try (var store = new LogStore(directory, SEGMENT_BYTES)) {
+      assertThat(store.getGroup("g").getLastIndex()).isEqualTo(isMarkerOfEarlierRelease ? 41 : 40);
+      assertThat(store.describeDisk().hasEverBeenDamaged()).isFalse();
     }
   }
 
