@@ -243,7 +243,25 @@ final class DeliveryExecutor {
           task.announced = true;
           pool.announcedCount++;
         }
+        if (task.successors != null) {
+          declineLargeSuccessors(task.successors);
+        }
       }
+    }
+  }
+
+  /** They would keep their node's byte credit for as long as their predecessor runs. */
+  private void declineLargeSuccessors(List<DeliveryTask> successors) {
+    try {
+      for (DeliveryTask successor : successors) {
+        if (successor.isLarge()) {
+          memory.releaseBytes(successor);
+          successor.sendDecline();
+        }
+      }
+      successors.removeIf(DeliveryTask::isLarge);
+    } catch (OutOfMemoryError e) {
+      onFatalError.accept("Out of memory while declining a delivery");
     }
   }
 

@@ -185,6 +185,8 @@ class DeliveryExecutorTest implements ResultSink {
     for (int count = 0; count < 3; count++) {
       releases.release();
       assertStartedCount(1);
+      runTicks(1000);
+      assertStartedCount(0);
     }
   }
 
@@ -328,6 +330,22 @@ class DeliveryExecutorTest implements ResultSink {
     runTicks(100);
 
     assertThat(startedMessages).extracting(DeliveryStarted::getEpoch).containsExactly(1L);
+  }
+
+  @Test
+  void declinesALargeDeliveryThatWaitsForASlowOneOfItsHost() throws Exception {
+    submit(createDelivery("s", 1, "block"));
+    assertStartedCount(1);
+    submit(addState(createDelivery("s", 2, "ok"), 1 << 20));
+    submit(createDelivery("s", 3, "ok"));
+
+    runTicks(100);
+
+    assertThat(results).singleElement().matches(each -> each.getEpoch() == 2 && each.getDeclined());
+    results.clear();
+    releases.release();
+    assertThat(results.take().getEpoch()).isEqualTo(1);
+    assertThat(results.take().getEpoch()).isEqualTo(3);
   }
 
   @Test
