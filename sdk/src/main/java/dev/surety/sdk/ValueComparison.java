@@ -60,6 +60,9 @@ final class ValueComparison {
   /** Its cause has no values, because it is stored in the stream and a field may hold a secret. */
   private record Difference(String path, String cause) {}
 
+  private static final Difference KEY_WITHOUT_TEXT =
+      new Difference(
+          "", "a key is written as its hash code. Give its class toString() or @JsonKey");
   private static final Difference OTHER_VALUE =
       new Difference("", "it is read back with another value");
   private static final Difference OTHER_SIZE =
@@ -115,7 +118,10 @@ final class ValueComparison {
     if (value instanceof Map<?, ?> map) {
       for (var entries = map.entrySet().iterator(); difference == null && entries.hasNext(); ) {
         Map.Entry<?, ?> entry = entries.next();
-        difference = prependPath(entry.getKey(), compareUntyped(entry.getValue(), copier));
+        difference =
+            isWrittenAsHashCode(entry.getKey())
+                ? KEY_WITHOUT_TEXT
+                : prependPath(entry.getKey(), compareUntyped(entry.getValue(), copier));
       }
     } else if (elements != null) {
       Iterator<?> iterator = elements.iterator();
@@ -130,6 +136,15 @@ final class ValueComparison {
               : checkWrittenFields(value, copier);
     }
     return difference;
+  }
+
+  private static boolean isWrittenAsHashCode(@Nullable Object key) {
+    if (key == null || isLosslessScalar(key.getClass())) {
+      return false;
+    }
+    String defaultText = key.getClass().getName() + '@' + Integer.toHexString(key.hashCode());
+    return defaultText.equals(key.toString())
+        && Json.decodeTree("key", Json.encode("key", Map.of(key, 0))).has(defaultText);
   }
 
   /** Checks an object that has no copy: each of its fields must be written, or hold nothing. */

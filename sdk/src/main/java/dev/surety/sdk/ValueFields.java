@@ -15,6 +15,7 @@ import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Finds, once for each of the user's classes, the fields that make up its values. */
@@ -94,7 +95,7 @@ final class ValueFields extends ClassValue<List<ValueFields.ValueField>> {
           hasAccessor = true;
           isExposed |=
               Modifier.isPublic(method.getModifiers())
-                  && (type.isRecord() || method.getName().matches("(get|is).+"));
+                  && (type.isRecord() || isGetter(method, field.getName()));
           Collections.addAll(annotations, method.getAnnotations());
         }
       }
@@ -138,6 +139,15 @@ final class ValueFields extends ClassValue<List<ValueFields.ValueField>> {
     int prefixLength = name.length() - fieldName.length();
     return name.regionMatches(true, prefixLength, fieldName, 0, fieldName.length())
         && List.of("", "get", "is", "set").contains(name.substring(0, prefixLength));
+  }
+
+  /** {@code isbn()} is no getter, and {@code getaway()} is not that of the field "getaway". */
+  private static boolean isGetter(Method accessor, String fieldName) {
+    String name = accessor.getName();
+    return name.startsWith("is")
+        ? List.of(boolean.class, Boolean.class, AtomicBoolean.class)
+            .contains(accessor.getReturnType())
+        : name.startsWith("get") && name.length() > fieldName.length();
   }
 
   private static boolean ignoresField(Annotation annotation, String fieldName) {

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonKey;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -291,6 +292,37 @@ class SilentChangeTest {
   @Test
   void refusesTwoMapKeysWithOneText() {
     assertDataIsRefused(Map.of(1, "a", "1", "b"), "occurs twice");
+  }
+
+  static final class Book {
+    public String title = "a";
+    private String isbn;
+
+    public String isbn() {
+      return isbn;
+    }
+  }
+
+  static class Sku {}
+
+  static final class NamedSku extends Sku {
+    @JsonKey public String name = "boot";
+  }
+
+  record Stock(Map<Sku, Integer> quantities) {}
+
+  @Test
+  void refusesAPrivateFieldWhoseAccessorOnlyLooksLikeAGetter() {
+    var book = new Book();
+    book.isbn = "978";
+    assertDataIsRefused(book, "not a JSON property");
+  }
+
+  @Test
+  void refusesAMapKeyThatIsWrittenAsItsHashCode() {
+    assertDataIsRefused(new Stock(Map.of(new Sku(), 1)), "@JsonKey");
+    assertDataIsRefused(Map.of(new Sku(), 1), "@JsonKey");
+    assertThat(Json.encodeData("data", Map.of(new NamedSku(), 1))).asString(UTF_8).contains("boot");
   }
 
   @Test
