@@ -9,7 +9,6 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Replication | The scrub once found a divergent replica, after a hung disk, a snapshot install and power losses. Two reruns did not repeat it, and the harness was not ruled out |
 | Replication | A spill's wait blocks its event loop on a hung disk |
 | Restore | In one run, 1,221 of 1,527 restored obligations ended as `outcome_unknown`, against 23 of 939 on 0.2.0 with other faults. Later fixes withhold still more. No checker bounds this |
-| Deploys | A rollback to other types still waits for every partition's quorum |
 | Memory | Healthy readers of 25 MB pages were cut off once. A worker of another SDK can send a result with millions of attributes in emitted events, which the node parses |
 | Network | HTTP responses have no checksum without TLS |
 | Speed | Throughput may have fallen by a quarter, and the median resume of `deploy-production` rose by 22%. The leader's new check of each result's JSON is one suspect. Nothing was profiled |

@@ -7,4 +7,4 @@
 - **Fix:** After 5 s, the node adds it anyway, provided that the metadata group has committed it. That is safe, because each partition gives events only to workers that match the registration in its own log. The worker is accepted, ready and listed only after the barrier, as before, and logs what it waits for.
 - **Failed attempts and rejected fixes:** None.
 - **Test:** `WorkerGatewayTest.workerServesOtherPartitionsWhileOneHasNotCommittedItsRegistration`.
-- **Cost:** None known. A rollback to other event types or another state version still waits for every partition.
+- **Cost:** None known. A rollback to other event types or another state version needed [its own fix](rollback-waits-for-partition-without-quorum.md).

@@ -294,7 +294,7 @@ class MixedCodeTest extends OperatorTestBase {
             index ->
                 StateEntry.newBuilder()
                     .setKey("key-" + index)
-                    .setValueJson(ByteString.copyFromUtf8("{}"))
+                    .setValueJson(ByteString.copyFromUtf8("{\"count\":1}"))
                     .build())
         .toList();
   }

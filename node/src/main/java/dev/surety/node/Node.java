@@ -116,7 +116,7 @@ public final class Node implements AutoCloseable {
                     ProviderConfiguration.parse(yaml, options.connectors()), template),
             workers);
     registerResource(ApiServer.start(vertx, eventLoops, options.api(), backend));
-    agent.start(workers::listWorkers);
+    agent.start(workers::listWorkers, workers::listRegisteringProcessors);
   }
 
   /** Returns once the ports are bound. The node joins its cluster in the background. */

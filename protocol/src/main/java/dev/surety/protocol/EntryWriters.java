@@ -2,12 +2,15 @@ package dev.surety.protocol;
 
 /** Marks a stored state entry with the newest code whose fields it can have. */
 public final class EntryWriters {
+  /** No shorter value has a field. Marks on millions of those could overflow a delivery. */
+  private static final int MIN_MARKED_BYTES = "{\"\":0}".length();
+
   private EntryWriters() {}
 
-  /** Leaves a scalar unmarked, because it has no fields. */
+  /** Leaves a value unmarked that cannot have a field. */
   public static StateEntry markEntry(StateEntry entry, CodeRevision writer) {
     byte firstByte = entry.getValueJson().byteAt(0);
-    return firstByte == '{' || firstByte == '['
+    return (firstByte == '{' || firstByte == '[') && entry.getValueJson().size() >= MIN_MARKED_BYTES
         ? entry.toBuilder()
             .setWriterVersion(writer.version())
             .setWriterBuildNumber(writer.buildNumber())

@@ -28,6 +28,7 @@ import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.NodeStatus;
+import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ReplicaStatus;
 import dev.surety.protocol.WorkerStatus;
 import dev.surety.raft.RaftNode;
@@ -239,8 +240,9 @@ public final class ClusterAgent implements AutoCloseable {
   }
 
   /** Starts to join in the background. */
-  public void start(Supplier<List<WorkerStatus>> workers) {
-    health.setWorkers(workers);
+  public void start(
+      Supplier<List<WorkerStatus>> workers, Supplier<List<ProcessorDefinition>> registering) {
+    health.setWorkers(workers, registering);
     startNs = clock.getMonotonicNs();
     nextReadinessLogNs = startNs + SLOW_START_NS;
     copy.addListener(_ -> requestGossip());

@@ -10,6 +10,7 @@ import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.ControlStatus;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.NodeStatus;
+import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ReplicaStatus;
 import dev.surety.protocol.SurvivorDisk;
 import dev.surety.protocol.WorkerStatus;
@@ -34,6 +35,7 @@ final class NodeHealth implements StatusService {
   private final LongSupplier countUnfinishedCalls;
   private final ClusterClock clock;
   private volatile Supplier<List<WorkerStatus>> workers = List::of;
+  private volatile Supplier<List<ProcessorDefinition>> registeringProcessors = List::of;
   private volatile @Nullable String startupStep = "The node is starting";
   private volatile ControlStatus control = ControlStatus.getDefaultInstance();
   private volatile Map<String, String> sickReasons = Map.of();
@@ -72,8 +74,10 @@ final class NodeHealth implements StatusService {
     constantFields = status.mergeFrom(recoveryFields).build();
   }
 
-  void setWorkers(Supplier<List<WorkerStatus>> supplier) {
+  void setWorkers(
+      Supplier<List<WorkerStatus>> supplier, Supplier<List<ProcessorDefinition>> registering) {
     workers = supplier;
+    registeringProcessors = registering;
   }
 
   /** Sets what the start is waiting for, or null once it is complete. */
@@ -137,6 +141,7 @@ final class NodeHealth implements StatusService {
             .setRecoveryId(RecoveryHistory.computeHistoryId(metadata))
             .setLastSoleStartId(RestoreRules.getLastSoleStartId(metadata))
             .setMetadataLeaderId(Objects.requireNonNullElse(view.getLeaderId(Groups.METADATA), ""))
+            .addAllRegisteringProcessors(registeringProcessors.get())
             .addAllWorkers(workers.get());
     Optional.ofNullable(survivorDisk).ifPresent(status::setSurvivorDisk);
     for (ReplicaStatus replica : statuses) {

@@ -2,9 +2,14 @@ package dev.surety.node.cluster;
 
 import dev.surety.core.metadata.RegistrationPolicy;
 import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.NodeStatus;
 import dev.surety.protocol.ProcessorDefinition;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,12 +31,12 @@ final class RegistrationUpdater {
   }
 
   void updateRegistrations(ClusterMetadata current, long nowNs) {
-    // No status lists a worker that still waits for the barrier of its registration.
-    boolean decides =
-        nodeId.equals(metadata.getLeaderId()) && ProcessorRegistrar.hasBarrier(view, current);
+    boolean decides = nodeId.equals(metadata.getLeaderId());
     MetadataCommand command =
         policy.chooseRegistration(
-            current.getConfiguration(), decides ? listConnectedProcessors() : List.of(), nowNs);
+            current.getConfiguration(),
+            decides ? listConnectedProcessors(view, current) : List.of(),
+            nowNs);
     if (command == null || !submission.isDone()) {
       return;
     }
@@ -44,11 +49,29 @@ final class RegistrationUpdater {
     submission = metadata.submitCommand(command);
   }
 
-  private List<ProcessorDefinition> listConnectedProcessors() {
-    return view.listReachable().stream()
-        .flatMap(node -> node.getWorkersList().stream())
-        .filter(worker -> !worker.getDraining())
-        .flatMap(worker -> worker.getProcessorsList().stream())
-        .toList();
+  /** Returns nothing while a connected worker may be missing from the statuses. */
+  static List<ProcessorDefinition> listConnectedProcessors(
+      ClusterView view, ClusterMetadata current) {
+    // Release 0.2.0 omits a worker that waits for the barrier of its registration.
+    if (FeatureVersions.getCommitted(current.getConfiguration()) < FeatureVersions.SECOND
+        && !ProcessorRegistrar.hasBarrier(view, current)) {
+      return List.of();
+    }
+    Map<String, Integer> versions = new HashMap<>();
+    current
+        .getConfiguration()
+        .getProcessorsList()
+        .forEach(each -> versions.put(each.getId(), each.getVersion()));
+    List<ProcessorDefinition> connected = new ArrayList<>();
+    for (NodeStatus node : view.listReachable()) {
+      node.getWorkersList().stream()
+          .filter(worker -> !worker.getDraining())
+          .forEach(worker -> connected.addAll(worker.getProcessorsList()));
+      // A higher version registers itself, and its worker may still be refused.
+      node.getRegisteringProcessorsList().stream()
+          .filter(each -> each.getVersion() <= versions.getOrDefault(each.getId(), -1))
+          .forEach(connected::add);
+    }
+    return connected;
   }
 }

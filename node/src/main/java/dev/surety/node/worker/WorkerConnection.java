@@ -138,6 +138,11 @@ final class WorkerConnection implements WorkerLink {
             .build());
   }
 
+  /** Returns nothing unless the worker waits for its registration. */
+  List<ProcessorDefinition> listRegisteringProcessors() {
+    return isRegistering() ? hello.getProcessorsList() : List.of();
+  }
+
   @Override
   public WorkerHello getHello() {
     return hello;

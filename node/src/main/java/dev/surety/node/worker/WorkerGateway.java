@@ -8,6 +8,7 @@ import dev.surety.node.http.transport.RequestHandler;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.Member;
+import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.WorkerProtocol;
 import dev.surety.protocol.WorkerStatus;
 import io.netty.buffer.Unpooled;
@@ -50,6 +51,13 @@ public final class WorkerGateway implements RequestHandler {
     return connections.stream()
         .flatMap(connection -> connection.getStatus().stream())
         .sorted(Comparator.comparing(WorkerStatus::getWorkerId))
+        .toList();
+  }
+
+  public List<ProcessorDefinition> listRegisteringProcessors() {
+    return connections.stream()
+        .flatMap(connection -> connection.listRegisteringProcessors().stream())
+        .distinct()
         .toList();
   }
 

@@ -217,6 +217,8 @@ class WorkerGatewayTest {
 
     assertThat(node.takeCall(DeliveryResult.class).getProcessedCount()).isEqualTo(1);
     assertThat(node.gateway.listWorkers()).isEmpty();
+    assertThat(node.gateway.listRegisteringProcessors())
+        .isEqualTo(link.getHello().getProcessorsList());
     CompletableFuture<Void> closed = CompletableFuture.runAsync(worker::close);
     node.takeCall(FakeNode.Draining.class).completion().complete(null);
     node.takeCall(FakeNode.Removed.class);

@@ -76,6 +76,12 @@ class DeployMutantTest extends MutantTest {
             "false",
             Detector.simulate("event is lost")),
         new Mutant(
+            "ANY_COMMIT_BY_OLDER_CODE_REPEATS_THE_REBUILD",
+            "core.state.StateWriters",
+            "isOlderCode && previous.getCursor() < rebuildEndOffset",
+            "isOlderCode",
+            Detector.simulate("needless rebuild")),
+        new Mutant(
             "REPLACED_CODE_COMMITS",
             "core.state.StreamWriter",
             "== condition.getHandoverGeneration()",
