@@ -12,7 +12,7 @@ It gets the timer if it sets that name or as many timers. If it sets none, it ge
 waits for the higher version.
 
 **Failed attempt.** An earlier, unreleased fix compared only names, so a rollback between equal code parked at timers with random or numbered names. Two tests
-cover that. **Limits.** A timer that the higher version only renamed is delivered. Timers from before feature version 2 have no version.
+cover that. **Limits.** A timer that the higher version only renamed is delivered. Timers from before feature version 2 have no version, and needed [another fix](rerun-after-rollback-charges-for-earlier-timer.md).
 
 **Test.** `RollbackTimerTest`.
 

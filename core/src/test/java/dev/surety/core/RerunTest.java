@@ -563,6 +563,48 @@ class RerunTest extends OperatorTestBase {
     assertThat(listCalledTargets()).containsExactly("placed1");
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, newer_timer", "1, ''"})
+  void attributesAnUnmarkedTimerToTheVersionAtTheUpgrade(int version, String expectedRefusal) {
+    startAtFirstFeatureVersion();
+    deployVersion(version, "invoice");
+    code =
+        (event, output) -> {
+          if (event.getType().equals("invoice")) {
+            output.addTimerChangesBuilder().setName("reminder").setDueAtMs(fixture.getWallMs());
+          }
+        };
+    appendEvents("invoice1");
+    runWorker();
+    fixture.configure(next -> next.setFeatureVersion(FeatureVersions.SECOND));
+    deployVersion(3, "invoice");
+    deployVersion(1, "invoice");
+
+    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("predates_upgrade", expectedRefusal);
+  }
+
+  @Test
+  void rolledBackCodeHasToExpectATimerThatWasPendingAtTheUpgrade() {
+    startAtFirstFeatureVersion();
+    deployVersion(2, "invoice");
+    code =
+        (event, output) ->
+            output
+                .addTimerChangesBuilder()
+                .setName("reminder")
+                .setDueAtMs(fixture.getWallMs() + 60_000);
+    appendEvents("invoice1");
+    runWorker();
+    fixture.configure(next -> next.setFeatureVersion(FeatureVersions.SECOND));
+    deployVersion(1, "invoice");
+
+    fixture.advanceTime(Duration.ofMinutes(1));
+
+    var timer = fixture.deliveries.getFirst().getEvents(0);
+    assertThat(timer.hasNewerTimer()).isTrue();
+    assertThat(timer.getNewerTimer().hasSource()).isFalse();
+  }
+
   private void startAtFirstFeatureVersion() {
     fixture.configure(next -> next.setFeatureVersion(FeatureVersions.SECOND - 1));
     fixture.clearStore();

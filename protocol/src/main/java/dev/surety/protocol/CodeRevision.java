@@ -6,10 +6,6 @@ package dev.surety.protocol;
  * @param buildNumber that of a {@link ProcessorBuild}, or 0 if the build is unknown
  */
 public record CodeRevision(int version, int buildNumber) {
-  public static CodeRevision of(TimerOrigin origin) {
-    return new CodeRevision(origin.getProcessorVersion(), origin.getBuildNumber());
-  }
-
   /** An unknown build is neither older nor newer than another build of its version. */
   public boolean isOlderThan(CodeRevision other) {
     return version == other.version

@@ -8,6 +8,7 @@ import dev.surety.core.state.ReplacedOutcomes;
 import dev.surety.core.state.RerunSelection;
 import dev.surety.core.state.StateWriters;
 import dev.surety.core.state.StreamKeys;
+import dev.surety.core.state.TimerOrigins;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.CodeRevision;
 import dev.surety.protocol.Commit;
@@ -115,8 +116,7 @@ final class DeliveryReader {
           if (!rerun.isOmitted(offset, record)) {
             DeliveredEvent.Builder event =
                 createEvent(state, keys, offset, record).setRerun(rerun.requiresOutput(offset));
-            if (record.getTimerFired().hasOrigin()
-                && revision.isOlderThan(CodeRevision.of(record.getTimerFired().getOrigin()))) {
+            if (TimerOrigins.isNewerTimer(state, record, revision)) {
               event.setNewerTimer(
                   describeTimer(state, keys, processor, record.getTimerFired())
                       .setReplayed(!rerun.isFirstRun(offset)));
@@ -152,6 +152,9 @@ final class DeliveryReader {
 
   private static NewerTimer.Builder describeTimer(
       PartitionState state, StreamKeys keys, ProcessorDefinition processor, TimerFired fired) {
+    if (!fired.hasOrigin()) {
+      return NewerTimer.newBuilder();
+    }
     long sourceOffset = fired.getOrigin().getSourceOffset();
     StreamRecord source = state.getRecord(keys, sourceOffset);
     NewerTimer.Builder timer =

@@ -135,6 +135,9 @@ final class DeploymentRules {
       ProcessorDeployment.Builder deployment,
       ProcessorDefinition previous,
       ProcessorDefinition next) {
+    if (next.getVersion() != previous.getVersion() && !deployment.hasVersionAtUpgrade()) {
+      deployment.setVersionAtUpgrade(previous.getVersion());
+    }
     Set<String> patterns = new LinkedHashSet<>();
     if (next.getVersion() <= previous.getVersion()) {
       patterns.addAll(deployment.getRolledBackEventTypesList());

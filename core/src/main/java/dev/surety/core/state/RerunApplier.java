@@ -4,7 +4,6 @@ import dev.surety.core.effect.EffectRules;
 import dev.surety.core.record.RecordEvents;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Checkpoint;
-import dev.surety.protocol.CodeRevision;
 import dev.surety.protocol.Commit;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.FeatureVersions;
@@ -16,7 +15,6 @@ import dev.surety.protocol.RerunEvent;
 import dev.surety.protocol.RerunMark;
 import dev.surety.protocol.RerunPhase;
 import dev.surety.protocol.StreamRecord;
-import dev.surety.protocol.TimerFired;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -240,10 +238,10 @@ final class RerunApplier {
 
   /** Only the commit shows which build runs the event. */
   private static boolean isTimerOfNewerBuild(StreamWriter stream, Commit commit, long offset) {
-    TimerFired timer = stream.state.getRecord(stream.keys, offset).getTimerFired();
-    return timer.hasOrigin()
-        && CheckpointApplier.getRevision(stream, commit)
-            .isOlderThan(CodeRevision.of(timer.getOrigin()));
+    return TimerOrigins.isNewerTimer(
+        stream.state,
+        stream.state.getRecord(stream.keys, offset),
+        CheckpointApplier.getRevision(stream, commit));
   }
 
   /** Returns their offsets. The emitted events and timers of {@code output} are discarded. */

@@ -3,6 +3,7 @@ package dev.surety.core.state;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.CodeRevision;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.RerunEvent;
@@ -106,8 +107,7 @@ public final class RerunRules {
     if (ReplacedOutcomes.isReplaced(stream.state, stream.keys, event)) {
       return new Refusal("replaced", -1);
     }
-    if (event.getTimerFired().hasOrigin()
-        && event.getTimerFired().getOrigin().getProcessorVersion() > version) {
+    if (TimerOrigins.isNewerTimer(stream.state, event, new CodeRevision(version, 0))) {
       return new Refusal("newer_timer", -1);
     }
     for (long offset : mark.getObligationOffsetsList()) {
