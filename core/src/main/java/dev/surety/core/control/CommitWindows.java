@@ -53,6 +53,11 @@ final class CommitWindows {
             });
   }
 
+  /** Returns 0 until a window with commits has ended. */
+  int getMeanCommitMs(String nodeId) {
+    return (int) (meanCommitsNs.getOrDefault(nodeId, 0.0) / 1e6);
+  }
+
   void restartWindow(String nodeId) {
     windowStarts.remove(nodeId);
     meanCommitsNs.remove(nodeId);

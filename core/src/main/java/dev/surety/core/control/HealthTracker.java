@@ -8,16 +8,24 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
 /**
  * Judges each node by its response time: the round trip that most of its peers measure, plus the
  * stall of its event loops and the sync of its log. A node is slow only in comparison with the
- * others, so a slow network or a load that affects all of them makes none sick.
+ * others, so a slow network or a load that affects all of them makes none sick. While only its
+ * event loops stall, its commit time counts too.
  */
 final class HealthTracker {
   private static final int MIN_SLOW_MS = 100;
   private static final int SLOW_RATIO = 4;
+
+  /** A node whose event loops wait less for a core is not starved, however long its commits take. */
+  private static final int MIN_STARVED_STALL_MS = 10;
+
+  /** So that one window with slow commits makes no node sick. */
+  private static final int MAX_SCORED_COMMIT_MS = 150;
 
   /** The integral of a slow node's response time: 400 ms for 0.75 s, or 100 ms for 3 s. */
   private static final double SICK_SCORE = 300;
@@ -34,6 +42,13 @@ final class HealthTracker {
   /** Longer than a new worker takes to connect to all nodes. */
   private static final long MAX_TIME_WITHOUT_WORKER_NS = TimeUnit.SECONDS.toNanos(2);
 
+  /** {@code typicalMs} is the upper median of the other nodes. */
+  private record Comparison(int ownMs, int typicalMs) {
+    boolean isOutlier(int minMs) {
+      return ownMs >= minMs && ownMs >= SLOW_RATIO * typicalMs;
+    }
+  }
+
   private static final class Health {
     long bootId;
     double score;
@@ -49,6 +64,7 @@ final class HealthTracker {
   }
 
   private final Map<String, Health> nodes = new HashMap<>();
+  private final CommitWindows commits = new CommitWindows();
 
   void judgeNodes(ClusterMetadata metadata, ObservedStatus observed, long stepNs, long nowNs) {
     Map<String, Integer> responsesMs = new HashMap<>();
@@ -61,6 +77,7 @@ final class HealthTracker {
                   id,
                   computeRoundTripMs(id, observed) + signals.getStallMs() + signals.getSyncMs());
             });
+    commits.recordStatus(metadata, observed, nowNs);
     nodes.keySet().removeAll(metadata.getRemovedMemberIdsList());
     boolean hasMetadataLeader =
         observed.nodes().values().stream().anyMatch(node -> !node.getMetadataLeaderId().isEmpty());
@@ -75,7 +92,7 @@ final class HealthTracker {
               && health.probationEndNs != Long.MAX_VALUE;
       health.bootId = node.getBootId();
       if (isContinuing) {
-        scoreResponse(health, node, responsesMs, stepNs, nowNs);
+        scoreResponse(health, node, observed, responsesMs, stepNs, nowNs);
       } else {
         health.score = 0;
         health.slowness = "";
@@ -125,17 +142,16 @@ final class HealthTracker {
     return nodes.computeIfAbsent(nodeId, unused -> new Health());
   }
 
-  private static void scoreResponse(
-      Health health, NodeStatus node, Map<String, Integer> responsesMs, long stepNs, long nowNs) {
-    int responseMs = responsesMs.getOrDefault(node.getNodeId(), 0);
-    int[] othersMs =
-        responsesMs.entrySet().stream()
-            .filter(entry -> !entry.getKey().equals(node.getNodeId()))
-            .mapToInt(Map.Entry::getValue)
-            .sorted()
-            .toArray();
-    int typicalMs = othersMs.length == 0 ? responseMs : othersMs[othersMs.length / 2];
-    boolean isSlow = responseMs >= MIN_SLOW_MS && responseMs >= SLOW_RATIO * typicalMs;
+  private void scoreResponse(
+      Health health, NodeStatus node, ObservedStatus observed, Map<String, Integer> responsesMs, long stepNs, long nowNs) {
+    String nodeId = node.getNodeId();
+    Comparison response = compareNodes(nodeId, observed, id -> responsesMs.getOrDefault(id, 0));
+    Comparison stall = compareNodes(nodeId, observed, id -> observed.getNode(id).getSignals().getStallMs());
+    Comparison commit = compareNodes(nodeId, observed, commits::getMeanCommitMs);
+    boolean respondsSlowly = response.isOutlier(MIN_SLOW_MS);
+    // A probe waits for a core once, and a commit many times.
+    boolean isSlow = respondsSlowly || (stall.isOutlier(MIN_STARVED_STALL_MS) && commit.isOutlier(MIN_SLOW_MS));
+    int responseMs = respondsSlowly ? response.ownMs() : Math.min(commit.ownMs(), MAX_SCORED_COMMIT_MS);
     double change = isSlow ? responseMs * (stepNs / 1e9) : -SICK_SCORE * stepNs / RECOVERY_NS;
     health.score = Math.clamp(health.score + change, 0, SICK_SCORE);
     if (health.score == 0) {
@@ -148,8 +164,17 @@ final class HealthTracker {
                 : RECOVERY_NS;
       }
       health.relapseEndNs = nowNs + health.probationNs + MAX_PROBATION_NS;
-      health.slowness = describeSlowness(node.getSignals(), responseMs, typicalMs);
+      health.slowness = respondsSlowly ? describeSlowness(node.getSignals(), responseMs, response.typicalMs())
+          : "It is starved of CPU: it commits in %d ms and the others in %d ms, with an event loop stall of %d ms"
+              .formatted(commit.ownMs(), commit.typicalMs(), stall.ownMs());
     }
+  }
+
+  private static Comparison compareNodes(String nodeId, ObservedStatus observed, ToIntFunction<String> getTimeMs) {
+    int ownMs = getTimeMs.applyAsInt(nodeId);
+    int[] othersMs =
+        observed.nodes().keySet().stream().filter(id -> !id.equals(nodeId)).mapToInt(getTimeMs).sorted().toArray();
+    return new Comparison(ownMs, othersMs.length == 0 ? ownMs : othersMs[othersMs.length / 2]);
   }
 
   /** Returns the lower median, so that one sick observer of two accuses nobody. */

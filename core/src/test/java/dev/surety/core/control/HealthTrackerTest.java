@@ -16,7 +16,6 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The view of node b, which reaches c. */
 class HealthTrackerTest {
@@ -91,18 +90,35 @@ class HealthTrackerTest {
   }
 
   @Test
-  @ExpectedToFail("The probe of an event loop sees one scheduling delay, not the partition's queue")
   void nodeThatIsStarvedOfCpuIsSick() {
+    observeCommits(/* stallMsOfB= */ 60, /* otherCommitMs= */ 5);
+
+    assertThat(tracker.getSickReasons()).containsOnlyKeys("b");
+  }
+
+  @Test
+  void busyNodeWithSlowCommitsIsNotSick() {
+    observeCommits(/* stallMsOfB= */ 0, /* otherCommitMs= */ 5);
+
+    assertThat(tracker.getSickReasons()).isEmpty();
+  }
+
+  @Test
+  void overloadOfAllNodesMakesNoneSick() {
+    observeCommits(/* stallMsOfB= */ 60, /* otherCommitMs= */ 1_000);
+
+    assertThat(tracker.getSickReasons()).isEmpty();
+  }
+
+  private void observeCommits(int stallMsOfB, long otherCommitMs) {
     for (int step = 1; step <= 100; step++) {
       var nodes = new TreeMap<String, NodeStatus>();
-      nodes.put("a", createLeaderStatus("a", step, /* stallMs= */ 1, /* commitMs= */ 5));
-      nodes.put("b", createLeaderStatus("b", step, /* stallMs= */ 60, /* commitMs= */ 2_000));
-      nodes.put("c", createLeaderStatus("c", step, /* stallMs= */ 1, /* commitMs= */ 5));
+      nodes.put("a", createLeaderStatus("a", step, /* stallMs= */ 1, otherCommitMs));
+      nodes.put("b", createLeaderStatus("b", step, stallMsOfB, /* commitMs= */ 2_000));
+      nodes.put("c", createLeaderStatus("c", step, /* stallMs= */ 1, otherCommitMs));
       nowNs += STEP_NS;
       tracker.judgeNodes(METADATA, new ObservedStatus(nodes, Map.of()), STEP_NS, nowNs);
     }
-
-    assertThat(tracker.getSickReasons()).containsOnlyKeys("b");
   }
 
   private static NodeStatus createLeaderStatus(

@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LeadershipTest {
   private ModelCluster cluster;
@@ -182,12 +183,17 @@ class LeadershipTest {
     }
   }
 
-  @Test
-  void transfersEndWithAnyPenalties() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void transfersEndWithAnyPenalties(boolean hasRandomLoads) {
     startCluster(12);
     var random = new SplittableRandom(1);
     for (int round = 0; round < 100; round++) {
       cluster.nodes.values().forEach(node -> node.fixedPenalty = random.nextInt(5));
+      if (hasRandomLoads) {
+        cluster.nodes.values().forEach(node -> node.speed = random.nextDouble(0.2, 1));
+        cluster.groups.forEach(group -> group.commandsPerSecond = random.nextDouble(3000));
+      }
       cluster.transferCount = 0;
       runUntilTransfersEnd(96);
 
@@ -195,9 +201,14 @@ class LeadershipTest {
     }
   }
 
-  @Test
-  void movesOneLeaderForEachStepOfAPenaltyAndBack() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void movesOneLeaderForEachStepOfAPenaltyAndBack(boolean hasLoad) {
     startCluster(12);
+    if (hasLoad) {
+      setLoad(2000);
+      cluster.getNode("n0").speed = 0.5;
+    }
     cluster.groups.stream()
         .skip(1)
         .forEach(
