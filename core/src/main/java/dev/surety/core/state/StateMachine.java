@@ -93,9 +93,9 @@ public final class StateMachine {
     if (flushListener != null) {
       flushListener.accept(describeChanges());
     }
-    state.store.flush();
     flushedIndex = state.getAppliedIndex();
     lastBatch = CommandBatch.getDefaultInstance();
+    state.store.flush(); // Hands the changes over even if it throws.
   }
 
   /** Frees the changes that the base store has written. */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * replaces, in chunks. The last write deletes the chunks, and if it is missing, the next start
  * restores them. That requires only that the base store shows a prefix of its writes.
  */
-final class UndoLog {
+public final class UndoLog {
   private static final int CHUNK_BYTES = 256 << 10;
   private static final Key PREFIX = new Key(new byte[] {'z'});
 
@@ -22,6 +22,15 @@ final class UndoLog {
   UndoLog(BaseStore base, long hashSeed) {
     this.base = base;
     this.hashSeed = hashSeed;
+  }
+
+  public static boolean isChunkKey(byte[] key) {
+    return key.length > 0 && key[0] == PREFIX.getBytes()[0];
+  }
+
+  /** Returns whether {@code base} has only part of an atomic write. */
+  public static boolean hasChunks(BaseStore base) {
+    return !base.scan(PREFIX.getBytes(), PREFIX.getPrefixEnd().getBytes(), 1).isEmpty();
   }
 
   /** Requires that the base store has all earlier writes, and that {@code changes} is sorted. */

@@ -1,8 +1,8 @@
 package dev.surety.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -35,7 +35,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Entries that read or write far more than their own size. */
 class LargeEntryTest {
@@ -51,6 +50,7 @@ class LargeEntryTest {
     final List<MemoryStore> crashStates = new ArrayList<>();
     long maxWriteBytes;
     long readBytes;
+    boolean isStopped;
 
     @Override
     public byte[] get(byte[] key) {
@@ -75,6 +75,9 @@ class LargeEntryTest {
 
     @Override
     public void awaitWrites() {
+      if (isStopped) {
+        throw new IllegalStateException("The store has stopped");
+      }
       while (!pending.isEmpty()) {
         contents.write(pending.removeFirst());
         crashStates.add(contents.copy());
@@ -136,15 +139,19 @@ class LargeEntryTest {
   }
 
   @Test
-  @ExpectedToFail("The previous release cannot parse the applied index of an interrupted spill")
-  void previousReleaseCanOpenEveryStateThatACrashLeaves() {
-    recordObligations();
-    applyCommands(createCancellation());
-
-    for (MemoryStore crashed : store.crashStates) {
-      byte[] appliedIndex = crashed.get(Table.APPLIED_INDEX.createKey().getBytes());
-      assertThatCode(() -> OffsetValue.parseFrom(appliedIndex)).doesNotThrowAnyException();
+  void sendsNoIncompleteChangesAfterAFlushThatFailed() {
+    List<FlushedChanges> sentChanges = new ArrayList<>();
+    machine.setFlushListener(sentChanges::add);
+    store.isStopped = true;
+    long index = machine.getState().getAppliedIndex();
+    while (catchThrowable(machine::flushChanges) == null) {
+      machine.applyBatch(++index, createBatch(createAppend((int) index, 1, "1".repeat(200_000))), StateObserver.NONE);
     }
+
+    machine.applyBatch(index + 1, createBatch(createAppend(0, 1, "1")), StateObserver.NONE);
+    assertThatThrownBy(machine::flushChanges).hasMessage("The store has stopped");
+
+    assertThat(sentChanges.getLast().getBaseIndex()).isEqualTo(index);
   }
 
   @Test

@@ -171,6 +171,7 @@ public final class ClusterAgent implements AutoCloseable {
             new RebuildCheck(nodeId, view, this::exchangeStatuses),
             failures);
     raft.setHungDiskCheck(view::hasHungDisk);
+    storage.setHungDiskCheck(replicas::isDiskHung);
     metadata = new MetadataClient(raft.getNetwork(), view, copy, replicas);
     scrubber = new Scrubber(nodeId, raft.getNetwork(), replicas);
     var election = new MetadataElection(metadata, copy, replicas);

@@ -99,12 +99,16 @@ final class ReplicaSet implements AutoCloseable {
         return "The replica of " + Groups.getName(group) + " is being opened";
       }
     }
-    if (raft.getSyncTime().compareTo(MAX_SYNC_TIME) > 0) {
+    if (isDiskHung()) {
       return "A write of the log has waited for the disk for over "
           + MAX_SYNC_TIME.toSeconds()
           + " s";
     }
     return raft.hasDamagedSegment() ? "A damaged segment of the log is being replaced" : null;
+  }
+
+  boolean isDiskHung() {
+    return raft.getSyncTime().compareTo(MAX_SYNC_TIME) > 0;
   }
 
   long getRebuildCount() {
@@ -140,7 +144,7 @@ final class ReplicaSet implements AutoCloseable {
       } else if (entry.corruption != null) {
         discardReplica(entry, entry.corruption, placement);
       } else if (entry.needsReopening) {
-        LOG.atWarn().addKeyValue("group", entry.name).log("Reopening a replica after a full disk");
+        LOG.atWarn().addKeyValue("group", entry.name).log("Reopening a replica after a full or hung disk");
         entry.suspendReplica();
       } else if (entry.damage != null
           && rebuildCheck.claimRebuild(

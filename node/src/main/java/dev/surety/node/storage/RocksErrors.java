@@ -29,6 +29,14 @@ final class RocksErrors {
         : new UncheckedIOException(message, new IOException(error));
   }
 
+  /** Like {@link #translateError(Path, RocksDBException)}, for direct access to a file. */
+  static RuntimeException translateError(Path path, IOException error) {
+    String message = "RocksDB in " + path + ": " + error.getMessage();
+    return DAMAGE.matcher(message).find()
+        ? new CorruptStateException(message, error)
+        : new UncheckedIOException(message, error);
+  }
+
   static boolean hasCode(RocksDBException error, Status.Code code) {
     return error.getStatus() != null && error.getStatus().getCode() == code;
   }

@@ -80,6 +80,7 @@ public final class RocksResources implements AutoCloseable {
       new CompactionOptionsUniversal().setMaxSizeAmplificationPercent(10_000);
   private final WriteBufferManager writeBuffers;
   private final AtomicLong largestStoreBytes = new AtomicLong();
+  private volatile BooleanSupplier hungDiskCheck = () -> false;
   private volatile int maxOpenFileCount = Integer.MAX_VALUE;
 
   /** Write buffers take up to half of {@code memoryBytes}, and the block cache has the rest. */
@@ -129,6 +130,14 @@ public final class RocksResources implements AutoCloseable {
   /** Returns the space that a compaction of the largest database would need. */
   public long getLargestStoreBytes() {
     return largestStoreBytes.get();
+  }
+
+  public void setHungDiskCheck(BooleanSupplier check) {
+    hungDiskCheck = check;
+  }
+
+  boolean isDiskHung() {
+    return hungDiskCheck.getAsBoolean();
   }
 
   void recordStoreSize(long byteCount) {

@@ -7,6 +7,7 @@ import dev.surety.core.state.Table;
 import dev.surety.core.store.BaseStore;
 import dev.surety.core.store.ChangeSet;
 import dev.surety.core.store.Key;
+import dev.surety.core.store.UndoLog;
 import dev.surety.protocol.RangeDigest;
 import dev.surety.raft.wal.DurableFiles;
 import dev.surety.raft.wal.FullDisk;
@@ -24,6 +25,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -59,6 +61,8 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   /** A write that fails this often although there is space needs a reopened database. */
   private static final int MAX_RETRY_COUNT_WITH_SPACE = 5;
 
+  private static final long DISK_POLL_INTERVAL_MS = 1_000;
+
   private final Path directory;
   private final RocksResources resources;
   private final Consumer<Throwable> onWriteFailure;
@@ -79,11 +83,13 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   private long queuedWriteBytes;
   private volatile @Nullable Throwable writeFailure;
   private volatile long storedBytes;
+  private volatile boolean isWaitingForSpace;
 
   // These belong to the writer thread.
   private @Nullable Future<?> flushTimer;
   private long writeBufferBytes;
   private boolean compacting;
+  private boolean hasSpillMarker;
 
   /**
    * Opens the database in {@code directory}, or creates an empty one.
@@ -112,6 +118,7 @@ public final class RocksStore implements BaseStore, AutoCloseable {
     writer.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     writer.setRemoveOnCancelPolicy(true);
     enqueueTask(() -> resources.limitOpenFiles(database));
+    enqueueTask(this::updateSpillMarker);
   }
 
   @Override
@@ -188,10 +195,22 @@ public final class RocksStore implements BaseStore, AutoCloseable {
         .whenComplete((result, error) -> addQueuedWrites(-1, -byteCount));
   }
 
+  /**
+   * The caller's event loop also serves other partitions and clients. So the store stops, with a
+   * {@link StoreStoppedException}, if the writes wait for a full or hung disk.
+   */
   @Override
   public void awaitWrites() {
+    CompletableFuture<Boolean> written = enqueueTask(() -> {}).thenApply(_ -> true);
     try {
-      enqueueTask(() -> {}).join();
+      while (!written.copy().completeOnTimeout(false, DISK_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS).join()) {
+        if (isWaitingForSpace || resources.isDiskHung()) {
+          var failure = new StoreStoppedException(new IOException("The writes to " + directory + " wait for a full or hung disk"));
+          writeFailure = failure;
+          onWriteFailure.accept(failure);
+          throw failure;
+        }
+      }
     } catch (CompletionException e) {
       throw writeFailure instanceof RuntimeException failure ? failure : e;
     }
@@ -284,14 +303,32 @@ public final class RocksStore implements BaseStore, AutoCloseable {
       List<ColumnFamilyDescriptor> descriptors, List<ColumnFamilyHandle> handles) {
     for (boolean isFirst = true; ; isFirst = false) {
       try {
+        FullDisk.retryWrite(() -> SpillMarker.setMarked(directory, false));
         return RocksDB.open(resources.databaseOptions, directory.toString(), descriptors, handles);
       } catch (RocksDBException e) {
         if (!FullDisk.isCauseOf(e)) {
           throw translateException(e);
         }
         FullDisk.awaitRetry(e, isFirst);
+      } catch (IOException e) {
+        throw RocksErrors.translateError(directory, e);
       }
     }
+  }
+
+  /** Removes the marker only once the files have the write that deleted the undo log. */
+  private void updateSpillMarker() throws RocksDBException, IOException {
+    boolean isSpilling = UndoLog.hasChunks(this);
+    if (isSpilling == hasSpillMarker) {
+      return;
+    }
+    if (!isSpilling) {
+      try (var options = new FlushOptions()) {
+        database.flush(options, families);
+      }
+    }
+    SpillMarker.setMarked(directory, isSpilling);
+    hasSpillMarker = isSpilling;
   }
 
   private void verifySnapshot(Path snapshotDirectory) {
@@ -326,6 +363,7 @@ public final class RocksStore implements BaseStore, AutoCloseable {
     for (boolean isFirst = true; ; isFirst = false) {
       try {
         task.run();
+        isWaitingForSpace = false;
         return;
       } catch (RocksDBException | IOException e) {
         if (!FullDisk.isCauseOf(e)) {
@@ -336,6 +374,7 @@ public final class RocksStore implements BaseStore, AutoCloseable {
         if (retryCountWithSpace > MAX_RETRY_COUNT_WITH_SPACE || writer.isShutdown()) {
           throw new StoreStoppedException(e);
         }
+        isWaitingForSpace = true;
         FullDisk.awaitRetry(e, isFirst);
       }
     }
@@ -369,12 +408,16 @@ public final class RocksStore implements BaseStore, AutoCloseable {
     }
   }
 
-  private void writeChanges(ChangeSet changes) throws RocksDBException {
+  private void writeChanges(ChangeSet changes) throws RocksDBException, IOException {
     updateCompactions();
+    var changesUndoLog = new AtomicBoolean();
     try (var batch =
         new WriteBatch((int) Math.min(changes.getByteCount(), MAX_RESERVED_BATCH_BYTES))) {
       changes.visitChanges(
           (key, value) -> {
+            if (UndoLog.isChunkKey(key)) {
+              changesUndoLog.set(true);
+            }
             if (value == null) {
               for (ColumnFamilyHandle family : listFamilies(key)) {
                 batch.delete(family, key);
@@ -384,6 +427,10 @@ public final class RocksStore implements BaseStore, AutoCloseable {
             }
           });
       database.write(resources.writeOptions, batch);
+    }
+    // A spill's first write is a chunk alone, so the marker precedes every incomplete state.
+    if (changesUndoLog.get()) {
+      updateSpillMarker();
     }
     changes.markWritten();
     scheduleFlush();

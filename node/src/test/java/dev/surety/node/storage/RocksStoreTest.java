@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.store.BufferedStore;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.OffsetValue;
@@ -13,7 +14,9 @@ import dev.surety.raft.wal.FullDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -222,6 +225,87 @@ class RocksStoreTest {
     assertThat(RocksErrors.translateError(directory, error))
         .isInstanceOf(StoreStoppedException.class);
     assertThat(FullDisk.isCauseOf(error)).isTrue();
+  }
+
+  @Test
+  void previousReleaseTakesEveryInterruptedSpillForCorruption() throws IOException {
+    Path live = directory.resolve("live");
+    try (RocksStore store = openStore("live")) {
+      writeKeys(store, "A");
+      spillKeys(store);
+    }
+    assertThat(isCorruptForPreviousRelease(live)).isTrue();
+
+    try (RocksStore store = openStore("live")) {
+      store.awaitWrites();
+      assertThat(isCorruptForPreviousRelease(live)).isTrue();
+
+      BufferedStore buffer = spillKeys(store);
+      buffer.put(createKey("A"), OffsetValue.newBuilder().setOffset(2).build());
+      buffer.flush();
+      store.awaitWrites();
+
+      assertThat(isCorruptForPreviousRelease(live)).isFalse();
+    }
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void previousReleaseOpensADatabaseWhoseSpillWasUndone() throws IOException {
+    try (RocksStore store = openStore("live")) {
+      writeKeys(store, "A");
+      spillKeys(store);
+    }
+    try (RocksStore store = openStore("live")) {
+      writeKeys(store, "S1");
+      assertThat(scanKeys(store, "R", "S", 10)).isEmpty();
+    }
+    assertThat(isCorruptForPreviousRelease(directory.resolve("live"))).isFalse();
+  }
+
+  @Test
+  void spillStopsTheStoreInsteadOfWaitingForAHungDisk() {
+    var diskReturn = new CompletableFuture<Boolean>();
+    try (var hungResources = new RocksResources(16 << 20, new DiskLimits(Long.MAX_VALUE), diskReturn::join);
+        var store = new RocksStore(directory.resolve("live"), hungResources, failures::add)) {
+      hungResources.setHungDiskCheck(() -> true);
+      try {
+        assertThat(CompletableFuture.runAsync(() -> spillKeys(store)))
+            .failsWithin(Duration.ofSeconds(30))
+            .withThrowableThat()
+            .withCauseInstanceOf(StoreStoppedException.class);
+      } finally {
+        diskReturn.complete(false);
+      }
+    }
+    assertThat(failures).singleElement().isInstanceOf(StoreStoppedException.class);
+    try (RocksStore store = openStore("live")) {
+      writeKeys(store);
+      assertThat(scanKeys(store, "A", "S", 10)).isEmpty();
+    }
+  }
+
+  /** Returns after the first spill of an entry whose guard key is A. */
+  private static BufferedStore spillKeys(RocksStore store) {
+    var memory = new PartitionMemory(256 << 20);
+    memory.setReplicaCount(12);
+    var buffer = new BufferedStore(store, 1, memory);
+    buffer.enableSpilling(createKey("A"));
+    for (int index = 0; !buffer.hasSpilled(); index++) {
+      buffer.putEncoded(createKey("R" + index), new byte[10_000]);
+    }
+    buffer.disableSpilling();
+    return buffer;
+  }
+
+  /** Reads only the files, as after a crash. Requires a valid applied index if they open. */
+  private static boolean isCorruptForPreviousRelease(Path path) throws IOException {
+    try (RocksDB database = RocksDB.openReadOnly(path.toString())) {
+      assertThat(OffsetValue.parseFrom(database.get(createKey("A").getBytes())).getOffset()).isPositive();
+      return false;
+    } catch (RocksDBException e) {
+      return RocksErrors.translateError(path, e) instanceof CorruptStateException;
+    }
   }
 
   private RocksStore openStore(String name) {
