@@ -7,7 +7,6 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Area | Suspicion |
 |---|---|
 | Replication | The scrub once found a divergent replica, after a hung disk, a snapshot install and power losses. Two reruns did not repeat it, and the harness was not ruled out |
-| Replication | A spill's wait blocks its event loop on a hung disk |
 | Restore | In one run, 1,221 of 1,527 restored obligations ended as `outcome_unknown`, against 23 of 939 on 0.2.0 with other faults. Later fixes withhold still more. No checker bounds this |
 | Memory | Healthy readers of 25 MB pages were cut off once. A worker of another SDK can send a result with millions of attributes in emitted events, which the node parses |
 | Network | HTTP responses have no checksum without TLS |
@@ -18,7 +17,6 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Check | Gap |
 |---|---|
 | The simulation's `declined` | It accepts a late abort of pending work |
-| `LeadershipTest`'s penalty cases | They lack the earlier random loads |
 
 ## Fixes that no tester has tried to break
 

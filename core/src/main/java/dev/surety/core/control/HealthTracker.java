@@ -21,7 +21,9 @@ final class HealthTracker {
   private static final int MIN_SLOW_MS = 100;
   private static final int SLOW_RATIO = 4;
 
-  /** A node whose event loops wait less for a core is not starved, however long its commits take. */
+  /**
+   * A node whose event loops wait less for a core is not starved, however long its commits take.
+   */
   private static final int MIN_STARVED_STALL_MS = 10;
 
   /** So that one window with slow commits makes no node sick. */
@@ -143,15 +145,23 @@ final class HealthTracker {
   }
 
   private void scoreResponse(
-      Health health, NodeStatus node, ObservedStatus observed, Map<String, Integer> responsesMs, long stepNs, long nowNs) {
+      Health health,
+      NodeStatus node,
+      ObservedStatus observed,
+      Map<String, Integer> responsesMs,
+      long stepNs,
+      long nowNs) {
     String nodeId = node.getNodeId();
     Comparison response = compareNodes(nodeId, observed, id -> responsesMs.getOrDefault(id, 0));
-    Comparison stall = compareNodes(nodeId, observed, id -> observed.getNode(id).getSignals().getStallMs());
+    Comparison stall =
+        compareNodes(nodeId, observed, id -> observed.getNode(id).getSignals().getStallMs());
     Comparison commit = compareNodes(nodeId, observed, commits::getMeanCommitMs);
     boolean respondsSlowly = response.isOutlier(MIN_SLOW_MS);
     // A probe waits for a core once, and a commit many times.
-    boolean isSlow = respondsSlowly || (stall.isOutlier(MIN_STARVED_STALL_MS) && commit.isOutlier(MIN_SLOW_MS));
-    int responseMs = respondsSlowly ? response.ownMs() : Math.min(commit.ownMs(), MAX_SCORED_COMMIT_MS);
+    boolean isSlow =
+        respondsSlowly || (stall.isOutlier(MIN_STARVED_STALL_MS) && commit.isOutlier(MIN_SLOW_MS));
+    int responseMs =
+        respondsSlowly ? response.ownMs() : Math.min(commit.ownMs(), MAX_SCORED_COMMIT_MS);
     double change = isSlow ? responseMs * (stepNs / 1e9) : -SICK_SCORE * stepNs / RECOVERY_NS;
     health.score = Math.clamp(health.score + change, 0, SICK_SCORE);
     if (health.score == 0) {
@@ -164,16 +174,23 @@ final class HealthTracker {
                 : RECOVERY_NS;
       }
       health.relapseEndNs = nowNs + health.probationNs + MAX_PROBATION_NS;
-      health.slowness = respondsSlowly ? describeSlowness(node.getSignals(), responseMs, response.typicalMs())
-          : "It is starved of CPU: it commits in %d ms and the others in %d ms, with an event loop stall of %d ms"
-              .formatted(commit.ownMs(), commit.typicalMs(), stall.ownMs());
+      health.slowness =
+          respondsSlowly
+              ? describeSlowness(node.getSignals(), responseMs, response.typicalMs())
+              : "It is starved of CPU: it commits in %d ms and the others in %d ms, with an event loop stall of %d ms"
+                  .formatted(commit.ownMs(), commit.typicalMs(), stall.ownMs());
     }
   }
 
-  private static Comparison compareNodes(String nodeId, ObservedStatus observed, ToIntFunction<String> getTimeMs) {
+  private static Comparison compareNodes(
+      String nodeId, ObservedStatus observed, ToIntFunction<String> getTimeMs) {
     int ownMs = getTimeMs.applyAsInt(nodeId);
     int[] othersMs =
-        observed.nodes().keySet().stream().filter(id -> !id.equals(nodeId)).mapToInt(getTimeMs).sorted().toArray();
+        observed.nodes().keySet().stream()
+            .filter(id -> !id.equals(nodeId))
+            .mapToInt(getTimeMs)
+            .sorted()
+            .toArray();
     return new Comparison(ownMs, othersMs.length == 0 ? ownMs : othersMs[othersMs.length / 2]);
   }
 

@@ -145,7 +145,10 @@ class LargeEntryTest {
     store.isStopped = true;
     long index = machine.getState().getAppliedIndex();
     while (catchThrowable(machine::flushChanges) == null) {
-      machine.applyBatch(++index, createBatch(createAppend((int) index, 1, "1".repeat(200_000))), StateObserver.NONE);
+      machine.applyBatch(
+          ++index,
+          createBatch(createAppend((int) index, 1, "1".repeat(200_000))),
+          StateObserver.NONE);
     }
 
     machine.applyBatch(index + 1, createBatch(createAppend(0, 1, "1")), StateObserver.NONE);

@@ -144,7 +144,9 @@ final class ReplicaSet implements AutoCloseable {
       } else if (entry.corruption != null) {
         discardReplica(entry, entry.corruption, placement);
       } else if (entry.needsReopening) {
-        LOG.atWarn().addKeyValue("group", entry.name).log("Reopening a replica after a full or hung disk");
+        LOG.atWarn()
+            .addKeyValue("group", entry.name)
+            .log("Reopening a replica after a full or hung disk");
         entry.suspendReplica();
       } else if (entry.damage != null
           && rebuildCheck.claimRebuild(

@@ -203,9 +203,14 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   public void awaitWrites() {
     CompletableFuture<Boolean> written = enqueueTask(() -> {}).thenApply(_ -> true);
     try {
-      while (!written.copy().completeOnTimeout(false, DISK_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS).join()) {
+      while (!written
+          .copy()
+          .completeOnTimeout(false, DISK_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS)
+          .join()) {
         if (isWaitingForSpace || resources.isDiskHung()) {
-          var failure = new StoreStoppedException(new IOException("The writes to " + directory + " wait for a full or hung disk"));
+          var failure =
+              new StoreStoppedException(
+                  new IOException("The writes to " + directory + " wait for a full or hung disk"));
           writeFailure = failure;
           onWriteFailure.accept(failure);
           throw failure;

@@ -266,7 +266,8 @@ class RocksStoreTest {
   @Test
   void spillStopsTheStoreInsteadOfWaitingForAHungDisk() {
     var diskReturn = new CompletableFuture<Boolean>();
-    try (var hungResources = new RocksResources(16 << 20, new DiskLimits(Long.MAX_VALUE), diskReturn::join);
+    try (var hungResources =
+            new RocksResources(16 << 20, new DiskLimits(Long.MAX_VALUE), diskReturn::join);
         var store = new RocksStore(directory.resolve("live"), hungResources, failures::add)) {
       hungResources.setHungDiskCheck(() -> true);
       try {
@@ -301,7 +302,8 @@ class RocksStoreTest {
   /** Reads only the files, as after a crash. Requires a valid applied index if they open. */
   private static boolean isCorruptForPreviousRelease(Path path) throws IOException {
     try (RocksDB database = RocksDB.openReadOnly(path.toString())) {
-      assertThat(OffsetValue.parseFrom(database.get(createKey("A").getBytes())).getOffset()).isPositive();
+      assertThat(OffsetValue.parseFrom(database.get(createKey("A").getBytes())).getOffset())
+          .isPositive();
       return false;
     } catch (RocksDBException e) {
       return RocksErrors.translateError(path, e) instanceof CorruptStateException;
