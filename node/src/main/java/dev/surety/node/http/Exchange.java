@@ -276,15 +276,55 @@ final class Exchange {
   /** Escapes can make {@code body} six times as large as the {@code pageBytes} reserved for it. */
   private void sendRenderedPage(ByteBuf body, long pageBytes) {
     long excessBytes = body.readableBytes() - pageBytes;
-    if (request.method().equals(HttpMethod.GET)
+    boolean isRead = request.method().equals(HttpMethod.GET);
+    if (isRead && body.readableBytes() >= LARGE_BODY_BYTES) {
+      sendLargePage(body, pageBytes);
+    } else if (isRead
         && excessBytes > UNBUDGETED_OUTPUT_BYTES
         && !api.unsentBudget().hasCapacity(excessBytes)) {
-      body.release();
-      api.responseBudget().release(pageBytes);
-      sendProblem(createResponseRefusal());
+      refusePage(body, pageBytes, createResponseRefusal());
     } else {
       sendBody(MediaTypes.JSON, body, pageBytes);
     }
+  }
+
+  /**
+   * Reserves before the first byte, while a 429 is possible. No socket takes such a page at once,
+   * so a later refusal would close the connection of a healthy reader.
+   */
+  private void sendLargePage(ByteBuf body, long pageBytes) {
+    Principal owner = getPrincipal();
+    long shareBytes = Math.min(body.readableBytes(), api.unsentShares().getMaxShare());
+    long excessBytes =
+        body.readableBytes() - pageBytes > UNBUDGETED_OUTPUT_BYTES
+            ? body.readableBytes() - pageBytes
+            : 0;
+    try {
+      api.unsentShares().reserveAmount(owner, shareBytes);
+    } catch (ApiException e) {
+      refusePage(body, pageBytes, e);
+      return;
+    }
+    if (excessBytes > 0 && !api.unsentBudget().tryReserve(excessBytes)) {
+      api.unsentShares().releaseAmount(owner, shareBytes);
+      refusePage(body, pageBytes, createResponseRefusal());
+      return;
+    }
+    ChannelFuture written = connection.sendResponse(200, MediaTypes.JSON, body);
+    finishRequest(200);
+    limitTransferTime(written)
+        .addListener(
+            _ -> {
+              api.unsentShares().releaseAmount(owner, shareBytes);
+              api.unsentBudget().release(excessBytes);
+              api.responseBudget().release(pageBytes);
+            });
+  }
+
+  private void refusePage(ByteBuf body, long pageBytes, ApiException refusal) {
+    body.release();
+    api.responseBudget().release(pageBytes);
+    sendProblem(refusal);
   }
 
   private ApiException createResponseRefusal() {

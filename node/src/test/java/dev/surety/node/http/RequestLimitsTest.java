@@ -151,11 +151,40 @@ class RequestLimitsTest extends NodeTestBase {
 
   @Test
   void boundsUnreadResponsesByTheirRenderedSize() throws Exception {
+    appendEscapedEvents("escaped");
+    try (ApiServer server = startServer(8 << 20, Duration.ofSeconds(60))) {
+      ApiCaller.readUntil(openSocket(connect(server), "GET /v1/streams/escaped/events"), "200 OK");
+
+      connect(server).get("/v1/streams/escaped/events").problem(429);
+      closeSockets();
+      TestNode.waitUntil(
+          "the response is released",
+          () -> connect(server).get("/v1/streams/escaped/events").status() == 200);
+    }
+  }
+
+  @Test
+  void refusesALargePagePastItsPrefixsShareBeforeItsFirstByte() throws Exception {
+    appendEscapedEvents("share-1");
+    String token = createToken("share", "share-");
+    try (ApiServer server = startServer(28 << 20, Duration.ofSeconds(60))) {
+      ApiCaller tenant = connect(server).withToken(token);
+      String request = "GET /v1/streams/share-1/events";
+      ApiCaller.readUntil(openSocket(tenant, request), "200 OK");
+
+      assertThat(ApiCaller.readUntil(openSocket(tenant, request), "\r\n")).contains(" 429 ");
+      closeSockets();
+      TestNode.waitUntil(
+          "the share is released", () -> tenant.get("/v1/streams/share-1/events").status() == 200);
+    }
+  }
+
+  private void appendEscapedEvents(String stream) throws Exception {
     // Each control character takes 6 bytes in JSON, and the kernel buffers less than 12 MB.
     for (String id : List.of("a", "b")) {
       api.send(
               "POST",
-              "/v1/streams/escaped/events",
+              "/v1/streams/" + stream + "/events",
               BodyPublishers.ofString("\1".repeat(1_000_000)),
               "content-type",
               "text/plain",
@@ -168,15 +197,6 @@ class RequestLimitsTest extends NodeTestBase {
               "ce-type",
               "t")
           .json();
-    }
-    try (ApiServer server = startServer(8 << 20, Duration.ofSeconds(60))) {
-      ApiCaller.readUntil(openSocket(connect(server), "GET /v1/streams/escaped/events"), "200 OK");
-
-      connect(server).get("/v1/streams/escaped/events").problem(429);
-      closeSockets();
-      TestNode.waitUntil(
-          "the response is released",
-          () -> connect(server).get("/v1/streams/escaped/events").status() == 200);
     }
   }
 
