@@ -33,7 +33,9 @@ with support.create_deployment() as deployment:
     access_support.start_nodes(deployment, 1, get_option("heap", "256m"))
     for index in range(4):
         headers = {"Content-Type": "text/plain", "ce-specversion": "1.0", "ce-source": "/test", "ce-type": "t"}
-        status, _ = send_request("POST", PATH, deployment.token, b"\x01" * 1_040_000, 0, {**headers, "ce-id": str(index)})
+        status, _ = send_request(
+            "POST", PATH, deployment.token, b"\x01" * 1_040_000, 0, {**headers, "ce-id": str(index)}
+        )
         support.require_precondition(status == 200, "the append is acknowledged")
     token = access_support.create_token(deployment, "acme", ["read"], stream_prefix="acme-")
     token = deployment.token if "--root" in sys.argv else token

@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.port.ProviderCall;
+import dev.surety.protocol.DeliveryResult;
+import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.ResourceBudget;
+import dev.surety.protocol.StateEntry;
+import dev.surety.protocol.TimerChange;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +57,46 @@ class MemoryBudgetTest {
         .hasSize(OBLIGATION_COUNT + 1);
     assertThat(memory.calls.getUsed()).isZero();
     assertThat(memory.commands.getUsed()).isZero();
+  }
+
+  @Test
+  void countsTheObjectsOfACommitWithManySmallOutputs() {
+    fixture.workerResponds = false;
+    fixture.append("s", PartitionFixture.createEvent("a", "x"));
+    fixture.commitsStalled = true;
+    DeliveryResult.Builder result = createResult();
+    result
+        .addOutputsBuilder()
+        .addAllTimerChanges(
+            Collections.nCopies(10_000, TimerChange.newBuilder().setName("t").build()));
+
+    fixture.partition.handleDeliveryResult(fixture, result.build());
+
+    assertThat(memory.commands.getUsed()).isGreaterThan(1 << 20);
+    fixture.resumeCommits();
+    assertThat(memory.commands.getUsed()).isZero();
+  }
+
+  @Test
+  void countsAResultWhileItsStateChangesAreValidated() {
+    fixture.workerResponds = false;
+    fixture.append("s", PartitionFixture.createEvent("a", "x"));
+    var change = StateEntry.newBuilder().setKey("k").setValueJson(ByteString.copyFromUtf8("1"));
+    ByteString changes =
+        EncodedStateEntries.encodeEntries(Collections.nCopies(20_000, change.build()));
+
+    fixture.partition.handleDeliveryResult(
+        fixture, createResult().setEncodedStateChanges(changes).build());
+
+    assertThat(memory.commands.getUsed()).isGreaterThan(changes.size());
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(memory.commands.getUsed()).isZero();
+  }
+
+  private DeliveryResult.Builder createResult() {
+    return DeliveryResult.newBuilder()
+        .setEpoch(fixture.deliveries.getLast().getEpoch())
+        .setProcessedCount(1);
   }
 
   @Test

@@ -35,13 +35,16 @@ public final class InputValidator {
     }
   }
 
+  /** Returns what counts against {@link Limits#MAX_OUTPUT_COUNT}. */
+  public static int countOutputs(EventOutput output) {
+    return output.getObligationsCount()
+        + output.getEmittedEventsCount()
+        + output.getTimerChangesCount()
+        + output.getCancelledSupersedeKeysCount();
+  }
+
   public static void validateOutput(EventOutput output) {
-    int outputCount =
-        output.getObligationsCount()
-            + output.getEmittedEventsCount()
-            + output.getTimerChangesCount()
-            + output.getCancelledSupersedeKeysCount();
-    checkMaximum("output of one event", outputCount, Limits.MAX_OUTPUT_COUNT, "items");
+    checkMaximum("output of one event", countOutputs(output), Limits.MAX_OUTPUT_COUNT, "items");
     for (String key : output.getCancelledSupersedeKeysList()) {
       validateName("supersede_key", key);
     }

@@ -2,6 +2,7 @@ package dev.surety.worker;
 
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.DeliveryStarted;
+import dev.surety.protocol.HeapSizes;
 import dev.surety.protocol.NodeMessage;
 import dev.surety.protocol.WorkerHello;
 import dev.surety.protocol.WorkerMessage;
@@ -128,7 +129,7 @@ final class NodeSession implements ResultSink {
           long byteCount = 0;
           while (byteCount < WorkerProtocol.TARGET_MESSAGE_BYTES && !results.isEmpty()) {
             DeliveryResult result = results.remove();
-            byteCount += result.getSerializedSize();
+            byteCount += HeapSizes.estimateBytes(result);
             message.addResults(result);
           }
           socket.writeMessage(message.build());

@@ -17,12 +17,14 @@ import dev.surety.worker.host.HostRunner;
 import dev.surety.worker.host.LoadedProcessor;
 import dev.surety.worker.host.StateCache;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -92,6 +94,7 @@ class DeliveryExecutorTest implements ResultSink {
         blockedEvents.release();
         throw new OutOfMemoryError("test");
       }
+      case "cancel-timers" -> IntStream.range(0, 4000).forEach(id -> context.cancelTimer("t" + id));
       case "sleep" -> Thread.sleep(1);
       default -> {}
     }
@@ -497,6 +500,16 @@ class DeliveryExecutorTest implements ResultSink {
     DeliveryResult result = results.take();
 
     assertThat(result.getProcessedCount()).isEqualTo(1);
+    assertThat(result.getError()).isEmpty();
+  }
+
+  @Test
+  void deliveryStopsAfterTenThousandOutputs() throws Exception {
+    submit(createDelivery("s", 1, Collections.nCopies(5, "cancel-timers").toArray(String[]::new)));
+
+    DeliveryResult result = results.take();
+
+    assertThat(result.getProcessedCount()).isEqualTo(3);
     assertThat(result.getError()).isEmpty();
   }
 

@@ -3,6 +3,7 @@ package dev.surety.core.dispatch;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.EncodedStateEntries;
+import dev.surety.protocol.HeapSizes;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.StateEntry;
@@ -30,7 +31,14 @@ public final class EncodedChangesValidator {
       LeaderContext context, DeliveryResult result, Consumer<DeliveryResult> onValidated) {
     this.context = context;
     this.result = result;
-    this.onValidated = onValidated;
+    // The list of changes has its own copy of their bytes.
+    long heapBytes = HeapSizes.estimateBytes(result) + result.getEncodedStateChanges().size();
+    context.batcher().addBudgetedBytes(heapBytes);
+    this.onValidated =
+        validated -> {
+          context.batcher().addBudgetedBytes(-heapBytes);
+          onValidated.accept(validated);
+        };
   }
 
   public void validateChanges() {

@@ -7,6 +7,7 @@ import dev.surety.core.state.CommandResult;
 import dev.surety.core.store.BufferedStore;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
+import dev.surety.protocol.HeapSizes;
 import dev.surety.protocol.ResourceBudget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -38,7 +39,11 @@ public final class CommandBatcher {
   private static final int MIN_BUDGETED_BYTES = 4 << 10;
 
   private record Submission(
-      Command command, long costBytes, long queuedNs, Consumer<CommandResult> onResult) {}
+      Command command,
+      long costBytes,
+      long budgetedBytes,
+      long queuedNs,
+      Consumer<CommandResult> onResult) {}
 
   private final LeaderLog log;
   private final Clock clock;
@@ -84,12 +89,11 @@ public final class CommandBatcher {
     }
     Command command = normalizeText(builder.build());
     long costBytes = command.getSerializedSize() + estimateWrittenBytes.applyAsLong(command);
-    queue.addLast(new Submission(command, costBytes, clock.getMonotonicNs(), onResult));
+    long heapBytes = estimateBudgetedBytes(command);
+    queue.addLast(new Submission(command, costBytes, heapBytes, clock.getMonotonicNs(), onResult));
     queuedCostBytes += costBytes;
     queuedBytes += command.getSerializedSize();
-    if (isBudgeted(command)) {
-      addBudgetedBytes(command.getSerializedSize());
-    }
+    addBudgetedBytes(heapBytes);
   }
 
   /** Lets the queued commands be proposed beside an entry in flight, up to a moderate load. */
@@ -155,9 +159,7 @@ public final class CommandBatcher {
     }
     List<Submission> submissions = inFlight.removeFirst();
     for (Submission submission : submissions) {
-      if (isBudgeted(submission.command())) {
-        addBudgetedBytes(-submission.command().getSerializedSize());
-      }
+      addBudgetedBytes(-submission.budgetedBytes());
     }
     int index = 0;
     try {
@@ -190,13 +192,17 @@ public final class CommandBatcher {
         : command;
   }
 
-  private static boolean isBudgeted(Command command) {
-    return command.getSerializedSize() >= MIN_BUDGETED_BYTES && !command.hasAppend();
+  private static long estimateBudgetedBytes(Command command) {
+    long heapBytes = command.hasAppend() ? 0 : HeapSizes.estimateBytes(command);
+    return heapBytes >= MIN_BUDGETED_BYTES ? heapBytes : 0;
   }
 
-  private void addBudgetedBytes(long byteCount) {
-    budgetedBytes += byteCount;
-    budget.forceReserve(byteCount);
+  /** Changes what this term holds of the node's budget of commands. Its end releases the rest. */
+  public void addBudgetedBytes(long byteCount) {
+    if (byteCount != 0) {
+      budgetedBytes += byteCount;
+      budget.forceReserve(byteCount);
+    }
   }
 
   private int getInFlightLimit() {

@@ -6,6 +6,7 @@ import dev.surety.protocol.Command;
 import dev.surety.protocol.Commit;
 import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.EventOutput;
+import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.StreamRecord;
 import org.jspecify.annotations.Nullable;
@@ -55,11 +56,7 @@ public final class CommandCosts {
   private static long countKeys(Commit commit) {
     long outputCount = 0;
     for (EventOutput output : commit.getOutputsList()) {
-      outputCount +=
-          output.getObligationsCount()
-              + output.getEmittedEventsCount()
-              + output.getCancelledSupersedeKeysCount()
-              + output.getTimerChangesCount();
+      outputCount += InputValidator.countOutputs(output);
     }
     return EncodedStateEntries.listChanges(commit).size() + KEYS_PER_OUTPUT * outputCount;
   }

@@ -26,6 +26,7 @@ import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.FlushedChanges;
 import dev.surety.protocol.FlushedChangesPart;
+import dev.surety.protocol.HeapSizes;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ProviderDefinition;
@@ -176,7 +177,7 @@ public final class LocalPartitions implements LocalLeaders {
     }
     resultsByPartition.forEach(
         (index, group) -> {
-          long byteCount = group.stream().mapToLong(DeliveryResult::getSerializedSize).sum();
+          long byteCount = group.stream().mapToLong(HeapSizes::estimateBytes).sum();
           memory.commands.forceReserve(byteCount);
           postTask(
               index,

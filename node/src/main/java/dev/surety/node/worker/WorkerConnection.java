@@ -6,6 +6,7 @@ import dev.surety.node.WorkerRegistry;
 import dev.surety.protocol.DeliveredEvent;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.EncodedAttributes;
+import dev.surety.protocol.HeapSizes;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.NodeMessage;
@@ -56,9 +57,6 @@ final class WorkerConnection implements WorkerLink {
 
   /** Smaller messages are bounded by the credit of a worker, and skip the shared counter. */
   private static final int MIN_BUDGETED_BYTES = 4 << 10;
-
-  /** Counts toward the size of a message, so that few parsed attributes are held at once. */
-  private static final int PARSED_ATTRIBUTE_BYTES = 140;
 
   /** Silence is counted in timer ticks, so that a pause of this node does not evict its workers. */
   private static final int MAX_SILENT_TICK_COUNT =
@@ -168,7 +166,7 @@ final class WorkerConnection implements WorkerLink {
         Delivery delivery = deliveries.get(index++);
         if (!hello.getAcceptsEncodedAttributes()) {
           Delivery.Builder decoded = delivery.toBuilder();
-          byteCount += decodeAttributes(decoded) * PARSED_ATTRIBUTE_BYTES;
+          byteCount += decodeAttributes(decoded) * HeapSizes.ITEM_BYTES;
           delivery = decoded.build();
         }
         if (delivery.getEncodedState().isEmpty()) {

@@ -33,6 +33,7 @@ public final class DeliveryRun {
   private @Nullable EventContext context;
   private @Nullable Throwable failure;
   private long outputBytes;
+  private int outputCount;
   private boolean stopped;
   private boolean resultTaken;
 
@@ -155,6 +156,9 @@ public final class DeliveryRun {
     }
     if (output != null) {
       result.addOutputs(output);
+      // A node parses a whole result, and applies it in one task.
+      outputCount += InputValidator.countOutputs(output);
+      stopped = outputCount >= Limits.MAX_OUTPUT_COUNT;
     }
     result.setProcessedCount(result.getProcessedCount() + 1);
     return hasNextEvent();
