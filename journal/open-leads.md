@@ -16,7 +16,6 @@ Model testers named these. None is reproduced on real processes unless it says s
 
 | Check | Gap |
 |---|---|
-| The simulation's `declined` | It accepts a late abort of pending work |
 
 ## Fixes that no tester has tried to break
 

@@ -6,7 +6,7 @@ docs/guarantees.md states each assumption.
 ## A deleted Slack message is posted again
 
 A post gets no answer. In one history Slack dropped it. In the other Slack posted it, and somebody deleted it before the lookup. Slack's page on `message_deleted` says:
-"The original message will no longer return in history calls". Never resending would lose the message in the first history, which is the common one.
+"The original message will no longer return in history calls". So the first history needs a resend, the second forbids it, and every request gets the same reply in both. Never resending would turn each lost post into `outcome_unknown`.
 Only the Events API reports the deletion. It needs an inbound endpoint, and a missing event proves nothing.
 
 One case does leave a trace, and is fixed: a deleted message with replies becomes a tombstone, which now keeps the doubt. A row of `VendorConnectorsTest.readsResponse` shows it.
@@ -16,9 +16,9 @@ The subtype `tombstone` is from the changelog of slack-cleaner, not from Slack's
 
 A provider without a lookup answers 202, and replays that under the key. It finishes the work in one history and drops it in the other. The outcome says that the provider
 observed the request exactly once, which is true in both. The only other true outcome is `outcome_unknown` for every request to such a receiver, each after a day of a blocked lane.
-A provider that would replay its final answer could be asked again, but nothing in its contract says so. It has to answer `"state":"pending"`.
+A provider that would replay its final answer could be asked again, but nothing in its contract says so. Asking for any fixed time would not help either, since the work can be dropped just after it. It has to answer `"state":"pending"`.
 
-The cases that can be told apart are fixed: a 202 is pending if the contract has `abort`, and unknown if its `state` names unfinished work.
+The cases that can be told apart are fixed: a 202 is pending if the contract has `abort`, and unknown if it has a `state` that is no known success.
 `HttpConnectorTest.asksAProviderThatCanTellInsteadOfGuessing` shows the first.
 
 ## A refund that fails late stays `fulfilled`

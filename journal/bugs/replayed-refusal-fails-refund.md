@@ -6,4 +6,4 @@
 - **Fix.** It delays only that refund, as it already did for a charge.
 - **Not done, or wrong at first.** A new key would be faster, but a restore forgets which key was used.
 - **Test.** `VendorConnectorsTest.stripeTakesNoReplayedRefusalOfARefundForACurrentOne`
-- **Cost.** The refund blocks its lane until Stripe prunes the key, or until it is cancelled.
+- **Cost.** The refund blocks its lane until Stripe prunes the key, until it is cancelled, or for [a shorter `refusal_timeout`](refused-refund-ignores-refusal-timeout.md).

@@ -133,6 +133,15 @@ class ReplyBodyTest {
           {"rate":NaN,"sta              | UNKNOWN
           {"rate":{"a":1}               | UNKNOWN
           {'state': 'declined'}         | UNKNOWN
+          {"state":"applied","a":NaN}   | APPLIED
+          {"a":NaN,"b":{"state":"CA"}}  | APPLIED
+          {"a":NaN,"state":"declined"}  | UNKNOWN
+          {"state":"applied","state":"declined"} | UNKNOWN
+          {"a":NaN} {"state":"declined"} | UNKNOWN
+          {'a': True, 'state': 'failed'} | UNKNOWN
+          <script>f({state: 1})</script> | APPLIED
+          <b>Warning</b>{"state":"bounced"} | UNKNOWN
+          <pre>{"state":"declined"}</pre> | UNKNOWN
           {"state":"unblocked"}         | APPLIED
           {"state":"failover_complete"} | UNKNOWN
           {"state":"paymentFailed"}     | UNKNOWN

@@ -223,6 +223,77 @@ class BacklogTest {
   }
 
   @Test
+  void pendingJobsTakeTurnsInAFullLaneTable() {
+    var memory = new PartitionMemory(2L << 30);
+    memory.setReplicaCount(3_000);
+    memory.extraLanes.forceReserve(memory.extraLanes.getLimit());
+    int jobCount = 4 * memory.scaleLimit(125_000);
+    var small =
+        new PartitionFixture(
+            EffectTestBase.KEYS_AND_LOOKUP, PartitionSettings.DEFAULT.withMemory(memory));
+    small.provider = call -> EvidenceKind.EVIDENCE_KIND_PENDING;
+    small.processor =
+        event ->
+            IntStream.range(0, jobCount)
+                .mapToObj(index -> createObligation("t" + index).build())
+                .toList();
+    small.append("s", createEvent("a", "t"));
+
+    for (int round = 0; round < 2; round++) {
+      small.advanceTime(Duration.ofSeconds(90));
+      assertThat(small.calls.stream().map(call -> call.id().offset()).distinct().count())
+          .isEqualTo(jobCount);
+      small.calls.clear();
+    }
+  }
+
+  @Test
+  void queuesAnotherAccountAfterFurtherProvidersHaveLoweredTheLimit() {
+    var memory = new PartitionMemory(2L << 30);
+    memory.setReplicaCount(500);
+    memory.extraLanes.forceReserve(memory.extraLanes.getLimit());
+    var small = new PartitionFixture(KEYS_ONLY, PartitionSettings.DEFAULT.withMemory(memory));
+    small.permitsAvailable = false;
+    small.processor =
+        event ->
+            IntStream.range(0, memory.scaleLimit(125_000))
+                .mapToObj(index -> createObligation("t" + index).setAccount("paused").build())
+                .toList();
+    small.append("s", createEvent("a", "t"));
+    small.configure(next -> next.addProviders(next.getProviders(0).toBuilder().setName("chat")));
+
+    small.processor = event -> List.of(createObligation("live").setAccount("live").build());
+    small.append("live", createEvent("a", "t"));
+    small.advanceTime(Duration.ofSeconds(5));
+
+    assertThat(small.queuedRequests.values())
+        .anyMatch(each -> each.request().stream().equals("live"));
+  }
+
+  @Test
+  void manyProvidersStayWithinTheTotalLimit() {
+    var memory = new PartitionMemory(2L << 30);
+    memory.setReplicaCount(500);
+    memory.extraLanes.forceReserve(memory.extraLanes.getLimit());
+    var small = new PartitionFixture(KEYS_ONLY, PartitionSettings.DEFAULT.withMemory(memory));
+    small.permitsAvailable = false;
+    small.processor =
+        event ->
+            IntStream.range(0, 1_000)
+                .mapToObj(
+                    index -> createObligation("t" + index).setProvider(event.getType()).build())
+                .toList();
+    List<String> names = IntStream.range(0, 10).mapToObj(index -> "p" + index).toList();
+    for (String name : names) {
+      small.configure(next -> next.addProviders(next.getProviders(0).toBuilder().setName(name)));
+    }
+
+    names.forEach(name -> small.append("s", createEvent(name, name)));
+
+    assertThat(small.queuedRequests.size()).isBetween(1_000, memory.scaleLimit(125_000));
+  }
+
+  @Test
   void resolutionWaitsForAFormerLeaderBesideAFullLaneTable() {
     var memory = new PartitionMemory(2L << 20);
     memory.setReplicaCount(1);

@@ -39,6 +39,31 @@ class EvidenceRetentionTest extends EffectTestBase {
     assertThat(getState("s")).isEqualTo(sendCount == 2 ? FULFILLED : UNKNOWN);
   }
 
+  @ParameterizedTest
+  @CsvSource({"EVIDENCE_KIND_PENDING, accepted", "EVIDENCE_KIND_UNKNOWN, failed/declined"})
+  void abortsAfterUnansweredLookupsOnlyNearTheEndOfTheRetention(
+      EvidenceKind lookupReply, String expectedState) {
+    startPartition(
+        KEYS_AND_LOOKUP.toBuilder().setKeyRetentionMs(3_600_000).setAbort(true).build(),
+        EVIDENCE_KIND_UNKNOWN,
+        EVIDENCE_KIND_UNKNOWN);
+    fixture.changeProvider(provider -> provider.setDoubtTimeoutMs(3_600_000));
+    fixture.provider =
+        call ->
+            call.kind() == CALL_KIND_ABORT
+                ? EvidenceKind.EVIDENCE_KIND_ABORTED
+                : EVIDENCE_KIND_UNKNOWN;
+    recordObligation("s");
+    advanceSeconds(2_100);
+    assertThat(getState("s")).isEqualTo("in_doubt");
+
+    fixture.provider =
+        call -> call.kind() == CALL_KIND_ABORT ? EvidenceKind.EVIDENCE_KIND_ABORTED : lookupReply;
+    advanceSeconds(1_500);
+
+    assertThat(getState("s")).isEqualTo(expectedState);
+  }
+
   @Test
   void aRaisedDoubtTimeoutDoesNotExtendTheRetentionOfAnEarlierAttempt() {
     startPartition(LOOKUP, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_UNKNOWN);

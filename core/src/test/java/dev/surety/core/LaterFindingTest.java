@@ -2,6 +2,7 @@ package dev.surety.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.ErrorCode;
@@ -12,6 +13,7 @@ import dev.surety.protocol.Outcome;
 import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.ResolveDoubt;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An unknown outcome accepts findings until one says what happened. */
@@ -52,6 +54,33 @@ class LaterFindingTest extends EffectTestBase {
                 .getError()
                 .getCode())
         .isEqualTo(ErrorCode.ERROR_CODE_CONFLICT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "EVIDENCE_KIND_THROTTLED, CAUSE_CANCELLED",
+    "EVIDENCE_KIND_UNKNOWN, CAUSE_OUTCOME_UNKNOWN",
+    "EVIDENCE_KIND_APPLIED, CAUSE_NONE"
+  })
+  void copyIsNotSentAgainAfterItsOriginalIsFoundFulfilledDuringItsCall(
+      EvidenceKind reply, Cause expectedCause) {
+    startPartition(KEYS, EvidenceKind.EVIDENCE_KIND_UNKNOWN, EvidenceKind.EVIDENCE_KIND_UNKNOWN);
+    recordObligation("s");
+    advanceSeconds(600);
+    fixture.calls.clear();
+    fixture.stallsCall = call -> true;
+    fixture.operate("s", OperatorRequest.newBuilder().setResubmitOffset(1));
+    long copyOffset = fixture.calls.getFirst().id().offset();
+
+    fixture.operate("s", createFinding(OutcomeKind.OUTCOME_KIND_FULFILLED, Cause.CAUSE_NONE));
+    setReplies(reply, reply);
+    fixture.finishStalledCalls();
+    advanceSeconds(600);
+
+    assertThat(countCalls(CallKind.CALL_KIND_SEND)).isOne();
+    ObligationView copy = fixture.getObligation("s", copyOffset);
+    assertThat(copy.hasSettled()).isTrue();
+    assertThat(copy.getSettled().getOutcome().getCause()).isEqualTo(expectedCause);
   }
 
   private static OperatorRequest.Builder createFinding(OutcomeKind kind, Cause cause) {

@@ -5,7 +5,10 @@ import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.protocol.Contract;
+import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.WaitReason;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +86,26 @@ class StreamBreakerTest extends EffectTestBase {
     advanceSeconds(seconds);
 
     assertThat(getStatistics().getCounts().getFulfilledCount()).isEqualTo(healthyCount);
+  }
+
+  @Test
+  void doubtIsProbedWhileFirstSendsKeepFailing() {
+    startPartition(LONG_KEYS, EvidenceKind.EVIDENCE_KIND_NOT_APPLIED, EVIDENCE_KIND_UNKNOWN);
+    for (int index = 0; index < 8; index++) {
+      fixture.append("s", PartitionFixture.createEvent("e" + index, "locked" + index));
+    }
+    advanceSeconds(120);
+    var replies = new ArrayDeque<>(List.of(EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_APPLIED));
+    fixture.provider =
+        call ->
+            call.obligation().getRequest().getTarget().equals("healthy")
+                ? replies.removeFirst()
+                : EvidenceKind.EVIDENCE_KIND_NOT_APPLIED;
+
+    fixture.append("s", PartitionFixture.createEvent("last", "healthy"));
+    advanceSeconds(120);
+
+    assertThat(getStatistics().getCounts().getFulfilledCount()).isOne();
   }
 
   private void recordTargets(String stream) {

@@ -2,7 +2,9 @@ package dev.surety.connectors.http;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonEOFException;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import dev.surety.sdk.connector.ProviderResponse;
 import java.io.IOException;
 import java.util.Locale;
@@ -13,11 +15,23 @@ final class SuccessBodies {
   private static final Pattern STATE_FIELD =
       Pattern.compile("([\"']state[\"']|[{,]\\s*state)\\s*:");
 
+  /** A page's scripts have states of their own, but a page can also wrap the protocol's reply. */
+  private static final Pattern UNAPPLIED_STATE_FIELD =
+      Pattern.compile("\"state\"\\s*:\\s*\"(pending|declined|aborted|absent|invalid|failed)\"");
+
   /** Bytes that are no text, as of a compression that no header names. */
   private static final Pattern BINARY = Pattern.compile("[\\x00-\\x08\\x0E-\\x1F\\uFFFD]");
 
   private static final JsonFactory JSON =
       JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build();
+
+  private static final JsonFactory LENIENT_JSON =
+      JSON.rebuild()
+          .enable(
+              JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS,
+              JsonReadFeature.ALLOW_SINGLE_QUOTES,
+              JsonReadFeature.ALLOW_UNQUOTED_FIELD_NAMES)
+          .build();
 
   private SuccessBodies() {}
 
@@ -32,14 +46,31 @@ final class SuccessBodies {
     if (body.isEmpty()) {
       return labelledAsJson && endsWithConnection(response);
     }
-    if (STATE_FIELD.matcher(body).find()) {
-      return true;
+    boolean isMarkup = body.startsWith("<") && body.endsWith(">");
+    if ((isMarkup ? UNAPPLIED_STATE_FIELD : STATE_FIELD).matcher(body).find()) {
+      return !isLenientSuccess(body);
     }
     // Some receivers label a word or an id as JSON. No continuation of that could have a state.
     boolean isContainer = body.startsWith("{") || (labelledAsJson && body.startsWith("["));
     return isContainer
         ? mayBeCutOff(response, body)
         : labelledAsJson && BINARY.matcher(body).find();
+  }
+
+  /** Whether {@code body} is one whole object whose own state, if it has one, is applied. */
+  private static boolean isLenientSuccess(String body) {
+    try (JsonParser parser = LENIENT_JSON.createParser(body)) {
+      boolean isSuccess = parser.nextToken() == JsonToken.START_OBJECT;
+      while (isSuccess && parser.nextToken() == JsonToken.FIELD_NAME) {
+        boolean isState = parser.currentName().equals("state");
+        parser.nextToken();
+        isSuccess = !isState || parser.getText().equals("applied");
+        parser.skipChildren();
+      }
+      return isSuccess && parser.nextToken() == null;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   private static boolean endsWithConnection(ProviderResponse response) {

@@ -519,6 +519,7 @@ final class CallRunner {
         kind == EvidenceKind.EVIDENCE_KIND_ABSENT
             && !abort
             && EffectRules.needsAbortForProof(after, call.provider().getContract())
+            && progress.recordAbsence(call.provider().getContract())
             && progress.retention.isEffectRetained(
                 context, call.provider(), CallKind.CALL_KIND_ABORT);
   }

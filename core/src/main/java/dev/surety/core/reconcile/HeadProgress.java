@@ -34,6 +34,9 @@ final class HeadProgress {
 
   private static final int REFUSAL_AGE_DIVISOR = 16;
 
+  /** After the key window, calls are at most this fraction of the abort's retention apart. */
+  private static final int ABORT_RETENTION_DIVISOR = 32;
+
   final long offset;
 
   /** By when the sender of each open attempt has stopped, or will have. */
@@ -102,6 +105,7 @@ final class HeadProgress {
   private long doubtWatchStartNs;
   private boolean keyWindowClosed;
   private long keyWindowClosedNs;
+  private boolean absentSinceKeyWindow;
   private long settingsVersion;
   private long credentialFingerprint;
 
@@ -166,9 +170,24 @@ final class HeadProgress {
     }
   }
 
-  /** An abort that nobody asked for would end running work, which a lookup shows as pending. */
-  boolean needsLookupBeforeAbort() {
-    return lastCallWasAbort || lastLookupStartNs < keyWindowClosedNs;
+  /**
+   * An abort that nobody asked for would end running work, which a lookup shows as pending.
+   *
+   * @param isUrgent a later abort may prove nothing, so an unanswered lookup has to suffice
+   */
+  boolean needsLookupBeforeAbort(boolean isUrgent) {
+    return lastCallWasAbort
+        || lastLookupStartNs < keyWindowClosedNs
+        || !(isUrgent || absentSinceKeyWindow);
+  }
+
+  /** Returns whether the absence that the last lookup reported covers the whole key window. */
+  boolean recordAbsence(Contract contract) {
+    absentSinceKeyWindow =
+        keyWindowClosed
+            && lastLookupStartNs
+                >= keyWindowClosedNs + MILLISECONDS.toNanos(contract.getLookupLagMs());
+    return absentSinceKeyWindow;
   }
 
   /** Whether the last reply is so old that the provider may have finished and forgotten work. */
@@ -222,6 +241,10 @@ final class HeadProgress {
           long retentionMs = EvidenceRetention.getRetentionMs(provider, CallKind.CALL_KIND_LOOKUP);
           delayMs = Math.min(delayMs, (double) retentionMs / RetentionClock.RENEWAL_COUNT);
         }
+      }
+      if (keyWindowClosed && !outdatedSettings) {
+        long retentionMs = EvidenceRetention.getRetentionMs(provider, CallKind.CALL_KIND_ABORT);
+        delayMs = Math.min(delayMs, (double) retentionMs / ABORT_RETENTION_DIVISOR);
       }
     }
     return lastReplyNs + (long) (delayMs * jitter * 1e6);

@@ -32,6 +32,10 @@ final class Lane {
 
   final Id id;
   final ProviderLanes group;
+  final long trackedSinceNs;
+
+  /** The account of the lane's head. */
+  String account;
 
   /** Commands and calls that are under way. The lane is looked at again after the last one. */
   int pendingCount;
@@ -58,7 +62,9 @@ final class Lane {
   private boolean outdatedSettings;
   private boolean unanswered;
 
-  Lane(Id id, ProviderLanes group) {
+  Lane(Id id, ProviderLanes group, String account, long trackedSinceNs) {
+    this.account = account;
+    this.trackedSinceNs = trackedSinceNs;
     this.id = id;
     this.group = group;
   }

@@ -3,6 +3,7 @@ package dev.surety.core.reconcile;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.memory.PartitionMemory;
+import dev.surety.core.store.Key;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderStatistics;
 import java.util.ArrayDeque;
@@ -24,11 +25,11 @@ final class LaneTable {
   /** An estimate of the heap for one shared lane and its queued permit request. */
   private static final long EXTRA_LANE_BYTES = 768;
 
-  /** This many lanes need no accounting by owner, and are never evicted. */
+  /** This many lanes need no accounting by owner, and are evicted only by rotation. */
   private static final int UNSHARED_LANE_COUNT = 75_000;
 
   /** A provider's part of the limit is at least this, so that its calls can run in parallel. */
-  private static final int MIN_PROVIDER_LANE_COUNT = 1_024;
+  private static final int MIN_PROVIDER_LANE_COUNT = 16;
 
   /** Lanes in doubt may exceed the limit by an eighth, and at least by this many. */
   private static final int MIN_DOUBT_RESERVE_COUNT = 1_024;
@@ -103,6 +104,7 @@ final class LaneTable {
     if (lane != null) {
       return lane;
     }
+    shareExcessLanes(group);
     while (group.totalCost >= getProviderLimit() + group.extraCost && !tryRaiseLimit(group, id)) {
       onLaneOmitted.run();
       Lane victim = group.shares.findVictim(id, account, isNew);
@@ -112,6 +114,71 @@ final class LaneTable {
       removeLane(victim);
     }
     return addLane(id, group, account);
+  }
+
+  /** Tracks a head that a rescan found no room for, if it is that lane's turn. */
+  @Nullable Lane trackByRotation(Key key, String stream, OpenObligation head) {
+    ProviderLanes group = Objects.requireNonNull(groups.get(head.getProvider()));
+    Lane lane = null;
+    while (lane == null) {
+      Lane victim = group.rotation.findVictim(key, group.laneCount, context.getMonotonicNs());
+      if (victim == null) {
+        return null;
+      }
+      removeLane(victim);
+      lane = trackHead(stream, head, /* isNew= */ false);
+    }
+    group.rotation.recordAdmission(key);
+    return lane;
+  }
+
+  void finishRescan() {
+    groups.values().forEach(group -> group.rotation.finishRescan());
+  }
+
+  /** Marks {@code lane} at {@code dueNs}. */
+  void scheduleWake(Lane lane, long dueNs) {
+    lane.wake =
+        context
+            .wakes()
+            .schedule(
+                dueNs,
+                () -> {
+                  cancelWake(lane);
+                  markLane(lane);
+                });
+    lane.group.rotation.addIdleLane(lane);
+  }
+
+  void cancelWake(Lane lane) {
+    if (lane.wake != null) {
+      context.wakes().cancel(lane.wake);
+      lane.wake = null;
+      lane.group.rotation.removeIdleLane(lane);
+    }
+  }
+
+  /** A further provider or replica lowers the limit, which unshared lanes alone could then fill. */
+  private void shareExcessLanes(ProviderLanes group) {
+    int limit = getProviderLimit();
+    if (limit < group.lastLimit) {
+      for (Lane lane : lanes.values()) {
+        if (lane.share == null
+            && lane.group.equals(group)
+            && getUnsharedCost(group) > getUnsharedLimit()) {
+          group.shares.addLane(lane, lane.account);
+        }
+      }
+    }
+    group.lastLimit = limit;
+  }
+
+  private static long getUnsharedCost(ProviderLanes group) {
+    return group.totalCost - group.shares.getTotalCost();
+  }
+
+  private long getUnsharedLimit() {
+    return (long) getProviderLimit() * UNSHARED_LANE_COUNT / RESERVED_LANE_COUNT;
   }
 
   /** Each provider has a fixed part, so that no backlog excludes another provider. */
@@ -139,9 +206,8 @@ final class LaneTable {
   }
 
   private Lane addLane(Lane.Id id, ProviderLanes group, String account) {
-    var lane = new Lane(id, group);
-    if (group.totalCost - group.shares.getTotalCost()
-        >= (long) getProviderLimit() * UNSHARED_LANE_COUNT / RESERVED_LANE_COUNT) {
+    var lane = new Lane(id, group, account, context.getMonotonicNs());
+    if (getUnsharedCost(group) >= getUnsharedLimit()) {
       group.shares.addLane(lane, account);
     }
     lanes.put(id, lane);
@@ -154,10 +220,7 @@ final class LaneTable {
     lane.cancelPermitWait();
     lane.clearConditions();
     breakers.removeLane(lane);
-    if (lane.wake != null) {
-      context.wakes().cancel(lane.wake);
-      lane.wake = null;
-    }
+    cancelWake(lane);
     if (lanes.remove(lane.id, lane)) {
       lane.group.laneCount--;
       lane.group.totalCost -= lane.id.getCost();
@@ -170,6 +233,7 @@ final class LaneTable {
 
   /** Charges the lane to {@code account}, which is that of its head. */
   void updateAccount(Lane lane, String account) {
+    lane.account = account;
     if (lane.share != null && !lane.share.account().equals(account)) {
       lane.group.shares.removeLane(lane.share);
       lane.group.shares.addLane(lane, account);

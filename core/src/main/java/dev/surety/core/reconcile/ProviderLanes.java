@@ -6,6 +6,7 @@ import dev.surety.core.schedule.LatencyEstimate;
 final class ProviderLanes {
   final String provider;
   final LaneShares shares = new LaneShares();
+  final LaneRotation rotation = new LaneRotation();
   final LatencyEstimate latency = new LatencyEstimate();
   int laneCount;
 
@@ -14,6 +15,9 @@ final class ProviderLanes {
 
   /** By how much the node's budget of extra lanes has raised the limit of {@link #totalCost}. */
   int extraCost;
+
+  /** The provider's fixed part of the table when a lane last asked for room. */
+  int lastLimit;
 
   int inDoubtCount;
   int refusedCount;

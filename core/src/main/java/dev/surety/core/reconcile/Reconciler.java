@@ -12,6 +12,7 @@ import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
 import dev.surety.core.store.BufferedStore;
+import dev.surety.core.store.Key;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.EventOutput;
@@ -70,7 +71,11 @@ public final class Reconciler {
             OpenObligation.parser(),
             TAKEOVER_PAGE_INTERVAL_MS,
             this::rescanObligation);
-    scanner.setPassListener(oldest::finishPass);
+    scanner.setPassListener(
+        () -> {
+          oldest.finishPass();
+          lanes.finishRescan();
+        });
   }
 
   public IndexScanner<?> getScanner() {
@@ -82,14 +87,17 @@ public final class Reconciler {
   }
 
   public void markObligation(String stream, long offset, OpenObligation obligation) {
-    markObligation(stream, offset, obligation, /* isNew= */ true);
+    markObligation(stream, offset, obligation, /* rescanKey= */ null);
   }
 
   private void markObligation(
-      String stream, long offset, OpenObligation obligation, boolean isNew) {
+      String stream, long offset, OpenObligation obligation, @Nullable Key rescanKey) {
     deadlines.addDeadline(stream, offset, obligation);
     if (!obligation.hasPreviousOffset() && !isScheduledBeyondHorizon(obligation)) {
-      Lane lane = lanes.trackHead(stream, obligation, isNew);
+      Lane lane = lanes.trackHead(stream, obligation, /* isNew= */ rescanKey == null);
+      if (lane == null && rescanKey != null) {
+        lane = lanes.trackByRotation(rescanKey, stream, obligation);
+      }
       if (lane != null) {
         lanes.markLane(lane);
       }
@@ -220,7 +228,7 @@ public final class Reconciler {
     if (lane != null && lane.permitWait != null && !EffectRules.isPinned(obligation)) {
       deadlines.addDeadline(stream, offset, obligation); // The grant brings the next look.
     } else {
-      markObligation(stream, offset, obligation, /* isNew= */ false);
+      markObligation(stream, offset, obligation, entry.key());
     }
   }
 
@@ -260,10 +268,7 @@ public final class Reconciler {
 
   /** Takes the next step for the lane's head. */
   private void reconcileLane(Lane lane, @Nullable Grant grant) {
-    if (lane.wake != null) {
-      context.wakes().cancel(lane.wake);
-      lane.wake = null;
-    }
+    lanes.cancelWake(lane);
     var keys = new StreamKeys(lane.id.stream());
     LaneEnds ends =
         state.getHead(keys).getOpenObligationCount() == 0
@@ -288,7 +293,7 @@ public final class Reconciler {
     if (decision.step() == Step.WAIT) {
       lanes.breakers.removeLane(lane);
       lane.cancelPermitWait();
-      lane.wake = context.wakes().schedule(decision.nextReconcileNs(), () -> wakeLane(lane));
+      lanes.scheduleWake(lane, decision.nextReconcileNs());
       return;
     }
     PermitRequest request = calls.createPermitRequest(lane, keys, obligation);
@@ -315,11 +320,6 @@ public final class Reconciler {
     return head.getNotBeforeMs() != 0
         && context.isBeyondHorizon(head.getNotBeforeMs())
         && !EffectRules.mayHaveEffect(head);
-  }
-
-  private void wakeLane(Lane lane) {
-    lane.wake = null;
-    lanes.markLane(lane);
   }
 
   private void submitReview(Lane lane, ReviewObligation review) {

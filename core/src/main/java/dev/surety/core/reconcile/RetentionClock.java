@@ -96,13 +96,21 @@ final class RetentionClock {
 
   /** Whether a reply to a call of {@code kind} that arrives now would report any effect. */
   boolean isEffectRetained(LeaderContext context, ProviderDefinition provider, CallKind kind) {
+    return isWithinRetention(context, provider, kind, getMaxWallAgeMs(context), 0);
+  }
+
+  /** Whether less than an eighth of the retention is left for a call of {@code kind}. */
+  boolean isRetentionEnding(LeaderContext context, ProviderDefinition provider, CallKind kind) {
+    long delayMs = EvidenceRetention.getRetentionMs(provider, kind) / 8;
+    return !isWithinRetention(context, provider, kind, getMaxWallAgeMs(context), delayMs);
+  }
+
+  private long getMaxWallAgeMs(LeaderContext context) {
     TimeRange now = context.getTimeRange();
     // Without the monotonic age, a wall clock that is far behind is as suspect as one far ahead.
-    long wallAgeMs =
-        noEffectBefore.exact()
-            ? now.latestMs() - noEffectBefore.wallMs()
-            : now.getMaxDistanceMs(noEffectBefore.wallMs());
-    return isWithinRetention(context, provider, kind, wallAgeMs);
+    return noEffectBefore.exact()
+        ? now.latestMs() - noEffectBefore.wallMs()
+        : now.getMaxDistanceMs(noEffectBefore.wallMs());
   }
 
   /**
@@ -128,12 +136,16 @@ final class RetentionClock {
         !obligation.getAccepted() && Contracts.canProveAbsenceByLookup(provider.getContract());
     long minWallAgeMs = context.getWallMs() - noEffectBefore.wallMs();
     return EvidenceRetention.discountReply(
-        reply, !lookupCanProve && !isWithinRetention(context, provider, kind, minWallAgeMs));
+        reply, !lookupCanProve && !isWithinRetention(context, provider, kind, minWallAgeMs, 0));
   }
 
   /** The wall clock can step back, and the monotonic clock stops in a suspended machine. */
   private boolean isWithinRetention(
-      LeaderContext context, ProviderDefinition provider, CallKind kind, long wallAgeMs) {
+      LeaderContext context,
+      ProviderDefinition provider,
+      CallKind kind,
+      long wallAgeMs,
+      long delayMs) {
     long retentionMs = EvidenceRetention.getRetentionMs(provider, kind);
     long marginMs =
         noEffectBefore.exact()
@@ -141,6 +153,6 @@ final class RetentionClock {
             : EvidenceRetention.getClockMarginMs(provider, kind);
     long monotonicAgeMs =
         NANOSECONDS.toMillis(context.getMonotonicNs() - noEffectBefore.monotonicNs());
-    return Math.max(wallAgeMs, monotonicAgeMs) < retentionMs - marginMs;
+    return Math.max(wallAgeMs, monotonicAgeMs) + delayMs < retentionMs - marginMs;
   }
 }

@@ -203,7 +203,10 @@ final class StepPlanner {
     if (needsAbort) {
       progress.observeClosedKeyWindow(context.getMonotonicNs());
     }
-    boolean prefersLookup = !abortCanProve || (needsAbort && progress.needsLookupBeforeAbort());
+    boolean isUrgent =
+        progress.retention.isRetentionEnding(context, provider, CallKind.CALL_KIND_ABORT);
+    boolean prefersLookup =
+        !abortCanProve || (needsAbort && progress.needsLookupBeforeAbort(isUrgent));
     return prefersLookup && contract.hasLookupLagMs() ? Step.LOOKUP : Step.ABORT;
   }
 

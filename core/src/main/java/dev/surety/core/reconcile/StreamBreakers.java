@@ -49,6 +49,9 @@ final class StreamBreakers {
     private final SequencedSet<Lane> waitingSends = new LinkedHashSet<>();
     private int permitCount;
 
+    /** The part of {@link #permitCount} that is for doubts and polls. */
+    private int doubtPermitCount;
+
     /** Grows with each reply. Only a call that began after the last one can count as a fault. */
     private long replyCount;
 
@@ -110,7 +113,8 @@ final class StreamBreakers {
     lane.isProbe = false;
     Breaker breaker =
         breakers.computeIfAbsent(createKey(request), key -> new Breaker(key, lane.group));
-    return new WatchedPermit(breaker, permit, lane.isUnanswered());
+    return new WatchedPermit(
+        breaker, permit, lane.isUnanswered(), request.purpose() != PermitRequest.Purpose.SEND);
   }
 
   void removeLane(Lane lane) {
@@ -158,15 +162,26 @@ final class StreamBreakers {
                 || breaker.sendIntervalCount % INTERVALS_PER_FIRST_SEND == 0);
     if (!isBlocking(breaker)) {
       releaseLanes(breaker, MAX_UNANSWERED_COUNT);
-    } else if (isSendDue || (breaker.permitCount == 0 && breaker.hasWaitingLane())) {
-      Lane probe = pollLane(breaker, isSendDue);
-      probe.isProbe = true;
-      markLane.accept(probe);
+    } else {
+      if (isSendDue
+          || (breaker.permitCount == 0
+              && breaker.waitingDoubts.isEmpty()
+              && !breaker.waitingSends.isEmpty())) {
+        startProbe(pollLane(breaker, /* prefersSend= */ true));
+      }
+      if (breaker.doubtPermitCount == 0 && !breaker.waitingDoubts.isEmpty()) {
+        startProbe(pollLane(breaker, /* prefersSend= */ false));
+      }
     }
     if (!breaker.hasWaitingLane() && isIdle(breaker)) {
       breaker.failureCount = 0;
     }
     retainIfNeeded(breaker);
+  }
+
+  private void startProbe(Lane lane) {
+    lane.isProbe = true;
+    markLane.accept(lane);
   }
 
   private boolean isIdle(Breaker breaker) {
@@ -203,15 +218,18 @@ final class StreamBreakers {
     /** The retries of a lane that keeps failing say nothing more about its stream. */
     private final boolean hasFailedBefore;
 
+    private final boolean isForDoubt;
     private final long replyCountAtStart;
     private final long startNs = context.getMonotonicNs();
 
-    WatchedPermit(Breaker breaker, Permit permit, boolean hasFailedBefore) {
+    WatchedPermit(Breaker breaker, Permit permit, boolean hasFailedBefore, boolean isForDoubt) {
+      this.isForDoubt = isForDoubt;
       this.breaker = breaker;
       this.permit = permit;
       this.hasFailedBefore = hasFailedBefore;
       replyCountAtStart = breaker.replyCount;
       breaker.permitCount++;
+      breaker.doubtPermitCount += isForDoubt ? 1 : 0;
       if (breaker.unansweredCount++ == 0) {
         breaker.firstUnansweredNs = startNs;
       }
@@ -259,6 +277,7 @@ final class StreamBreakers {
     /** Returns whether no other call has been answered since this one began. */
     private boolean endCall() {
       breaker.permitCount--;
+      breaker.doubtPermitCount -= isForDoubt ? 1 : 0;
       breaker.lastUseNs = context.getMonotonicNs();
       boolean followsLastReply = replyCountAtStart == breaker.replyCount;
       if (followsLastReply) {

@@ -135,7 +135,8 @@ public final class Findings {
       recorded = stream.state.getRecord(stream.keys, offset).getObligationRecorded();
     }
     OpenObligation copy = stream.state.findOpenObligation(stream.keys, offset);
-    if (copy != null && EffectRules.canCancel(copy, stream.state.getProvider(copy).getContract())) {
+    // Also if absence cannot be proved: a resend would resolve the doubt by a second effect.
+    if (copy != null) {
       String message = "The obligation at offset %d, which this one repeats, took effect";
       ObligationWriter.updateObligation(
           stream,

@@ -33,6 +33,10 @@ final class SimulatedProvider {
   private final Contract contract;
   private final Map<String, Operation> operations = new HashMap<>();
   private final Set<String> handles = new HashSet<>();
+
+  /** The keys whose last send or lookup was a lookup that may not have shown the node anything. */
+  private final Set<String> failedLookupKeys = new HashSet<>();
+
   private long outageEndNs;
 
   SimulatedProvider(SimulatedCluster cluster, Contract contract) {
@@ -46,6 +50,12 @@ final class SimulatedProvider {
   }
 
   void receiveRequest(ProviderCall call, Consumer<Evidence> onReply) {
+    String key = call.obligation().getIdempotencyKey();
+    if (call.kind() == CallKind.CALL_KIND_LOOKUP) {
+      failedLookupKeys.add(key);
+    } else if (call.kind() == CallKind.CALL_KIND_SEND) {
+      failedLookupKeys.remove(key);
+    }
     double ambiguity = cluster.scenario.ambiguityProbability();
     boolean outage = cluster.hasFaults() && timeline.getNowNs() < outageEndNs;
     if (cluster.drawFault(ambiguity / 3) || (outage && timeline.drawChance(0.8))) {
@@ -109,6 +119,30 @@ final class SimulatedProvider {
         && cluster.getConfiguration().getRecoveryCount() > 0) {
       cluster.checker.recordRejection(call); // The restore may have forgotten who barred the key.
     }
+    EvidenceKind kind = handleOperation(call, operation, reply);
+    if (operation.state == EvidenceKind.EVIDENCE_KIND_PENDING
+        && hidesPendingWork(call)
+        && timeline.getWallMs() < operation.receivedAtMs + contract.getKeyRetentionMs() / 2) {
+      return EvidenceKind.EVIDENCE_KIND_UNKNOWN;
+    }
+    if (kind == EvidenceKind.EVIDENCE_KIND_PENDING && !cluster.hasFaults()) {
+      failedLookupKeys.remove(call.obligation().getIdempotencyKey());
+    }
+    return kind;
+  }
+
+  /** Such work outlasts its key window, and its calls get errors until then. */
+  private boolean hidesPendingWork(ProviderCall call) {
+    return contract.getAbort()
+        && contract.hasLookupLagMs()
+        && !contract.hasRequestLifetimeMs()
+        && !cluster.scenario.resolvable()
+        && !cluster.restoresCopies
+        && call.obligation().getIdempotencyKey().hashCode() % 4 == 0;
+  }
+
+  private EvidenceKind handleOperation(
+      ProviderCall call, Operation operation, Evidence.Builder reply) {
     return switch (call.kind()) {
       case CALL_KIND_SEND -> handleSend(call, operation);
       case CALL_KIND_LOOKUP -> handleLookup(call, operation, reply);
@@ -160,6 +194,9 @@ final class SimulatedProvider {
 
   /** Work outlasts doubt_timeout only if no outage can, which would end in outcome_unknown. */
   private long drawPendingNs(ProviderCall call) {
+    if (hidesPendingWork(call)) {
+      return contract.getKeyRetentionMs() * 3 / 4 * Timeline.NS_PER_MS;
+    }
     long doubtTimeoutMs = call.provider().getDoubtTimeoutMs();
     if (!cluster.scenario.resolvable()
         && cluster.scenario.faultDurationMs() < doubtTimeoutMs
@@ -222,8 +259,10 @@ final class SimulatedProvider {
   }
 
   private EvidenceKind handleAbort(ProviderCall call, Operation operation) {
+    // Only the last chance of a proof, after a failed lookup, justifies ending pending work.
     if (contract.hasKeyRetentionMs()
-        && operation.state != EvidenceKind.EVIDENCE_KIND_PENDING
+        && (operation.state != EvidenceKind.EVIDENCE_KIND_PENDING
+            || failedLookupKeys.contains(call.obligation().getIdempotencyKey()))
         && timeline.getWallMs() - call.recordedAtMs()
             >= contract.getKeyRetentionMs() / 2 - 2 * cluster.scenario.maxClockOffsetMs()) {
       cluster.checker.recordRejection(call); // An abort after the key window ends as declined.

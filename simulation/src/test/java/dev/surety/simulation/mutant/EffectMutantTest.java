@@ -58,6 +58,12 @@ class EffectMutantTest extends MutantTest {
             "contract.hasKeyRetentionMs();",
             Detector.explore("duplicate effect")),
         new Mutant(
+            "ABORT_WITHOUT_LOOKUP",
+            "core.reconcile.StepPlanner",
+            "progress.needsLookupBeforeAbort(isUrgent)",
+            "false",
+            Detector.simulate("unjustified outcome")),
+        new Mutant(
             "TRUST_EARLY_LOOKUP",
             "core.reconcile.LapseClock",
             "long lapseNs = stopNs + waitNs;",

@@ -12,7 +12,7 @@ class ProgressMutantTest extends MutantTest {
         new Mutant(
             "REFUSAL_IS_FINAL",
             "core.reconcile.RefusalWatch",
-            "(othersSucceed && callStartNs >= confirmationEndNs)",
+            "othersSucceed && callStartNs >= confirmationEndNs",
             "true",
             Detector.simulate("unjustified outcome")),
         new Mutant(
@@ -24,7 +24,7 @@ class ProgressMutantTest extends MutantTest {
         new Mutant(
             "SUCCESS_CONFIRMS_NO_REFUSAL",
             "core.reconcile.RefusalWatch",
-            "(othersSucceed && callStartNs >= confirmationEndNs)",
+            "othersSucceed && callStartNs >= confirmationEndNs",
             "false",
             Detector.runTest(
                 "core.RefusalTest#failsARefusalThatRepeatsAfterOtherWorkHasSucceeded")),
