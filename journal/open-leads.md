@@ -7,7 +7,6 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Area | Suspicion |
 |---|---|
 | Replication | The scrub once found a divergent replica, after a hung disk, a snapshot install and power losses. Two reruns did not repeat it, and the harness was not ruled out |
-| Restore | In one run, 1,221 of 1,527 restored obligations ended as `outcome_unknown`, against 23 of 939 on 0.2.0 with other faults. Later fixes withhold still more. No checker bounds this |
 | Memory | A worker of another SDK or of 0.2.0 can send one result with millions of small outputs or attributes, which the node parses whole |
 | Network | HTTP responses have no checksum without TLS |
 | Speed | Throughput may have fallen by a quarter, and the median resume of `deploy-production` rose by 22%. The leader's new check of each result's JSON is one suspect. Nothing was profiled |
@@ -21,5 +20,3 @@ Model testers named these. None is reproduced on real processes unless it says s
 
 The repairs of testers' finds in the replica fence, the scrub, `ForgottenLineage`, the evidence rules, `SuccessBodies`, the workers' byte credit, the lane limit and the last two of the JSON binding.
 The fixes of the console, the Java client, resubmits and skips were read but not run by a second tester.
-
-Some tests use an API of their fix, and so were never seen to fail: `AdoptionCheckTest`, `RecoveryProposalsTest`, `PlacementVerdictTest`, `MarkerRulesTest` and parts of `ForgottenHistoryTest`.

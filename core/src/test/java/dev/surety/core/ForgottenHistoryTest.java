@@ -192,6 +192,89 @@ class ForgottenHistoryTest {
     assertThat(getCause("next")).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "item, 1, CAUSE_OUTCOME_UNKNOWN",
+    "item, 2, CAUSE_OUTCOME_UNKNOWN",
+    "other, 1, CAUSE_NONE"
+  })
+  void effectOfAnOutcomeIsWithheldIfANewEventOfItsProcessorPrecedesIt(
+      String type, int restoreCount, Cause expected) {
+    createChain(KEYS_ONLY, SETTLED, "first");
+    declareEventType("item");
+    fixture.stateChanges = List.of(createState());
+    fixture.append("s", createEvent("a", "order"));
+    recordRestore(Duration.ofSeconds(1));
+    fixture.append("s", createEvent("b", type));
+    if (restoreCount == 2) {
+      recordRestore(Duration.ofSeconds(1));
+    }
+
+    fixture.grantPermits();
+    fixture.advanceTime(Duration.ofSeconds(15));
+
+    assertThat(getCause("next")).isEqualTo(expected);
+    assertThat(listSentTargets().contains("next")).isEqualTo(expected == Cause.CAUSE_NONE);
+  }
+
+  @Test
+  void effectOfARacingOutcomeIsWithheldIfItsCallReadsAnEmptyState() {
+    createChain(KEYS_ONLY, SETTLED, "first", "second");
+    fixture.readsEmptyState = true;
+    fixture.append("s", createEvent("a", "order"));
+
+    restoreAfter(Duration.ofSeconds(1));
+
+    assertThat(getCause("next")).isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void raceWithholdsOnlyTheFirstDescendantWhoseCallReadsState() {
+    createChain(KEYS_ONLY, SETTLED, "first", "second");
+    fixture.stateChanges = List.of(createState());
+    fixture.append("s", createEvent("a", "order"));
+    fixture.stateChanges = List.of();
+    var chain = fixture.processor;
+    fixture.processor =
+        event -> {
+          fixture.readsEmptyState = mentions(event, "\"next\"");
+          return fixture.readsEmptyState
+              ? List.of(createObligation("last").build())
+              : chain.apply(event);
+        };
+
+    restoreAfter(Duration.ofSeconds(1));
+
+    assertThat(listSentTargets()).containsExactlyInAnyOrder("first", "second", "next");
+    assertThat(getCause("last")).isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
+  }
+
+  /**
+   * The forgotten history had no effect for the steps that are looked up within the key window, and
+   * applied the next one. The provider has since forgotten that, so its absence proves nothing.
+   */
+  @Test
+  void chainStepIsNotSentAfterTheKeyWindowAlthoughEveryEarlierStepWasAbsent() {
+    createChain(KEYS_AND_LOOKUP, SETTLED, "first");
+    fixture.processor =
+        event -> {
+          fixture.permitsAvailable &= listSentTargets().size() < 5;
+          return List.of(createObligation("first").build());
+        };
+    fixture.append("s", createEvent("a", "order"));
+    restoreAfter(Duration.ofSeconds(1));
+    assertThat(listSentTargets()).hasSize(5);
+
+    fixture.advanceTime(Duration.ofMinutes(2));
+    fixture.processor = event -> List.of();
+    fixture.grantPermits();
+    fixture.advanceTime(Duration.ofMinutes(5));
+
+    assertThat(listSentTargets()).hasSize(5);
+    assertThat(listOutcomes().getLast().getOutcome().getCause())
+        .isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
+  }
+
   @Test
   void longChainOfOutcomesAtAProcessorWithStateIsNotWithheld() {
     createChain(KEYS_ONLY, SETTLED, "first");

@@ -111,6 +111,7 @@ final class PartitionFixture
   boolean timeConfirmed = true;
   boolean permitsAvailable = true;
   boolean workerResponds = true;
+  boolean readsEmptyState;
   boolean workerSupportsRerun = true;
   int entryCount;
 
@@ -474,6 +475,7 @@ final class PartitionFixture
                   .setSourceOffset(event.getOffset())
                   .addAllObligations(obligations)
                   .addAllEmittedEvents(emitted)
+                  .setIgnoresState(stateChanges.isEmpty() && !readsEmptyState)
                   .addAllTimerChanges(timers));
         }
       }

@@ -51,6 +51,7 @@ public final class ForgottenAttempts {
         .setDelayMs(Math.max(0, delayMs))
         .setAmbiguityDepth(source.getForgottenTime().getAmbiguityDepth())
         .setMayShareKey(source.getForgottenTime().getMayShareKey())
+        .setFollowsRace(source.getForgottenTime().getFollowsRace())
         .build();
   }
 

@@ -232,7 +232,7 @@ final class CheckpointApplier {
   }
 
   private static void applyOutput(StreamWriter stream, Commit commit, EventOutput output) {
-    StreamRecord source = ForgottenOrder.readSource(stream, commit, output.getSourceOffset());
+    StreamRecord source = ForgottenOrder.readSource(stream, commit, output);
     if (source.getImported() || ReplacedOutcomes.isReplaced(stream.state, stream.keys, source)) {
       return;
     }

@@ -8,6 +8,7 @@ import dev.surety.core.store.BufferedStore;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Commit;
+import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.ObligationSettled;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.PendingTimer;
@@ -38,33 +39,39 @@ final class ForgottenOrder {
     lineage = new ForgottenLineage(stream);
   }
 
-  /** Returns the record at {@code offset}, marked if the keys of its outputs are ambiguous. */
-  static StreamRecord readSource(StreamWriter stream, Commit commit, long offset) {
+  /**
+   * Returns the source of {@code output}, marked if it raced or the output's keys are ambiguous.
+   */
+  static StreamRecord readSource(StreamWriter stream, Commit commit, EventOutput output) {
+    long offset = output.getSourceOffset();
     StreamRecord source = stream.state.getRecord(stream.keys, offset);
     if (!ForgottenRecords.mayBeRepeated(stream, source)
         || source.getForgottenTime().getAmbiguityDepth() > 0) {
       return source;
     }
-    boolean mayRace = ForgottenLineage.isUnordered(source);
-    if (!ForgottenVersions.mayDiffer(stream.state, commit, source)
-        && !(mayRace && new ForgottenOrder(stream).isAmbiguous(commit, offset, source))) {
+    boolean hasRace =
+        ForgottenLineage.isUnordered(source)
+            && new ForgottenOrder(stream).hasRace(commit, offset, source);
+    boolean isAmbiguous =
+        (hasRace && !output.getIgnoresState())
+            || ForgottenVersions.mayDiffer(stream.state, commit, source);
+    if (!hasRace && !isAmbiguous) {
       return source;
     }
     return source.toBuilder()
         .setForgottenTime(
             source.getForgottenTime().toBuilder()
                 .setEarliestMs(ForgottenAttempts.getEarliestTimeMs(source))
-                .setAmbiguityDepth(1))
+                .setFollowsRace(true)
+                .setAmbiguityDepth(isAmbiguous ? 1 : 0))
         .build();
   }
 
-  private boolean isAmbiguous(Commit commit, long offset, StreamRecord source) {
+  /** Whether the forgotten history may have had another state when it ran {@code source}. */
+  private boolean hasRace(Commit commit, long offset, StreamRecord source) {
     ProcessorDefinition processor = state.getProcessor(commit.getCondition().getProcessorId());
-    Checkpoint checkpoint = stream.findCheckpoint(processor.getId());
-    boolean hasState =
-        commit.getStateChangesCount() > 0 || (checkpoint != null && checkpoint.getStateBytes() > 0);
-    return hasState
-        && (hasPendingWork(processor, offset, source) || hasConcurrentRecord(processor, offset));
+    return hasPendingWork(processor, offset, source)
+        || hasConcurrentRecord(processor, offset, source);
   }
 
   /** Whether a record that is not written yet can have preceded {@code source}. */
@@ -123,15 +130,26 @@ final class ForgottenOrder {
   }
 
   /** What precedes an ancestor that the processor has run was checked at that ancestor. */
-  private boolean hasConcurrentRecord(ProcessorDefinition processor, long offset) {
+  private boolean hasConcurrentRecord(
+      ProcessorDefinition processor, long offset, StreamRecord source) {
     long startOffset = lineage.findProcessedAncestor(offset, processor.getId());
+    if (startOffset >= 0 && source.getForgottenTime().getFollowsRace()) {
+      return true;
+    }
     for (long other = stream.getNextOffset() - 1; other > startOffset; other--) {
       if (lineage.exceedsReadLimit()) {
         return true;
       }
       StreamRecord record = lineage.getRecord(other);
-      if (other < offset && record.getTimeMs() < state.getHeader().getRecoveredAtMs()) {
-        return false; // The backup has this record, and so the order of all before it.
+      if (other < offset && record.getRecoveryCount() > source.getRecoveryCount()) {
+        // The history that first ran the source did not have this record.
+        if (EventFilter.matches(processor, record)) {
+          return true;
+        }
+      } else if (other < offset
+          && !ForgottenLineage.isUnordered(record)
+          && record.getTimeMs() < state.getHeader().getRecoveredAtMs()) {
+        return false; // Every backup has this record, and so the order of all before it.
       }
       // Another processor can still answer a later record with an emitted event.
       boolean competes =

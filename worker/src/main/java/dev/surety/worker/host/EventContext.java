@@ -86,7 +86,7 @@ final class EventContext implements ProcessorContext {
     if (output.getTimerChangesCount() > 0) {
       SourceStates.addToTimers(output, state, hasListedKeys ? state.getKeys() : readNames);
     }
-    return output.build();
+    return output.setIgnoresState(!hasListedKeys && readNames.isEmpty()).build();
   }
 
   @Override

@@ -85,6 +85,28 @@ class HostRunnerTest {
   }
 
   @Test
+  void reportsWhichOutputsReadNoState() {
+    HostRunner reader =
+        Deliveries.createRunner(
+            (event, context) -> {
+              switch (event.type()) {
+                case "get" -> assertThat(context.get(COUNT)).isEmpty();
+                case "list" -> assertThat(context.getStateKeyNames()).isEmpty();
+                default -> context.set(COUNT, 1L);
+              }
+              context.recordObligation(Obligation.of("p", "t", 0));
+            },
+            cache);
+
+    assertThat(
+            reader
+                .runDelivery(createDelivery("s", 1, "get", "list", "set").build())
+                .getOutputsList())
+        .extracting(EventOutput::getIgnoresState)
+        .containsExactly(false, false, true);
+  }
+
+  @Test
   void usesCachedStateOnlyAtItsEpoch() {
     runDelivery(createDelivery("s", 1, "large-state", "throw"));
 
