@@ -36,6 +36,7 @@ final class RunFence {
   private final String nodeId;
   private final DiskCheckPorts ports;
   private final LegacyFence legacyFence;
+  private final long minGeneration;
 
   /** Also read by {@link #isNewestRun} on other threads. */
   private final Map<String, ReplicaRun> runs = new ConcurrentHashMap<>();
@@ -43,7 +44,12 @@ final class RunFence {
   /** The peers that hold all of {@link #runs}, or were voters when it last changed. */
   private final Set<String> informedIds = new HashSet<>();
 
-  RunFence(String nodeId, DiskCheckPorts ports) {
+  /**
+   * @param isAdded a move has just placed the replica here. Its generation is at least the current
+   *     time, because an earlier process may have had a fast clock
+   */
+  RunFence(String nodeId, DiskCheckPorts ports, boolean isAdded) {
+    minGeneration = isAdded ? Math.max(ports.getStartTimeMs(), ports.getWallClockMs()) : ports.getStartTimeMs();
     this.nodeId = nodeId;
     this.ports = ports;
     ReplicaState state = ports.getState();
@@ -202,7 +208,7 @@ final class RunFence {
     long runId = ports.getRunId();
     long generation =
         Math.max(
-            ports.getStartTimeMs(),
+            minGeneration,
             earlier.getGeneration() + (earlier.getRunId() == runId ? 0 : 1));
     runs.put(
         nodeId,

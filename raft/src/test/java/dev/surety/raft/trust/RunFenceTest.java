@@ -45,6 +45,17 @@ class RunFenceTest {
   }
 
   @Test
+  void fastClockOfAnEarlierProcessDoesNotEndOneThatRegainsAReplica() {
+    KnownRuns held = passThroughPeer(createFence("a", 2, 9_000));
+    wallClockMs = 10_000;
+
+    RunFence added = createFence("a", 1, 2_000, /* isAdded= */ true);
+
+    assertThat(added.advanceOwnRun("b", held)).isFalse();
+    assertThat(added.isSupersededIn(held)).isFalse();
+  }
+
+  @Test
   void runThatAPeerKeptDuringARollbackEndsNoLaterProcess() {
     KnownRuns kept = passThroughPeer(createFence("a", 2, 1_000));
 
@@ -139,6 +150,10 @@ class RunFenceTest {
   }
 
   private RunFence createFence(String nodeId, long runId, long startTimeMs) {
+    return createFence(nodeId, runId, startTimeMs, /* isAdded= */ false);
+  }
+
+  private RunFence createFence(String nodeId, long runId, long startTimeMs, boolean isAdded) {
     Object ports =
         Proxy.newProxyInstance(
             DiskCheckPorts.class.getClassLoader(),
@@ -157,6 +172,6 @@ class RunFenceTest {
                   case "getState" -> null;
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
-    return new RunFence(nodeId, (DiskCheckPorts) ports);
+    return new RunFence(nodeId, (DiskCheckPorts) ports, isAdded);
   }
 }
