@@ -86,7 +86,9 @@ public final class DiskCheck {
     knownCommit = knownVoters.committed();
     contactIds.addAll(expectedVoterIds);
     this.mode = mode;
-    fence = new RunFence(nodeId, ports, /* isAdded= */ ports.getState() == null && expectedVoterIds.isEmpty());
+    fence =
+        new RunFence(
+            nodeId, ports, /* isAdded= */ ports.getState() == null && expectedVoterIds.isEmpty());
     boolean isResumed = mode == StartMode.RESUMED && getCondition() == DiskCondition.INTACT;
     tokens = new TokenExchange(nodeId, ports, isResumed, fence, this::mergeReport);
     recoveryTerm = mode == StartMode.FORCED ? core.joinForcedRecovery() : 0;

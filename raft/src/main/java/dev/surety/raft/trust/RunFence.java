@@ -49,7 +49,8 @@ final class RunFence {
    *     time, because an earlier process may have had a fast clock
    */
   RunFence(String nodeId, DiskCheckPorts ports, boolean isAdded) {
-    minGeneration = isAdded ? Math.max(ports.getStartTimeMs(), ports.getWallClockMs()) : ports.getStartTimeMs();
+    minGeneration =
+        isAdded ? Math.max(ports.getStartTimeMs(), ports.getWallClockMs()) : ports.getStartTimeMs();
     this.nodeId = nodeId;
     this.ports = ports;
     ReplicaState state = ports.getState();
@@ -207,9 +208,7 @@ final class RunFence {
   private void advancePast(ReplicaRun earlier) {
     long runId = ports.getRunId();
     long generation =
-        Math.max(
-            minGeneration,
-            earlier.getGeneration() + (earlier.getRunId() == runId ? 0 : 1));
+        Math.max(minGeneration, earlier.getGeneration() + (earlier.getRunId() == runId ? 0 : 1));
     runs.put(
         nodeId,
         ReplicaRun.newBuilder()
