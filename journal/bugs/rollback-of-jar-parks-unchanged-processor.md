@@ -11,4 +11,6 @@ would still park a stream in which the newer code has changed another key. An en
 
 **Test.** `RollbackStateTest.rollbackDropsAFieldThatAnEarlierVersionHasRemoved` and `rollbackDropsAFieldThatAnEarlierBuildHasRemoved`.
 
-**Cost.** About 4 bytes for each such entry, which do not count against the state limit. Speed not measured.
+**Regression.** With the two fields, `crashes__one_event_with_many_state_keys_ends_every_start` failed: its worker ran out of a 256 MiB heap. The worker no longer copies the first event's changes.
+
+**Cost.** About 4 stored bytes for each such entry, which do not count against the state limit, and two more fields in each parsed entry. Speed not measured.

@@ -12,7 +12,6 @@ import dev.surety.sdk.Processor;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +28,7 @@ public final class DeliveryRun {
   private final @Nullable HostState state;
   private final Consumer<DeliveryResult> onFinished;
   private final DeliveryResult.Builder result;
-  private final Map<String, StateEntry> changes = new LinkedHashMap<>(4);
+  private Map<String, StateEntry> changes = Map.of();
   private @Nullable EventContext context;
   private @Nullable Throwable failure;
   private long outputBytes;
@@ -87,7 +86,7 @@ public final class DeliveryRun {
       }
       eventContext.keepUnknownFields();
       output = eventContext.buildOutput();
-      eventBytes = validateOutput(hostState, eventContext.getStateChanges(), output);
+      eventBytes = validateOutput(hostState, eventContext.getStateChanges().values(), output);
     } catch (Throwable e) { // Errors such as StackOverflowError belong to the event too.
       recordFailure(e);
       return false;
@@ -140,7 +139,7 @@ public final class DeliveryRun {
 
   private synchronized boolean acceptOutput(
       HostState hostState,
-      Collection<StateEntry> eventChanges,
+      Map<String, StateEntry> eventChanges,
       @Nullable EventOutput output,
       long eventBytes) {
     context = null;
@@ -150,9 +149,11 @@ public final class DeliveryRun {
     if (stopped) {
       return false;
     }
-    hostState.applyChanges(eventChanges);
-    for (StateEntry change : eventChanges) {
-      changes.put(change.getKey(), change);
+    hostState.applyChanges(eventChanges.values());
+    if (changes.isEmpty()) {
+      changes = eventChanges; // A copy of a million entries takes 50 MB.
+    } else {
+      changes.putAll(eventChanges);
     }
     if (output != null) {
       result.addOutputs(output);

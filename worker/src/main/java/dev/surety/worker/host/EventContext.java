@@ -15,7 +15,6 @@ import dev.surety.sdk.Obligation;
 import dev.surety.sdk.ProcessorContext;
 import dev.surety.sdk.StateKey;
 import java.time.Instant;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -75,8 +74,9 @@ final class EventContext implements ProcessorContext {
     unknownFields.checkRemovedObjects();
   }
 
-  Collection<StateEntry> getStateChanges() {
-    return changes.values();
+  /** By key. Once the context is closed, the caller may keep and change the map. */
+  Map<String, StateEntry> getStateChanges() {
+    return changes;
   }
 
   @Nullable EventOutput buildOutput() {
