@@ -8,6 +8,7 @@ Script: `deploys__rollback_between_builds_of_one_version`. Left open by [the fix
 
 **Fix.** A worker reports a hash of its class files, and a partition numbers the builds in the order of their first connection. Checkpoints, entries and timers store
 the newest version and build that wrote them, and the rollback rules compare with those. Failed events and rebuilds go to the newest build that has a worker.
+My first version left an event parked if the older build had failed it while the newer one was silent.
 
 **The first attempt was undone.** It flagged every stream once a newer build had connected. The tester of the change (a model) showed four bugs in ordinary deploys.
 All four also existed for versions, and each has its own file:

@@ -36,6 +36,7 @@ class MixedCodeTest extends OperatorTestBase {
     final long buildId;
     final List<StateEntry> entries;
     boolean fails;
+    boolean silent;
 
     Worker(int version, int stateVersion, long buildId, List<StateEntry> entries) {
       this.buildId = buildId;
@@ -55,6 +56,11 @@ class MixedCodeTest extends OperatorTestBase {
           .addProcessors(definition)
           .putBuildIds("main", buildId)
           .build();
+    }
+
+    @Override
+    public boolean isSilent() {
+      return silent;
     }
 
     @Override
@@ -215,6 +221,21 @@ class MixedCodeTest extends OperatorTestBase {
     assertThat(older.replayedOffsets).isEmpty();
     assertThat(newer.replayedOffsets).containsExactly(0L, 1L);
     assertThat(getCheckpoint().getCursor()).isEqualTo(4);
+  }
+
+  @Test
+  void newestBuildRetriesWhatAnOlderOneHasParkedDuringItsSilence() {
+    Worker older = deployWorker(new Worker(1, 0, 1, List.of()));
+    Worker newer = connectWorker(new Worker(1, 0, 2, List.of()));
+    older.fails = true;
+    newer.silent = true;
+    processEvents("usage1");
+    assertThat(getFailure().getParked()).isTrue();
+
+    newer.silent = false;
+    runWorkers();
+
+    assertThat(getCheckpoint().getCursor()).isEqualTo(1);
   }
 
   /** The standby has the time for one delivery while the worker is gone. */

@@ -314,6 +314,9 @@ public final class Dispatcher {
     for (ProcessorQueue queue : queues.values()) {
       if (queue.updateSilence()) {
         reassignSilentDeliveries(queue);
+        if (queue.updateNewestBuild(state)) {
+          List.copyOf(queue.parkedHosts).forEach(this::unparkHost);
+        }
       }
       if (!queue.readyHosts.isEmpty() || !queue.loadingHosts.isEmpty()) {
         boolean hadNoLoad = queue.loadingHosts.isEmpty();

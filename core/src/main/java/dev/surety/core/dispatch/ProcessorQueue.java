@@ -123,17 +123,23 @@ final class ProcessorQueue {
     int previousVersion = lastRegisteredVersion;
     lastActiveDefinition = activeSlots.getFirst().processor;
     lastRegisteredVersion = registered.getVersion();
-    int previousBuildNumber = newestBuildNumber;
-    newestBuildNumber =
-        activeSlots.stream()
-            .mapToInt(slot -> slot.getRevision(state).buildNumber())
-            .max()
-            .orElseThrow();
-    return previous == null
-        || newestBuildNumber > previousBuildNumber
+    return updateNewestBuild(state)
+        || previous == null
         || !previous.equals(lastActiveDefinition)
         || lastRegisteredVersion != previousVersion
         || supportsRerun != supportedRerun;
+  }
+
+  /** Returns whether a newer build than at the last call has an active, responsive worker. */
+  boolean updateNewestBuild(PartitionState state) {
+    int previousNumber = newestBuildNumber;
+    newestBuildNumber =
+        activeSlots.stream()
+            .filter(slot -> !slot.silent)
+            .mapToInt(slot -> slot.getRevision(state).buildNumber())
+            .max()
+            .orElse(previousNumber);
+    return newestBuildNumber > previousNumber;
   }
 
   boolean hasResponsiveSlot() {
