@@ -7,3 +7,6 @@
   [does not get the outcome of an obligation that a rerun has replaced](rerun-and-compensation-both-take-effect.md).
 - **Fix:** The tester of the effect rules (a model), who wrote neither fix, adapted it. It allows a park only at the newer type, with that error, after a rollback. It folds each state without exactly the outcomes that were replaced by then.
 - **Test:** `--self-test` still detects its 15 damaged records.
+
+Longer runs met two more intended rules. The copy now accepts a rerun's 409 if both versions that it names had a worker, and the cancellation of a resubmitted copy
+after a `fulfilled` note on its original. It excuses a stream that is parked at a newer type only if a lower version started after the higher one.

@@ -423,6 +423,17 @@ test('only strings that run from right to left get an element of their own', asy
   });
 });
 
+test('a followed timeline replaces a record that a restore has removed', async () => {
+  await appendEvent('restored', 'noted', '"removed"');
+  await usePage(async (page) => {
+    await openStream(page, 'restored');
+    await page.locator('pre', { hasText: 'removed' }).waitFor();
+    await rewriteResponse(page, '/v1/streams/restored/events', (body) => body.replace('"removed"', '"successor"'));
+    await page.locator('pre', { hasText: 'successor' }).waitFor();
+    assert.equal(await page.locator('pre', { hasText: 'removed' }).count(), 0);
+  });
+});
+
 test('names that differ in whitespace look different, and an unknown provider is an error', async () => {
   for (const stream of ['space a', 'space  a', 'space a ', 'space\u00a0a']) {
     await appendEvent(stream, 'noted', '1');

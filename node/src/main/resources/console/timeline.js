@@ -86,7 +86,7 @@ function readPage(name, length, parameters) {
 async function readEnd(name, length) {
   const state = followed;
   const known =
-    state.range && state.range.startOffset + state.range.rows.length <= length
+    state.range && (await isRangeCurrent(name, state.range, length))
       ? state.range
       : { startOffset: Math.max(0, length - PAGE_SIZE), rows: [] };
   const startOffset = Math.max(known.startOffset, length - MAX_FOLLOWED_COUNT);
@@ -94,6 +94,26 @@ async function readEnd(name, length) {
   const added = await readRange(name, startOffset + keptRows.length, length);
   state.range = { startOffset, rows: [...keptRows, ...added.rows] };
   return state.range;
+}
+
+/**
+ * Reads the range's last record again, because a restore can remove it, and the stream can grow back.
+ * @param {string} name
+ * @param {Range} range
+ * @param {number} length
+ */
+async function isRangeCurrent(name, { startOffset, rows }, length) {
+  const endOffset = startOffset + rows.length;
+  if (rows.length === 0 || endOffset > length) {
+    return false;
+  }
+  const current = await readRange(name, endOffset - 1, endOffset);
+  return formatRow(current.rows[0]) === formatRow(rows.at(-1));
+}
+
+/** @param {(string | HTMLElement)[]} cells */
+function formatRow(cells = []) {
+  return cells.map((cell) => (typeof cell === 'string' ? cell : cell.textContent)).join('\n');
 }
 
 /**
