@@ -218,6 +218,43 @@ class ForgottenHistoryTest {
   }
 
   @Test
+  void secondRecoveryDoesNotHideATimerThatFiredAfterTheFirst() {
+    createChain(KEYS_ONLY, SETTLED, "first");
+    fixture.stateChanges = List.of(createState());
+    var timer = TimerChange.newBuilder().setName("trial").setDueAtMs(fixture.getWallMs() + 2_000);
+    fixture.timerChanges =
+        event -> event.getType().equals("order") ? List.of(timer.build()) : List.of();
+    fixture.append("s", createEvent("a", "order"));
+    recordRestore(Duration.ofSeconds(3));
+    fixture.advanceTime(Duration.ofSeconds(1));
+
+    restoreAfter(Duration.ofSeconds(1));
+
+    assertThat(listSentTargets()).containsExactly("first");
+    assertThat(getCause("next")).isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void backlogIsNotSentToAProviderThatTheBackupLacks() {
+    createFixture(KEYS_ONLY);
+    fixture.processor =
+        event -> List.of(createObligation(event.getId()).setProvider("new").build());
+    fixture.workerResponds = false;
+    fixture.append("s", createEvent("restored", "t"));
+    recordRestore(Duration.ofSeconds(1));
+    fixture.configure(next -> next.addProviders(next.getProviders(0).toBuilder().setName("new")));
+    fixture.append("s", createEvent("later", "t"));
+
+    fixture.workerResponds = true;
+    fixture.restart();
+    fixture.grantPermits();
+    fixture.advanceTime(Duration.ofMinutes(5));
+
+    assertThat(listSentTargets()).containsExactly("later");
+    assertThat(getCause("restored")).isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
+  }
+
+  @Test
   void effectOfARacingOutcomeIsWithheldIfItsCallReadsAnEmptyState() {
     createChain(KEYS_ONLY, SETTLED, "first", "second");
     fixture.readsEmptyState = true;

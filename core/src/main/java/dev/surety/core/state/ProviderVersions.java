@@ -159,14 +159,14 @@ final class ProviderVersions {
     boolean isProvable = latest == null || isCurrent.test(latest);
     if (isProvable && state.isApplyingAtLeast(FeatureVersions.SECOND)) {
       ProviderDefinition pinned = state.getProvider(obligation);
-      // Feature version 1 kept only the latest entry, so a missing one may have differed.
+      // Without an entry, the settings are unknown: the backup lacked the provider, or feature
+      // version 1 kept only the latest entry.
       isProvable =
           ProviderSettings.haveSameSettings(pinned, current, account)
               && !ForgottenAttempts.isRetentionUnknown(pinned)
-              && (latest == null
-                  || IntStream.range(
-                          accountedCount + 1, state.getConfiguration().getRecoveryCount())
-                      .allMatch(count -> isCurrent.test(findRecovered(state, name, count))));
+              && latest != null
+              && IntStream.range(accountedCount + 1, state.getConfiguration().getRecoveryCount())
+                  .allMatch(count -> isCurrent.test(findRecovered(state, name, count)));
     }
     return isProvable ? obligation : obligation.toBuilder().setKeyWindowClosed(true).build();
   }
