@@ -23,5 +23,10 @@
 | A replaced process of this release reaches only a node of 0.2.0 that had not held its token before, or has dropped its tokens since | The same, for the replaced process |
 | A replacement of 0.2.0 runs on a block-level image, and the replica has never seen the token of the replaced process | That process looks like a restart of the replacement which the replica has missed. Refusing both would end the way back for a node whose peer is down |
 
-In the last case, a replacement of this release could mark its disk in a field that 0.2.0 reports. That was not built, so the case remains for both releases.
-It needs a process that started and hung while the replica was unreachable. guarantees.md states the assumption that covers all four.
+guarantees.md states the assumption that covers all four.
+
+## Still open
+
+The last case also remains if the replacement runs this release, although that one could mark its disk. The only suitable field that 0.2.0 reports is the list of earlier disk ids.
+It holds 16 ids and decides which disks a restore accepts, so marks could displace real ones. That was not built.
+`ConsensusScenarioTest.unseenProcessOfThePreviousReleaseIsRefusedAfterAReplacementOnItsImage` is expected to fail.

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sequences that few seeds reach. The group's invariants are checked after every step here too. */
 class ConsensusScenarioTest {
@@ -176,10 +177,21 @@ class ConsensusScenarioTest {
 
   @Test
   void replacedProcessOfThePreviousReleaseIsRefusedByItsDisk() {
+    verifyFenceOfUnseenLegacyProcess(/* isImage= */ false);
+  }
+
+  @Test
+  @ExpectedToFail("It looks like a node that has gone back on the replacement's disk")
+  void unseenProcessOfThePreviousReleaseIsRefusedAfterAReplacementOnItsImage() {
+    verifyFenceOfUnseenLegacyProcess(/* isImage= */ true);
+  }
+
+  private void verifyFenceOfUnseenLegacyProcess(boolean isImage) {
     switchRelease("b", /* isLegacy= */ true);
     cutLinks("c", "ab");
     restartReplica("a", /* isLegacy= */ true);
-    Machine replaced = replaceMachine("a", /* isLegacy= */ false, new LogDisk());
+    LogDisk disk = isImage ? group.getMachine("a").disk.copy() : new LogDisk();
+    Machine replaced = replaceMachine("a", /* isLegacy= */ false, disk);
     commitWithoutC();
 
     resumeBeside(replaced, "c");
