@@ -86,6 +86,8 @@ class HttpConnectorTest {
       SEND, 200, failed, UNKNOWN
       SEND, 200, bounced, UNKNOWN
       SEND, 200, Succeeded, APPLIED
+      SEND, 200, no_change, APPLIED
+      SEND, 200, not_modified, APPLIED
       SEND, 201, PAYMENT_REJECTED, UNKNOWN
       SEND, 200, processing, UNKNOWN
       SEND, 206, , UNKNOWN

@@ -17,7 +17,7 @@ final class ResultStates {
   private static final String DEFAULT_APPLIED_STATES =
       "ok,success,successful,succeeded,done,complete,completed,created,updated,deleted,accepted,"
           + "received,sent,delivered,paid,captured,confirmed,approved,published,open,active,ready,"
-          + "enabled,unblocked,unlocked";
+          + "enabled,unblocked,unlocked,unchanged,no_change,not_modified";
 
   /** These are the protocol's also in another case, whatever applied_states lists. */
   private static final Pattern UNAPPLIED_STATE =

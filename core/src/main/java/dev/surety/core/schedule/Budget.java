@@ -116,6 +116,9 @@ final class Budget extends TimerQueue.Element {
       long ageNs = ageUs * Timing.MICROSECOND_NS;
       recordStart(session, nowNs - ageNs, sentNs - ageNs + windowNs);
     }
+    if (limit.hasConcurrency()) {
+      holder.observeCalls(report, nowNs);
+    }
     holder.report = report;
     holder.reservedCount = newReservedCount;
     holder.inFlightCount = report.getInFlightCount();
@@ -268,7 +271,7 @@ final class Budget extends TimerQueue.Element {
     long lookaheadNs = Timing.LOOKAHEAD_NS + roundTripNs;
     int maxReservedCount = getMaxReservedCount(roundTripNs);
     for (Holder holder;
-        (holder = selector.selectHolder(holders.values(), maxReservedCount)) != null; ) {
+        (holder = selector.selectHolder(holders.values(), maxReservedCount, nowNs)) != null; ) {
       long dueNs = getNextTokenNs(nowNs, roundTripNs);
       if (dueNs > nowNs + lookaheadNs) {
         if (dueNs == Timing.NEVER || window.isFull(reservedCount + claimableRateCount)) {

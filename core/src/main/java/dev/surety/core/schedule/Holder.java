@@ -32,8 +32,30 @@ final class Holder {
   /** The virtual time of the last token that the node received by its weight. */
   double virtualTime;
 
+  /** Until then, other nodes with demand get the slots of a concurrency limit first. */
+  long yieldEndNs = Timing.DISTANT_PAST;
+
+  /** Since when the node has had calls in flight of which none has ended. */
+  private long silentSinceNs;
+
   Holder(Budget budget) {
     this.budget = budget;
+  }
+
+  /**
+   * Lets a node whose calls have hung yield for as long, so that it cannot hold every slot all the
+   * time. Must be called before {@code next} is applied.
+   */
+  void observeCalls(ScopeReport next, long nowNs) {
+    if (inFlightCount == 0) {
+      silentSinceNs = nowNs;
+    } else if (next.getInFlightCount() < inFlightCount + next.getStartAgesUsCount()) {
+      long silenceNs = nowNs - silentSinceNs;
+      if (silenceNs >= Timing.SECOND_NS) {
+        yieldEndNs = Math.max(yieldEndNs, nowNs + silenceNs);
+      }
+      silentSinceNs = nowNs;
+    }
   }
 
   int getSpareCount() {

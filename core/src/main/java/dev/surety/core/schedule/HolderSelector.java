@@ -12,11 +12,20 @@ final class HolderSelector {
   private double virtualTime;
 
   /** Returns the next node with demand and fewer than {@code maxReservedCount} tokens, or null. */
-  @Nullable Holder selectHolder(Collection<Holder> holders, int maxReservedCount) {
+  @Nullable Holder selectHolder(Collection<Holder> holders, int maxReservedCount, long nowNs) {
+    Holder holder = selectEligibleHolder(holders, maxReservedCount, nowNs);
+    return holder != null ? holder : selectEligibleHolder(holders, maxReservedCount, Timing.NEVER);
+  }
+
+  /** Passes over the nodes that yield beyond {@code maxYieldEndNs}. */
+  private @Nullable Holder selectEligibleHolder(
+      Collection<Holder> holders, int maxReservedCount, long maxYieldEndNs) {
     Holder byPriority = null;
     Holder byWeight = null;
     for (Holder holder : holders) {
-      if (holder.demandCount == 0 || holder.reservedCount >= maxReservedCount) {
+      if (holder.demandCount == 0
+          || holder.reservedCount >= maxReservedCount
+          || holder.yieldEndNs > maxYieldEndNs) {
         continue;
       }
       if (isPriorityTurn(holder)

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The schedulers' records of their calls, as each node's controller compares them. */
 class ProviderReachTest extends SchedulingFixture {
@@ -50,6 +51,28 @@ class ProviderReachTest extends SchedulingFixture {
         request -> request.stream().startsWith("1-") ? new Reply(kind, latencySeconds) : APPLIED;
     runLoad(2.5, 120);
 
+    assertThat(accusedIndexes).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void findsANodeWhoseHangingCallsHoldEveryConcurrencySlot(int concurrency) {
+    startCluster(NODE_COUNT, createProvider().setLimit(createConcurrencyLimit(concurrency)));
+    var hanging = new Reply(EvidenceKind.EVIDENCE_KIND_UNKNOWN, 10);
+    List<String> appliedStreams = new ArrayList<>();
+    lanes.provider =
+        request -> {
+          if (request.stream().startsWith("1-")) {
+            return hanging;
+          }
+          appliedStreams.add(request.stream());
+          return APPLIED;
+        };
+
+    runLoad(45, 10);
+
+    assertThat(appliedStreams.size()).isGreaterThan(200);
+    runLoad(135, 10); // Three streams have to fail, one call_timeout after another.
     assertThat(accusedIndexes).containsExactly(1);
   }
 
