@@ -43,7 +43,9 @@ final class EvidenceMessages {
 
   static Evidence.Builder createEvidence(EvidenceKind kind, String message, Redactor redactor) {
     String redacted =
-        redactor.redactText(InputValidator.truncateMessage(message, MAX_REDACTED_LENGTH));
+        redactor.redactPrefix(
+            InputValidator.truncateMessage(message, MAX_REDACTED_LENGTH),
+            Limits.MAX_MESSAGE_LENGTH);
     if (message.length() > MAX_REDACTED_LENGTH) {
       redacted = redacted.substring(0, Math.max(0, redacted.length() - CUT_MARGIN_LENGTH));
     }

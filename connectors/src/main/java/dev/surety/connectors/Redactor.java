@@ -1,8 +1,10 @@
 package dev.surety.connectors;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.surety.sdk.connector.ProviderRequest;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.Comparator;
@@ -26,14 +28,19 @@ final class Redactor {
   /** Of JSON text that is nested in strings up to three times. */
   private static final int MAX_BACKSLASH_COUNT = 7;
 
+  /** Bounds by how much escapes and nested base64 lengthen a secret. */
+  private static final long MAX_EXPANSION_FACTOR = 32;
+
   /** Base64 of base64 is searched, and no deeper nesting. */
   private static final int MAX_DECODING_DEPTH = 2;
 
   /** Either alphabet, with the line breaks and the escapes that its transport can add. */
   private static final Pattern BASE64_RUN =
-      Pattern.compile("(?:[\\w+/-]|\\\\++/|\\\\++u002[bBfF]|%2[bBfF]|\\r?\\n|(?:\\\\r)?\\\\n)++");
+      Pattern.compile(
+          "(?:[\\w+/-]++|\\\\{1,7}+(?:/|u002[bBfF])|%2[bBfF]|\\r?\\n|(?:\\\\r)?\\\\n)++");
 
-  private static final Pattern BASE64_FILLER = Pattern.compile("\\\\[rn]|[\\\\\\r\\n]");
+  private static final Pattern BASE64_ESCAPE =
+      Pattern.compile("(?:%|\\\\u00)2[bBfF]|\\\\[rn]|[%\\\\]");
 
   /** An entity, whose ampersand may be escaped again. The groups are hexadecimal and decimal. */
   private static final Pattern HTML_ENTITY =
@@ -62,11 +69,16 @@ final class Redactor {
   }
 
   String redactText(String text) {
+    return redactPrefix(text, Integer.MAX_VALUE);
+  }
+
+  /** Like {@link #redactText}, for a caller that keeps only {@code keptLength} characters. */
+  String redactPrefix(String text, int keptLength) {
     String result = text;
     for (int index = 0; index < encodedSecrets.size(); index++) {
       result = replaceSecret(result, encodedSecrets.get(index));
     }
-    return redactBase64(result, MAX_DECODING_DEPTH);
+    return redactBase64(result, MAX_DECODING_DEPTH, keptLength);
   }
 
   private static String replaceSecret(String text, String secret) {
@@ -76,18 +88,24 @@ final class Redactor {
   }
 
   /** Replaces each run of base64 whose data has a secret in any of its encodings. */
-  private String redactBase64(String text, int depth) {
+  private String redactBase64(String text, int depth, int keptLength) {
     if (depth == 0 || text.length() < minRunLength) {
       return text;
     }
-    return BASE64_RUN
-        .matcher(text)
-        .replaceAll(
-            run ->
-                run.group().length() >= minRunLength
-                        && decodeRun(run.group()).anyMatch(data -> hasSecret(data, depth - 1))
-                    ? REPLACEMENT
-                    : Matcher.quoteReplacement(run.group()));
+    long searchedLength = keptLength + MAX_EXPANSION_FACTOR * encodedSecrets.getFirst().length();
+    var result = new StringBuilder();
+    int copiedLength = 0;
+    Matcher run = BASE64_RUN.matcher(text);
+    while (run.find() && result.length() + run.start() - copiedLength < keptLength) {
+      int length = (int) Math.min(run.end() - run.start(), searchedLength);
+      if (length >= minRunLength
+          && decodeRun(text.substring(run.start(), run.start() + length)).stream()
+              .anyMatch(data -> hasSecret(data, depth - 1))) {
+        result.append(text, copiedLength, run.start()).append(REPLACEMENT);
+        copiedLength = run.end();
+      }
+    }
+    return copiedLength == 0 ? text : result.append(text, copiedLength, text.length()).toString();
   }
 
   private boolean hasSecret(String data, int depth) {
@@ -95,20 +113,41 @@ final class Redactor {
     return encodedSecrets.stream()
             .filter(secret -> secret.length() >= MIN_FRAGMENT_LENGTH)
             .anyMatch(secret -> !replaceSecret(data, secret).equals(data))
-        || !redactBase64(data, depth).equals(data);
+        || !redactBase64(data, depth, Integer.MAX_VALUE).equals(data);
   }
 
-  /** Decodes {@code run} at each alignment, since other text can precede the base64. */
-  private static Stream<String> decodeRun(String run) {
+  /**
+   * Returns the text in the data of {@code run}, at each alignment, since other text can precede
+   * the base64. An escaped secret is printable, so binary data costs no search.
+   */
+  private List<String> decodeRun(String run) {
     String digits =
-        BASE64_FILLER
-            .matcher(
-                run.replaceAll("%2[bB]|\\\\u002[bB]|-", "+")
-                    .replaceAll("%2[fF]|\\\\u002[fF]|_", "/"))
-            .replaceAll("");
-    return IntStream.range(0, 4)
-        .mapToObj(count -> "A".repeat(count) + digits + "A".repeat(-(count + digits.length()) & 3))
-        .map(aligned -> new String(Base64.getDecoder().decode(aligned), UTF_8));
+        run.indexOf('%') < 0 && run.indexOf('\\') < 0
+            ? run
+            : BASE64_ESCAPE.matcher(run).replaceAll(escape -> decodeEscape(escape.group()));
+    digits = digits.replace('-', '+').replace('_', '/').replace("\r", "").replace("\n", "");
+    List<String> texts = new ArrayList<>();
+    for (int count = 0; count < 4; count++) {
+      String padding = "A".repeat(-(count + digits.length()) & 3);
+      byte[] data = Base64.getDecoder().decode("A".repeat(count) + digits + padding);
+      for (int startIndex = 0, index = 0; index <= data.length; index++) {
+        if (index == data.length
+            || (data[index] < ' ' && data[index] != '\n' && data[index] != '\r')) {
+          if (index - startIndex >= minRunLength * 3 / 4) {
+            texts.add(new String(data, startIndex, index - startIndex, US_ASCII));
+          }
+          startIndex = index + 1;
+        }
+      }
+    }
+    return texts;
+  }
+
+  /** Returns the base64 digit that {@code escape} stands for, or nothing for a line break. */
+  private static String decodeEscape(String escape) {
+    return escape.length() < 3
+        ? ""
+        : Character.toString(HexFormat.fromHexDigits(escape, escape.length() - 2, escape.length()));
   }
 
   private static Stream<String> listEncodings(String secret) {

@@ -75,6 +75,18 @@ class RedactorTest {
   }
 
   @Test
+  void redactsTheKeptPrefixWhereverALongRunIsCut() {
+    String echo = Base64.getEncoder().encodeToString(SECRET.replace("/", "%2F").getBytes(UTF_8));
+
+    for (int keptLength = 20; keptLength < 30; keptLength++) {
+      assertThat(
+              redactor.redactPrefix(
+                  "id: " + echo.replace("=", "") + "%2B".repeat(9_000), keptLength))
+          .isEqualTo("id: [redacted]");
+    }
+  }
+
+  @Test
   void redactsHexadecimalBytes() {
     String echo = HexFormat.of().formatHex(SECRET.getBytes(UTF_8));
 

@@ -12,6 +12,8 @@ import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.Outcome;
 import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.ResolveDoubt;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -81,6 +83,27 @@ class LaterFindingTest extends EffectTestBase {
     ObligationView copy = fixture.getObligation("s", copyOffset);
     assertThat(copy.hasSettled()).isTrue();
     assertThat(copy.getSettled().getOutcome().getCause()).isEqualTo(expectedCause);
+  }
+
+  @Test
+  void overdueCopyIsNotSentAgainAfterItsOriginalIsFoundFulfilled() {
+    startPartition(KEYS, EvidenceKind.EVIDENCE_KIND_UNKNOWN, EvidenceKind.EVIDENCE_KIND_UNKNOWN);
+    fixture.processor =
+        event -> List.of(PartitionFixture.createObligation("t").setTtlMs(2_000).build());
+    recordObligation("s");
+    advanceSeconds(600);
+    fixture.calls.clear();
+    fixture.operate("s", OperatorRequest.newBuilder().setResubmitOffset(1));
+    advanceSeconds(4);
+    long copyOffset = fixture.calls.getFirst().id().offset();
+    assertThat(fixture.getObligation("s", copyOffset).getOpen().getWithdrawalCause())
+        .isEqualTo(Cause.CAUSE_DEADLINE);
+
+    fixture.operate("s", createFinding(OutcomeKind.OUTCOME_KIND_FULFILLED, Cause.CAUSE_NONE));
+    fixture.calls.clear();
+    advanceSeconds(600);
+
+    assertThat(fixture.calls).isEmpty();
   }
 
   private static OperatorRequest.Builder createFinding(OutcomeKind kind, Cause cause) {

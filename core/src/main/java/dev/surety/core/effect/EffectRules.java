@@ -120,12 +120,13 @@ public final class EffectRules {
         : obligation.toBuilder().setWithdrawalCause(cause).setWithdrawalMessage(message).build();
   }
 
-  /** Also replaces the cause DEADLINE, under which R6 would keep resending the rejected request. */
-  static OpenObligation withdrawAsInvalid(OpenObligation obligation, String message) {
+  /** Also replaces the cause DEADLINE, under which R6 would keep resending the request. */
+  public static OpenObligation withdrawWithoutResend(
+      OpenObligation obligation, Cause cause, String message) {
     boolean overdue = obligation.getWithdrawalCause() == Cause.CAUSE_DEADLINE;
     return withdraw(
         overdue ? obligation.toBuilder().clearWithdrawalCause().build() : obligation,
-        Cause.CAUSE_INVALID,
+        cause,
         message);
   }
 

@@ -247,7 +247,8 @@ public final class EvidenceRules {
     return keepOpen(
         answered.getAccepted()
             ? answered
-            : EffectRules.withdrawAsInvalid(answered, evidence.getMessage()));
+            : EffectRules.withdrawWithoutResend(
+                answered, Cause.CAUSE_INVALID, evidence.getMessage()));
   }
 
   private static OpenObligation applyAbsent(

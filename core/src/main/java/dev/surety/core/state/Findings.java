@@ -141,7 +141,8 @@ public final class Findings {
       ObligationWriter.updateObligation(
           stream,
           offset,
-          EffectRules.withdraw(copy, Cause.CAUSE_CANCELLED, message.formatted(originalOffset)));
+          EffectRules.withdrawWithoutResend(
+              copy, Cause.CAUSE_CANCELLED, message.formatted(originalOffset)));
     }
   }
 
