@@ -1021,7 +1021,7 @@ class Run:
         }
 
     async def follow_tail(self, name, stream):
-        last_offset = last_id = None
+        last_offset = None
         while self.is_following:
             node, writer, start = self.random.choice(self.node_indexes), None, time.time()
             entry = {"name": name, "stream": stream, "node": node, "t0": start, "after": last_offset, "status": 0}
@@ -1035,7 +1035,7 @@ class Run:
                         b"",
                         {
                             "Accept": "text/event-stream",
-                            **({} if last_offset is None else {"Last-Event-ID": last_id}),
+                            **({} if last_offset is None else {"Last-Event-ID": last_offset}),
                         },
                     )
                 while entry["status"] == 200 and time.time() < end_time and self.is_following:
@@ -1048,8 +1048,7 @@ class Run:
                     for message in messages:
                         fields = dict(line.split(b":", 1) for line in message.split(b"\n") if b":" in line)
                         if b"data" in fields:
-                            last_id = fields[b"id"].decode().strip()
-                            last_offset = int(last_id.partition("@")[0] if self.options.restore else last_id)
+                            last_offset = int(fields[b"id"])
                             records.append(
                                 [
                                     *self.observe_records(stream, [parse_json(fields[b"data"])])[0],

@@ -1,10 +1,10 @@
-# A plain SSE client skipped records after a restore
+# A plain SSE client skips records after a restore (open)
 
 - **Found by:** the client tester (a model), with [the Java client's case](tail-skips-records-after-restore.md)
-- **How it showed:** A stream grew back before the client reconnected with `Last-Event-ID`. It got 200, and never saw the new records up to that offset.
-- **Cause:** The id was only the offset, which a restore gives to another record.
-- **Fix:** A record that was written after a recovery has the id `OFFSET@MILLISECONDS`, and a resumption compares it with the stored record (`TailIds`). A plain offset names a record from before every recovery, and gets 409 if the record there is a later one.
-- **Rejected:** Such ids in every cluster would break programs that parse the id, also where nothing was ever restored. The recovery count does not name a history: two restores of one backup share it.
-- **Test:** `RecoveryHistoryTest.plainEventStreamGetsAConflictIfTheStreamHasGrownBack`, which was expected to fail, and `TailIdsTest`.
-- **Cost:** After a recovery, a resumption reads one record. A program that sends a later record's plain offset, as the Java client of 0.2.0 does, gets 409: its request equals that of a client from the forgotten history. A recovery by 0.2.0 changes no id, so such clients survive the upgrade. Speed not measured.
-- **Adapted:** `history_load.py` sends the id back unchanged, and with `--restore` compares the part before `@` with the offset. The Java client resumes with `from`, since it compares its last record anyway.
+- **How it shows:** A stream grows back before the client reconnects with `Last-Event-ID`. It gets 200, and never sees the new records up to that offset.
+- **Cause:** The id is only the offset, which a restore gives to another record.
+- **The attempt that was undone:** In [tail-ids.patch](../experiments/tail-ids.patch), a record from after a recovery has the id `OFFSET@MILLISECONDS`, and a plain offset for such a record gets 409. The test passed.
+  But after any restore, each program that follows the manual of 0.2.0 then fails for good: one that parses the id as the offset, and one that resumes by an offset, as that release's Java client does. `history_load.py --restore` was one of them.
+- **Why no compatible fix exists:** A client that read offset 7 before the restore, and one that read the new offset 7 after it, send the same request, and need 409 and 200. Only another id can tell them apart, and the manual promises the offset.
+  A second, data-less message with a longer id would keep plain offsets valid, but it would have to be sent in every cluster from the start, and breaks readers that expect one offset in each `id` line.
+- **Test:** `RecoveryHistoryTest.plainEventStreamGetsAConflictIfTheStreamHasGrownBack`, expected to fail.

@@ -169,8 +169,12 @@ public final class Tail implements AutoCloseable {
   private Connection openConnection() {
     Request request =
         Request.createForStream("GET", stream, "events").withHeader("accept", "text/event-stream");
+    // Unlike "from", Last-Event-ID is refused if the stream has lost that record in a restore.
     Transport.Response<InputStream> response =
-        transport.openStream(request.withQuery("from", nextOffset));
+        transport.openStream(
+            lastRecord != null
+                ? request.withHeader("last-event-id", Long.toString(nextOffset - 1))
+                : request.withQuery("from", nextOffset));
     // A negative offset is relative to the end, which moves before a reconnection.
     nextOffset = response.headers().firstValueAsLong("surety-first-offset").orElse(nextOffset);
     try {

@@ -15,7 +15,6 @@ import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.PartitionRequest;
-import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ReadRequest;
 import dev.surety.protocol.ReadResponse;
 import io.micrometer.core.instrument.Counter;
@@ -171,23 +170,25 @@ final class EventRoutes {
   }
 
   private void startTail(Exchange exchange, long fromOffset, int limit) {
-    String header = exchange.getRequest().headers().get("last-event-id");
-    TailIds.LastId lastId = header == null || header.isEmpty() ? null : TailIds.parseId(header);
-    var ids = new TailIds(api.getMetadata());
-    var tail = new LiveTail(api, exchange, ids, limit);
+    String lastEventId = exchange.getRequest().headers().get("last-event-id");
+    boolean resumes = lastEventId != null && !lastEventId.isEmpty();
+    long startOffset =
+        resumes ? Exchange.parseLong("last-event-id", lastEventId, -1, MAX_OFFSET) + 1 : fromOffset;
     // An empty read fixes a negative offset, and lets an outage be answered with a status.
     PartitionRequest request =
         PartitionRequest.newBuilder()
             .setStream(exchange.getStream())
-            .setRead(ReadRequest.newBuilder().setFromOffset(lastId == null ? fromOffset : 0))
+            .setRead(ReadRequest.newBuilder().setFromOffset(startOffset))
             .build();
     exchange.whenComplete(
-        lastId != null && ids.needsRecord(lastId)
-            ? api.pages().readRecords(exchange.getStream(), lastId.offset(), 1)
-            : api.runRequest(request).thenApply(PartitionResponse::getRead),
-        page -> {
-          if (lastId != null) {
-            ids.requireRecord(lastId, page);
+        api.runRequest(request),
+        response -> {
+          long endOffset = response.getRead().getEndOffset();
+          if (resumes && startOffset > endOffset) {
+            throw new ApiException(
+                409,
+                "last-event-id: expected an offset below %d, actual %s. The stream may have been restored from a backup"
+                    .formatted(endOffset, lastEventId));
           }
           tailShares.reserveAmount(exchange.getPrincipal(), 1);
           if (!tailPermits.tryAcquire()) {
@@ -197,8 +198,7 @@ final class EventRoutes {
           }
           exchange.whenClosed(tailPermits::release);
           exchange.whenClosed(() -> tailShares.releaseAmount(exchange.getPrincipal(), 1));
-          tail.startStreaming(
-              lastId == null ? page.getFirstOffset() : lastId.offset() + 1, page.getEndOffset());
+          new LiveTail(api, exchange, limit).startStreaming(response.getRead());
         });
   }
 }

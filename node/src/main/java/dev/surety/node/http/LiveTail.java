@@ -47,7 +47,6 @@ final class LiveTail {
   private final HttpConnection connection;
   private final String stream;
   private final RecordWriter writer;
-  private final TailIds ids;
   private final int pageSize;
   private final int recoveryCount;
   private long nextOffset;
@@ -62,8 +61,7 @@ final class LiveTail {
   /** The size of a page that the budget refused. It is read again only once it would fit. */
   private long refusedBytes;
 
-  LiveTail(ApiContext api, Exchange exchange, TailIds ids, int pageSize) {
-    this.ids = ids;
+  LiveTail(ApiContext api, Exchange exchange, int pageSize) {
     this.api = api;
     this.exchange = exchange;
     this.pageSize = pageSize;
@@ -74,9 +72,9 @@ final class LiveTail {
     writer = new RecordWriter(stream);
   }
 
-  void startStreaming(long firstOffset, long endOffset) {
-    nextOffset = firstOffset;
-    this.endOffset = endOffset;
+  void startStreaming(ReadResponse position) {
+    nextOffset = position.getFirstOffset();
+    endOffset = position.getEndOffset();
     exchange.startSession();
     exchange
         .addHeader("cache-control", "no-store")
@@ -130,7 +128,7 @@ final class LiveTail {
       return;
     }
     if (getRecoveryCount(api) != recoveryCount) {
-      // The offsets may have been used again, which is checked when the client reconnects.
+      // The offsets may have been used again, which the client checks when it reconnects.
       endStream();
       return;
     }
@@ -212,7 +210,7 @@ final class LiveTail {
           }
           for (int index = 0; index < page.getRecordsCount(); index++) {
             long offset = page.getFirstOffset() + index;
-            json.writeRaw("id: " + ids.formatId(offset, page.getRecords(index)) + "\ndata: ");
+            json.writeRaw("id: " + offset + "\ndata: ");
             writer.writeRecord(json, offset, page.getRecords(index));
             json.writeRaw("\n\n");
           }
