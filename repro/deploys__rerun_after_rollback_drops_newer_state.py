@@ -9,7 +9,15 @@ Expected: one fee. With --without-trigger, the operator requests no rerun.
 import sys
 
 sys.dont_write_bytecode = True
-from undo_support import HAS_TRIGGER, blackbox, compile_processor, deploy_version, run_cli, support
+from undo_support import (
+    HAS_TRIGGER,
+    blackbox,
+    compile_processor,
+    deploy_version,
+    retry_parked_rebuild,
+    run_cli,
+    support,
+)
 
 STREAM = "project-1"
 CHARGE_FEE_ONCE = """
@@ -37,5 +45,6 @@ with support.create_deployment() as deployment:
     process_event("usage-3")
     deploy_version(deployment, newer, 2, worker)
     process_event("usage-4")
+    retry_parked_rebuild(deployment, STREAM)
     fee_count = len(deployment.read_data(STREAM, support.RECORDED))
 blackbox.finish(fee_count == 1, f"expected 1 fee; actual {fee_count}")

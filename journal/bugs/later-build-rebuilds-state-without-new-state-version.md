@@ -8,11 +8,11 @@ Script: `deploys__later_build_rebuilds_state_without_new_state_version`, which r
 
 **Fix.** It is repeated only if newer code had changed that stream's state, and the rerun did not reproduce the state. A rerun sums the hashes of the entries that it deletes and stores.
 
-**Still open.** If the rerun did change the state, the next higher version rebuilds it, and a one-time fee that this version introduces is lost. Without that rebuild, a version that
+**Left to [a later fix](later-build-loses-fee-after-corrective-rerun.md).** If the rerun did change the state, the next higher version rebuilt it, and a one-time fee that this version introduced was lost. Without that rebuild, a version that
 keeps the rolled-back version's fee charges it twice. Keeping the keys that the older code did not write would keep a bad version's wrong values. Deleting new keys after the rebuild would leave
 the values that were derived from them, and does not reach a new field.
 
-**Test.** `MixedCodeTest.laterCodeKeepsAStateThatARerunHasReproduced` and `newerCodeKeepsTheRebuiltStateOfAStreamThatItHasNotChanged`. `laterVersionKeepsAStateThatARerunHasCorrected` is expected to fail.
+**Test.** `MixedCodeTest.laterCodeKeepsAStateThatARerunHasReproduced` and `newerCodeKeepsTheRebuiltStateOfAStreamThatItHasNotChanged`.
 `RerunTest.higherVersionRebuildsOnceWhatRolledBackCodeHasRebuilt` had no state that could be lost, and now has one. `DeployChecker` accepted a repeated rebuild after any commit by older code.
 It now refuses every rebuild but those for a state version, and those after older code has rebuilt what a higher version wrote.
 

@@ -7,7 +7,7 @@ Script: `deploys__rerun_after_rollback_drops_newer_state`. Found by the tester o
 **Cause.** The rerun discarded the whole state, the older code rebuilt only its own keys, and nothing rebuilt the others.
 
 **Fix.** A rebuild's commit by older code stores the lowest higher version in the checkpoint. Before a worker of at least that version gets an event of the
-stream, it rebuilds the state. The worker's version decides, because it can get events before its registration.
+stream, it rebuilds the state. The worker's version decides, because it can get events before its registration. That rebuild [now waits for an operator](later-build-loses-fee-after-corrective-rerun.md).
 
 **Failed attempt.** Counting higher versions of another `stateVersion` too caused needless rebuilds, which the simulation's model of deploys reported.
 

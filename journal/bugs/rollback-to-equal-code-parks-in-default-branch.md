@@ -12,4 +12,5 @@ No script. Left open by [the first fix](rollback-to-equal-code-parks-at-conditio
 
 **Test.** `RollbackTimerTest.olderCodeGetsItsOwnConditionalTimerInADefaultBranch` and `olderCodeGetsItsOwnConditionalTimerThatHasNoOutput`.
 
-**Cost.** Up to 16 KiB more in the commit of an event that sets timers, in its pending timers, and in the records of those that fire. Speed not measured.
+**Cost.** Up to 16 KiB more in the commit of an event that sets timers, in its pending timers, and in the records of those that fire. The tester of the deploy fixes (a model) measured one run of 9,900 firings
+that each read 15 KB of state: 561 MB were written in 6.3 s, against 155 MB in 3.9 s.

@@ -1,15 +1,20 @@
 package dev.surety.core;
 
 import static dev.surety.protocol.BulkAction.BULK_ACTION_RERUN;
+import static dev.surety.protocol.BulkAction.BULK_ACTION_RETRY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.surety.core.port.WorkerLink;
 import dev.surety.core.state.StreamKeys;
+import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.DeliveredEvent;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
+import dev.surety.protocol.FeatureVersions;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.ProcessorBuild;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.StateEntry;
 import dev.surety.protocol.WorkerHello;
@@ -24,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Several versions or builds of one processor take turns at a stream. */
 class MixedCodeTest extends OperatorTestBase {
@@ -37,6 +41,8 @@ class MixedCodeTest extends OperatorTestBase {
     final List<StateEntry> entries;
     boolean fails;
     boolean silent;
+    boolean recordsObligations;
+    long startedAtMs;
 
     Worker(int version, int stateVersion, long buildId, List<StateEntry> entries) {
       this.buildId = buildId;
@@ -53,6 +59,7 @@ class MixedCodeTest extends OperatorTestBase {
       return WorkerHello.newBuilder()
           .setWorkerId("worker-" + buildId)
           .setSupportsRerun(true)
+          .setStartedAtMs(startedAtMs)
           .addProcessors(definition)
           .putBuildIds("main", buildId)
           .build();
@@ -83,6 +90,10 @@ class MixedCodeTest extends OperatorTestBase {
         result.setError("failed");
       } else {
         result.setProcessedCount(1).addAllStateChanges(entries);
+        if (recordsObligations) {
+          recordCharge(
+              event.getEvent(), result.addOutputsBuilder().setSourceOffset(event.getOffset()));
+        }
       }
       fixture.partition.handleDeliveryResult(this, result.build());
       fixture.advanceTime(Duration.ofSeconds(2));
@@ -126,7 +137,7 @@ class MixedCodeTest extends OperatorTestBase {
 
   @ParameterizedTest
   @CsvSource({"true, 1", "false, 1", "true, 3000", "false, 3000"})
-  void newerCodeRebuildsOnceIfARerunHasDroppedAKey(boolean raisesVersion, int keyCount) {
+  void retryRebuildsOnceIfARerunHasDroppedAKey(boolean raisesVersion, int keyCount) {
     Worker first = deployWorker(new Worker(1, 0, 1, createEntries(keyCount)));
     Worker second =
         deployWorker(new Worker(raisesVersion ? 2 : 1, 0, 2, createEntries(keyCount + 1)));
@@ -137,26 +148,158 @@ class MixedCodeTest extends OperatorTestBase {
 
     deployWorker(second);
     processEvents("usage3", "usage4");
+    assertStreamAwaitsDecision(second);
+    runAction(BULK_ACTION_RETRY);
+    runWorkers();
 
     assertThat(second.replayedOffsets).hasSize(2).startsWith(0L);
+    assertStreamIsProcessed();
   }
 
   @Test
-  @ExpectedToFail("The rebuild that restores a higher version's keys also sets those of new code")
   void laterVersionKeepsAStateThatARerunHasCorrected() {
     deployWorker(new Worker(2, 0, 2, createEntries(2)));
     processEvents("usage1");
     rerunEvents(deployWorker(new Worker(1, 0, 1, createEntries(1))));
 
     Worker third = deployWorker(new Worker(3, 0, 3, createEntries(3)));
-    appendEvents("usage2");
-    while (third.deliveries.getFirst().getEvents(0).getOffset() == 0) {
-      third.answerDelivery();
-    }
+    processEvents("usage2");
+    assertStreamAwaitsDecision(third);
+    skipEvent(getFailure().getEventOffset());
+    fixture.runUntilIdle();
 
+    assertThat(third.deliveries.getFirst().getEvents(0).getEvent().getId()).isEqualTo("usage2");
     assertThat(third.deliveries.getFirst().getStateList())
         .extracting(StateEntry::getKey)
-        .doesNotContain("key-2");
+        .containsExactly("key-0");
+    assertThat(listActions("skip_rebuild")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void laterCodeKeepsCorrectedScalarsOfCodeWithoutEffects(boolean raisesVersion) {
+    Worker first = deployWorker(new Worker(1, 0, 1, createCounter(1)));
+    processEvents("usage1");
+    deployWorker(new Worker(raisesVersion ? 2 : 1, 0, 2, createCounter(2)));
+    processEvents("usage2");
+    rerunEvents(deployWorker(first));
+
+    Worker third = deployWorker(new Worker(raisesVersion ? 3 : 1, 0, 3, List.of()));
+    processEvents("usage3");
+
+    assertThat(third.replayedOffsets).isEmpty();
+    assertStreamIsProcessed();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "false, true", "true, false", "false, false"})
+  void laterCodeIsParkedIfACorrectedScalarCanRecordAnEffect(
+      boolean raisesVersion, boolean isImported) {
+    Worker first = deployWorker(new Worker(1, 0, 1, createCounter(1)));
+    Worker second = deployWorker(new Worker(raisesVersion ? 2 : 1, 0, 2, createCounter(2)));
+    second.recordsObligations = !isImported;
+    fixture.send(
+        PartitionRequest.newBuilder()
+            .setStream(STREAM)
+            .setAppend(
+                AppendRequest.newBuilder()
+                    .setImported(isImported)
+                    .addEvents(PartitionFixture.createEvent("usage1", "usage"))));
+    runWorkers();
+    second.recordsObligations = false;
+    processEvents("usage2");
+    rerunEvents(deployWorker(first));
+
+    Worker third = deployWorker(new Worker(raisesVersion ? 3 : 1, 0, 3, List.of()));
+    processEvents("usage3");
+
+    assertStreamAwaitsDecision(third);
+  }
+
+  @Test
+  void rolledBackCodeContinuesAStreamThatAwaitsADecision() {
+    Worker second = deployWorker(new Worker(2, 0, 2, createEntries(2)));
+    processEvents("usage1");
+    Worker first = deployWorker(new Worker(1, 0, 1, createEntries(1)));
+    rerunEvents(first);
+    deployWorker(second);
+    processEvents("usage2");
+    assertStreamAwaitsDecision(second);
+
+    deployWorker(first);
+
+    assertStreamIsProcessed();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void secondRerunDoesNotSilentlyDropTheStateOfTheFirst(boolean finishesFirstRerun) {
+    Worker first = deployWorker(new Worker(1, 0, 1, createEntries(1)));
+    processEvents("usage1", "usage2");
+    Worker second = deployWorker(new Worker(2, 0, 2, createEntries(2)));
+    runAction(BULK_ACTION_RERUN);
+    second.answerDelivery();
+    if (finishesFirstRerun) {
+      runWorkers();
+    }
+    deployWorker(first, /* runsWorker= */ false);
+    rerunEvents(first);
+    second.replayedOffsets.clear();
+
+    deployWorker(second);
+    processEvents("usage3");
+
+    assertStreamAwaitsDecision(second);
+  }
+
+  @Test
+  void olderBuildGetsEventsWhileAFailedOneWaitsForTheCreditOfTheNewest() {
+    Worker older = deployWorker(new Worker(1, 0, 1, List.of()));
+    older.fails = true;
+    processEvents("usage1");
+    Worker newer = connectWorker(new Worker(1, 0, 2, List.of()));
+    newer.fails = true;
+    runWorkers();
+    for (int index = 0; index < 1100; index++) {
+      fixture.append("other-" + index, PartitionFixture.createEvent("usage1", "usage"));
+    }
+    runAction(BULK_ACTION_RETRY);
+    // The event fails again at the older build, while the newest has no credit.
+    for (int count = 0; count < 700; count++) {
+      older.fails =
+          !older.deliveries.isEmpty() && older.deliveries.getFirst().getStream().equals(STREAM);
+      older.answerDelivery();
+    }
+    assertThat(getFailure().getFailureCount()).isEqualTo(1);
+
+    fixture.append("last", PartitionFixture.createEvent("usage1", "usage"));
+
+    assertThat(older.deliveries).extracting(Delivery::getStream).containsExactly("last");
+    newer.fails = false;
+    while (!newer.deliveries.isEmpty()) {
+      newer.answerDelivery();
+    }
+    assertStreamIsProcessed();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void ordersTheBuildsAtTheUpgradeByTheStartOfTheirWorkers(boolean connectsInOrder) {
+    fixture.configure(next -> next.setFeatureVersion(FeatureVersions.SECOND - 1));
+    fixture.clearStore();
+    fixture.restart();
+    fixture.partition.removeWorker(fixture);
+    for (long buildId : connectsInOrder ? List.of(1L, 2L) : List.of(2L, 1L)) {
+      var worker = new Worker(1, 0, buildId, List.of());
+      worker.startedAtMs = buildId;
+      connectWorker(worker);
+    }
+
+    fixture.configure(next -> next.setFeatureVersion(FeatureVersions.SECOND));
+
+    assertThat(fixture.partition.getState().getDeployment("main").getBuildsList())
+        .extracting(ProcessorBuild::getId)
+        .containsExactly(1L, 2L);
   }
 
   @Test
@@ -303,6 +446,25 @@ class MixedCodeTest extends OperatorTestBase {
     for (int count = 0; count < 20; count++) {
       connectedWorkers.forEach(Worker::answerDelivery);
     }
+  }
+
+  private void assertStreamAwaitsDecision(Worker worker) {
+    assertThat(worker.replayedOffsets).isEmpty();
+    assertThat(getFailure().getParked()).isTrue();
+    assertThat(getFailure().getError()).contains("Rolled-back code has rebuilt");
+  }
+
+  private void assertStreamIsProcessed() {
+    assertThat(getCheckpoint().hasFailure()).isFalse();
+    assertThat(fixture.partition.getState().isBehind(getCheckpoint())).isFalse();
+  }
+
+  private static List<StateEntry> createCounter(int count) {
+    return List.of(
+        StateEntry.newBuilder()
+            .setKey("count")
+            .setValueJson(ByteString.copyFromUtf8(Integer.toString(count)))
+            .build());
   }
 
   private Checkpoint getCheckpoint() {

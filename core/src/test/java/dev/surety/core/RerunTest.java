@@ -6,17 +6,23 @@ import static dev.surety.protocol.BulkAction.BULK_ACTION_RERUN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.surety.core.metadata.MetadataRules;
+import dev.surety.protocol.BulkAction;
 import dev.surety.protocol.BulkRequest;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.Event;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.FeatureVersions;
+import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.RegisterProcessors;
 import dev.surety.protocol.StateEntry;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -243,6 +249,9 @@ class RerunTest extends OperatorTestBase {
 
     appendWithoutOutput("usage2");
     appendWithoutOutput("usage3");
+    assertThat(deliveredIds).isEmpty();
+    runAction(BulkAction.BULK_ACTION_RETRY);
+    runWorker();
 
     assertThat(deliveredIds).containsExactly("usage1", "usage2", "usage3");
   }
@@ -603,6 +612,38 @@ class RerunTest extends OperatorTestBase {
     var timer = fixture.deliveries.getFirst().getEvents(0);
     assertThat(timer.hasNewerTimer()).isTrue();
     assertThat(timer.getNewerTimer().hasSource()).isFalse();
+    assertThat(timer.getNewerTimer().getOriginUnknown()).isTrue();
+  }
+
+  @Test
+  void parksAtATypeOfARollbackThatThePartitionHasMissed() {
+    deployVersion(1, "invoice");
+    ClusterMetadata metadata =
+        ClusterMetadata.newBuilder()
+            .setVersion(fixture.partition.getConfiguration().getVersion())
+            .setConfiguration(fixture.partition.getConfiguration())
+            .build();
+    ProcessorDefinition older = metadata.getConfiguration().getProcessors(0);
+    ProcessorDefinition newer = older.toBuilder().setVersion(2).addEventTypes("refund").build();
+    for (var registration :
+        List.of(
+            RegisterProcessors.newBuilder().addProcessors(newer),
+            RegisterProcessors.newBuilder().addProcessors(older).addRolledBack(newer))) {
+      var command =
+          MetadataCommand.newBuilder()
+              .setFeatureVersion(FeatureVersions.SECOND)
+              .setRegisterProcessors(registration);
+      metadata = MetadataRules.applyCommand(metadata, command.build()).getMetadata();
+    }
+    assertThat(metadata.getConfiguration().getProcessorsList()).containsExactly(older);
+    fixture.partition.offerConfiguration(metadata.getConfiguration());
+    fixture.runUntilIdle();
+
+    appendEvents("invoice1", "refund1");
+    runWorker();
+
+    assertThat(getFailure().getParked()).isTrue();
+    assertThat(getFailure().getError()).contains("Only a higher version");
   }
 
   private void startAtFirstFeatureVersion() {

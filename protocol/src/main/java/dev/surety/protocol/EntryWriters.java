@@ -9,13 +9,18 @@ public final class EntryWriters {
 
   /** Leaves a value unmarked that cannot have a field. */
   public static StateEntry markEntry(StateEntry entry, CodeRevision writer) {
-    byte firstByte = entry.getValueJson().byteAt(0);
-    return (firstByte == '{' || firstByte == '[') && entry.getValueJson().size() >= MIN_MARKED_BYTES
+    return !isScalar(entry) && entry.getValueJson().size() >= MIN_MARKED_BYTES
         ? entry.toBuilder()
             .setWriterVersion(writer.version())
             .setWriterBuildNumber(writer.buildNumber())
             .build()
         : entry;
+  }
+
+  /** Whether the value is neither an object nor an array. */
+  public static boolean isScalar(StateEntry entry) {
+    byte firstByte = entry.getValueJson().byteAt(0);
+    return firstByte != '{' && firstByte != '[';
   }
 
   /** Whether code that is newer than {@code revision} may have written {@code entry}. */

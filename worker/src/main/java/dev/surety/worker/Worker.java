@@ -50,6 +50,7 @@ public final class Worker implements AutoCloseable {
             warmUp.handle(
                 (ignored, error) ->
                     runner.createHello(id).toBuilder()
+                        .setStartedAtMs(System.currentTimeMillis())
                         .setLimitsMemory(true)
                         .setAcceptsEncodedAttributes(true)
                         .build()),

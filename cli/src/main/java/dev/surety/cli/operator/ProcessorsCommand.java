@@ -100,7 +100,10 @@ public final class ProcessorsCommand {
                     .retryEvent(host.stream, host.processorId, event.offset, event.comment)));
   }
 
-  @Command(name = "skip", description = "Continue after a parked event, without processing it.")
+  @Command(
+      name = "skip",
+      description =
+          "Continue after a parked event, without processing it, or skip a parked rebuild.")
   void skipEvent(@Mixin Connection connection, @Mixin Host host, @Mixin ParkedEvent event)
       throws IOException {
     connection.runCommand(

@@ -153,7 +153,7 @@ final class DeliveryReader {
   private static NewerTimer.Builder describeTimer(
       PartitionState state, StreamKeys keys, ProcessorDefinition processor, TimerFired fired) {
     if (!fired.hasOrigin()) {
-      return NewerTimer.newBuilder();
+      return NewerTimer.newBuilder().setOriginUnknown(true);
     }
     long sourceOffset = fired.getOrigin().getSourceOffset();
     StreamRecord source = state.getRecord(keys, sourceOffset);

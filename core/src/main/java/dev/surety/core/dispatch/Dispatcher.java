@@ -77,6 +77,11 @@ public final class Dispatcher {
       "Only a higher version, which has no worker, declares the type of this event. Start that"
           + " version, skip the event, or deploy the running code under a still higher version";
 
+  private static final String REBUILT_STATE_ERROR =
+      "Rolled-back code has rebuilt the state that newer code had written. Retry to rebuild it with"
+          + " the running code, which can mark an effect as done without causing it. Or skip the"
+          + " rebuild to keep the state, which can repeat an effect. The event runs in both cases";
+
   private static final String NO_RERUN_SUPPORT_ERROR =
       "A rerun is in progress, which no connected worker supports. Upgrade the workers";
 
@@ -318,7 +323,7 @@ public final class Dispatcher {
           List.copyOf(queue.parkedHosts).forEach(this::unparkHost);
         }
       }
-      if (!queue.readyHosts.isEmpty() || !queue.loadingHosts.isEmpty()) {
+      if (queue.hasReadyHost(state) || !queue.loadingHosts.isEmpty()) {
         boolean hadNoLoad = queue.loadingHosts.isEmpty();
         // The load goes first, because the ready hosts may use up the credit.
         unfinished |= continueLoading(queue);
@@ -370,10 +375,11 @@ public final class Dispatcher {
     long recordCount = 0;
     WorkerSlot slot = null;
     // A result returns its credit before its commit is applied, so the log needs its own bound.
-    while (!queue.readyHosts.isEmpty() && !context.batcher().isOverloaded()) {
+    while (queue.hasReadyHost(state) && !context.batcher().isOverloaded()) {
       if (recordCount >= RECORD_BUDGET) {
         return true;
       }
+      queue.resumeNewestBuildHost(state);
       Host host = queue.readyHosts.getFirst();
       var keys = new StreamKeys(host.id.stream());
       Checkpoint checkpoint = state.findCheckpoint(keys, queue.processorId);
@@ -395,6 +401,12 @@ public final class Dispatcher {
           && (checkpoint.hasFailure() || isRebuilding(checkpoint))
           && Builds.hasNewerBuild(state, queue.processorId, slot.getRevision(state))) {
         slot = queue.chooseNewestSlot(state, host.id.stream());
+        // A loaded state has no permit any longer, so its host stays first.
+        if (slot == null && host.stateLoad == null) {
+          queue.addNewestBuildHost(queue.removeFirstReadyHost());
+          recordCount++;
+          continue;
+        }
       }
       if (slot == null) {
         break;
@@ -431,10 +443,23 @@ public final class Dispatcher {
       }
       return 0;
     }
-    if (state.needsRebuild(checkpoint) || StateWriters.mustRepeatRebuild(checkpoint, revision)) {
+    boolean mayLackState = StateWriters.mustRepeatRebuild(checkpoint, revision);
+    // A rebuild that is still in progress was requested, so newer code restarts it.
+    if (state.needsRebuild(checkpoint)
+        || (mayLackState && (isRebuilding(checkpoint) || checkpoint.hasRerunVersion()))) {
       return startRebuild(host, keys, checkpoint);
     }
+    if (mayLackState) {
+      if (failure.getAwaitsRebuildDecision()
+          && failure.getProcessorVersion() == revision.version()) {
+        parkHost(host);
+      } else {
+        submitPermanentFailure(host, checkpoint, slot, REBUILT_STATE_ERROR);
+      }
+      return 1;
+    }
     if (failure.getParked()
+        && !failure.getAwaitsRebuildDecision()
         && slot.processor.getVersion() == failure.getProcessorVersion()
         && !new CodeRevision(revision.version(), failure.getBuildNumber()).isOlderThan(revision)
         && !(slot.supportsRerun && failure.getError().equals(NO_RERUN_SUPPORT_ERROR))
@@ -565,9 +590,11 @@ public final class Dispatcher {
     if (delivery.rebuilding
         || result.getStateChangesCount() > 0
         || !result.getEncodedStateChanges().isEmpty()
-        || result.getOutputsList().stream().anyMatch(each -> each.getTimerChangesCount() > 0)) {
+        || result.getOutputsCount() > 0) {
       setBuildId(commit, delivery.slot);
     }
+    commit.setHasImportedEvents(
+        delivery.hasImportedEvents && state.getFeatureVersion() >= FeatureVersions.SECOND);
     String stream = delivery.host.id.stream();
     submitCommand(
         Command.newBuilder().setStream(stream).setCommit(commit),
@@ -638,6 +665,7 @@ public final class Dispatcher {
             .setEventOffset(checkpoint.getCursor())
             .setError(error)
             .setProcessorVersion(slot.processor.getVersion())
+            .setAwaitsRebuildDecision(error.equals(REBUILT_STATE_ERROR))
             .setPermanent(state.getFeatureVersion() >= FeatureVersions.SECOND);
     submitCommand(
         Command.newBuilder().setStream(host.id.stream()).setRecordFailure(failure),

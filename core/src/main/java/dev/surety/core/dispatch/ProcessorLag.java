@@ -24,7 +24,8 @@ final class ProcessorLag {
     Predicate<Host> matches = host -> host.id.processorId().equals(queue.processorId);
     long lagMs =
         Stream.concat(
-                queue.readyHosts.stream().limit(SAMPLE_COUNT),
+                Stream.concat(queue.newestBuildHosts.stream(), queue.readyHosts.stream())
+                    .limit(SAMPLE_COUNT),
                 deliveries.stream()
                     .map(delivery -> delivery.host)
                     .filter(matches)

@@ -28,6 +28,9 @@ final class ProcessorQueue {
   /** Hosts that a standby version must not take, until the workers or the registration change. */
   private final List<Host> deferredHosts = new ArrayList<>();
 
+  /** Hosts that wait for credit of the newest build, while older builds take other hosts. */
+  final Deque<Host> newestBuildHosts = new ArrayDeque<>();
+
   final List<WorkerSlot> slots = new ArrayList<>();
 
   final HostBudget.Share readyShare;
@@ -74,6 +77,31 @@ final class ProcessorQueue {
   void resumeDeferredHosts() {
     readyHosts.addAll(deferredHosts);
     deferredHosts.clear();
+    readyHosts.addAll(newestBuildHosts);
+    newestBuildHosts.clear();
+  }
+
+  /** Such a host counts like a ready one. */
+  void addNewestBuildHost(Host host) {
+    newestBuildHosts.addLast(host);
+    readyShare.addHost(host);
+  }
+
+  /** Whether {@link #readyHosts} has a host after {@link #resumeNewestBuildHost}. */
+  boolean hasReadyHost(PartitionState state) {
+    return !readyHosts.isEmpty() || canResumeNewestBuildHost(state);
+  }
+
+  /** Makes one of {@link #newestBuildHosts} the first ready host, if that build has credit. */
+  void resumeNewestBuildHost(PartitionState state) {
+    if (canResumeNewestBuildHost(state)) {
+      readyHosts.addFirst(newestBuildHosts.removeFirst());
+    }
+  }
+
+  private boolean canResumeNewestBuildHost(PartitionState state) {
+    return !newestBuildHosts.isEmpty()
+        && chooseNewestSlot(state, newestBuildHosts.getFirst().id.stream()) != null;
   }
 
   /** Returns false if the budget of parked hosts has no capacity. */

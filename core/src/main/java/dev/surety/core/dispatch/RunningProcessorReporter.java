@@ -7,6 +7,7 @@ import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.RecordBuilds;
 import dev.surety.protocol.SetRunningProcessors;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -49,7 +50,8 @@ final class RunningProcessorReporter {
   }
 
   /**
-   * Submits the builds that the log lacks, once for each slot.
+   * Submits the builds that the log lacks, once for each slot. Their workers' start times order
+   * them, because each node has its own order of connections.
    *
    * @param slots of registered processors, in the order in which each processor's workers connected
    */
@@ -58,10 +60,12 @@ final class RunningProcessorReporter {
       return;
     }
     Set<ConnectedBuild> builds = new LinkedHashSet<>();
-    for (WorkerSlot slot : slots) {
-      if (!slot.buildReported
-          && slot.buildId != 0
-          && slot.getRevision(context.state()).buildNumber() == 0) {
+    for (WorkerSlot slot :
+        slots.stream()
+            .filter(each -> !each.buildReported)
+            .sorted(Comparator.comparingLong(each -> each.worker.getHello().getStartedAtMs()))
+            .toList()) {
+      if (slot.buildId != 0 && slot.getRevision(context.state()).buildNumber() == 0) {
         builds.add(
             ConnectedBuild.newBuilder()
                 .setProcessorId(slot.processor.getId())

@@ -104,7 +104,8 @@ public final class MetadataRules {
       case SET_PROVIDER_LIMITS -> ProviderRules.setLimits(next, command.getSetProviderLimits());
       case SET_PROVIDER_ACCOUNT -> ProviderRules.setAccount(next, command.getSetProviderAccount());
       case REGISTER_PROCESSORS ->
-          ProcessorRules.registerProcessors(next, command.getRegisterProcessors());
+          ProcessorRules.registerProcessors(
+              next, command.getRegisterProcessors(), command.getFeatureVersion());
       case PAUSE_PROCESSOR_ID ->
           ProcessorRules.setPaused(next, command.getPauseProcessorId(), true);
       case RESUME_PROCESSOR_ID ->

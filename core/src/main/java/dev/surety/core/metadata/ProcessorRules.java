@@ -3,13 +3,16 @@ package dev.surety.core.metadata;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.RegisterProcessors;
 import dev.surety.protocol.StartPosition;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Registrations of processors. */
 final class ProcessorRules {
@@ -18,7 +21,8 @@ final class ProcessorRules {
 
   private ProcessorRules() {}
 
-  static void registerProcessors(ClusterMetadata.Builder state, RegisterProcessors command) {
+  static void registerProcessors(
+      ClusterMetadata.Builder state, RegisterProcessors command, int featureVersion) {
     ClusterConfiguration.Builder configuration = state.getConfigurationBuilder();
     for (ProcessorDefinition processor : command.getProcessorsList()) {
       validateDefinition(processor);
@@ -29,8 +33,12 @@ final class ProcessorRules {
           MetadataRules.findIndex(
               configuration.getProcessorsList(), ProcessorDefinition::getId, processor.getId());
       if (index >= 0) {
-        configuration.setProcessors(
-            index, chooseDefinition(configuration.getProcessors(index), processor, command));
+        ProcessorDefinition previous = configuration.getProcessors(index);
+        ProcessorDefinition next = chooseDefinition(previous, processor, command);
+        configuration.setProcessors(index, next);
+        if (featureVersion >= FeatureVersions.SECOND) {
+          updateRolledBackProcessors(configuration, previous, next);
+        }
       } else if (configuration.getProcessorsCount() < MAX_PROCESSOR_COUNT) {
         configuration.addProcessors(processor);
       } else {
@@ -64,6 +72,19 @@ final class ProcessorRules {
       setPaused(state, id, false);
       state.getConfigurationBuilder().addRemovedProcessorIds(id);
     }
+  }
+
+  /** A partition without a quorum can miss both a registration and its rollback. */
+  private static void updateRolledBackProcessors(
+      ClusterConfiguration.Builder configuration,
+      ProcessorDefinition previous,
+      ProcessorDefinition next) {
+    List<ProcessorDefinition> rolledBack =
+        Stream.concat(configuration.getRolledBackProcessorsList().stream(), Stream.of(previous))
+            .filter(
+                each -> !each.getId().equals(next.getId()) || each.getVersion() > next.getVersion())
+            .toList();
+    configuration.clearRolledBackProcessors().addAllRolledBackProcessors(rolledBack);
   }
 
   private static void validateDefinition(ProcessorDefinition processor) {

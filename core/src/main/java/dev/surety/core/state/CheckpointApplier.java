@@ -82,7 +82,7 @@ final class CheckpointApplier {
       result.clearFailure();
     }
     if (stream.state.isApplyingAtLeast(FeatureVersions.SECOND)) {
-      StateWriters.recordCommit(stream.state, checkpoint, result, revision, changes);
+      StateWriters.recordCommit(stream.state, checkpoint, result, commit, revision, changes);
     }
     stream.setCheckpoint(result);
     if (checkpoint.hasRerunVersion() && !stream.state.needsRebuild(checkpoint)) {
@@ -104,7 +104,8 @@ final class CheckpointApplier {
     }
     ProcessorFailure previous = checkpoint.getFailure();
     boolean repeated =
-        previous.getEventOffset() == command.getEventOffset()
+        !previous.getAwaitsRebuildDecision()
+            && previous.getEventOffset() == command.getEventOffset()
             && previous.getProcessorVersion() == command.getProcessorVersion();
     int failureCount = repeated ? previous.getFailureCount() + 1 : 1;
     stream.setCheckpoint(
@@ -116,6 +117,7 @@ final class CheckpointApplier {
                     .setError(command.getError())
                     .setTimeMs(stream.nowMs)
                     .setBuildNumber(command.getBuildNumber())
+                    .setAwaitsRebuildDecision(command.getAwaitsRebuildDecision())
                     .setParked(failureCount >= MAX_FAILURE_COUNT || command.getPermanent())
                     .setProcessorVersion(command.getProcessorVersion())));
     if (failureCount == MAX_FAILURE_COUNT || command.getPermanent()) {
@@ -136,7 +138,7 @@ final class CheckpointApplier {
       return CommandResult.STALE;
     }
     String processorId = checkpoint.getProcessorId();
-    long removedHashSum = sumRemovedHashes(stream, checkpoint, command);
+    List<StateEntry> removedEntries = listRemovedEntries(stream, checkpoint, command);
     for (String name : command.getSpilledKeysList()) {
       stream.store.delete(stream.keys.createKey(Table.SPILLED_STATE, processorId, name));
     }
@@ -144,7 +146,7 @@ final class CheckpointApplier {
       storeReset(
           stream,
           checkpoint,
-          removedHashSum,
+          removedEntries,
           checkpoint.toBuilder()
               .setRebuildRequired(true)
               .setEpoch(command.getNewEpoch())
@@ -158,7 +160,7 @@ final class CheckpointApplier {
     storeReset(
         stream,
         checkpoint,
-        removedHashSum,
+        removedEntries,
         checkpoint.toBuilder()
             .clearRebuildRequired()
             .clearRebuildAtVersion()
@@ -177,11 +179,11 @@ final class CheckpointApplier {
     return CommandResult.APPLIED;
   }
 
-  /** Returns 0 unless a rerun compares states. */
-  private static long sumRemovedHashes(
+  /** Returns nothing unless a rerun compares states. */
+  private static List<StateEntry> listRemovedEntries(
       StreamWriter stream, Checkpoint checkpoint, ResetState command) {
     if (!checkpoint.hasRerunStateDifference()) {
-      return 0;
+      return List.of();
     }
     return Stream.concat(
             command.hasPartialBytes() ? Stream.empty() : checkpoint.getInlineStateList().stream(),
@@ -191,14 +193,16 @@ final class CheckpointApplier {
                         stream.keys.createKey(
                             Table.SPILLED_STATE, checkpoint.getProcessorId(), name))
                 .flatMap(key -> Stream.ofNullable(stream.store.get(key, StateEntry.parser()))))
-        .mapToLong(StateChanges::computeHash)
-        .sum();
+        .toList();
   }
 
   private static void storeReset(
-      StreamWriter stream, Checkpoint previous, long removedHashSum, Checkpoint.Builder result) {
+      StreamWriter stream,
+      Checkpoint previous,
+      List<StateEntry> removedEntries,
+      Checkpoint.Builder result) {
     if (stream.state.isApplyingAtLeast(FeatureVersions.SECOND)) {
-      StateWriters.recordReset(stream.state, previous, result, removedHashSum);
+      StateWriters.recordReset(stream.state, previous, result, removedEntries);
     }
     stream.setCheckpoint(result);
   }

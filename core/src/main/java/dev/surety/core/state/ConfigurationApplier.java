@@ -29,6 +29,7 @@ final class ConfigurationApplier {
             state.getDeployments(),
             old.getProcessorsList(),
             configuration.getProcessorsList(),
+            configuration.getRolledBackProcessorsList(),
             state.isApplyingAtLeast(FeatureVersions.SECOND));
     PartitionHeader.Builder header = editHeader(state, deployments).setConfiguration(configuration);
     if (needsBackfill(state, configuration.getProcessorsList(), deployments)

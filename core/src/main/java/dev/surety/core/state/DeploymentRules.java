@@ -37,6 +37,7 @@ final class DeploymentRules {
       Deployments old,
       List<ProcessorDefinition> oldProcessors,
       List<ProcessorDefinition> processors,
+      List<ProcessorDefinition> rolledBackProcessors,
       boolean tracksRolledBackVersions) {
     long generation = old.getGeneration() + 1;
     Deployments.Builder result = old.toBuilder();
@@ -48,9 +49,12 @@ final class DeploymentRules {
         recordHandover(
             result.getProcessorsBuilder(index), oldProcessors.get(index), processor, generation);
       }
-      if (index < oldProcessors.size() && tracksRolledBackVersions) {
+      if (tracksRolledBackVersions) {
         recordRolledBackVersions(
-            result.getProcessorsBuilder(index), oldProcessors.get(index), processor);
+            result.getProcessorsBuilder(index),
+            index < oldProcessors.size() ? oldProcessors.get(index) : processor,
+            processor,
+            rolledBackProcessors);
       } else if (index < oldProcessors.size()) {
         recordVersion(result.getProcessorsBuilder(index), oldProcessors.get(index), processor);
       }
@@ -130,11 +134,16 @@ final class DeploymentRules {
     }
   }
 
-  /** A version stays rolled back until the registration reaches it, not only until that rises. */
+  /**
+   * A version stays rolled back until the registration reaches it, not only until that rises.
+   *
+   * @param rolledBackProcessors the cluster's, including those that this partition never registered
+   */
   private static void recordRolledBackVersions(
       ProcessorDeployment.Builder deployment,
       ProcessorDefinition previous,
-      ProcessorDefinition next) {
+      ProcessorDefinition next,
+      List<ProcessorDefinition> rolledBackProcessors) {
     if (next.getVersion() != previous.getVersion() && !deployment.hasVersionAtUpgrade()) {
       deployment.setVersionAtUpgrade(previous.getVersion());
     }
@@ -143,8 +152,12 @@ final class DeploymentRules {
       patterns.addAll(deployment.getRolledBackEventTypesList());
     }
     List<ProcessorDefinition> rolledBack =
-        Stream.concat(deployment.getRolledBackDefinitionsList().stream(), Stream.of(previous))
+        Stream.of(
+                deployment.getRolledBackDefinitionsList(), List.of(previous), rolledBackProcessors)
+            .flatMap(List::stream)
+            .filter(definition -> definition.getId().equals(next.getId()))
             .filter(definition -> definition.getVersion() > next.getVersion())
+            .distinct()
             .toList();
     rolledBack.forEach(definition -> patterns.addAll(Declarations.getPatterns(definition)));
     deployment

@@ -219,7 +219,15 @@ final class OperatorApplier {
           "Processor \"%s\" is not parked at offset %d".formatted(event.getProcessorId(), offset));
     }
     Checkpoint.Builder result = checkpoint.toBuilder().clearFailure();
-    if (skip) {
+    String action = skip ? "skip" : "retry";
+    if (checkpoint.getFailure().getAwaitsRebuildDecision()) {
+      action += "_rebuild";
+      if (skip) {
+        result.clearRebuildAtVersion().clearRebuildAtBuildNumber();
+      } else {
+        result.setRebuildRequired(true);
+      }
+    } else if (skip) {
       result.addSkippedOffsets(offset);
       if (checkpoint.hasRerunVersion() && stream.state.isApplyingAtLeast(FeatureVersions.SECOND)) {
         // The cursor stays, because only a commit ends a phase of the rerun.
@@ -233,9 +241,7 @@ final class OperatorApplier {
     }
     stream.setCheckpoint(result);
     appendAction(
-        createAction(skip ? "skip" : "retry")
-            .setProcessorId(event.getProcessorId())
-            .setEventOffset(offset));
+        createAction(action).setProcessorId(event.getProcessorId()).setEventOffset(offset));
     return CommandResult.APPLIED;
   }
 

@@ -3,13 +3,17 @@ package dev.surety.core.state;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.CheckpointOrBuilder;
 import dev.surety.protocol.CodeRevision;
+import dev.surety.protocol.Commit;
 import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.StateEntry;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
  * Tracks the newest code that has changed a stream's state, and whether older code has rebuilt it
- * since. Newer code repeats such a rebuild. That suppresses the effects which depend on new state,
- * such as a one-time fee, so it happens only if the older code can have dropped something.
+ * since. Without another rebuild, newer code can repeat an effect that its state had recorded. With
+ * one, it can record an effect as done that it never caused. So an operator decides, unless the
+ * older code cannot have dropped anything.
  */
 public final class StateWriters {
   private StateWriters() {}
@@ -20,7 +24,7 @@ public final class StateWriters {
     return revision.isOlderThan(getNewestWriter(state, checkpoint));
   }
 
-  /** Whether {@code revision} has to repeat a rebuild by older code. */
+  /** Whether a rebuild by older code may have dropped state that {@code revision} relies on. */
   public static boolean mustRepeatRebuild(CheckpointOrBuilder checkpoint, CodeRevision revision) {
     return checkpoint.hasRebuildAtVersion()
         && !revision.isOlderThan(
@@ -30,27 +34,32 @@ public final class StateWriters {
 
   /** Starts to compare a rerun's state with the current one, unless that is itself incomplete. */
   static void recordRerunRequest(PartitionState state, Checkpoint.Builder checkpoint) {
-    if (!checkpoint.hasRerunStateDifference()
-        && !checkpoint.hasRebuildAtVersion()
+    if (!checkpoint.hasRebuildAtVersion()
         && !state.needsRebuild(checkpoint.build())
         && !checkpoint.hasRerunVersion()
         && checkpoint.getCursor() >= checkpoint.getRebuildUntilOffset()) {
-      checkpoint.setRerunStateDifference(0);
+      checkpoint.setRerunStateDifference(0).setRerunStructureDifference(0);
     }
   }
 
   /**
-   * @param removedHashSum of the entries that the reset deletes
+   * @param removedEntries those that the reset deletes, if a rerun compares states
    */
   static void recordReset(
-      PartitionState state, Checkpoint previous, Checkpoint.Builder result, long removedHashSum) {
+      PartitionState state,
+      Checkpoint previous,
+      Checkpoint.Builder result,
+      List<StateEntry> removedEntries) {
     if (previous.getStateBytes() > 0) {
       setWriter(result, getNewestWriter(state, previous));
     }
     if (previous.getStateVersion() != result.getStateVersion()) {
-      result.clearRerunStateDifference();
+      clearDifferences(result);
     } else if (previous.hasRerunStateDifference()) {
-      result.setRerunStateDifference(previous.getRerunStateDifference() + removedHashSum);
+      addDifferences(
+          result,
+          removedEntries.stream().mapToLong(StateChanges::computeHash).sum(),
+          removedEntries.stream().mapToLong(StateChanges::computeStructureHash).sum());
     }
   }
 
@@ -58,15 +67,32 @@ public final class StateWriters {
       PartitionState state,
       Checkpoint previous,
       Checkpoint.Builder result,
+      Commit commit,
       CodeRevision revision,
       StateChanges changes) {
     CodeRevision writer = getNewestWriter(state, previous);
     boolean isOlderCode = revision.isOlderThan(writer);
-    if (!changes.isEmpty()) {
-      boolean isUnordered = revision.version() == writer.version() && revision.buildNumber() == 0;
-      setWriter(result, isOlderCode || isUnordered ? writer : revision);
-    }
     long rebuildEndOffset = previous.getRebuildUntilOffset();
+    CodeRevision effectWriter =
+        previous.hasEffectVersion()
+            ? new CodeRevision(previous.getEffectVersion(), previous.getEffectBuildNumber())
+            : writer;
+    // The state of a rebuild or an import records effects that were caused earlier.
+    boolean foldsHistory = previous.getCursor() < rebuildEndOffset || commit.getHasImportedEvents();
+    if (commit.getOutputsCount() > 0 || (foldsHistory && !changes.isEmpty())) {
+      effectWriter = chooseNewer(effectWriter, revision);
+    }
+    if (!changes.isEmpty()) {
+      writer = chooseNewer(writer, revision);
+      setWriter(result, writer);
+    }
+    if (effectWriter.equals(writer)) {
+      result.clearEffectVersion().clearEffectBuildNumber();
+    } else {
+      result
+          .setEffectVersion(effectWriter.version())
+          .setEffectBuildNumber(effectWriter.buildNumber());
+    }
     if (isOlderCode && previous.getCursor() < rebuildEndOffset) {
       requireRepeatedRebuild(state, result, revision);
     }
@@ -74,17 +100,38 @@ public final class StateWriters {
       return;
     }
     boolean isKeyScan = SupersedeKeyScan.isActive(previous);
-    if (result.getCursor() > rebuildEndOffset && !isKeyScan) {
-      result.clearRerunStateDifference();
+    // After a change by the newest writer, the state before the rerun is not the one to preserve.
+    if ((result.getCursor() > rebuildEndOffset && !isKeyScan)
+        || (!isOlderCode && !changes.isEmpty())) {
+      clearDifferences(result);
       return;
     }
-    result.setRerunStateDifference(
-        previous.getRerunStateDifference() + changes.getHashDifference());
+    addDifferences(result, changes.getHashDifference(), changes.getStructureHashDifference());
+    // A rerun is meant to correct values, and these cannot record an effect of newer code.
+    boolean correctsOnlyScalars =
+        result.getRerunStructureDifference() == 0 && !revision.isOlderThan(effectWriter);
     if (result.getCursor() == rebuildEndOffset
         && !isKeyScan
-        && result.getRerunStateDifference() == 0) {
+        && (result.getRerunStateDifference() == 0 || correctsOnlyScalars)) {
       result.clearRebuildAtVersion().clearRebuildAtBuildNumber();
     }
+  }
+
+  private static void addDifferences(
+      Checkpoint.Builder checkpoint, long hashDifference, long structureHashDifference) {
+    checkpoint
+        .setRerunStateDifference(checkpoint.getRerunStateDifference() + hashDifference)
+        .setRerunStructureDifference(
+            checkpoint.getRerunStructureDifference() + structureHashDifference);
+  }
+
+  private static void clearDifferences(Checkpoint.Builder checkpoint) {
+    checkpoint.clearRerunStateDifference().clearRerunStructureDifference();
+  }
+
+  private static CodeRevision chooseNewer(CodeRevision stored, CodeRevision revision) {
+    boolean isUnordered = revision.version() == stored.version() && revision.buildNumber() == 0;
+    return isUnordered || revision.isOlderThan(stored) ? stored : revision;
   }
 
   /** Any version that was registered may have written a state from before feature version 2. */

@@ -521,7 +521,7 @@ paths:
     post: {operationId: retryEvent, summary: Run a parked event again, x-scope: admin, requestBody: &parked {$ref: "#/components/requestBodies/ParkedEvent"}, responses: *streamResponses}
   /v1/streams/{stream}/processors/{processor}/skip:
     parameters: *host
-    post: {operationId: skipEvent, summary: Continue after a parked event, x-scope: admin, requestBody: *parked, responses: *streamResponses}
+    post: {operationId: skipEvent, summary: Continue after a parked event or without a parked rebuild, x-scope: admin, requestBody: *parked, responses: *streamResponses}
   /v1/processors/{processor}:
     parameters: [{$ref: "#/components/parameters/processor"}]
     delete:

@@ -67,6 +67,24 @@ final class SimulatedClients {
     }
   }
 
+  /** An operator lets newer code rebuild each state that rolled-back code has rebuilt. */
+  void retryParkedRebuilds() {
+    for (String stream : STREAMS) {
+      var head = cluster.checker.getState(stream).getHead(new StreamKeys(stream));
+      for (var checkpoint : head.getCheckpointsList()) {
+        if (checkpoint.getFailure().getAwaitsRebuildDecision()) {
+          var retry = OperatorRequest.newBuilder().setOperator("root");
+          retry
+              .getRetryBuilder()
+              .setProcessorId(checkpoint.getProcessorId())
+              .setEventOffset(checkpoint.getFailure().getEventOffset());
+          sendRequest(
+              PartitionRequest.newBuilder().setStream(stream).setOperator(retry), response -> {});
+        }
+      }
+    }
+  }
+
   /** An operator learns that a repin is due only from the obligation's reason for waiting. */
   private void repinIfReported(String stream, long offset) {
     sendRequest(

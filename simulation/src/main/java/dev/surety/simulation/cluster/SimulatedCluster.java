@@ -218,6 +218,7 @@ public final class SimulatedCluster {
     var finalChecker = new FinalChecker(this);
     Map<ObligationId, Long> unrecordedSinceMs = new HashMap<>();
     for (long waitedMs = 0; !hasSettled(clients, finalChecker); waitedMs += 2_000) {
+      clients.retryParkedRebuilds();
       List<Table> indexes = finalChecker.listNonEmptyIndexes();
       var unrecorded = checker.listUnrecordedEffects();
       unrecordedSinceMs.keySet().retainAll(unrecorded);

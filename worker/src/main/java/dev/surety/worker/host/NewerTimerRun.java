@@ -21,6 +21,9 @@ import java.util.Optional;
  * runs on the entries that the higher version read, but these can be missing or incomplete. So if
  * it sets none, it only has to ask whether the event is a timer, and if it sets others, it has to
  * treat this name unlike an unknown one.
+ *
+ * <p>A timer of unknown origin can be the code's own. So the code may also recognize it by its
+ * type, and a rebuild omits it only if that leaves the same state.
  */
 record NewerTimerRun(Processor processor, HostEvent event, HostState state) {
   private static final String UNKNOWN_NAME = "surety.unknown";
@@ -31,6 +34,9 @@ record NewerTimerRun(Processor processor, HostEvent event, HostState state) {
   boolean processTimer(EventContext context) throws Exception {
     Timer timer = event.timer().orElseThrow();
     NewerTimer origin = event.delivered().getNewerTimer();
+    if (origin.getOriginUnknown()) {
+      return processTimerOfUnknownOrigin(timer, origin.getReplayed(), context);
+    }
     // The current state includes the source event, so the code may take that for a duplicate.
     List<HostState> states =
         List.of(SourceStates.decodeState(origin.getSourceState()), state, new HostState(List.of()));
@@ -64,6 +70,24 @@ record NewerTimerRun(Processor processor, HostEvent event, HostState state) {
     return observed.timerRead;
   }
 
+  private boolean processTimerOfUnknownOrigin(Timer timer, boolean isReplayed, EventContext context)
+      throws Exception {
+    var observed = new ObservedEvent(event, timer);
+    processor.process(observed, context);
+    if (observed.timerRead
+        || differsInOutputs(new ObservedEvent(event, timer, UNKNOWN_NAME), state)) {
+      return true;
+    }
+    if (isReplayed && context.getStateChanges().isEmpty()) {
+      return false;
+    }
+    throw new IllegalStateException(
+        ("timer \"%s\": it was set before the upgrade, possibly by a higher version, and this code"
+                + " treats it like any event. If it is this code's own, give the code a version above"
+                + " the rolled-back one. Otherwise deploy that again, or skip the event")
+            .formatted(timer.name()));
+  }
+
   private List<String> listTimerNames(HostState initialState) {
     var source = new HostEvent(event.stream(), event.delivered().getNewerTimer().getSource());
     return probeEvent(source, initialState)
@@ -78,12 +102,15 @@ record NewerTimerRun(Processor processor, HostEvent event, HostState state) {
 
   private boolean recognizesName(Timer timer, HostState initialState) {
     var unknown = new Timer(UNKNOWN_NAME, timer.dueAt(), timer.data());
+    return differsInOutputs(new ObservedEvent(event, unknown), initialState);
+  }
+
+  /** Whether the timer succeeds, and {@code variant} fails or has other numbers of outputs. */
+  private boolean differsInOutputs(Event variant, HostState initialState) {
     Optional<List<Integer>> counts =
         probeEvent(event, initialState).map(NewerTimerRun::countOutputs);
     return counts.isPresent()
-        && !counts.equals(
-            probeEvent(new ObservedEvent(event, unknown), initialState)
-                .map(NewerTimerRun::countOutputs));
+        && !counts.equals(probeEvent(variant, initialState).map(NewerTimerRun::countOutputs));
   }
 
   /** Contents are not compared, because they can be random, or contain the timer's name. */
@@ -120,9 +147,15 @@ record NewerTimerRun(Processor processor, HostEvent event, HostState state) {
   private static final class ObservedEvent implements Event {
     private final HostEvent event;
     private final Timer timer;
+    private final String type;
     volatile boolean timerRead;
 
     ObservedEvent(HostEvent event, Timer timer) {
+      this(event, timer, event.type());
+    }
+
+    ObservedEvent(HostEvent event, Timer timer, String type) {
+      this.type = type;
       this.timer = timer;
       this.event = event;
     }
@@ -160,7 +193,7 @@ record NewerTimerRun(Processor processor, HostEvent event, HostState state) {
 
     @Override
     public String type() {
-      return event.type();
+      return type;
     }
 
     @Override
