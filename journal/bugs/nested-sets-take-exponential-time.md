@@ -4,6 +4,6 @@
 - **Found by:** the second tester of clients and connectors (a model).
 - **How it showed:** An event of 1 kB with 40 levels hung its handler. No release had it.
 - **Cause:** [Sorting a set](repeated-event-with-set-gets-409-after-producer-restart.md) wrote each element to JSON for its sort key, which sorted the nested sets again.
-- **Fix:** [`SortKeys`](set-element-with-currency-map-parks-stream.md) runs no serializer.
-- **Test:** `SetOrderTest.writesEachElementOfNestedSetsOnce`, seen to fail without the fix.
-- **Cost:** An object is visited once for each sorted set around it, up to 64 times.
+- **Fix:** [`SortKeys`](set-element-with-currency-map-parks-stream.md) does not sort nested sets, but puts the written JSON in a canonical order.
+- **Test:** `SetOrderTest.writesAnElementOnceForEachSetAroundIt`, seen to fail without the fix.
+- **Cost:** An object is written once for each sorted set around it.

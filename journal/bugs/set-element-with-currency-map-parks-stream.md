@@ -4,7 +4,7 @@
 - **Found by:** the second tester of clients and connectors (a model).
 - **How it showed:** A payload with two prices in a `Map<Currency, Long>` parked its stream. No release had it.
 - **Cause:** [Sorting a set](repeated-event-with-set-gets-409-after-producer-restart.md) wrote each element to JSON for its sort key, and Jackson sorted the Java keys of each map.
-- **Fix:** `SortKeys` computes the key from the element's fields, without Jackson. This was the third bug from running a serializer twice, so the second run is gone.
+- **Fix:** `SortKeys` sorts the keys of the written JSON. My first fix read the element's fields instead, and [caused three bugs](set-element-with-private-lazy-list-parks-stream.md).
 - **Rejected:** writing each element once into a buffer, and sorting the buffers. That would move an object id's reference before its definition, and a `TokenBuffer` refuses raw output.
 - **Test:** `SetOrderTest.sortsElementsWithMapsWhoseKeysAreNotComparable`, seen to fail without the fix.
-- **Cost:** Elements that differ only below 64 levels, or only through a cycle, keep the set's own order.
+- **Cost:** Each sorted element is also parsed. Not measured.

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.ser.SerializerFactory;
 import java.io.IOException;
 import java.lang.reflect.Type;
 import java.util.Objects;
@@ -132,6 +133,10 @@ public final class Json {
   /** Returns whether the JSON of {@code value} is {@code tree}, however its numbers are spelled. */
   static boolean isWrittenAs(@Nullable Object value, JsonNode tree) {
     return decodeTree("field", encode("field", value)).equals(ValueComparison::compareLeaves, tree);
+  }
+
+  static SerializerFactory getSerializerFactory() {
+    return MAPPER.getSerializerFactory();
   }
 
   static BeanDescription describeWrittenClass(Class<?> type) {

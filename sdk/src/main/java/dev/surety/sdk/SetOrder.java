@@ -15,13 +15,18 @@ import com.fasterxml.jackson.databind.ser.ContextualSerializer;
 import com.fasterxml.jackson.databind.type.CollectionType;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Date;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.Spliterator;
 import java.util.TreeMap;
@@ -52,14 +57,23 @@ final class SetOrder extends BeanSerializerModifier {
         : serializer;
   }
 
-  private static Collection<?> sortElements(Collection<?> set) {
-    if (set.size() < 2 || hasStableOrder(set)) {
+  private static Collection<?> sortElements(
+      Collection<?> set, JsonSerializer<Collection<?>> serializer, SerializerProvider provider)
+      throws IOException {
+    if (set.size() < 2 || SortKeys.isComputingKey(provider) || hasStableOrder(set)) {
       return set;
     }
-    var keys = new SortKeys(set);
+    var keys = new SortKeys(serializer, provider.getConfig());
     record Entry(String sortKey, @Nullable Object element) {}
-    return set.stream()
-        .map(element -> new Entry(keys.computeKey(element), element))
+    List<Entry> entries = new ArrayList<>();
+    for (Object element : set) {
+      String key = keys.computeKey(element);
+      if (key == null) {
+        return set;
+      }
+      entries.add(new Entry(key, element));
+    }
+    return entries.stream()
         .sorted(Comparator.comparing(Entry::sortKey))
         .map(Entry::element)
         .toList();
@@ -77,16 +91,27 @@ final class SetOrder extends BeanSerializerModifier {
   }
 
   private static boolean hasStableHashCode(@Nullable Object element) {
-    if (element instanceof List<?> list) {
-      return list.stream().allMatch(SetOrder::hasStableHashCode);
+    if (element instanceof List || element instanceof Set) {
+      return ((Collection<?>) element).stream().allMatch(SetOrder::hasStableHashCode);
+    }
+    if (element instanceof Map<?, ?> map) {
+      return hasStableHashCode(map.entrySet());
+    }
+    if (element instanceof Optional<?> optional) {
+      return hasStableHashCode(optional.orElse(null));
     }
     if (element instanceof Map.Entry<?, ?> entry) {
       return hasStableHashCode(entry.getKey()) && hasStableHashCode(entry.getValue());
     }
     return element == null
         || ValueComparison.isLosslessScalar(element.getClass())
+        || element instanceof URI
+        || element instanceof Date
+        || element instanceof Locale
         || (element.getClass().getPackageName().equals("java.time") && !(element instanceof Enum))
         || (element instanceof Record
+            && ValueFields.getFields(element.getClass()).size()
+                == element.getClass().getRecordComponents().length
             && ValueFields.getFields(element.getClass()).stream()
                 .allMatch(field -> hasStableHashCode(field.readValue(element))));
   }
@@ -145,7 +170,7 @@ final class SetOrder extends BeanSerializerModifier {
     @Override
     public void serialize(Collection<?> set, JsonGenerator json, SerializerProvider provider)
         throws IOException {
-      delegate.serialize(sortElements(set), json, provider);
+      delegate.serialize(sortElements(set, delegate, provider), json, provider);
     }
 
     /** The type id names the set's own class, so the set is not replaced. */

@@ -2,91 +2,105 @@ package dev.surety.sdk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.lang.reflect.Array;
+import com.fasterxml.jackson.annotation.ObjectIdGenerator;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.SerializationConfig;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.cfg.CacheProvider;
+import com.fasterxml.jackson.databind.ser.DefaultSerializerProvider;
+import com.fasterxml.jackson.databind.ser.SerializerFactory;
+import com.fasterxml.jackson.databind.ser.impl.WritableObjectId;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HexFormat;
-import java.util.IdentityHashMap;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.UUID;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Computes, for the elements of one set, texts that depend on their values and not on the JVM. It
- * reads fields instead of writing JSON, so that no serializer runs twice or without its context.
- */
+/** Computes the sort keys of one set's elements from their JSON, whatever its order. */
 final class SortKeys {
-  private static final int MAX_PREFIX_LENGTH = 200;
+  private static final JsonFactory FACTORY = new JsonFactory();
+  private static final KeyProvider PROTOTYPE = new KeyProvider();
 
-  /** Deeper values do not count, so that a long chain of references cannot overflow the stack. */
-  private static final int MAX_DEPTH = 64;
+  private final JsonSerializer<Collection<?>> setSerializer;
+  private final KeyProvider provider;
 
-  /** Each object is visited once. One that is still being visited has the empty key. */
-  private final IdentityHashMap<Object, String> keys = new IdentityHashMap<>();
-
-  private int depth;
-
-  SortKeys(Collection<?> set) {
-    keys.put(set, "");
+  /** The set's property may choose the serializer of its elements. */
+  SortKeys(JsonSerializer<Collection<?>> setSerializer, SerializationConfig config) {
+    this.setSerializer = setSerializer;
+    provider = PROTOTYPE.createInstance(config, Json.getSerializerFactory());
   }
 
-  String computeKey(@Nullable Object value) {
-    if (value == null || depth == MAX_DEPTH) {
-      return "";
-    }
-    String knownKey = keys.putIfAbsent(value, "");
-    if (knownKey != null) {
-      return knownKey;
-    }
-    depth++;
-    String key = describeValue(value);
-    depth--;
-    if (key.length() > MAX_PREFIX_LENGTH) {
-      key = key.substring(0, MAX_PREFIX_LENGTH) + UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
-    }
-    keys.put(value, key);
-    return key;
+  /** Nested sets are not sorted for a key, which would double the time with each level. */
+  static boolean isComputingKey(SerializerProvider provider) {
+    return provider instanceof KeyProvider;
   }
 
-  /** Constants get the order of an EnumSet, which an unmodifiable view does not declare. */
+  /**
+   * Returns null if the element has an object id, with which it can reach the whole document.
+   * Constants get the order of an EnumSet, which an unmodifiable view does not declare.
+   */
   @SuppressWarnings("EnumOrdinal")
-  private String describeValue(Object value) {
-    Class<?> type = value.getClass();
-    if (value instanceof Enum<?> constant) {
-      return HexFormat.of().toHexDigits(constant.ordinal()) + constant.name();
+  @Nullable String computeKey(@Nullable Object element) throws IOException {
+    if (element instanceof Enum<?> constant) {
+      return HexFormat.of().toHexDigits(constant.ordinal());
     }
-    if (value instanceof Map<?, ?> map) {
-      return joinKeys(map.entrySet().stream().map(this::describeValue).sorted());
+    var output = new ByteArrayOutputStream();
+    try (JsonGenerator json = FACTORY.createGenerator(output)) {
+      setSerializer.serialize(Collections.singletonList(element), json, provider);
+    } catch (IOException | IllegalStateException e) {
+      if (provider.hasObjectId) {
+        return null;
+      }
+      throw e;
     }
-    if (value instanceof Map.Entry<?, ?> entry) {
-      return joinKeys(Stream.of(computeKey(entry.getKey()), computeKey(entry.getValue())));
-    }
-    if (value instanceof Collection<?> elements) {
-      Stream<String> elementKeys = elements.stream().map(this::computeKey);
-      return joinKeys(value instanceof Set ? elementKeys.sorted() : elementKeys);
-    }
-    if (value instanceof Optional<?> optional) {
-      return joinKeys(optional.stream().map(this::computeKey));
-    }
-    if (type.isArray()) {
-      return joinKeys(
-          IntStream.range(0, Array.getLength(value))
-              .mapToObj(index -> computeKey(Array.get(value, index))));
-    }
-    if (ValueFields.isOpaque(type)) {
-      // The type separates 1 from "1".
-      return value + "\0" + type.getName();
-    }
-    return joinKeys(
-            ValueFields.getFields(type).stream().map(field -> computeKey(field.readValue(value))))
-        + type.getName();
+    // The text separates lists that differ only in their order.
+    return formatUnordered(Json.decodeTree("set element", output.toByteArray()))
+        + output.toString(UTF_8);
   }
 
-  private static String joinKeys(Stream<String> keys) {
-    return keys.collect(Collectors.joining(",", "[", "]"));
+  private static String formatUnordered(JsonNode tree) {
+    if (!tree.isContainerNode()) {
+      return tree.toString();
+    }
+    Stream<String> parts =
+        tree.isArray()
+            ? tree.valueStream().map(SortKeys::formatUnordered)
+            : tree.propertyStream()
+                .map(each -> each.getKey() + ':' + formatUnordered(each.getValue()));
+    return parts.sorted().collect(Collectors.joining(",", "[", "]"));
+  }
+
+  private static final class KeyProvider extends DefaultSerializerProvider {
+    private static final long serialVersionUID = 1;
+
+    private boolean hasObjectId;
+
+    KeyProvider() {}
+
+    KeyProvider(KeyProvider prototype, SerializationConfig config, SerializerFactory factory) {
+      super(prototype, config, factory);
+    }
+
+    @Override
+    public KeyProvider createInstance(SerializationConfig config, SerializerFactory factory) {
+      return new KeyProvider(this, config, factory);
+    }
+
+    @Override
+    public DefaultSerializerProvider withCaches(CacheProvider caches) {
+      return this;
+    }
+
+    @Override
+    public WritableObjectId findObjectId(Object bean, ObjectIdGenerator<?> generator) {
+      hasObjectId = true;
+      throw new IllegalStateException("An element with an object id has no sort key");
+    }
   }
 }
