@@ -6,6 +6,7 @@ import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.SecretReferences;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -21,8 +22,13 @@ final class SecretUrlRules {
 
   /** Throws if {@code next} pairs a secret with a URL that gets none under {@code current}. */
   static void rejectNewUrls(ClusterConfiguration current, ClusterConfiguration next) {
-    Set<String> newUrls = listUrls(next);
-    newUrls.removeAll(listUrls(current));
+    // A removed provider's open obligations are still sent, but its URL is trusted for no other.
+    Set<String> newUrls = new TreeSet<>();
+    for (boolean includesRemoved : List.of(false, true)) {
+      Set<String> urls = listUrls(next, includesRemoved);
+      urls.removeAll(listUrls(current, includesRemoved));
+      newUrls.addAll(urls);
+    }
     if (!newUrls.isEmpty()) {
       throw new InvalidInputException(
           ErrorCode.ERROR_CODE_FORBIDDEN,
@@ -31,10 +37,10 @@ final class SecretUrlRules {
     }
   }
 
-  private static Set<String> listUrls(ClusterConfiguration configuration) {
+  private static Set<String> listUrls(ClusterConfiguration configuration, boolean includesRemoved) {
     Set<String> urls = new TreeSet<>();
     for (ProviderDefinition provider : configuration.getProvidersList()) {
-      if (provider.getRemoved()) {
+      if (provider.getRemoved() && !includesRemoved) {
         continue;
       }
       boolean hasSecret = hasSecret(provider.getSettingsMap());
