@@ -64,7 +64,6 @@ final class RequestExecution<T> {
   private long nextAttemptMs;
   private long timeoutMs;
   private long retryTimeoutMs;
-  private boolean hasUploadTimedOut;
   private int failureCount;
   private boolean ambiguous;
   private boolean refused;
@@ -94,7 +93,7 @@ final class RequestExecution<T> {
       throws InterruptedException {
     while (true) {
       Response<T> response =
-          hasUploadTimedOut ? runLimitedAttempt(permits, uploads) : runAttempt(permits);
+          request.isLarge() ? runLimitedAttempt(permits, uploads) : runAttempt(permits);
       if (response != null) {
         return response;
       }
@@ -114,15 +113,24 @@ final class RequestExecution<T> {
 
   private @Nullable Response<T> runLimitedAttempt(Semaphore permits, UploadLimiter uploads)
       throws InterruptedException {
+    String stream = request.stream();
+    int partition = stream == null ? NodeDirectory.UNKNOWN_PARTITION : nodes.findPartition(stream);
+    UploadLimiter.Permit permit = uploads.acquirePermit(partition, request.body().bytes.length);
     // The wait for uploads that succeed is no failure of this request.
-    retryTimeoutMs += NANOSECONDS.toMillis(uploads.acquirePermits(request));
-    hasUploadTimedOut = false;
+    retryTimeoutMs += NANOSECONDS.toMillis(permit.progressNs);
     Response<T> response = null;
     try {
-      response = canRepeat() ? runAttempt(permits) : null;
+      if (failure == null && getElapsedMs() > retryTimeoutMs + timeoutMs) {
+        throw new SuretyException(
+            0,
+            "Not sent, because earlier large requests kept failing for the retry timeout",
+            false,
+            null);
+      }
+      response = failure == null || canRepeat() ? runAttempt(permits) : null;
       return response;
     } finally {
-      uploads.releasePermits(request, response != null);
+      permit.release(response != null);
     }
   }
 
@@ -236,6 +244,10 @@ final class RequestExecution<T> {
       HttpResponse<Reply<T>> response = attempt.response.get(0, MILLISECONDS);
       T body = response.body().body();
       if (body != null) {
+        response
+            .headers()
+            .firstValueAsLong("surety-partition-count")
+            .ifPresent(count -> nodes.setPartitionCount((int) count));
         return new Response<>(url, response.headers(), body, ambiguous || !unanswered.isEmpty());
       }
       recordFailure(
@@ -247,7 +259,6 @@ final class RequestExecution<T> {
       if (e instanceof TimeoutException && request.isLarge()) {
         // The kernel's send buffer hides whether an upload is still moving.
         timeoutMs *= 2;
-        hasUploadTimedOut = true;
       }
       recordFailure(
           url, AttemptFailure.fromException(url, e.getCause() == null ? e : e.getCause()));

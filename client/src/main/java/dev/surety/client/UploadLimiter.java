@@ -1,33 +1,71 @@
 package dev.surety.client;
 
-import java.util.concurrent.Semaphore;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
- * Queues the repeats of large requests that have timed out. They may share a slow link, on which
- * all of them would time out again. First attempts do not wait, so a failing partition delays no
+ * Limits the large requests in flight. They may share a slow link, on which all of them would time
+ * out together. Each partition can have one beyond the limit, so a failing partition delays no
  * other.
  */
 final class UploadLimiter {
-  private static final int MAX_UPLOAD_BYTES = 1 << 20;
+  private static final int MAX_UPLOAD_BYTES = 2 << 20;
 
-  private final Semaphore permits = new Semaphore(MAX_UPLOAD_BYTES, true);
-  private volatile long successNs = System.nanoTime();
-
-  /** Returns the nanoseconds from the start of the wait to the last success during it, or 0. */
-  long acquirePermits(Request request) throws InterruptedException {
-    long startNs = System.nanoTime();
-    permits.acquire(countPermits(request));
-    return Math.max(0, successNs - startNs);
+  private static final class PartitionUploads {
+    int count;
+    long successNs = System.nanoTime();
   }
 
-  void releasePermits(Request request, boolean hasSucceeded) {
-    if (hasSucceeded) {
-      successNs = System.nanoTime();
+  /** One attempt's share of the limit. */
+  final class Permit {
+    /** From the start of the wait to the last success in its partition during that wait, or 0. */
+    final long progressNs;
+
+    private final PartitionUploads uploads;
+    private final int byteCount;
+
+    private Permit(PartitionUploads uploads, int byteCount, long progressNs) {
+      this.uploads = uploads;
+      this.byteCount = byteCount;
+      this.progressNs = progressNs;
     }
-    permits.release(countPermits(request));
+
+    void release(boolean hasSucceeded) {
+      lock.lock();
+      try {
+        uploads.count--;
+        totalBytes -= byteCount;
+        if (hasSucceeded) {
+          uploads.successNs = System.nanoTime();
+        }
+        released.signalAll();
+      } finally {
+        lock.unlock();
+      }
+    }
   }
 
-  private static int countPermits(Request request) {
-    return Math.min(request.body().bytes.length, MAX_UPLOAD_BYTES);
+  private final Lock lock = new ReentrantLock(true);
+  private final Condition released = lock.newCondition();
+  private final Map<Integer, PartitionUploads> uploadsByPartition = new HashMap<>();
+  private long totalBytes;
+
+  Permit acquirePermit(int partition, int byteCount) throws InterruptedException {
+    lock.lock();
+    try {
+      var uploads = uploadsByPartition.computeIfAbsent(partition, key -> new PartitionUploads());
+      long startNs = System.nanoTime();
+      while (uploads.count > 0 && totalBytes + byteCount > MAX_UPLOAD_BYTES) {
+        released.await();
+      }
+      uploads.count++;
+      totalBytes += byteCount;
+      return new Permit(uploads, byteCount, Math.max(0, uploads.successNs - startNs));
+    } finally {
+      lock.unlock();
+    }
   }
 }

@@ -79,6 +79,8 @@ final class EventRoutes {
     String stream = exchange.getStream();
     long expectedOffset = exchange.getLong("expected_offset", -1, 0, MAX_OFFSET);
     boolean imported = QueryParameters.parseFlag(exchange, "import");
+    exchange.addHeader(
+        "surety-partition-count", Integer.toString(api.backend().router().getPartitionCount()));
     exchange.readBody(
         MAX_BODY_BYTES,
         body ->

@@ -219,8 +219,29 @@ class ClientFailureTest {
   }
 
   @Test
-  void sendsALargeAppendBesideUnansweredOnes() throws Exception {
+  void limitsTheBytesOfLargeAppendsInFlight() throws Exception {
     try (SuretyClient client = createBuilder(first.getUrl()).build()) {
+      startLargeAppends(client, 3);
+      List<Call> calls = List.of(first.calls.take(), first.calls.take());
+      Call excess = first.calls.poll(1, TimeUnit.SECONDS);
+      for (Call call : calls) {
+        call.sendResponse(200, STORED);
+      }
+      (excess == null ? first.calls.take() : excess).sendResponse(200, STORED);
+
+      assertThat(excess).isNull();
+    }
+  }
+
+  @Test
+  void sendsALargeAppendBesideUnansweredOnesOfOtherPartitions() throws Exception {
+    try (SuretyClient client = createBuilder(first.getUrl()).build()) {
+      var small = client.appendAsync("s", EVENT);
+      Call reply = first.calls.take();
+      reply.exchange().getResponseHeaders().add("surety-partition-count", "1024");
+      reply.sendResponse(200, STORED);
+      small.get();
+
       startLargeAppends(client, 6);
       List<Call> calls = new ArrayList<>();
       while (calls.size() < 6) {
@@ -236,32 +257,6 @@ class ClientFailureTest {
   }
 
   @Test
-  void repeatsLargeAppendsOneByOneAfterATimeout() throws Exception {
-    try (SuretyClient client =
-        createBuilder(first.getUrl()).requestTimeout(Duration.ofMillis(500)).build()) {
-      long startNs = System.nanoTime();
-      var offsets = startLargeAppends(client, 3);
-      for (int count = 0; count < 6; count++) {
-        first.calls.take();
-      }
-      Duration elapsed = Duration.ofNanos(System.nanoTime() - startNs);
-      while (!offsets.stream().allMatch(CompletableFuture::isDone)) {
-        Call call = first.calls.poll(10, TimeUnit.MILLISECONDS);
-        try {
-          if (call != null) {
-            call.sendResponse(200, STORED);
-          }
-        } catch (IOException e) {
-          // The client has abandoned this attempt.
-        }
-      }
-
-      // The third repeat follows a first attempt and two repeats, whose timeout is doubled.
-      assertThat(elapsed).isGreaterThan(Duration.ofMillis(2400));
-    }
-  }
-
-  @Test
   void countsTheWaitForFailingUploadsAgainstTheRetryTimeout() throws Exception {
     try (SuretyClient client =
         createBuilder(first.getUrl())
@@ -269,7 +264,7 @@ class ClientFailureTest {
             .retryTimeout(Duration.ofMillis(1500))
             .build()) {
       for (var offset : startLargeAppends(client, 12)) {
-        assertThat(getFailure(offset).mayHaveTakenEffect()).isTrue();
+        assertThat(getFailure(offset).getStatus()).isZero();
       }
 
       assertThat(first.calls).as("not every append is repeated").hasSizeLessThan(24);
