@@ -9,7 +9,6 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Memory | A worker of another SDK or of 0.2.0 can send one result with millions of small outputs or attributes, which the node parses whole |
 | Replication | The scrub once found a divergent replica, after a hung disk, a snapshot install and power losses. That was on 0.2.0. [Twelve more runs and a search](bugs/scrub-found-a-divergent-replica.md) found no cause, and the harness was not ruled out |
 | Network | HTTP responses have no checksum without TLS |
-| Speed | Throughput may have fallen by a quarter, and the median resume of `deploy-production` rose by 22%. The leader's new check of each result's JSON is one suspect. Nothing was profiled |
 
 ## Checks that a second reader found looser than they should be
 
