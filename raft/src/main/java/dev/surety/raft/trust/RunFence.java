@@ -36,7 +36,7 @@ final class RunFence {
   private final String nodeId;
   private final DiskCheckPorts ports;
   private final LegacyFence legacyFence;
-  private final long minGeneration;
+  private final boolean isAdded;
 
   /** Also read by {@link #isNewestRun} on other threads. */
   private final Map<String, ReplicaRun> runs = new ConcurrentHashMap<>();
@@ -45,12 +45,10 @@ final class RunFence {
   private final Set<String> informedIds = new HashSet<>();
 
   /**
-   * @param isAdded a move has just placed the replica here. Its generation is at least the current
-   *     time, because an earlier process may have had a fast clock
+   * @param isAdded the replica has no state and does not know its voters, as after a move
    */
   RunFence(String nodeId, DiskCheckPorts ports, boolean isAdded) {
-    minGeneration =
-        isAdded ? Math.max(ports.getStartTimeMs(), ports.getWallClockMs()) : ports.getStartTimeMs();
+    this.isAdded = isAdded;
     this.nodeId = nodeId;
     this.ports = ports;
     ReplicaState state = ports.getState();
@@ -162,14 +160,18 @@ final class RunFence {
   /**
    * Makes this run newer than the one in {@code other}. Returns false if it already is. Throws a
    * {@link SupersededRunException} if that run has started since this process did. A generation in
-   * the future comes from a wrong clock, and must not bar every start.
+   * the future comes from a wrong clock, and must not bar every start. An added replica has no
+   * record of the earlier runs on its own disk, whose generations may come from such a clock too.
    */
   boolean advanceOwnRun(String senderId, KnownRuns other) {
     ReplicaRun held = getRun(other, nodeId);
     if (isForeign(other.getClusterId()) || !isOlder(getRun(nodeId), held)) {
       return false;
     }
-    if (isSupersededIn(other) && held.getGeneration() <= ports.getWallClockMs()) {
+    boolean isEarlierRunOnOwnDisk = isAdded && held.getDiskId() == getRun(nodeId).getDiskId();
+    if (isSupersededIn(other)
+        && held.getGeneration() <= ports.getWallClockMs()
+        && !isEarlierRunOnOwnDisk) {
       throw new SupersededRunException(nodeId, senderId);
     }
     advancePast(held);
@@ -208,7 +210,9 @@ final class RunFence {
   private void advancePast(ReplicaRun earlier) {
     long runId = ports.getRunId();
     long generation =
-        Math.max(minGeneration, earlier.getGeneration() + (earlier.getRunId() == runId ? 0 : 1));
+        Math.max(
+            ports.getStartTimeMs(),
+            earlier.getGeneration() + (earlier.getRunId() == runId ? 0 : 1));
     runs.put(
         nodeId,
         ReplicaRun.newBuilder()

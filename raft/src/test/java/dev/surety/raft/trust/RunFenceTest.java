@@ -11,6 +11,7 @@ import dev.surety.raft.proto.KnownRuns;
 import dev.surety.raft.proto.Voters;
 import java.lang.reflect.Proxy;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Processes with empty disks, whose runs reach each other through the peer b. */
 class RunFenceTest {
@@ -49,10 +50,37 @@ class RunFenceTest {
     KnownRuns held = passThroughPeer(createFence("a", 2, 9_000));
     wallClockMs = 10_000;
 
-    RunFence added = createFence("a", 1, 2_000, /* isAdded= */ true);
+    RunFence added = createFence("a", 1, 2_000, /* isAdded= */ true, DISK_ID);
 
-    assertThat(added.advanceOwnRun("b", held)).isFalse();
+    added.advanceOwnRun("b", held);
+
     assertThat(added.isSupersededIn(held)).isFalse();
+    assertThat(added.isHeldBy(passThroughPeer(createFence("a", 2, 9_000), added))).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Its peers hold the same run as after a later start on another disk",
+      withExceptions = SupersededRunException.class)
+  void fastClockOnAnEarlierDiskDoesNotEndAProcessThatRegainsAReplica() {
+    KnownRuns held = passThroughPeer(createFence("a", 2, 9_000, /* isAdded= */ false, OLD_DISK_ID));
+    wallClockMs = 10_000;
+    RunFence added = createFence("a", 1, 2_000, /* isAdded= */ true, DISK_ID);
+
+    assertThat(added.advanceOwnRun("b", held)).isTrue();
+  }
+
+  @Test
+  void processThatHungBeforeOpeningAMovedReplicaExits() {
+    RunFence later = createFence("a", 1, 2_000, /* isAdded= */ true, DISK_ID);
+    wallClockMs = 10_000;
+    RunFence earlier = createFence("a", 2, 1_000, /* isAdded= */ true, OLD_DISK_ID);
+
+    KnownRuns held = passThroughPeer(later, earlier);
+
+    assertThat(later.isSupersededIn(held)).isFalse();
+    assertThatThrownBy(() -> earlier.advanceOwnRun("b", held))
+        .isInstanceOf(SupersededRunException.class);
   }
 
   @Test
@@ -150,10 +178,11 @@ class RunFenceTest {
   }
 
   private RunFence createFence(String nodeId, long runId, long startTimeMs) {
-    return createFence(nodeId, runId, startTimeMs, /* isAdded= */ false);
+    return createFence(nodeId, runId, startTimeMs, /* isAdded= */ false, DISK_ID);
   }
 
-  private RunFence createFence(String nodeId, long runId, long startTimeMs, boolean isAdded) {
+  private RunFence createFence(
+      String nodeId, long runId, long startTimeMs, boolean isAdded, long diskId) {
     Object ports =
         Proxy.newProxyInstance(
             DiskCheckPorts.class.getClassLoader(),
@@ -168,7 +197,7 @@ class RunFenceTest {
                   case "getRestores" -> RestoreRecord.NONE;
                   case "getDisk" ->
                       new NodeDisk(
-                          DiskMarker.newBuilder().setDiskId(DISK_ID).build(), "", false, true);
+                          DiskMarker.newBuilder().setDiskId(diskId).build(), "", false, true);
                   case "getState" -> null;
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
