@@ -5,5 +5,5 @@
 - **How it showed:** Eight results with 30,000 backslashes blocked appends for 53 s.
 - **Cause:** The pattern for a run of base64 read every further backslash again at each one.
 - **Fix:** It reads at most seven.
-- **Test:** Only the script. It measures a latency, so `bin/test` does not run it.
+- **Test:** `RedactorTest.searchesALongRunOfBackslashes`
 - **Cost:** None known.

@@ -5,5 +5,5 @@
 - **How it showed:** 200 pages of 120 KB blocked appends for over 10 s.
 - **Cause:** Each run of base64 was searched for every encoding of every secret, at four alignments.
 - **Fix:** Only printable text in the decoded data is searched, and of a message only what can reach its kept part.
-- **Test:** Only the script. It measures a latency, so `bin/test` does not run it.
+- **Test:** `RedactorTest.searchesNoBinaryDataInBase64` and `decodesNoBase64BeyondTheKeptLength`
 - **Cost:** None known.

@@ -7,3 +7,4 @@
 - **Not done, or wrong at first.** `"CA"` and `"bounced"` cannot be told apart without the operator. Accepting a state that the payload has too would be a guess again, so I dropped it.
 - **Test.** `HttpConnectorTest.takesOnlyAKnownStateForASuccess`. The row `failover_complete` of `ReplyBodyTest` now expects unknown.
 - **Cost.** A provider with only keys whose result has its own unlisted `state` stays in doubt until `applied_states` is set. The changelog has the step.
+- **The way out.** `connectors__applied_states_settles_existing_doubt` shows that the evidence names the state and the setting, that the obligation waits as `outdated_settings` after the change, and that a repin fulfils it.

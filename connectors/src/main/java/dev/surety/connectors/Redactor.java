@@ -120,7 +120,7 @@ final class Redactor {
    * Returns the text in the data of {@code run}, at each alignment, since other text can precede
    * the base64. An escaped secret is printable, so binary data costs no search.
    */
-  private List<String> decodeRun(String run) {
+  List<String> decodeRun(String run) {
     String digits =
         run.indexOf('%') < 0 && run.indexOf('\\') < 0
             ? run

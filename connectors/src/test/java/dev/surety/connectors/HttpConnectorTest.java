@@ -30,8 +30,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HttpConnectorTest {
+  private static final String ABORTING_PROVIDER =
+      "connector: http, url: '$URL', contract: {key_retention: 1h, abort: true}";
   private static final String PROVIDER =
       "connector: http, url: '$URL/effects', contract: {key_retention: 1h, not_applied_statuses: [503]}";
 
@@ -192,6 +195,26 @@ class HttpConnectorTest {
 
     assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 200, "{\"state\":" + state + '}')))
         .isEqualTo(expectedKind);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"warmup, PENDING", "live, APPLIED"})
+  void asksForNoAbortIfAppliedStatesIsSet(String state, String expectedKind) {
+    fixture.configure(ABORTING_PROVIDER + ", applied_states: live");
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 200, "{\"state\":\"" + state + "\"}")))
+        .isEqualTo(expectedKind);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without applied_states, this reply looks like a result with its own state field",
+      withExceptions = AssertionError.class)
+  void asksForNoAbortOfRunningWorkWithAnUnusualState() {
+    fixture.configure(ABORTING_PROVIDER);
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 200, "{\"state\":\"warmup\"}")))
+        .isEqualTo("PENDING");
   }
 
   @Test

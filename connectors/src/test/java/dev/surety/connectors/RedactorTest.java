@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,6 +86,36 @@ class RedactorTest {
                   "id: " + echo.replace("=", "") + "%2B".repeat(9_000), keptLength))
           .isEqualTo("id: [redacted]");
     }
+  }
+
+  /** A search that rereads the run at each backslash needs over 10^12 steps for this input. */
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void searchesALongRunOfBackslashes() {
+    String backslashes = "\\".repeat(2_000_000);
+
+    assertThat(redactor.redactText(backslashes + ' ' + SECRET).substring(backslashes.length()))
+        .isEqualTo(" [redacted]");
+  }
+
+  @Test
+  void searchesNoBinaryDataInBase64() {
+    byte[] image = new byte[90_000];
+    new Random(1).nextBytes(image);
+
+    List<String> searchedTexts = redactor.decodeRun(Base64.getEncoder().encodeToString(image));
+
+    assertThat(searchedTexts.stream().mapToInt(String::length).sum()).isZero();
+  }
+
+  @Test
+  void decodesNoBase64BeyondTheKeptLength() {
+    String escaped = SECRET.replace("/", "&#47;").replace("3", "&#51;").replace("G", "&#71;");
+    String echo = Base64.getEncoder().withoutPadding().encodeToString(escaped.getBytes(UTF_8));
+    String text = "error: " + echo;
+
+    assertThat(redactor.redactPrefix(text, 8)).isEqualTo("error: [redacted]");
+    assertThat(redactor.redactPrefix(text, 7)).isEqualTo(text);
   }
 
   @Test

@@ -142,6 +142,13 @@ class ReplyBodyTest {
           <script>f({state: 1})</script> | APPLIED
           <b>Warning</b>{"state":"bounced"} | UNKNOWN
           <pre>{"state":"declined"}</pre> | UNKNOWN
+          <pre>{'state': 'declined'}</pre> | UNKNOWN
+          <b>Warning</b>{"state":"rejected"}<!-- 12 ms --> | UNKNOWN
+          <script>f()</script>{"state":"bounced"}<script></script> | UNKNOWN
+          <script>f({"state":"declined"})</script> | UNKNOWN
+          <p x-data="{state: 1}">Thanks</p> | APPLIED
+          {"state":"APPLIED"}           | APPLIED
+          {"state":""}                  | APPLIED
           {"state":"unblocked"}         | APPLIED
           {"state":"failover_complete"} | UNKNOWN
           {"state":"paymentFailed"}     | UNKNOWN

@@ -30,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests and responses that the vendor mocks do not cover. JSON here uses single quotes. */
 class VendorConnectorsTest {
@@ -487,9 +486,6 @@ class VendorConnectorsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A page over 8 MiB is abridged, and so proves no absence",
-      withExceptions = AssertionError.class)
   void githubReadsPastAPageOfLargePullRequests() throws IOException {
     configure("github");
     String pullRequest =
@@ -499,6 +495,20 @@ class VendorConnectorsTest {
 
     assertThat(lookUpPullRequests(pullRequest.formatted("漢".repeat(65_536))))
         .isEqualTo("MORE_PAGES");
+  }
+
+  /** Release 0.2.0 parses the cursor's number as a page of 50, which must skip no entry. */
+  @ParameterizedTest
+  @CsvSource({"head:1:0, 1, head:+1:0", "head:+1:0, 2, head:2:0", "head:3:0, 5, head:+3:0"})
+  void githubCursorCountsPagesOfFifty(String cursor, int expectedPage, String expectedCursor)
+      throws IOException {
+    configure("github");
+    fixture.pageCursor = cursor;
+
+    var evidence = fixture.runCall(CALL_KIND_LOOKUP, 200, "[]", "Link: <next>; rel=\"next\"");
+
+    assertThat(fixture.getLastRequest().line()).contains("per_page=25&page=" + expectedPage + '&');
+    assertThat(evidence.getHandle()).isEqualTo(expectedCursor);
   }
 
   /** Answers the first lookup with as many copies of {@code pullRequest} as it asks for. */

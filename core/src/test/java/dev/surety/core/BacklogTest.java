@@ -30,6 +30,7 @@ class BacklogTest {
   private static final int EXCESSIVE_LANE_COUNT = 251_000;
 
   private static final int LANES_PER_EVENT = 1_000;
+  private static final int SMALL_BACKLOG_COUNT = 1_000;
 
   private final PartitionFixture fixture = new PartitionFixture(KEYS_ONLY);
 
@@ -248,6 +249,45 @@ class BacklogTest {
   }
 
   @Test
+  void pollsThatWaitForPermitsYieldToUnsentLanes() {
+    PartitionFixture small = createSmallFixture();
+    small.provider = call -> EvidenceKind.EVIDENCE_KIND_PENDING;
+    small.append("s", createEvent("a", "t"));
+    small.permitsAvailable = false;
+
+    for (int second = 0; second < 600; second++) {
+      small.grantPermits(request -> true, 5);
+      small.advanceTime(Duration.ofSeconds(1));
+    }
+
+    assertThat(small.calls.stream().map(call -> call.id().offset()).distinct().count())
+        .isEqualTo(SMALL_BACKLOG_COUNT);
+  }
+
+  @Test
+  void untrackedAcceptedLanesArePolledBesideABacklogOfSends() {
+    PartitionFixture small = createSmallFixture();
+    small.provider = call -> EvidenceKind.EVIDENCE_KIND_PENDING;
+    small.processor = event -> List.of(createObligation(event.getId()).build());
+    int jobCount = 100;
+    for (int index = 0; index < jobCount + SMALL_BACKLOG_COUNT; index++) {
+      small.permitsAvailable = index < jobCount;
+      small.append(
+          (index < jobCount ? "waiting-job-" : "s") + index, createEvent("e" + index, "t"));
+    }
+    small.restart();
+    small.calls.clear();
+
+    for (int second = 0; second < 120; second++) {
+      small.grantPermits(request -> request.stream().startsWith("waiting-job"), jobCount);
+      small.advanceTime(Duration.ofSeconds(1));
+    }
+
+    assertThat(small.calls.stream().map(call -> call.id().stream()).distinct().count())
+        .isEqualTo(jobCount);
+  }
+
+  @Test
   void queuesAnotherAccountAfterFurtherProvidersHaveLoweredTheLimit() {
     var memory = new PartitionMemory(2L << 30);
     memory.setReplicaCount(500);
@@ -302,10 +342,11 @@ class BacklogTest {
     small.processor = event -> List.of(createObligation("t").build());
     small.provider = call -> EvidenceKind.EVIDENCE_KIND_PENDING;
     small.append("zzzzzzzz", createEvent("a", "t"));
-    small.permitsAvailable = false;
     for (int index = 0; index < 2 * memory.scaleLimit(250_000); index++) {
       small.append("s-" + index, createEvent("a", "t"));
     }
+    small.advanceTime(Duration.ofSeconds(30)); // Enough are accepted to fill the poll reserve too.
+    small.permitsAvailable = false;
     small.restart();
     small.advanceTime(Duration.ofSeconds(1));
 
@@ -324,6 +365,23 @@ class BacklogTest {
     assertThat(responses).isEmpty();
     small.advanceTime(Duration.ofSeconds(4));
     assertThat(responses).singleElement().matches(response -> !response.hasError());
+  }
+
+  /** Returns a partition whose table holds a fraction of the lanes that each event records. */
+  private static PartitionFixture createSmallFixture() {
+    var memory = new PartitionMemory(2L << 30);
+    memory.setReplicaCount(3_000);
+    memory.extraLanes.forceReserve(memory.extraLanes.getLimit());
+    assertThat(memory.scaleLimit(125_000)).isLessThan(SMALL_BACKLOG_COUNT / 2);
+    var small =
+        new PartitionFixture(
+            EffectTestBase.KEYS_AND_LOOKUP, PartitionSettings.DEFAULT.withMemory(memory));
+    small.processor =
+        event ->
+            IntStream.range(0, SMALL_BACKLOG_COUNT)
+                .mapToObj(index -> createObligation("t" + index).build())
+                .toList();
+    return small;
   }
 
   private long countQueuedRequests(String account) {

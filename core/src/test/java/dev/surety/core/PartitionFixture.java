@@ -275,6 +275,24 @@ final class PartitionFixture
     runUntilIdle();
   }
 
+  /** Grants the oldest {@code maxCount} requests that match {@code filter}, and no others. */
+  void grantPermits(Predicate<PermitRequest> filter, int maxCount) {
+    permitsAvailable = true;
+    queuedRequests.entrySet().stream()
+        .filter(entry -> filter.test(entry.getValue().request()))
+        .limit(maxCount)
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(
+            ticket -> {
+              QueuedRequest queued = queuedRequests.remove(ticket);
+              var permit = tryAcquire(queued.request());
+              tasks.add(() -> queued.onGrant().accept(permit));
+            });
+    permitsAvailable = false;
+    runUntilIdle();
+  }
+
   PartitionStatistics getStatistics() {
     return send(PartitionRequest.newBuilder()
             .setGetStatistics(GetStatisticsRequest.getDefaultInstance()))

@@ -17,6 +17,7 @@ import static dev.surety.protocol.OutcomeKind.OUTCOME_KIND_FULFILLED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.core.effect.EffectRules;
+import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.Evidence;
@@ -59,6 +60,39 @@ class ResolutionTest extends EffectTestBase {
     advanceSeconds(1);
 
     assertThat(getState("s")).isEqualTo("expired/cancelled");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, expired/cancelled, 1", "false, fulfilled/none, 2"})
+  void pausesAKeylessResendAfterTheLookupThatProvesAbsence(
+      boolean repeatsDenial, String expectedState, int expectedSendCount) {
+    startPartition(LOOKUP, EVIDENCE_KIND_UNKNOWN, EvidenceKind.EVIDENCE_KIND_ABSENT);
+    recordObligation("s");
+    resolveDoubt(EXPIRY);
+    advanceSeconds(20);
+    assertThat(responseCodes).containsExactly(ERROR_CODE_CONFLICT);
+
+    if (repeatsDenial) {
+      resolveDoubt(EXPIRY);
+    }
+    setReplies(EVIDENCE_KIND_APPLIED, EvidenceKind.EVIDENCE_KIND_ABSENT);
+    advanceSeconds(26);
+
+    assertThat(getState("s")).isEqualTo(expectedState);
+    assertThat(countCalls(CallKind.CALL_KIND_SEND)).isEqualTo(expectedSendCount);
+  }
+
+  @Test
+  void refusesAFulfilmentAfterTheLookupThatProvesAbsence() {
+    startPartition(LOOKUP, EVIDENCE_KIND_UNKNOWN, EvidenceKind.EVIDENCE_KIND_ABSENT);
+    recordObligation("s");
+    resolveDoubt(EXPIRY);
+    advanceSeconds(20);
+
+    resolveDoubt(FULFILMENT);
+    advanceSeconds(1);
+
+    assertThat(responseCodes).containsExactly(ERROR_CODE_CONFLICT, ERROR_CODE_CONFLICT);
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.WaitReason;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,6 +105,33 @@ class StreamBreakerTest extends EffectTestBase {
 
     fixture.append("s", PartitionFixture.createEvent("last", "healthy"));
     advanceSeconds(120);
+
+    assertThat(getStatistics().getCounts().getFulfilledCount()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 1", "10, 2", "600, 1"})
+  void doubtIsResentDuringATrickleOfHangingSends(int startSecond, int failureCount) {
+    startPartition(LONG_KEYS, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_UNKNOWN);
+    fixture.stallsCall = call -> call.obligation().getRequest().getTarget().startsWith("hanging");
+    var callCount = new AtomicInteger();
+    fixture.provider =
+        call ->
+            !fixture.stallsCall.test(call) && callCount.incrementAndGet() > failureCount
+                ? EVIDENCE_KIND_APPLIED
+                : EVIDENCE_KIND_UNKNOWN;
+
+    for (int second = 0; second < startSecond + 300; second += 10) {
+      for (int count = second == 0 ? 8 : 1; count > 0; count--) {
+        String target = "hanging" + second + "-" + count;
+        fixture.append("s", PartitionFixture.createEvent(target, target));
+      }
+      if (second == startSecond) {
+        fixture.append("s", PartitionFixture.createEvent("last", "healthy"));
+      }
+      advanceSeconds(10);
+      fixture.finishStalledCalls();
+    }
 
     assertThat(getStatistics().getCounts().getFulfilledCount()).isOne();
   }

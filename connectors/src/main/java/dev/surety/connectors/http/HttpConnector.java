@@ -157,7 +157,7 @@ public final class HttpConnector implements Connector {
           "applied_states does not list the state %s of %s"
               .formatted(body.get("state"), describeResponse(response)));
     }
-    return ResultStates.mayBeUnfinished(body.get("state"))
+    return ResultStates.mayBeUnfinished(call, body.get("state"))
         ? Evidence.pending("")
         : Evidence.inconclusive(describeResponse(response));
   }

@@ -17,7 +17,7 @@ final class ResultStates {
   private static final String DEFAULT_APPLIED_STATES =
       "ok,success,successful,succeeded,done,complete,completed,created,updated,deleted,accepted,"
           + "received,sent,delivered,paid,captured,confirmed,approved,published,open,active,ready,"
-          + "enabled,unblocked,unlocked,unchanged,no_change,not_modified";
+          + "applied,enabled,unblocked,unlocked,unchanged,no_change,not_modified";
 
   /** These are the protocol's also in another case, whatever applied_states lists. */
   private static final Pattern UNAPPLIED_STATE =
@@ -32,6 +32,9 @@ final class ResultStates {
 
   static boolean isApplied(Call call, JsonNode state) {
     String text = state.asText();
+    if (state.isTextual() && text.isEmpty()) {
+      return true; // Like null, it reports nothing.
+    }
     return !UNAPPLIED_STATE.matcher(text).matches()
         && Arrays.stream(
                 call.settings()
@@ -41,8 +44,12 @@ final class ResultStates {
             .anyMatch(name -> name.equals("*") || (!name.isEmpty() && name.equalsIgnoreCase(text)));
   }
 
-  /** Whether {@code state} looks like that of running work, which an abort would stop. */
-  static boolean mayBeUnfinished(JsonNode state) {
-    return UNFINISHED_STATE.matcher(state.toString().replace("\"", "")).find();
+  /**
+   * Whether {@code state} can be that of running work, which an abort would stop. If applied_states
+   * is set, no abort is needed to discover a success, so that holds for every other state.
+   */
+  static boolean mayBeUnfinished(Call call, JsonNode state) {
+    return call.settings().containsKey(APPLIED_STATES.name())
+        || UNFINISHED_STATE.matcher(state.toString().replace("\"", "")).find();
   }
 }

@@ -15,7 +15,11 @@ final class SuccessBodies {
   private static final Pattern STATE_FIELD =
       Pattern.compile("([\"']state[\"']|[{,]\\s*state)\\s*:");
 
-  /** A page's scripts have states of their own, but a page can also wrap the protocol's reply. */
+  /** A page's scripts and attributes have states of their own. Its text can be the reply. */
+  private static final Pattern SCRIPT_OR_START_TAG =
+      Pattern.compile("(?is)<script\\b.*?(?:</script|\\z)|<[a-z][^<>]*+>");
+
+  /** These count even in a script or an attribute. */
   private static final Pattern UNAPPLIED_STATE_FIELD =
       Pattern.compile("\"state\"\\s*:\\s*\"(pending|declined|aborted|absent|invalid|failed)\"");
 
@@ -47,7 +51,8 @@ final class SuccessBodies {
       return labelledAsJson && endsWithConnection(response);
     }
     boolean isMarkup = body.startsWith("<") && body.endsWith(">");
-    if ((isMarkup ? UNAPPLIED_STATE_FIELD : STATE_FIELD).matcher(body).find()) {
+    String text = isMarkup ? SCRIPT_OR_START_TAG.matcher(body).replaceAll("") : body;
+    if (STATE_FIELD.matcher(text).find() || UNAPPLIED_STATE_FIELD.matcher(body).find()) {
       return !isLenientSuccess(body);
     }
     // Some receivers label a word or an id as JSON. No continuation of that could have a state.

@@ -73,6 +73,11 @@ final class HeadProgress {
   /** An operator's denial came too early. Each resend would postpone the time for it. */
   boolean awaitsDenial;
 
+  /**
+   * Until when {@link #awaitsDenial} delays the resend, also after a lookup has ended the doubt.
+   */
+  long denialHoldEndNs = Long.MIN_VALUE;
+
   /** Resolutions that were proposed and are not applied yet. */
   int resolutionCount;
 
@@ -207,6 +212,11 @@ final class HeadProgress {
     retryRequested = false;
     pausedSinceLastReply = false;
     jitter = 1 + randomFraction / 4;
+  }
+
+  /** Whether {@code step} only repeats a call that made no progress. A first abort never does. */
+  boolean isRepetition(Step step) {
+    return retryCount > 0 && (step != Step.ABORT || abortTried);
   }
 
   /** Returns when backoff allows {@code step}. */

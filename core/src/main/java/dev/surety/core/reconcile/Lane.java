@@ -52,6 +52,12 @@ final class Lane {
   /** Its next call may pass that breaker. */
   boolean isProbe;
 
+  /** Its last call was a first send as a probe. If that left a doubt, one more call may pass. */
+  boolean hasSentProbe;
+
+  /** The lane counts against its provider's poll reserve, and not against the table's limit. */
+  boolean isInPollReserve;
+
   boolean marked;
   @Nullable PermitWait permitWait;
   WakeQueue.@Nullable Wake wake;
@@ -99,6 +105,10 @@ final class Lane {
         && !inDoubt
         && (progress == null
             || (progress.resolutionCount == 0 && progress.resolutionHoldEndNs == Long.MIN_VALUE));
+  }
+
+  LaneRotation getRotation() {
+    return isInPollReserve ? group.pollRotation : group.rotation;
   }
 
   boolean isUnanswered() {

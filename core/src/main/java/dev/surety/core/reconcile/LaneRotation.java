@@ -8,8 +8,9 @@ import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a provider's untracked lanes replace, in the order of the index, those that only wait for a
- * timer. Otherwise pending or refused work would keep a full table for as long as it lasts.
+ * Lets a provider's untracked lanes replace, in the order of the index, idle ones: those that wait
+ * for a timer, or to repeat a call. Otherwise pending or refused work would keep a full table for
+ * as long as it lasts.
  */
 final class LaneRotation {
   /** An evicted lane loses its backoff, so this bounds the rate of the calls that that adds. */
@@ -32,16 +33,16 @@ final class LaneRotation {
   }
 
   /**
-   * Returns the lane that gives way to the untracked head at {@code key}, or null. Idle lanes keep
-   * half of the provider's {@code laneCount}, so that a backlog of sends cannot displace every
-   * poll.
+   * Returns the lane that gives way to the untracked head at {@code key}, or null.
+   *
+   * @param minIdleCount this many idle lanes are kept
    */
-  @Nullable Lane findVictim(Key key, int laneCount, long nowNs) {
-    if (isBlocked || (lastAdmittedKey != null && key.compareTo(lastAdmittedKey) <= 0)) {
+  @Nullable Lane findVictim(Key key, int minIdleCount, long nowNs) {
+    if (!isEligible(key)) {
       return null;
     }
     // Each lane is skipped at most once for each call, and a call that skips all blocks the rescan.
-    for (int count = idleLanes.size(); count > 0 && idleLanes.size() > laneCount / 2; count--) {
+    for (int count = idleLanes.size(); count > 0 && idleLanes.size() > minIdleCount; count--) {
       Lane lane = idleLanes.removeFirst();
       if (lane.isEvictable()) {
         if (nowNs - lane.trackedSinceNs >= MIN_TRACKED_NS) {
@@ -52,6 +53,11 @@ final class LaneRotation {
     }
     isBlocked = true;
     return null;
+  }
+
+  /** Whether the head at {@code key} is still due in this round, and no earlier one waits. */
+  boolean isEligible(Key key) {
+    return !isBlocked && (lastAdmittedKey == null || key.compareTo(lastAdmittedKey) > 0);
   }
 
   void recordAdmission(Key key) {

@@ -34,6 +34,9 @@ final class LaneTable {
   /** Lanes in doubt may exceed the limit by an eighth, and at least by this many. */
   private static final int MIN_DOUBT_RESERVE_COUNT = 1_024;
 
+  /** The poll reserve is a provider's fixed part divided by this. */
+  private static final int POLL_RESERVE_DIVISOR = 16;
+
   final CallAdmission admission;
   final StreamBreakers breakers;
   private final LeaderContext context;
@@ -121,9 +124,11 @@ final class LaneTable {
     ProviderLanes group = Objects.requireNonNull(groups.get(head.getProvider()));
     Lane lane = null;
     while (lane == null) {
-      Lane victim = group.rotation.findVictim(key, group.laneCount, context.getMonotonicNs());
+      // Idle lanes keep half of the table, so that a backlog of sends cannot displace every poll.
+      int minIdleCount = (group.laneCount - group.pollReserveCount) / 2;
+      Lane victim = group.rotation.findVictim(key, minIdleCount, context.getMonotonicNs());
       if (victim == null) {
-        return null;
+        return head.getAccepted() ? trackInPollReserve(key, stream, head, group) : null;
       }
       removeLane(victim);
       lane = trackHead(stream, head, /* isNew= */ false);
@@ -132,8 +137,35 @@ final class LaneTable {
     return lane;
   }
 
+  /** Gives accepted heads their polls in turn, however long a backlog of sends fills the table. */
+  private @Nullable Lane trackInPollReserve(
+      Key key, String stream, OpenObligation head, ProviderLanes group) {
+    if (!group.pollRotation.isEligible(key)) {
+      return null;
+    }
+    while (group.pollReserveCost > getProviderLimit() / POLL_RESERVE_DIVISOR) {
+      Lane victim = group.pollRotation.findVictim(key, 0, context.getMonotonicNs());
+      if (victim == null) {
+        return null;
+      }
+      removeLane(victim);
+    }
+    group.pollRotation.recordAdmission(key);
+    var id = new Lane.Id(stream, group.provider, head.getTarget());
+    var lane = new Lane(id, group, head.getAccount(), context.getMonotonicNs());
+    lane.isInPollReserve = true;
+    lanes.put(id, lane);
+    group.laneCount++;
+    group.pollReserveCount++;
+    group.pollReserveCost += id.getCost();
+    return lane;
+  }
+
   void finishRescan() {
-    groups.values().forEach(group -> group.rotation.finishRescan());
+    for (ProviderLanes group : groups.values()) {
+      group.rotation.finishRescan();
+      group.pollRotation.finishRescan();
+    }
   }
 
   /** Marks {@code lane} at {@code dueNs}. */
@@ -147,15 +179,16 @@ final class LaneTable {
                   cancelWake(lane);
                   markLane(lane);
                 });
-    lane.group.rotation.addIdleLane(lane);
+    lane.getRotation().addIdleLane(lane);
   }
 
+  /** Also ends the lane's idle state, whatever it has waited for. */
   void cancelWake(Lane lane) {
     if (lane.wake != null) {
       context.wakes().cancel(lane.wake);
       lane.wake = null;
-      lane.group.rotation.removeIdleLane(lane);
     }
+    lane.getRotation().removeIdleLane(lane);
   }
 
   /** A further provider or replica lowers the limit, which unshared lanes alone could then fill. */
@@ -164,6 +197,7 @@ final class LaneTable {
     if (limit < group.lastLimit) {
       for (Lane lane : lanes.values()) {
         if (lane.share == null
+            && !lane.isInPollReserve
             && lane.group.equals(group)
             && getUnsharedCost(group) > getUnsharedLimit()) {
           group.shares.addLane(lane, lane.account);
@@ -221,8 +255,14 @@ final class LaneTable {
     lane.clearConditions();
     breakers.removeLane(lane);
     cancelWake(lane);
-    if (lanes.remove(lane.id, lane)) {
-      lane.group.laneCount--;
+    if (!lanes.remove(lane.id, lane)) {
+      return;
+    }
+    lane.group.laneCount--;
+    if (lane.isInPollReserve) {
+      lane.group.pollReserveCount--;
+      lane.group.pollReserveCost -= lane.id.getCost();
+    } else {
       lane.group.totalCost -= lane.id.getCost();
       releaseExtraCost(lane.group, Math.max(0, lane.group.totalCost - getProviderLimit()));
       if (lane.share != null) {

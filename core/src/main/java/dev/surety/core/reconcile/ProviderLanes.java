@@ -7,11 +7,20 @@ final class ProviderLanes {
   final String provider;
   final LaneShares shares = new LaneShares();
   final LaneRotation rotation = new LaneRotation();
+
+  /** Rotates the poll reserve, which holds accepted lanes that the table has no room for. */
+  final LaneRotation pollRotation = new LaneRotation();
+
   final LatencyEstimate latency = new LatencyEstimate();
   int laneCount;
 
-  /** The sum of {@link Lane.Id#getCost}. */
+  /** The sum of {@link Lane.Id#getCost}, without the poll reserve. */
   int totalCost;
+
+  int pollReserveCost;
+
+  /** The part of {@link #laneCount} that is in the poll reserve. */
+  int pollReserveCount;
 
   /** By how much the node's budget of extra lanes has raised the limit of {@link #totalCost}. */
   int extraCost;

@@ -299,6 +299,7 @@ public final class Reconciler {
     PermitRequest request = calls.createPermitRequest(lane, keys, obligation);
     if (!lanes.breakers.tryPass(lane, request)) {
       lane.cancelPermitWait();
+      recordCallWait(lane, decision.step());
       return;
     }
     Permit permit;
@@ -312,6 +313,15 @@ public final class Reconciler {
         admission.admitCall(lane, keys, offset, lanes.breakers.watchCall(lane, request, permit));
     if (permit != null) {
       startCall(lane, offset, obligation, decision, permit);
+    } else {
+      recordCallWait(lane, decision.step());
+    }
+  }
+
+  /** A lane that waits to repeat a call has had its turn, so an untracked one may replace it. */
+  private static void recordCallWait(Lane lane, Step step) {
+    if (lane.progress != null && lane.progress.isRepetition(step) && lane.isEvictable()) {
+      lane.getRotation().addIdleLane(lane);
     }
   }
 

@@ -160,7 +160,7 @@ public final class ResolutionGate {
    */
   private long getEarliestDenialNs(HeadProgress progress, OpenObligation obligation) {
     if (!EffectRules.isInDoubt(obligation)) {
-      return Long.MIN_VALUE; // The state machine refuses the denial.
+      return Long.MIN_VALUE; // The state machine decides whether the denial applies.
     }
     ProviderDefinition provider = context.state().getProvider(obligation);
     if (provider.getContract().hasRequestLifetimeMs()) {

@@ -74,6 +74,9 @@ final class StepPlanner {
       lapses = lapseClock.readLapses(progress, obligation, provider);
       watchEndNs = doubtWatch.watchDoubt(lane.id.stream(), progress, obligation, provider);
       progress.pausedSinceLastReply |= isPaused(obligation);
+      if (progress.awaitsDenial && lapses.lastLapseNs() != Long.MAX_VALUE) {
+        progress.denialHoldEndNs = lapses.lastLapseNs() + ResolutionGate.HOLD_NS;
+      }
     }
     List<Integer> lapsed = lapses.lapsedAttemptNumbers();
     if (progress != null && EffectRules.mayHaveEffect(obligation)) {
@@ -144,8 +147,8 @@ final class StepPlanner {
           dueNs = Math.min(dueNs, getProvingLookupNs(progress, contract, lapses));
         }
       }
-      if (step == Step.SEND && progress.awaitsDenial && lapses.lastLapseNs() != Long.MAX_VALUE) {
-        dueNs = Math.max(dueNs, lapses.lastLapseNs() + ResolutionGate.HOLD_NS);
+      if (step == Step.SEND && progress.awaitsDenial) {
+        dueNs = Math.max(dueNs, progress.denialHoldEndNs);
       }
       long holdEndNs = progress.resolutionCount > 0 ? Long.MAX_VALUE : progress.resolutionHoldEndNs;
       dueNs = Math.max(dueNs, Math.max(progress.retryAfterEndNs, holdEndNs));

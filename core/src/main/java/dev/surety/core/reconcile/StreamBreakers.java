@@ -88,7 +88,9 @@ final class StreamBreakers {
   /** Returns whether {@code lane} may ask for a permit. If not, it is marked later. */
   boolean tryPass(Lane lane, PermitRequest request) {
     Breaker breaker = breakers.get(createKey(request));
-    if (breaker == null || lane.isProbe || !isBlocking(breaker)) {
+    // Otherwise one error of a healthy target would queue it behind every hanging doubt.
+    boolean continuesProbe = lane.hasSentProbe && request.purpose() == PermitRequest.Purpose.DOUBT;
+    if (breaker == null || lane.isProbe || continuesProbe || !isBlocking(breaker)) {
       removeLane(lane);
       return true;
     }
@@ -110,11 +112,14 @@ final class StreamBreakers {
     if (permit == null) {
       return null;
     }
+    boolean isSend = request.purpose() == PermitRequest.Purpose.SEND;
+    // The second call of a probe must not delay the probe of the waiting doubts.
+    boolean isForDoubt = !isSend && !lane.hasSentProbe;
+    lane.hasSentProbe = lane.isProbe && isSend;
     lane.isProbe = false;
     Breaker breaker =
         breakers.computeIfAbsent(createKey(request), key -> new Breaker(key, lane.group));
-    return new WatchedPermit(
-        breaker, permit, lane.isUnanswered(), request.purpose() != PermitRequest.Purpose.SEND);
+    return new WatchedPermit(breaker, permit, lane.isUnanswered(), isForDoubt);
   }
 
   void removeLane(Lane lane) {

@@ -117,7 +117,7 @@ final class Budget extends TimerQueue.Element {
       recordStart(session, nowNs - ageNs, sentNs - ageNs + windowNs);
     }
     if (limit.hasConcurrency()) {
-      holder.observeCalls(report, nowNs);
+      holder.observeCalls(report, limit.concurrency(), nowNs);
     }
     holder.report = report;
     holder.reservedCount = newReservedCount;

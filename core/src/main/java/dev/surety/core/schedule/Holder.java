@@ -43,16 +43,18 @@ final class Holder {
   }
 
   /**
-   * Lets a node whose calls have hung yield for as long, so that it cannot hold every slot all the
-   * time. Must be called before {@code next} is applied.
+   * Lets a node whose calls have hung yield for as long, times the fraction of {@code concurrency}
+   * that they held, so that it cannot hold every slot all the time. Must be called before {@code
+   * next} is applied.
    */
-  void observeCalls(ScopeReport next, long nowNs) {
+  void observeCalls(ScopeReport next, int concurrency, long nowNs) {
     if (inFlightCount == 0) {
       silentSinceNs = nowNs;
     } else if (next.getInFlightCount() < inFlightCount + next.getStartAgesUsCount()) {
       long silenceNs = nowNs - silentSinceNs;
       if (silenceNs >= Timing.SECOND_NS) {
-        yieldEndNs = Math.max(yieldEndNs, nowNs + silenceNs);
+        long yieldNs = silenceNs / concurrency * Math.min(inFlightCount, concurrency);
+        yieldEndNs = Math.max(yieldEndNs, nowNs + yieldNs);
       }
       silentSinceNs = nowNs;
     }

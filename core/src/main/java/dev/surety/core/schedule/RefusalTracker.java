@@ -43,7 +43,10 @@ public final class RefusalTracker implements RefusalLog {
   /** Takes the reply to any call, which started at {@code startNs}. */
   public void recordReply(
       String provider, String account, String target, Evidence reply, long startNs) {
-    if (histories.isEmpty() || !EvidenceRules.isSuccess(reply) || reply.getOutdatedSettings()) {
+    if (histories.isEmpty()
+        || !EvidenceRules.isSuccess(reply)
+        || reply.getInconclusive()
+        || reply.getOutdatedSettings()) {
       return;
     }
     for (RefusalScope extent : EXTENTS) {

@@ -86,7 +86,7 @@ final class OperatorApplier {
       Findings.appendNote(stream, offset, outcome);
       Findings.finishManualResolution(
           stream, offset, getRecorded(offset).getRequest().getProvider());
-    } else if (!EffectRules.mayHaveEffect(obligation)) {
+    } else if (!EffectRules.mayHaveEffect(obligation) && !confirmsAbsence(obligation, outcome)) {
       return rejectAsConflict("The obligation is not in doubt: no request can have taken effect");
     } else if (hasCallInFlight(obligation)) {
       return rejectAsConflict(
@@ -102,6 +102,15 @@ final class OperatorApplier {
       ObligationWriter.settleObligation(stream, offset, obligation, outcome);
     }
     return new CommandResult.Applied(List.of(offset));
+  }
+
+  /** Without keys, a lookup ends the doubt at the lapse that a denial has to wait for. */
+  private boolean confirmsAbsence(OpenObligation obligation, Outcome finding) {
+    List<Evidence> evidence = obligation.getHistory().getEvidenceList();
+    return stream.state.isApplyingAtLeast(FeatureVersions.SECOND)
+        && Findings.deniesEffect(finding)
+        && !evidence.isEmpty()
+        && evidence.getLast().getKind() == EvidenceKind.EVIDENCE_KIND_ABSENT;
   }
 
   private CommandResult repinObligation(long offset) {

@@ -77,6 +77,27 @@ class ProviderReachTest extends SchedulingFixture {
   }
 
   @Test
+  void slowCallsInFewSlotsDoNotPutTheirNodeBehindABacklog() {
+    startCluster(
+        NODE_COUNT, createProvider().setCallTimeoutMs(10_000).setLimit(createConcurrencyLimit(16)));
+    lanes.provider =
+        request ->
+            new Reply(
+                EvidenceKind.EVIDENCE_KIND_APPLIED, request.stream().startsWith("slow") ? 9 : 0.2);
+    lanes.addBacklog(3_000, 1);
+    time.runFor(1);
+    lanes.addLane(1, "slow-1");
+    time.runFor(7);
+    lanes.addLane(1, "slow-2");
+    time.runFor(2.5);
+
+    SimulatedLanes.Lane quiet = lanes.addLane(1, "quiet");
+    time.runFor(20);
+
+    assertThat(quiet.getLatencySeconds()).isLessThan(2);
+  }
+
+  @Test
   void successVerifiesTheNodeAgain() {
     lanes.provider = request -> request.stream().startsWith("1-") ? TIMEOUT : APPLIED;
     runLoad(3, 120);

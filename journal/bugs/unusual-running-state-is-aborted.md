@@ -1,0 +1,7 @@
+# Running work with an unusual state is aborted (open)
+
+- **Found by:** the review of [the fix for a result's own state](state-field-of-result-blocks-applied-effect.md) (a model), which causes it.
+- **How it shows:** With `abort` and no lookup, a 200 with `"state":"warmup"` is aborted and fails as `declined`. That is true, since `aborted` proves that there is no effect, and the message names the abort. It is worse than waiting, because the work could have finished.
+- **Cause:** That reply cannot be told from a finished result with `"state":"CA"`. Waiting blocks the lane of every such result until the key window closes, and only the abort can ask.
+- **Partial fix:** If `applied_states` is set, every unlisted state waits. An unlisted failure then waits too, for its TTL or the end of the key window.
+- **Test:** `HttpConnectorTest.asksForNoAbortIfAppliedStatesIsSet`. `asksForNoAbortOfRunningWorkWithAnUnusualState` is expected to fail.
