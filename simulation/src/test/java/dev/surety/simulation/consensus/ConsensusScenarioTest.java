@@ -225,6 +225,29 @@ class ConsensusScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The peer reports a new replaced token, as it does after a later start",
+      withExceptions = AssertionError.class)
+  void restartedReplacementOutlivesAResumedProcessOfThePreviousRelease() {
+    switchRelease("c", /* isLegacy= */ true);
+    switchRelease("a", /* isLegacy= */ true);
+    Machine replaced = replaceMachine("a", /* isLegacy= */ false, new LogDisk());
+    switchRelease("a", /* isLegacy= */ false);
+    timeline.runFor(20_000);
+    ReplicaProcess replacement = group.getMachine("a").process;
+    group.getMachine("a").fencingPeerIds.add("c");
+    group.connectPredecessor(group.getMachine("a"), List.of("c"));
+    replaced.process.handleConnectionChange("c", /* isConnected= */ true);
+    timeline.runFor(300);
+
+    group.killProcess(replaced);
+    replacement.handleConnectionChange("c", /* isConnected= */ true);
+    timeline.runFor(1_000);
+
+    assertThat(group.getMachine("a").process).isSameAs(replacement);
+  }
+
+  @Test
   void nodeGoesBackWhileAPeerIsDown() {
     switchRelease("b", /* isLegacy= */ true);
     group.killProcess(group.getMachine("c"));
