@@ -1,7 +1,10 @@
-# A restore does not notice a secret of another account (open)
+# A restore did not notice a secret of another account
 
-- **Script:** `restore__replaced_secret_of_another_account_charges_twice`, which still fails. **Found by** a model that checked the arguments in [What no restore can know](what-no-restore-can-know.md).
+- **Script:** `restore__replaced_secret_of_another_account_charges_twice`. **Found by** a model that checked the arguments in [What no restore can know](what-no-restore-can-know.md).
 - **How it showed:** The backup had an unsent charge, which then went to account A. The token file got account B's token, and the restored cluster charged B too.
-- **Cause:** A secret's hash is stored only with an obligation's first attempt. The backup has none for unsent work, although the manual said that a differing account is noticed.
-- **Why it is open:** Not attempted. A fix has to replicate each account's hash whenever a node reads a new value, and hold restored work for a `repin`. A hash from a partition's last call would not do, since there may have been none.
-- **Remedy:** The manual now tells the operator to put the old secret back before the resume.
+- **Cause:** A secret's hash was stored only with an obligation's first attempt, so the backup had none for unsent work.
+- **Fix:** Each leader reads the accounts in turn and commits a hash that has changed (`CredentialRecorder`). Hashes are stored by recovery count, so no recovery replaces those of the backup. The assumed attempt is pinned to the backup's hash, and the rules for a replaced secret do the rest.
+- **Rejected:** The hash of a partition's last call, since there may have been none. Reading through the endpoint cache, which would displace the replaced secrets that doubts still use.
+- **What remains:** A backup from before feature version 2 has no hash, and nor has one for an account that no leader has read yet (16 accounts a second). Such work is sent with the current secret, as before.
+- **Test:** `ForgottenCredentialsTest`.
+- **Cost:** A command and a table in feature version 2. Each leader reads the secrets of up to 16 accounts a second. Restored work needs a `repin` after a token's renewal, or if the nodes have different tokens. Speed not measured.

@@ -8,15 +8,28 @@ different answers. `docs/guarantees.md` states them as assumptions.
 | Settings, a secret or a processor's version were changed and changed back, or the restore set them back | The request went to the other account | It was never sent | Never send restored work |
 | A clock erred by over 10 minutes | A timer that is due tomorrow has fired | It has not | Doubt every stored timer, however distant |
 | Disk images start without `--restore` after a reboot | The cluster ran on after the images, and sent | All machines lost power at that moment | Pause every provider after each power loss, and doubt all work |
-| A lost event changed a processor's state, or the processor is not deterministic | An outcome or timer had other outputs, so their keys now belong to other work | The outputs were the same | Never send restored work |
-| A new event requests what the forgotten history did for an outcome that is open again | It is the same work | It is new work | Never send new work of a stream with restored work |
 | A token was revoked after the backup | Its holder must be refused | Nothing was revoked, and clients must go on | Refuse every token after a restore |
 | A cancel or rerun followed the backup | The obligation must not be sent | It must be sent | Never send restored work |
 
 Each of those policies breaks a promise in the second run, which is the usual one. Where a trace does exist, it is used: a witness shows an image until the machine reboots, and
 settings or versions that differ from the backup's close the key window. The restore's checklist names the rest, while every provider is still paused.
 
-A secret that has another value at the resume than at the backup is not such a case, since the backup could have its hash. It is [an open bug](replaced-secret-of-another-account-charges-twice.md).
+A secret that has another value at the resume than at the backup is not such a case, since the backup could have its hash. That [is fixed](replaced-secret-of-another-account-charges-twice.md).
+
+## Assumptions about processors
+
+These come from a model's reasoning. Take a provider with keys alone, which shows nothing of earlier requests. In the usual run, nothing happened after the backup, so the restored request R must be sent and `fulfilled`.
+In the other run the forgotten history sent a different request R'. The restored cluster has the same data and replies in both, so it sends R in both.
+If R has the key of R', it is `fulfilled` without an effect, which is wrong if R' was other work. If it has another key, both take effect, which is wrong if R' was the same work with other details.
+Only the application knows which it was, so no derivation of keys helps. An API in which a processor names its work would, and would be a new feature.
+
+| Assumption | Where R' comes from | The narrowest safe policy | Why it is not taken |
+|---|---|---|---|
+| The same event and state give the same outputs | The same call, with another clock reading or random number | Withhold the whole backlog | A restore could finish no event that was unprocessed in the backup |
+| No lost event had changed that state | A timer, outcome or emitted event that followed the lost event. Clients' events in the backup precede every lost one, and are safe | Withhold the output of every such call that reads state | Nearly every timer and follow-up would be dropped after each restore, although nothing was lost. This policy is narrow enough that the README lists the case, with a test that is expected to fail |
+| A new event does not request what the lost history did | The call for an earlier record, whose state change would have stopped R | Withhold all new work, for good | The new event can be a client's repeat of a lost one, at any time and in any stream |
+
+The [follow-up of a resent obligation](keyed-charge-after-forgotten-rejection-reuses-key.md) has the same form. There the safe policy is taken, because the request is still sent and only its outcome is `outcome_unknown`.
 
 ## Why the safe policies do not help
 

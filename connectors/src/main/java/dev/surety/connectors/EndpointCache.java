@@ -53,6 +53,11 @@ final class EndpointCache {
     return resolveEndpoint(provider, account, formerSecrets);
   }
 
+  /** Caches nothing. Throws as {@link Endpoint#resolve} does. */
+  long readFingerprint(ProviderDefinition provider, String account) {
+    return Endpoint.resolve(provider, account, registry, Map.of()).credentialFingerprint();
+  }
+
   /** Makes the next call read its secrets again. */
   void evictEndpoints() {
     endpointsByAccount.clear();

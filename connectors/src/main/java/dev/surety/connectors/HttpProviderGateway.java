@@ -155,6 +155,15 @@ public final class HttpProviderGateway implements ProviderGateway {
     }
   }
 
+  @Override
+  public long readCredentialFingerprint(ProviderDefinition provider, String account) {
+    try {
+      return endpoints.readFingerprint(provider, account);
+    } catch (Throwable e) {
+      return UNREADABLE_CREDENTIALS;
+    }
+  }
+
   private Exchange buildExchange(ProviderCall providerCall, Endpoint endpoint) {
     ObligationRequest request = providerCall.obligation().getRequest();
     var call =

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.surety.core.dispatch.Dispatcher;
 import dev.surety.core.leader.BackfillRunner;
+import dev.surety.core.leader.CredentialRecorder;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.leader.TimerRunner;
 import dev.surety.core.memory.PartitionMemory;
@@ -30,6 +31,7 @@ final class PartitionLeader implements StateObserver {
   private final TimerRunner timers;
   private final CleanupRunner cleanups;
   private final BackfillRunner backfill;
+  private final CredentialRecorder credentials;
 
   /** The lowest difference between wall and monotonic time since the last step forward. */
   private long wallOffsetMs = Long.MAX_VALUE;
@@ -42,6 +44,7 @@ final class PartitionLeader implements StateObserver {
     requests = new RequestHandler(context, log, dispatcher, reconciler, cleanups);
     timers = new TimerRunner(context);
     backfill = new BackfillRunner(context);
+    credentials = new CredentialRecorder(context);
   }
 
   /** Returns the monotonic time at which there is more to do. */
@@ -53,6 +56,7 @@ final class PartitionLeader implements StateObserver {
     long nextMs =
         Math.min(reconciler.withdrawOverdueObligations(nowMs), timers.fireDueTimers(nowMs));
     backfill.advanceBackfill();
+    credentials.recordCredentials(nowNs);
     boolean unfinished = reconciler.reconcileLanes();
     context.batcher().proposeBatches();
     PartitionMemory memory = context.settings().memory();

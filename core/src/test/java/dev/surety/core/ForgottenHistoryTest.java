@@ -21,12 +21,16 @@ import dev.surety.protocol.StateEntry;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.TimerChange;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a restore, nothing is sent that the forgotten history may have sent or dropped. */
 class ForgottenHistoryTest {
@@ -86,7 +90,9 @@ class ForgottenHistoryTest {
   void effectOfOneOfTwoOutcomesIsWithheldIfTheirOrderCanMatter(
       boolean hasState, boolean hasTwo, boolean isSent) {
     createChain(
-        KEYS_ONLY, SETTLED, hasTwo ? new String[] {"first", "second"} : new String[] {"second"});
+        KEYS_AND_LOOKUP,
+        SETTLED,
+        hasTwo ? new String[] {"first", "second"} : new String[] {"second"});
     fixture.stateChanges = hasState ? List.of(createState()) : List.of();
     fixture.append("s", createEvent("a", "order"));
 
@@ -139,7 +145,7 @@ class ForgottenHistoryTest {
   @ParameterizedTest
   @CsvSource({"review, CAUSE_OUTCOME_UNKNOWN", "order, CAUSE_NONE"})
   void effectOfAnOutcomeThatRacesAnEmittedEventIsWithheld(String emittingType, Cause expected) {
-    createChain(KEYS_ONLY, SETTLED, "first");
+    createChain(KEYS_AND_LOOKUP, SETTLED, "first");
     emitApprovalFor(emittingType);
     fixture.append("s", createEvent("a", "order"), createEvent("b", "review"));
     fixture.workerResponds = true;
@@ -177,7 +183,7 @@ class ForgottenHistoryTest {
   @CsvSource({"20000, CAUSE_OUTCOME_UNKNOWN", "3600000, CAUSE_NONE"})
   void effectOfAnOutcomeIsWithheldIfATimerOfAnotherProcessorMayHaveFired(
       long delayMs, Cause expected) {
-    createChain(KEYS_ONLY, SETTLED, "first");
+    createChain(KEYS_AND_LOOKUP, SETTLED, "first");
     var other = PartitionFixture.createProcessor("other", StartPosition.START_POSITION_EARLIEST);
     fixture.configure(next -> next.addProcessors(other.toBuilder().addEventTypes("signup")));
     fixture.restart();
@@ -200,7 +206,7 @@ class ForgottenHistoryTest {
   })
   void effectOfAnOutcomeIsWithheldIfANewEventOfItsProcessorPrecedesIt(
       String type, int restoreCount, Cause expected) {
-    createChain(KEYS_ONLY, SETTLED, "first");
+    createChain(KEYS_AND_LOOKUP, SETTLED, "first");
     declareEventType("item");
     fixture.stateChanges = List.of(createState());
     fixture.append("s", createEvent("a", "order"));
@@ -265,6 +271,55 @@ class ForgottenHistoryTest {
     assertThat(getCause("next")).isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void effectOfRacingOutcomesIsWithheldIfOneReplacesTheOutputOfTheOther(boolean usesTimer) {
+    createChain(KEYS_ONLY, SETTLED, "first", "second");
+    var chain = fixture.processor;
+    Predicate<Event> isRacing = event -> mentions(event, "first") || mentions(event, "second");
+    var timer = TimerChange.newBuilder().setName("bill").setDueAtMs(fixture.getWallMs() + 5_000);
+    fixture.timerChanges =
+        event -> usesTimer && isRacing.test(event) ? List.of(timer.build()) : List.of();
+    fixture.processor =
+        event -> {
+          if (event.getType().equals("order")) {
+            return chain.apply(event);
+          }
+          return (usesTimer ? !event.getType().equals(SETTLED) : isRacing.test(event))
+              ? List.of(createObligation("next").setSupersedeKey(usesTimer ? "" : "bill").build())
+              : List.of();
+        };
+    fixture.append("s", createEvent("a", "order"));
+
+    restoreAfter(Duration.ofSeconds(1));
+
+    assertThat(listSentTargets()).containsExactlyInAnyOrder("first", "second");
+    assertThat(getCause("next")).isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void effectOfATimerIsWithheldIfAnOutcomeMayHaveReplacedIt() {
+    createChain(KEYS_ONLY, SETTLED, "first");
+    var timer = TimerChange.newBuilder().setName("bill").setDueAtMs(fixture.getWallMs() + 2_000);
+    fixture.timerChanges =
+        event -> event.getType().equals("order") ? List.of(timer.build()) : List.of();
+    fixture.processor =
+        event ->
+            event.getType().equals(SETTLED)
+                ? List.of()
+                : List.of(
+                    createObligation(event.getType().equals("order") ? "first" : "next").build());
+    fixture.append("s", createEvent("a", "order"));
+    recordRestore(Duration.ofSeconds(3));
+    fixture.advanceTime(Duration.ofSeconds(1));
+
+    fixture.grantPermits();
+    fixture.advanceTime(Duration.ofSeconds(15));
+
+    assertThat(listSentTargets()).containsExactly("first");
+    assertThat(getCause("next")).isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
+  }
+
   @Test
   void raceWithholdsOnlyTheFirstDescendantWhoseCallReadsState() {
     createChain(KEYS_ONLY, SETTLED, "first", "second");
@@ -314,16 +369,19 @@ class ForgottenHistoryTest {
 
   @Test
   void longChainOfOutcomesAtAProcessorWithStateIsNotWithheld() {
-    createChain(KEYS_ONLY, SETTLED, "first");
+    createChain(KEYS_AND_LOOKUP, SETTLED, "first");
     fixture.stateChanges = List.of(createState());
+    fixture.provider = call -> answerCall(call, "first");
     fixture.processor =
         event ->
-            listSentTargets().size() < 200 ? List.of(createObligation("first").build()) : List.of();
+            fixture.calls.size() < 200 ? List.of(createObligation("first").build()) : List.of();
     fixture.append("s", createEvent("a", "order"));
 
     restoreAfter(Duration.ofSeconds(1));
 
-    assertThat(listSentTargets()).hasSize(200);
+    assertThat(listOutcomes())
+        .hasSize(200)
+        .allMatch(settled -> settled.getOutcome().getCause() == Cause.CAUSE_NONE);
   }
 
   @ParameterizedTest
@@ -357,6 +415,97 @@ class ForgottenHistoryTest {
     assertThat(getCause("first")).isEqualTo(Cause.CAUSE_CANCELLED);
     assertThat(getCause("next")).isEqualTo(expected);
     assertThat(listSentTargets()).hasSize(expectedCount);
+  }
+
+  /** The forgotten history may have had a rejection, and another follow-up under the same key. */
+  @Test
+  void effectOfAResentObligationIsSentButNotFulfilledByKeysAlone() {
+    createChain(KEYS_ONLY, SETTLED, "first");
+    fixture.append("s", createEvent("a", "order"));
+
+    restoreAfter(Duration.ofSeconds(1));
+
+    assertThat(listSentTargets()).containsExactly("first", "next");
+    assertThat(getCause("first")).isEqualTo(Cause.CAUSE_NONE);
+    assertThat(getCause("next")).isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, CAUSE_NONE", "2, CAUSE_OUTCOME_UNKNOWN"})
+  void lookupBeforeTheResendProvesTheOutcomeOfASingleForgottenHistory(
+      int restoreCount, Cause expected) {
+    createChain(KEYS_AND_LOOKUP, SETTLED, "first");
+    fixture.append("s", createEvent("a", "order"));
+    fixture.provider = call -> EvidenceKind.EVIDENCE_KIND_APPLIED;
+    if (restoreCount == 2) {
+      recordRestore(Duration.ofSeconds(1));
+    }
+
+    restoreAfter(Duration.ofSeconds(1));
+
+    assertThat(listSentTargets()).isEmpty();
+    assertThat(getCause("next")).isEqualTo(expected);
+  }
+
+  /** A lost event can have made the forgotten call request other work under the same key. */
+  @Test
+  @ExpectedToFail("The restored data has no trace of a lost event")
+  void effectOfATimerThatReadsStateIsNotFulfilledByAReplayForAnotherRequest() {
+    createFixture(KEYS_ONLY);
+    fixture.stateChanges = List.of(createState());
+    var timer = TimerChange.newBuilder().setName("bill").setDueAtMs(fixture.getWallMs() + 2_000);
+    fixture.timerChanges =
+        event -> event.getType().equals("order") ? List.of(timer.build()) : List.of();
+    fixture.processor =
+        event ->
+            event.getType().equals("order") ? List.of() : List.of(createObligation("t").build());
+    fixture.append("s", createEvent("a", "order"));
+
+    restoreAfter(Duration.ofSeconds(3));
+
+    assertThat(getCause("t")).isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
+  }
+
+  /** The two partitions are the forgotten history and the restored one, at a single provider. */
+  @Test
+  @ExpectedToFail("The copy has another key than its original")
+  void restoredOriginalDoesNotRepeatTheEffectOfAForgottenResubmit() {
+    Set<String> appliedKeys = new HashSet<>();
+    for (boolean isRestored : List.of(false, true)) {
+      createFixture(KEYS_ONLY);
+      fixture.append("s", createEvent("a", "t"));
+      fixture.provider =
+          call -> {
+            if (!isRestored && call.id().offset() == 1) {
+              return EvidenceKind.EVIDENCE_KIND_INVALID;
+            }
+            appliedKeys.add(call.obligation().getIdempotencyKey());
+            return EvidenceKind.EVIDENCE_KIND_APPLIED;
+          };
+      if (isRestored) {
+        restoreAfter(Duration.ofSeconds(1));
+      } else {
+        fixture.grantPermits();
+        fixture.operate("s", OperatorRequest.newBuilder().setResubmitOffset(1));
+      }
+    }
+
+    assertThat(appliedKeys).hasSize(1);
+  }
+
+  @Test
+  void failedLookupDoesNotBlockTheResend() {
+    createChain(KEYS_AND_LOOKUP, SETTLED, "first");
+    fixture.append("s", createEvent("a", "order"));
+    fixture.provider =
+        call ->
+            call.kind() == CallKind.CALL_KIND_LOOKUP
+                ? EvidenceKind.EVIDENCE_KIND_UNKNOWN
+                : EvidenceKind.EVIDENCE_KIND_APPLIED;
+
+    restoreAfter(Duration.ofSeconds(1));
+
+    assertThat(getCause("first")).isEqualTo(Cause.CAUSE_NONE);
   }
 
   @Test
@@ -494,6 +643,31 @@ class ForgottenHistoryTest {
 
     assertThat(getCause("t")).isEqualTo(expected);
     assertThat(listSentTargets()).hasSize(expected == Cause.CAUSE_NONE ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, CAUSE_NONE", "2, CAUSE_OUTCOME_UNKNOWN"})
+  void recoveryUnderTheFirstFeatureVersionDoesNotHideALaterDeploy(int version, Cause expected) {
+    createFixture(KEYS_ONLY);
+    fixture.configure(
+        next ->
+            next.setFeatureVersion(FeatureVersions.INITIAL)
+                .setProcessors(0, next.getProcessors(0).toBuilder().setVersion(1)));
+    fixture.clearStore();
+    fixture.workerResponds = false;
+    fixture.restart();
+    fixture.append("s", createEvent("a", "t"));
+    recordRestore(Duration.ofSeconds(1));
+    fixture.configure(next -> next.setFeatureVersion(FeatureVersions.SECOND));
+    fixture.configure(
+        next -> next.setProcessors(0, next.getProcessors(0).toBuilder().setVersion(version)));
+
+    fixture.workerResponds = true;
+    fixture.restart();
+    fixture.grantPermits();
+    fixture.advanceTime(Duration.ofSeconds(15));
+
+    assertThat(getCause("t")).isEqualTo(expected);
   }
 
   @Test

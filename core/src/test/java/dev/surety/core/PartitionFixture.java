@@ -348,6 +348,11 @@ final class PartitionFixture
   }
 
   @Override
+  public long readCredentialFingerprint(ProviderDefinition definition, String account) {
+    return definition.containsSettings("token") ? credentialFingerprint : 0;
+  }
+
+  @Override
   public void startCall(ProviderCall call, Consumer<Evidence> onEvidence) {
     calls.add(call);
     Runnable reply =

@@ -22,6 +22,8 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,6 +66,24 @@ class RecoveryHistoryTest {
 
     expectRefusal("d", "restore without the data");
     cluster.checkEvents("a");
+  }
+
+  @Test
+  void refusesACursorWhoseRequestPrecedesTheRecordOfTheRestore() throws Exception {
+    cluster.startCluster("a", "b", "c");
+    String cursor = readOutcomes("").body().replaceAll("(?s).*\"cursor\":\"([^\"]+)\".*", "$1");
+    cluster.stopAll();
+    cluster.runScript("mkdir copy && cp -a a b c copy && rm -r a b c && mv copy/* .");
+    cluster.startNode("a");
+
+    try (var executor = Executors.newSingleThreadExecutor()) {
+      Future<HttpResponse<String>> response =
+          executor.submit(() -> readOutcomes("?cursor=" + cursor));
+      cluster.startNodes("b", "c");
+
+      // The request can time out before the partitions have leaders.
+      assertThat(response.get().statusCode()).isIn(409, 503);
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.surety.core.effect;
 import dev.surety.core.effect.EvidenceRules.Transition;
 import dev.surety.core.port.TimeRange;
 import dev.surety.protocol.Attempt;
+import dev.surety.protocol.AttemptHistory;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.Evidence;
@@ -198,6 +199,12 @@ public final class ForgottenAttempts {
     List<Attempt> open =
         obligation.getHistory().getAttemptsList().stream().filter(Attempt::getOpen).toList();
     return !obligation.getAccepted() && !open.isEmpty() && open.getLast().hasRetentionEndMs();
+  }
+
+  /** Whether the last attempt stands for forgotten ones, so that nothing was sent since. */
+  public static boolean isLastAttemptAssumed(AttemptHistory history) {
+    return history.getAttemptsCount() > 0
+        && history.getAttemptsList().getLast().hasRetentionEndMs();
   }
 
   /**

@@ -76,19 +76,35 @@ public final class RecoveryProposals {
     next.setRestoreCount(base.getRestoreCount() + usedCount - baseCount)
         .getConfigurationBuilder()
         .setRecoveryCount(usedCount);
-    raiseFeatureVersion(next, command.getFeatureVersionsMap());
+    raiseFeatureVersion(
+        next, command.getFeatureVersionsMap(), recovery.getPlacedGroupsMap().keySet());
     command.setNewestMetadata(next);
   }
 
-  /** The work of an old backup is resumed by the newest rules that all of its members have. */
+  /**
+   * The work of an old backup is resumed by the newest rules that all of its members have. A
+   * restore does not wait for a stopped member without replicas, so that one's release does not
+   * count.
+   */
   private static void raiseFeatureVersion(
-      ClusterMetadata.Builder state, Map<String, Integer> runningVersions) {
+      ClusterMetadata.Builder state, Map<String, Integer> runningVersions, Set<String> holderIds) {
     for (Member.Builder member : state.getMembersBuilderList()) {
       member.setFeatureVersion(
           runningVersions.getOrDefault(member.getId(), member.getFeatureVersion()));
     }
-    MemberRules.raiseFeatureVersion(
-        state, Math.min(FeatureVersions.LATEST, MetadataRules.findCommonFeatureVersion(state)));
+    int commonVersion =
+        state.getMembersList().stream()
+            .filter(
+                member ->
+                    runningVersions.containsKey(member.getId())
+                        || holderIds.contains(member.getId()))
+            .mapToInt(Member::getFeatureVersion)
+            .min()
+            .orElse(0);
+    int version = Math.min(FeatureVersions.LATEST, commonVersion);
+    if (version > FeatureVersions.getCommitted(state.getConfiguration())) {
+      state.getConfigurationBuilder().setFeatureVersion(version);
+    }
   }
 
   private static void addGroup(Recovery.Builder recovery, String nodeId, int group) {

@@ -21,4 +21,12 @@ public interface ProviderGateway {
   default long getCredentialFingerprint(ProviderDefinition provider, String account) {
     return 0;
   }
+
+  /**
+   * Like {@link #getCredentialFingerprint}, for an account that may get no call. It displaces no
+   * secret that is retained for a pinned obligation.
+   */
+  default long readCredentialFingerprint(ProviderDefinition provider, String account) {
+    return 0;
+  }
 }

@@ -48,7 +48,9 @@ final class OutcomeReader {
     }
     int limit = Math.clamp(request.getLimit(), 1, MAX_PAGE_SIZE);
     long maxPosition = Math.min(endPosition, position + MAX_CHUNK_COUNT * OutcomeLog.CHUNK_SIZE);
-    ReadOutcomesResponse.Builder page = ReadOutcomesResponse.newBuilder();
+    ReadOutcomesResponse.Builder page =
+        ReadOutcomesResponse.newBuilder()
+            .setRecoveryCount(context.state().getConfiguration().getRecoveryCount());
     OutcomeChunkOrBuilder chunk = log.getChunk(position / OutcomeLog.CHUNK_SIZE);
     long byteCount = 0;
     while (position < maxPosition

@@ -1,6 +1,8 @@
 package dev.surety.core.record;
 
+import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Limits;
+import dev.surety.protocol.ObligationSettled;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProcessorDeployment;
 import dev.surety.protocol.StreamRecord;
@@ -8,7 +10,17 @@ import java.util.List;
 
 /** Decides which records a processor sees. */
 public final class EventFilter {
+  private static final StreamRecord ANY_OUTCOME =
+      StreamRecord.newBuilder()
+          .setObligationSettled(ObligationSettled.getDefaultInstance())
+          .build();
+
   private EventFilter() {}
+
+  public static boolean hasOutcomeProcessor(ClusterConfiguration configuration) {
+    return configuration.getProcessorsList().stream()
+        .anyMatch(processor -> matches(processor, ANY_OUTCOME));
+  }
 
   /** A timer goes to its own processor and no other, whatever the patterns are. */
   public static boolean matches(ProcessorDefinition processor, StreamRecord record) {

@@ -9,7 +9,6 @@ import dev.surety.core.store.Key;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Commit;
 import dev.surety.protocol.EventOutput;
-import dev.surety.protocol.ObligationSettled;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.PendingTimer;
 import dev.surety.protocol.ProcessorDefinition;
@@ -24,10 +23,6 @@ import java.util.List;
  */
 final class ForgottenOrder {
   private static final int MAX_ENTRY_COUNT = 16;
-  private static final StreamRecord ANY_OUTCOME =
-      StreamRecord.newBuilder()
-          .setObligationSettled(ObligationSettled.getDefaultInstance())
-          .build();
 
   private final StreamWriter stream;
   private final PartitionState state;
@@ -53,7 +48,7 @@ final class ForgottenOrder {
         ForgottenLineage.isUnordered(source)
             && new ForgottenOrder(stream).hasRace(commit, offset, source);
     boolean isAmbiguous =
-        (hasRace && !output.getIgnoresState())
+        (hasRace && dependsOnOrder(source, output))
             || ForgottenVersions.mayDiffer(stream.state, commit, source);
     if (!hasRace && !isAmbiguous) {
       return source;
@@ -67,6 +62,15 @@ final class ForgottenOrder {
         .build();
   }
 
+  /** Timers and supersede keys are state too, since another record's call can replace them. */
+  private static boolean dependsOnOrder(StreamRecord source, EventOutput output) {
+    return !output.getIgnoresState()
+        || source.hasTimerFired()
+        || output.getTimerChangesCount() > 0
+        || output.getObligationsList().stream()
+            .anyMatch(request -> !request.getSupersedeKey().isEmpty());
+  }
+
   /** Whether the forgotten history may have had another state when it ran {@code source}. */
   private boolean hasRace(Commit commit, long offset, StreamRecord source) {
     ProcessorDefinition processor = state.getProcessor(commit.getCondition().getProcessorId());
@@ -76,7 +80,7 @@ final class ForgottenOrder {
 
   /** Whether a record that is not written yet can have preceded {@code source}. */
   private boolean hasPendingWork(ProcessorDefinition processor, long offset, StreamRecord source) {
-    if (isReceivedByAnyProcessor(ANY_OUTCOME) && hasForgottenObligation()) {
+    if (EventFilter.hasOutcomeProcessor(state.getConfiguration()) && hasForgottenObligation()) {
       return true;
     }
     for (ProcessorDefinition other : state.getConfiguration().getProcessorsList()) {

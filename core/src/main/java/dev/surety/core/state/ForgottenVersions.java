@@ -19,6 +19,15 @@ final class ForgottenVersions {
 
   /** {@code header} is that from before the recovery. */
   static RecoveredProcessors recordRecovery(PartitionHeader header) {
+    return recordVersions(header, header.getConfiguration().getRecoveryCount());
+  }
+
+  /** Feature version 1 stored no versions at its recoveries, so the current ones stand for them. */
+  static RecoveredProcessors recordEarlierRecoveries(PartitionHeader header) {
+    return recordVersions(header, 0);
+  }
+
+  private static RecoveredProcessors recordVersions(PartitionHeader header, int sinceCount) {
     RecoveredProcessors.Builder result = header.getRecoveredProcessors().toBuilder();
     for (ProcessorDefinition processor : header.getConfiguration().getProcessorsList()) {
       if (result.getVersionsOrDefault(processor.getId(), FIRST_VERSION).getVersion()
@@ -27,7 +36,7 @@ final class ForgottenVersions {
             processor.getId(),
             RecoveredVersion.newBuilder()
                 .setVersion(processor.getVersion())
-                .setSinceCount(header.getConfiguration().getRecoveryCount())
+                .setSinceCount(sinceCount)
                 .build());
       }
     }

@@ -323,7 +323,9 @@ public final class PartitionState {
         isApplyingUnversionedEntry()
             ? Attempts.assumeForgottenAttempt(stored, provider, header.getRecoveredAtMs())
             : ForgottenAttempts.addDoubt(stored, provider, header.getRecoveredAtMs());
-    return accounted.toBuilder().setRecoveryCount(recoveryCount).build();
+    OpenObligation.Builder result = accounted.toBuilder().setRecoveryCount(recoveryCount);
+    long fingerprint = CredentialHistory.getForgottenFingerprint(this, stored);
+    return (fingerprint == 0 ? result : result.setCredentialFingerprint(fingerprint)).build();
   }
 
   /** Scans the keys with {@code prefix}, starting at {@code from} unless that is null. */

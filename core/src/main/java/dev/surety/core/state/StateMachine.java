@@ -176,6 +176,8 @@ public final class StateMachine {
           case SET_RUNNING_PROCESSORS ->
               ConfigurationApplier.applyRunningProcessors(state, command.getSetRunningProcessors());
           case RECORD_BUILDS -> Builds.applyBuilds(state, command.getRecordBuilds());
+          case RECORD_CREDENTIALS ->
+              CredentialHistory.applyCredentials(state, command.getRecordCredentials());
           case ADVANCE_BACKFILL ->
               ConfigurationApplier.applyBackfill(
                   state, command.getAdvanceBackfill(), observer, nowMs);

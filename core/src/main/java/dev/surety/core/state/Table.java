@@ -54,6 +54,8 @@ public enum Table {
   DUE_TIMERS('d'),
   /** The streams and processors whose checkpoint has a failure. */
   FAILURES('f'),
+  /** Provider, account and recovery count to the Int64Value with its last secrets' fingerprint. */
+  CREDENTIALS('h'),
   /** Stream and offset to OpenObligation. */
   OPEN_OBLIGATIONS('o'),
   /** Stream, processor and key to StateEntry, for state that does not fit in the checkpoint. */

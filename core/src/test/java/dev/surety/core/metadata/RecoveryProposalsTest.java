@@ -62,6 +62,17 @@ class RecoveryProposalsTest {
   }
 
   @Test
+  void memberWithoutReplicasKeepsARestoreAtItsVersionOnlyIfItRuns() {
+    ClusterMetadata state =
+        backup.toBuilder().addMembers(Member.newBuilder().setId("c").setFeatureVersion(1)).build();
+    Map<String, Integer> versions = Map.of("a", 2, "b", 2);
+    RecordRestore.Builder command = createRestore(1).putAllFeatureVersions(versions);
+
+    assertThat(getVersion(restore(state, command.clone()))).isEqualTo(2);
+    assertThat(getVersion(restore(state, command.putFeatureVersions("c", 1)))).isOne();
+  }
+
+  @Test
   void newClusterStartsWithTheVersionThatAllItsMembersHave() {
     assertThat(getVersion(createCluster(2, 2))).isEqualTo(2);
     assertThat(getVersion(createCluster(2, 1))).isOne();

@@ -207,7 +207,14 @@ public final class ClusterAgent implements AutoCloseable {
                 failures));
     // A peer judges the metadata in a gossip reply by the status that comes with it.
     view.recordStatus(health.getLocalStatus());
-    gossiper = new Gossiper(options, raft.getNetwork(), view, copy, clock);
+    gossiper =
+        new Gossiper(
+            options,
+            raft.getNetwork(),
+            view,
+            copy,
+            clock,
+            () -> RestoreRecorder.hasOnlyUncheckedCopies(raft));
     router = new PartitionRouter(nodeId, partitions, view::getLeaderId, raft.getNetwork(), clock);
     soleReplicas = new SoleReplicaCheck(options, process.bootId(), raft, view, metadata, replicas);
     controller =

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Exchanges statuses and clock readings with every other node, and fetches newer metadata. */
@@ -29,6 +30,7 @@ final class Gossiper {
   private final PeerNetwork network;
   private final ClusterView view;
   private final MetadataCopy copy;
+  private final BooleanSupplier awaitsRestore;
   private final ClusterClock clock;
   private final Set<String> peerIds = ConcurrentHashMap.newKeySet();
 
@@ -43,7 +45,9 @@ final class Gossiper {
       PeerNetwork network,
       ClusterView view,
       MetadataCopy copy,
-      ClusterClock clock) {
+      ClusterClock clock,
+      BooleanSupplier awaitsRestore) {
+    this.awaitsRestore = awaitsRestore;
     this.options = options;
     this.network = network;
     this.view = view;
@@ -116,7 +120,11 @@ final class Gossiper {
     boolean hasOwnCluster = reply.hasMetadata() && isOwnCluster(peerId, reply.getMetadata());
     if (hasOwnCluster && RecoveryHistory.haveDiverged(copy.get(), reply.getMetadata())) {
       divergedIds.add(peerId);
-      copy.checkDivergedPeers(divergedIds, reply.getMetadata(), view.matchRecoveries(copy.get()));
+      copy.checkDivergedPeers(
+          divergedIds,
+          reply.getMetadata(),
+          view.matchRecoveries(copy.get()),
+          awaitsRestore.getAsBoolean());
     } else {
       divergedIds.remove(peerId);
     }

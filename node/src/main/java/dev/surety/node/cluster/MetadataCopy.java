@@ -117,12 +117,17 @@ final class MetadataCopy implements AutoCloseable {
   /**
    * Ends the node if most of its metadata voters are among {@code divergedIds}, or if {@code
    * other}, the metadata of one of them, supersedes its own.
+   *
+   * @param awaitsRestore the directory is a copy, whose restore would be the latest recovery
    */
   void checkDivergedPeers(
-      Set<String> divergedIds, ClusterMetadata other, Predicate<String> hasOwnHistory) {
+      Set<String> divergedIds,
+      ClusterMetadata other,
+      Predicate<String> hasOwnHistory,
+      boolean awaitsRestore) {
     List<String> voterIds = published.getMetadataGroup().getReplicaIdsList();
     if (voterIds.stream().filter(divergedIds::contains).count() > voterIds.size() / 2
-        || RecoveryHistory.isSuperseded(published, other, hasOwnHistory)) {
+        || (!awaitsRestore && RecoveryHistory.isSuperseded(published, other, hasOwnHistory))) {
       failures.failNode(
           "Cannot adopt the cluster's metadata",
           new IllegalStateException(

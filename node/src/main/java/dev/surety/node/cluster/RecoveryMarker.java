@@ -34,7 +34,8 @@ final class RecoveryMarker {
     boolean finished = exists && Files.readString(file).equals(FINISHED);
     boolean wasInterrupted = exists && !finished;
     if (forced && finished) {
-      throw new IOException("The forced recovery is finished; start without --force-recovery");
+      throw new IOException(
+          "The forced recovery is finished; start without --force-recovery. To force another, first start once without it");
     }
     if (!forced && wasInterrupted) {
       throw new IOException(

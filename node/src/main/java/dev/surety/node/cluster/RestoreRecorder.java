@@ -13,6 +13,7 @@ import dev.surety.raft.RestoreRecord;
 import dev.surety.raft.consensus.LogPositions;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -85,6 +86,11 @@ final class RestoreRecorder {
       }
     }
     return null;
+  }
+
+  static boolean hasOnlyUncheckedCopies(RaftNode raft) {
+    Set<String> groupIds = raft.getStoredGroupIds();
+    return !groupIds.isEmpty() && groupIds.stream().allMatch(raft::isUncheckedCopy);
   }
 
   private static boolean holdsReplica(ClusterMetadata current, String nodeId) {

@@ -73,9 +73,7 @@ final class OutcomeFeed {
     cursor.clearCaughtUpCount(); // Those partitions can have new outcomes since.
     if (cursor.getRecoveryCount() != recoveryCount
         || cursor.getRecoveryId() != metadata.getConfiguration().getRecoveryId()) {
-      throw new ApiException(
-          409,
-          "cursor: the cluster was restored or recovered since it was issued. Start again without it");
+      throw createRecoveryConflict();
     }
     int partitionCount = metadata.getPartitionsCount();
     if (partition < 0
@@ -130,7 +128,18 @@ final class OutcomeFeed {
         api.pages().readPage(partition, request), response -> addItems(response.getOutcomes()));
   }
 
+  private static ApiException createRecoveryConflict() {
+    return new ApiException(
+        409,
+        "cursor: the cluster was restored or recovered since it was issued. Start again without it");
+  }
+
   private void addItems(ReadOutcomesResponse page) {
+    // The request may have arrived before this node learned of a restore.
+    if (page.getRecoveryCount() > cursor.getRecoveryCount()
+        && !exchange.getParameter("cursor").isEmpty()) {
+      throw createRecoveryConflict();
+    }
     items.addAll(page.getObligationsList());
     byteCount += page.getSerializedSize();
     continuationCount += page.getCaughtUp() ? 0 : 1;

@@ -234,6 +234,11 @@ public final class LocalPartitions implements LocalLeaders {
       }
 
       @Override
+      public long readCredentialFingerprint(ProviderDefinition provider, String account) {
+        return providers.readCredentialFingerprint(provider, account);
+      }
+
+      @Override
       public void startCall(ProviderCall call, Consumer<Evidence> onEvidence) {
         openCallCount.increment();
         providers.startCall(

@@ -67,6 +67,11 @@ public final class DiskIdentity {
         && header.salt() != computeSalt(header.sequence());
   }
 
+  /** Returns whether the run that the marker names wrote {@code header}. */
+  boolean isOfMarkedRun(SegmentHeader header) {
+    return marker.hasRun() && header.salt() == computeSalt(header.sequence());
+  }
+
   /** Returns the salt of a segment of the run that the marker names. */
   long computeSalt(long sequence) {
     return marker.getRun().getSaltSeed() + sequence * SALT_INCREMENT;

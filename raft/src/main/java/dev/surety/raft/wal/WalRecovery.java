@@ -49,6 +49,7 @@ final class WalRecovery {
   private ByteBuffer lastBatch = ByteBuffer.allocate(0);
 
   private boolean hasLeftovers;
+  private boolean hasReplayedMarkedRun;
 
   WalRecovery(Path directory, Visitor visitor, DiskIdentity identity) throws IOException {
     this.identity = identity;
@@ -70,6 +71,9 @@ final class WalRecovery {
         }
       }
     }
+    if (hasLeftovers && !hasReplayedMarkedRun) {
+      requireNoLeftoverOfMarkedRun();
+    }
     if (damage != null || hasLeftovers) {
       Path damagedDirectory =
           damage == null ? visitor.prepareLeftoverDirectory() : visitor.recordDamage(damage);
@@ -87,6 +91,18 @@ final class WalRecovery {
     }
     visitor.finishRecovery(WriteAheadLog.createPosition(lastSequence, lastSize), lastSalt);
     return new SegmentHeader(lastSequence + 1, lastSize, identity.computeSalt(lastSequence + 1));
+  }
+
+  /** Otherwise the replayed segments are those of the directory that the copy overwrote. */
+  private void requireNoLeftoverOfMarkedRun() throws IOException {
+    for (Path file : files.subList(validFileCount, files.size())) {
+      SegmentHeader header = SegmentFiles.readHeader(file);
+      if (header != null && identity.isOfMarkedRun(header)) {
+        throw new IOException(
+            "%s belongs to the copied log, but does not continue %s. Copy the backup into an empty directory"
+                .formatted(file, files.getFirst()));
+      }
+    }
   }
 
   /**
@@ -149,6 +165,7 @@ final class WalRecovery {
       return damage;
     }
     validFileCount++;
+    hasReplayedMarkedRun |= identity.isOfMarkedRun(header);
     lastSequence = header.sequence();
     lastSize = size;
     lastSalt = header.salt();

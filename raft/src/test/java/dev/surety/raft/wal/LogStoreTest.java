@@ -1,6 +1,7 @@
 package dev.surety.raft.wal;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -336,6 +337,23 @@ class LogStoreTest {
       assertThat(store.getGroup("g").getLastIndex()).isEqualTo(isMarkerOfEarlierRelease ? 41 : 40);
       assertThat(store.describeDisk().hasEverBeenDamaged()).isFalse();
     }
+  }
+
+  @Test
+  void compactedCopyOverEarlierSegmentsRefusesToStartAndMovesNothing() throws IOException {
+    Map.Entry<Path, byte[]> leftover = writeLog(1).entrySet().iterator().next();
+    DurableFiles.deleteRecursively(directory);
+    List<Path> files = List.copyOf(writeLog(40).keySet());
+    Path markerFile = directory.resolve("marker");
+    byte[] marker = Files.readAllBytes(markerFile);
+    Files.move(Files.write(directory.resolve("copy"), marker), markerFile, REPLACE_EXISTING);
+    Files.delete(files.get(1));
+    Files.write(leftover.getKey(), leftover.getValue());
+
+    assertThatThrownBy(() -> new LogStore(directory, SEGMENT_BYTES).close())
+        .hasMessageContaining("into an empty directory");
+    assertThat(files.getLast()).exists();
+    assertThat(markerFile).hasBinaryContent(marker);
   }
 
   @ParameterizedTest

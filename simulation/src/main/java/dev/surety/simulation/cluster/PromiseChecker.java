@@ -125,6 +125,9 @@ final class PromiseChecker {
       int firstOffset = records.size();
       while (records.size() < machine.getState().getHead(keys).getNextOffset()) {
         StreamRecord record = machine.getState().getRecord(keys, records.size());
+        if (record.hasObligationRecorded()) {
+          restores.recordObligation(records, record.getObligationRecorded());
+        }
         restores.checkWithholding(stream, records, firstOffset, record.getObligationSettled());
         checkRecord(new ObligationId(stream, records.size()), record);
         deploys.checkRecord(stream, records.size(), record);

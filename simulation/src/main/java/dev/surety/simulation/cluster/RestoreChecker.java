@@ -2,6 +2,7 @@ package dev.surety.simulation.cluster;
 
 import dev.surety.core.port.ProviderCall;
 import dev.surety.protocol.AppendRequest;
+import dev.surety.protocol.Attempt;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ObligationRecorded;
@@ -32,11 +33,16 @@ final class RestoreChecker {
 
   private final Set<String> withheldKeys = new HashSet<>();
 
+  /** The keys of follow-ups whose forgotten source may have been another outcome. */
+  private final Set<String> sharedKeys = new HashSet<>();
+
   private boolean mayHaveEndedWindows;
+  private int restoreCount;
 
   void recordRestore(boolean isLate) {
     mayHaveEndedWindows |= isLate;
     withheldKeys.clear();
+    restoreCount++;
   }
 
   void forgetRecords(List<StreamRecord> records) {
@@ -109,11 +115,23 @@ final class RestoreChecker {
     }
   }
 
+  /** Only an effect that precedes the first restore shows which outcome was forgotten. */
+  void recordObligation(List<StreamRecord> records, ObligationRecorded recorded) {
+    StreamRecord source = records.get((int) recorded.getSourceOffset());
+    List<Attempt> attempts = source.getObligationSettled().getHistory().getAttemptsList();
+    if (restoreCount > 0
+        && !attempts.isEmpty()
+        && (restoreCount > 1 || attempts.getLast().hasSender())) {
+      sharedKeys.add(recorded.getIdempotencyKey());
+    }
+  }
+
   /** Whether the doubt that a restore has added to {@code recorded} may stay unresolved. */
   boolean explainsUnknown(ObligationRecorded recorded, boolean isWithdrawn) {
     return mayHaveEndedWindows
         || isWithdrawn
         || changedProviders.contains(recorded.getRequest().getProvider())
+        || sharedKeys.contains(recorded.getIdempotencyKey())
         || withheldKeys.contains(recorded.getIdempotencyKey());
   }
 

@@ -28,9 +28,9 @@ class VersionMutantTest extends MutantTest {
                 "core.metadata.MetadataFeatureVersionTest#stopsAtAKnownCommandOfANewerVersion")),
         new Mutant(
             "RESTORE_TRUSTS_NEW_SETTINGS",
-            "core.state.ConfigurationApplier",
-            "ProviderVersions.storeRecoveredVersions(state, configuration);",
-            "",
+            "core.state.ProviderVersions",
+            "latest == null || isCurrent.test(latest)",
+            "true",
             Detector.runTest(
                 "core.ForgottenAttemptTest#sendsNothingToAnEndpointThatChangedSinceTheCopy")));
   }

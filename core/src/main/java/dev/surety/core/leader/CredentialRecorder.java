@@ -1,0 +1,87 @@
+package dev.surety.core.leader;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.surety.core.port.ProviderGateway;
+import dev.surety.core.state.CredentialHistory;
+import dev.surety.core.state.PartitionState;
+import dev.surety.protocol.Command;
+import dev.surety.protocol.FeatureVersions;
+import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.RecordCredentials;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+
+/**
+ * Keeps {@link CredentialHistory} current, so that a backup has the fingerprints of accounts that
+ * the partition has not called yet. It reads the accounts in turn, at a paced rate.
+ */
+public final class CredentialRecorder {
+  private static final int ACCOUNTS_PER_STEP = 16;
+  private static final long STEP_INTERVAL_NS = SECONDS.toNanos(1);
+
+  private record AccountId(String provider, String account) {}
+
+  private final LeaderContext context;
+  private final PartitionState state;
+  private final Deque<AccountId> unreadAccounts = new ArrayDeque<>();
+  private long nextStepNs = Long.MIN_VALUE;
+  private long configurationVersion;
+  private int pendingCount;
+
+  public CredentialRecorder(LeaderContext context) {
+    this.context = context;
+    state = context.state();
+  }
+
+  public void recordCredentials(long nowNs) {
+    long version = state.getConfiguration().getVersion();
+    if ((nowNs < nextStepNs && version == configurationVersion)
+        || pendingCount > 0
+        || state.getFeatureVersion() < FeatureVersions.SECOND) {
+      return;
+    }
+    nextStepNs = nowNs + STEP_INTERVAL_NS;
+    configurationVersion = version;
+    if (unreadAccounts.isEmpty()) {
+      state.getConfiguration().getProvidersList().forEach(this::enqueueAccounts);
+    }
+    for (int count = 0; count < ACCOUNTS_PER_STEP && !unreadAccounts.isEmpty(); count++) {
+      recordIfChanged(unreadAccounts.removeFirst());
+    }
+  }
+
+  private void enqueueAccounts(ProviderDefinition provider) {
+    if (provider.getRemoved()) {
+      return;
+    }
+    unreadAccounts.addFirst(new AccountId(provider.getName(), ""));
+    provider.getAccountsMap().entrySet().stream()
+        .filter(entry -> entry.getValue().getSettingsCount() > 0)
+        .map(Map.Entry::getKey)
+        .forEach(account -> unreadAccounts.addLast(new AccountId(provider.getName(), account)));
+  }
+
+  private void recordIfChanged(AccountId id) {
+    long fingerprint =
+        context
+            .ports()
+            .providers()
+            .readCredentialFingerprint(state.getCurrentProvider(id.provider()), id.account());
+    if (fingerprint == 0
+        || fingerprint == ProviderGateway.UNREADABLE_CREDENTIALS
+        || fingerprint == CredentialHistory.getFingerprint(state, id.provider(), id.account())) {
+      return;
+    }
+    RecordCredentials.Builder command =
+        RecordCredentials.newBuilder()
+            .setProvider(id.provider())
+            .setAccount(id.account())
+            .setFingerprint(fingerprint);
+    pendingCount++;
+    context
+        .batcher()
+        .submit(Command.newBuilder().setRecordCredentials(command), result -> pendingCount--);
+  }
+}
