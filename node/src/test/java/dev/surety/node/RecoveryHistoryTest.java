@@ -112,6 +112,23 @@ class RecoveryHistoryTest {
   }
 
   @Test
+  void refusesTheNodesOfAnEarlierRecoveryAlthoughTheyAreItsOnlyVoters() throws Exception {
+    cluster.startCluster("a", "b", "c");
+    cluster.appendEvents("a", 12);
+    cluster.stopAll();
+    cluster.startNode("c", "--force-recovery=c");
+    cluster.waitUntilReady();
+    cluster.stopAll();
+    cluster.startNode("a", "--force-recovery=a,b");
+    cluster.startNode("b", "--force-recovery=a,b");
+    cluster.waitUntilReady();
+
+    expectRefusal("c", "has another history");
+    cluster.appendEvents("a", 12);
+    cluster.checkEvents("b");
+  }
+
+  @Test
   void startsTheDirectoryFromBeforeARestoreAsAnotherRestore() throws Exception {
     cluster.startNodes("a");
     cluster.stopAll();

@@ -118,16 +118,17 @@ final class MetadataCopy implements AutoCloseable {
    * Ends the node if most of its metadata voters are among {@code divergedIds}, or if {@code
    * other}, the metadata of one of them, supersedes its own.
    *
-   * @param awaitsRestore the directory is a copy, whose restore would be the latest recovery
+   * @param awaitsRestore the directory is a copy, whose restore would be the latest recovery. Then
+   *     {@code other} prevails only if most of its metadata voters are among {@code divergedIds}
    */
   void checkDivergedPeers(
       Set<String> divergedIds,
       ClusterMetadata other,
       Predicate<String> hasOwnHistory,
       boolean awaitsRestore) {
-    List<String> voterIds = published.getMetadataGroup().getReplicaIdsList();
-    if (voterIds.stream().filter(divergedIds::contains).count() > voterIds.size() / 2
-        || (!awaitsRestore && RecoveryHistory.isSuperseded(published, other, hasOwnHistory))) {
+    boolean mayPrevail = !awaitsRestore || containsMostVoters(divergedIds, other);
+    if (containsMostVoters(divergedIds, published)
+        || (mayPrevail && RecoveryHistory.isSuperseded(published, other, hasOwnHistory))) {
       failures.failNode(
           "Cannot adopt the cluster's metadata",
           new IllegalStateException(
@@ -144,6 +145,11 @@ final class MetadataCopy implements AutoCloseable {
   @Override
   public void close() {
     publisher.close();
+  }
+
+  private static boolean containsMostVoters(Set<String> nodeIds, ClusterMetadata metadata) {
+    List<String> voterIds = metadata.getMetadataGroup().getReplicaIdsList();
+    return voterIds.stream().filter(nodeIds::contains).count() > voterIds.size() / 2;
   }
 
   private synchronized void publishNewest() {
