@@ -77,7 +77,7 @@ record DiskVerdict(
     }
     reason = reason != null ? reason : findDamagedParticipant(restoredDiskIds.keySet(), reports);
     for (List<String> voterIds : listVoterSets(voters)) {
-      reason = reason != null ? reason : findLostQuorum(voterIds, reports, log);
+      reason = reason != null ? reason : findLostQuorum(voterIds, voters, reports, log);
     }
     return new DiskVerdict(
         voters, reason, term, log, isProved, reason == null ? restoredDiskIds : Map.of());
@@ -214,12 +214,15 @@ record DiskVerdict(
   }
 
   private static @Nullable String findLostQuorum(
-      List<String> voterIds, Map<String, DiskReport> reports, LogPosition newestLog) {
+      List<String> voterIds,
+      Voters voters,
+      Map<String, DiskReport> reports,
+      LogPosition newestLog) {
     List<String> lostIds =
         voterIds.stream()
             .filter(id -> getCondition(reports, id) != DiskCondition.INTACT)
             .filter(id -> getCondition(reports, id) != DiskCondition.COPIED)
-            .filter(id -> !isDiscardedLogCovered(reports.get(id), voterIds, reports))
+            .filter(id -> !isDiscardedLogCovered(reports.get(id), voters, reports))
             .sorted()
             .toList();
     boolean isNewGroup =
@@ -235,13 +238,13 @@ record DiskVerdict(
 
   /**
    * A log that is at least as new as the discarded one has all of its committed entries. Only a
-   * voter can be elected to send them.
+   * voter can be elected to send them; during a change of voters, one of either set.
    */
   private static boolean isDiscardedLogCovered(
-      @Nullable DiskReport report, List<String> voterIds, Map<String, DiskReport> reports) {
+      @Nullable DiskReport report, Voters voters, Map<String, DiskReport> reports) {
     return report != null
         && report.hasDiscardedLog()
-        && voterIds.stream()
+        && Quorums.listMembers(voters).stream()
             .map(id -> reports.getOrDefault(id, DiskReport.getDefaultInstance()).getLastLog())
             .anyMatch(log -> !LogPositions.isOlder(log, report.getDiscardedLog()));
   }

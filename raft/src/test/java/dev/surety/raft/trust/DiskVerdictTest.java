@@ -9,6 +9,7 @@ import dev.surety.raft.proto.DiskReport;
 import dev.surety.raft.proto.HeldToken;
 import dev.surety.raft.proto.ReplicaState;
 import dev.surety.raft.proto.Voters;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -137,6 +138,40 @@ class DiskVerdictTest {
     assertThat(findReason(Map.of("a", discarded, "b", discarded, "c", current))).isNull();
     assertThat(findReason(Map.of("a", discarded, "b", discarded, "c", lagging, "d", current)))
         .contains("force a recovery");
+  }
+
+  @Test
+  void voterOfEitherSetCoversDiscardedLogsDuringAChangeOfVoters() {
+    DiskReport discarded =
+        EMPTY.toBuilder()
+            .setCondition(DiskCondition.DAMAGED)
+            .setDiscardedLog(LogPositions.of(2, 9))
+            .build();
+    List<String> withDiscardedLogs = List.of("a", "b", "c");
+    List<String> withCurrentLog = List.of("c", "d", "e");
+    for (Voters voters :
+        List.of(
+            Voters.newBuilder()
+                .addAllOldNodeIds(withDiscardedLogs)
+                .addAllNodeIds(withCurrentLog)
+                .build(),
+            Voters.newBuilder()
+                .addAllOldNodeIds(withCurrentLog)
+                .addAllNodeIds(withDiscardedLogs)
+                .build())) {
+      DiskReport current = createReport(2, 9).toBuilder().setVoters(voters).build();
+      DiskReport lagging = createReport(2, 8).toBuilder().setVoters(voters).build();
+      Map<String, DiskReport> reports =
+          new HashMap<>(
+              Map.of("a", discarded, "b", discarded, "c", lagging, "d", lagging, "e", lagging));
+      assertThat(findReason(reports)).contains("force a recovery");
+
+      reports.put("d", current);
+
+      DiskVerdict verdict = DiskVerdict.decideOnRestart("a", reports);
+      assertThat(verdict.quarantineReason()).isNull();
+      assertThat(verdict.logFloor()).isEqualTo(LogPositions.of(2, 9));
+    }
   }
 
   @Test
