@@ -148,8 +148,10 @@ class HttpConnectorTest {
     "lookup_lag: 0s, 200, failed, INCONCLUSIVE",
     "abort: true, 200, failed, INCONCLUSIVE",
     "abort: true, 200, CA, INCONCLUSIVE",
-    "abort: true, 200, queued, PENDING",
-    "abort: true, 200, transcoding, PENDING",
+    "abort: true, 200, queued, UNKNOWN",
+    "abort: true, 200, transcoding, UNKNOWN",
+    "abort: true, 200, Wyoming, UNKNOWN",
+    "abort: true, 200, pending, PENDING",
     "abort: true, 202, CA, PENDING",
     "abort: true, 200, succeeded, APPLIED",
     "lookup_lag: 0s, 200, bounced, INCONCLUSIVE",
@@ -198,7 +200,7 @@ class HttpConnectorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"warmup, PENDING", "live, APPLIED"})
+  @CsvSource({"warmup, UNKNOWN", "settled, UNKNOWN", "error, UNKNOWN", "live, APPLIED"})
   void asksForNoAbortIfAppliedStatesIsSet(String state, String expectedKind) {
     fixture.configure(ABORTING_PROVIDER + ", applied_states: live");
 
@@ -214,7 +216,7 @@ class HttpConnectorTest {
     fixture.configure(ABORTING_PROVIDER);
 
     assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 200, "{\"state\":\"warmup\"}")))
-        .isEqualTo("PENDING");
+        .isEqualTo("UNKNOWN");
   }
 
   @Test

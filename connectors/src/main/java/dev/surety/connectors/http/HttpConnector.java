@@ -152,14 +152,13 @@ public final class HttpConnector implements Connector {
     if (ResultStates.isApplied(call, body.get("state"))) {
       return Evidence.applied(body);
     }
-    if (!contract.abort()) {
+    // An unlisted state is never pending, which would prove that there is no effect yet.
+    if (!contract.abort() || ResultStates.mayBeUnfinished(call, body.get("state"))) {
       return Evidence.unknown(
           "applied_states does not list the state %s of %s"
               .formatted(body.get("state"), describeResponse(response)));
     }
-    return ResultStates.mayBeUnfinished(call, body.get("state"))
-        ? Evidence.pending("")
-        : Evidence.inconclusive(describeResponse(response));
+    return Evidence.inconclusive(describeResponse(response));
   }
 
   private static Evidence readFailure(Contract contract, ProviderResponse response, String state) {
