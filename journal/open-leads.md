@@ -11,14 +11,28 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Effects | In a stream whose other targets all hang, a doubt whose first two calls fail waits one `call_timeout` for each earlier doubt. A paused account with many untracked accepted lanes can fill the poll reserve. One paused backlog can hold the node's budget of extra lanes, which leaves other providers their fixed part |
 | Connectors | A body that is no strict JSON, such as `{"state":"ok","a":NaN}`, stays in doubt whatever `applied_states` lists |
 | Network | HTTP responses have no checksum without TLS |
+| Effects | An evicted refused lane loses its elapsed refusal time. A keyless lane can be evicted during its denial pause. Under feature version 1, `inconclusive` is cleared before `RefusalTracker` sees it |
+| Effects | A node that is cut off from a provider with a `concurrency` of 1 or 2 is found sick only after about ten call timeouts. Its script made 238 effects once, and 224 on a busy machine, against a minimum of 225 |
+| Replication | A spill on a hung disk still blocked its event loop for 6 to 12 s (seen once). A sole active leader always passes the starvation rule's commit ratio, and no real run has shown that this rule fires |
+| Restore | The rules for races are probably off for a backlog that runs under feature version 1. A stray directory may end a forced recovery before its commit. A node that was force-recovered in isolation ends a healthy cluster, whose error advises discarding the good data |
+| Restore | Withholding varies: 42 of 620, 279 of 407, 26 of 701 and 69 of 850 restored obligations ended as `outcome_unknown`, before the rule for resent obligations added more. Idle event loops read secrets, also on a hanging file system |
+| Deploys | A partition that first sees only one of two builds orders them by connection. More than 32 builds, and builds across a restore, are untested |
+| Workers | `leads__heap_exhausting_event_loses_its_failure` twice missed its precondition on a busy machine. Five crashing events slowed other handlers to one a second for a minute |
+| SDK and client | A boxed `Boolean issued` with the accessor `issued()` is written as `sued`. A number of 1,500 digits fails in a sorted set. One run of 70 kB appends was 37% slower than on 0.2.0, on a busy machine |
 
 ## Checks that a second reader found looser than they should be
 
 | Check | Gap |
 |---|---|
+| The consensus simulation | `hasLostDiscardedLogs` skips the whole recovery check. Discarded replicas count as holders of an entry. `canRefuse` reads the product's own token history |
+| `RestoreChecker` | `sharedKeys` excuses `outcome_unknown` even where the contract can prove absence. It models no racing timers or supersede keys |
+| `DeployChecker` and the simulated operator | They compare versions but not builds, and never skip a rebuild |
+| `ClientFailureTest` | Its test of other partitions starts with a small append, and one test no longer checks `mayHaveTakenEffect` |
+| `connectors__pod_stuck_before_its_container_stays_open` | Its pod is an hour old, so none crosses the 10 minutes |
+| `history_check.py` (too strict) | It reports `no_outcome` for a keyed doubt that is then rejected, which waits by design. That failed 3 of about 15 longer runs |
 
 ## Fixes that no tester has tried to break
 
-The repairs of testers' finds in the replica fence, the scrub, `ForgottenLineage`, the evidence rules, `SuccessBodies`, the workers' byte credit, the lane limit and the last two of the JSON binding.
-The poll reserve, the rotation of lanes that wait for permits, the second call of a probe, the denial after a proving lookup, the scaled yield of concurrency and the GitHub cursor.
-The fixes of the console, the Java client, resubmits and skips were read but not run by a second tester.
+- Every commit after `477b5a9d`: the fence's rule for replicas without state, the copy of an earlier recovery, discarded logs during a change of voters, custom serializers and iterators in sorted sets, and the repairs of the finds in `47bc605c`, `43f38435` and `477b5a9d`.
+- Only read: a skip of a rebuild, rolled-back definitions in the configuration, timers from before the upgrade, the ready queue without credit, declined large deliveries, the client's choice of nodes, the console, and a group that waits on a learner.
+- `RunFenceTest.fastClockOfAnEarlierProcessDoesNotEndOneThatRegainsAReplica` and `BacklogTest` changed, and the first has had no second reader.

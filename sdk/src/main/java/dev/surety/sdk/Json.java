@@ -11,7 +11,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.node.NullNode;
-import com.fasterxml.jackson.databind.ser.SerializerFactory;
 import java.io.IOException;
 import java.lang.reflect.Type;
 import java.util.Objects;
@@ -135,8 +134,8 @@ public final class Json {
     return decodeTree("field", encode("field", value)).equals(ValueComparison::compareLeaves, tree);
   }
 
-  static SerializerFactory getSerializerFactory() {
-    return MAPPER.getSerializerFactory();
+  static ObjectMapper getMapper() {
+    return MAPPER;
   }
 
   static BeanDescription describeWrittenClass(Class<?> type) {

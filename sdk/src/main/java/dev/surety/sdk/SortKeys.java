@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.annotation.ObjectIdGenerator;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializationConfig;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +35,7 @@ final class SortKeys {
   /** The set's property may choose the serializer of its elements. */
   SortKeys(JsonSerializer<Collection<?>> setSerializer, SerializationConfig config) {
     this.setSerializer = setSerializer;
-    provider = PROTOTYPE.createInstance(config, Json.getSerializerFactory());
+    provider = PROTOTYPE.createInstance(config, Json.getMapper().getSerializerFactory());
   }
 
   /** Nested sets are not sorted for a key, which would double the time with each level. */
@@ -42,8 +44,9 @@ final class SortKeys {
   }
 
   /**
-   * Returns null if the element has an object id, with which it can reach the whole document.
-   * Constants get the order of an EnumSet, which an unmodifiable view does not declare.
+   * Returns null if the element has an object id, with which it can reach the whole document, or an
+   * iterator, which can be written only once. Constants get the order of an EnumSet, which an
+   * unmodifiable view does not declare.
    */
   @SuppressWarnings("EnumOrdinal")
   @Nullable String computeKey(@Nullable Object element) throws IOException {
@@ -52,9 +55,9 @@ final class SortKeys {
     }
     var output = new ByteArrayOutputStream();
     try (JsonGenerator json = FACTORY.createGenerator(output)) {
-      setSerializer.serialize(Collections.singletonList(element), json, provider);
+      setSerializer.serialize(Collections.singletonList(element), new KeyGenerator(json), provider);
     } catch (IOException | IllegalStateException e) {
-      if (provider.hasObjectId) {
+      if (provider.isAbandoned) {
         return null;
       }
       throw e;
@@ -76,10 +79,30 @@ final class SortKeys {
     return parts.sorted().collect(Collectors.joining(",", "[", "]"));
   }
 
+  /** A custom serializer can write values through its generator instead of its provider. */
+  private final class KeyGenerator extends JsonGeneratorDelegate {
+    KeyGenerator(JsonGenerator json) {
+      super(json.setCodec(Json.getMapper()), /* delegateCopyMethods= */ false);
+    }
+
+    @Override
+    public void writeStartArray(@Nullable Object source) throws IOException {
+      if (source instanceof Iterator) {
+        throw provider.abandonKey();
+      }
+      super.writeStartArray(source);
+    }
+
+    @Override
+    public void writeObject(@Nullable Object value) throws IOException {
+      provider.serializeValue(this, value);
+    }
+  }
+
   private static final class KeyProvider extends DefaultSerializerProvider {
     private static final long serialVersionUID = 1;
 
-    private boolean hasObjectId;
+    private boolean isAbandoned;
 
     KeyProvider() {}
 
@@ -97,10 +120,14 @@ final class SortKeys {
       return this;
     }
 
+    IllegalStateException abandonKey() {
+      isAbandoned = true;
+      return new IllegalStateException("The element has no sort key");
+    }
+
     @Override
     public WritableObjectId findObjectId(Object bean, ObjectIdGenerator<?> generator) {
-      hasObjectId = true;
-      throw new IllegalStateException("An element with an object id has no sort key");
+      throw abandonKey();
     }
   }
 }

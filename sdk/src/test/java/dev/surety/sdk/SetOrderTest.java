@@ -10,8 +10,12 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.annotation.ObjectIdGenerators;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import java.io.IOException;
 import java.net.URI;
 import java.time.DayOfWeek;
 import java.util.AbstractList;
@@ -22,6 +26,7 @@ import java.util.Date;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -212,6 +217,41 @@ class SetOrderTest {
       var set = Stream.of("p", "a", "q", "b").map(factory).collect(Collectors.toSet());
       assertThat(encodeData(set)).isEqualTo(encodeData(List.copyOf(set)));
     }
+  }
+
+  @JsonSerialize(using = TicketSerializer.class)
+  record Ticket(Seat seat, Set<Ticket> upgrades) {}
+
+  static final class TicketSerializer extends JsonSerializer<Ticket> {
+    static final AtomicInteger WRITE_COUNT = new AtomicInteger();
+
+    @Override
+    public void serialize(Ticket ticket, JsonGenerator json, SerializerProvider provider)
+        throws IOException {
+      WRITE_COUNT.incrementAndGet();
+      json.writeStartObject();
+      json.writeObjectField("row", ticket.seat());
+      json.writeObjectField("upgrades", ticket.upgrades());
+      json.writeEndObject();
+    }
+  }
+
+  @Test
+  void sortsElementsWhoseSerializerWritesThroughTheGenerator() {
+    Set<Ticket> tickets = Set.of();
+    for (int depth = 0; depth < 12; depth++) {
+      tickets = Set.of(new Ticket(new Seat(2), tickets), new Ticket(new Seat(1), Set.of()));
+    }
+    assertThat(Json.encode("payload", tickets)).asString(UTF_8).contains("\"row\":1", "\"row\":2");
+    assertThat(TicketSerializer.WRITE_COUNT).hasValueLessThanOrEqualTo(24 * 13);
+  }
+
+  record Cursor(Iterator<String> items) {}
+
+  @Test
+  void doesNotConsumeAnIterator() {
+    var cursors = Set.of(new Cursor(List.of("a").iterator()), new Cursor(List.of("b").iterator()));
+    assertThat(Json.encode("payload", cursors)).asString(UTF_8).contains("[\"a\"]", "[\"b\"]");
   }
 
   private static <T> Set<T> createUnorderedView(List<T> elements) {
