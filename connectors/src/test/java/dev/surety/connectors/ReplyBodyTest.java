@@ -147,6 +147,9 @@ class ReplyBodyTest {
           <script>f()</script>{"state":"bounced"}<script></script> | UNKNOWN
           <script>f({"state":"declined"})</script> | UNKNOWN
           <p x-data="{state: 1}">Thanks</p> | APPLIED
+          <b>Warning</b>: bad <script> tag<br />{"state":"rejected"}<!-- 1 --> | UNKNOWN
+          <b>Notice</b>: array<int {"state":"rejected","message":"x>1"}<!-- 1 --> | UNKNOWN
+          <b>Notice</b>: array<int {"state":"rejected"}> | UNKNOWN
           {"state":"APPLIED"}           | APPLIED
           {"state":""}                  | APPLIED
           {"state":"unblocked"}         | APPLIED

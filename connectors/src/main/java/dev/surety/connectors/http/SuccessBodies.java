@@ -17,7 +17,9 @@ final class SuccessBodies {
 
   /** A page's scripts and attributes have states of their own. Its text can be the reply. */
   private static final Pattern SCRIPT_OR_START_TAG =
-      Pattern.compile("(?is)<script\\b.*?(?:</script|\\z)|<[a-z][^<>]*+>");
+      Pattern.compile(
+          "(?is)<script\\b(?:[^<]++|<(?!/?script))*+</script"
+              + "|<[a-z](?:[^<>{\"']++|\"[^<>\"]*+\"|'[^<>']*+')*+>");
 
   /** These count even in a script or an attribute. */
   private static final Pattern UNAPPLIED_STATE_FIELD =
