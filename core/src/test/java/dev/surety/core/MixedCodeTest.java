@@ -177,7 +177,7 @@ class MixedCodeTest extends OperatorTestBase {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void laterCodeKeepsCorrectedScalarsOfCodeWithoutEffects(boolean raisesVersion) {
+  void laterCodeIsParkedIfARerunHasChangedOnlyAScalar(boolean raisesVersion) {
     Worker first = deployWorker(new Worker(1, 0, 1, createCounter(1)));
     processEvents("usage1");
     deployWorker(new Worker(raisesVersion ? 2 : 1, 0, 2, createCounter(2)));
@@ -186,6 +186,9 @@ class MixedCodeTest extends OperatorTestBase {
 
     Worker third = deployWorker(new Worker(raisesVersion ? 3 : 1, 0, 3, List.of()));
     processEvents("usage3");
+    assertStreamAwaitsDecision(third);
+    skipEvent(getFailure().getEventOffset());
+    runWorkers();
 
     assertThat(third.replayedOffsets).isEmpty();
     assertStreamIsProcessed();
@@ -214,6 +217,27 @@ class MixedCodeTest extends OperatorTestBase {
     processEvents("usage3");
 
     assertStreamAwaitsDecision(third);
+  }
+
+  @Test
+  void olderBuildContinuesAStreamThatAwaitsADecisionAfterARollingRollback() {
+    Worker first = deployWorker(new Worker(1, 0, 1, createEntries(1)));
+    Worker second = deployWorker(new Worker(1, 0, 2, createEntries(2)));
+    processEvents("usage1");
+    rerunEvents(deployWorker(first));
+    deployWorker(second);
+    processEvents("usage2");
+    connectWorker(first);
+    runWorkers();
+    assertStreamAwaitsDecision(second);
+
+    disconnectWorker(second);
+    runWorkers();
+
+    assertStreamIsProcessed();
+    deployWorker(second);
+    processEvents("usage3");
+    assertStreamAwaitsDecision(second);
   }
 
   @Test

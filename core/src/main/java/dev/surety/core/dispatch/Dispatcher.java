@@ -593,8 +593,6 @@ public final class Dispatcher {
         || result.getOutputsCount() > 0) {
       setBuildId(commit, delivery.slot);
     }
-    commit.setHasImportedEvents(
-        delivery.hasImportedEvents && state.getFeatureVersion() >= FeatureVersions.SECOND);
     String stream = delivery.host.id.stream();
     submitCommand(
         Command.newBuilder().setStream(stream).setCommit(commit),

@@ -1,7 +1,6 @@
 package dev.surety.core.dispatch;
 
 import dev.surety.protocol.CheckpointCondition;
-import dev.surety.protocol.DeliveredEvent;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.EventOutput;
@@ -20,7 +19,6 @@ final class PendingDelivery {
   final int byteCount;
   final boolean stateIncluded;
   final boolean rebuilding;
-  final boolean hasImportedEvents;
   final Isolation isolation;
 
   /** The records that were read for the delivery. */
@@ -50,7 +48,6 @@ final class PendingDelivery {
     creditBytes = byteCount;
     stateIncluded = delivery.getStateIncluded();
     rebuilding = condition.getCursor() < delivery.getRebuildUntilOffset();
-    hasImportedEvents = delivery.getEventsList().stream().anyMatch(DeliveredEvent::getImported);
     isolation = delivery.getIsolation();
     eventOffsets = new long[delivery.getEventsCount()];
     Arrays.setAll(eventOffsets, index -> delivery.getEvents(index).getOffset());

@@ -158,7 +158,7 @@ final class ProcessorQueue {
         || supportsRerun != supportedRerun;
   }
 
-  /** Returns whether a newer build than at the last call has an active, responsive worker. */
+  /** Returns whether the newest build of the active, responsive workers has changed. */
   boolean updateNewestBuild(PartitionState state) {
     int previousNumber = newestBuildNumber;
     newestBuildNumber =
@@ -167,7 +167,7 @@ final class ProcessorQueue {
             .mapToInt(slot -> slot.getRevision(state).buildNumber())
             .max()
             .orElse(previousNumber);
-    return newestBuildNumber > previousNumber;
+    return newestBuildNumber != previousNumber;
   }
 
   boolean hasResponsiveSlot() {

@@ -82,7 +82,7 @@ final class CheckpointApplier {
       result.clearFailure();
     }
     if (stream.state.isApplyingAtLeast(FeatureVersions.SECOND)) {
-      StateWriters.recordCommit(stream.state, checkpoint, result, commit, revision, changes);
+      StateWriters.recordCommit(stream.state, checkpoint, result, revision, changes);
     }
     stream.setCheckpoint(result);
     if (checkpoint.hasRerunVersion() && !stream.state.needsRebuild(checkpoint)) {

@@ -40,7 +40,6 @@ final class StateChanges {
   private int spilledEntryCount;
   private long stateBytes;
   private long hashDifference;
-  private long structureHashDifference;
 
   /**
    * @param revision the code that made {@code changes}
@@ -81,17 +80,6 @@ final class StateChanges {
   /** Returns what the changes add to the checkpoint's {@code rerun_state_difference}. */
   long getHashDifference() {
     return hashDifference;
-  }
-
-  /** Returns what the changes add to the checkpoint's {@code rerun_structure_difference}. */
-  long getStructureHashDifference() {
-    return structureHashDifference;
-  }
-
-  /** Omits a scalar's value, which has no field that older code could drop. */
-  static long computeStructureHash(StateEntry entry) {
-    return computeHash(
-        EntryWriters.isScalar(entry) ? entry.toBuilder().clearValueJson().build() : entry);
   }
 
   static long computeHash(StateEntry entry) {
@@ -150,7 +138,6 @@ final class StateChanges {
     if (old != null) {
       stateBytes -= EntryWriters.measureEntry(old);
       hashDifference += computesHashes ? computeHash(old) : 0;
-      structureHashDifference += computesHashes ? computeStructureHash(old) : 0;
       updatesOfNewerEntries.set(
           index,
           revision.isOlderThan(newestWriter) && EntryWriters.mayHaveNewerWriter(old, revision));
@@ -162,7 +149,6 @@ final class StateChanges {
     int size = EntryWriters.measureEntry(entry);
     stateBytes += size;
     hashDifference -= computesHashes ? computeHash(entry) : 0;
-    structureHashDifference -= computesHashes ? computeStructureHash(entry) : 0;
     if (inlineBytes + size <= MAX_INLINE_BYTES) {
       inlineEntries.put(entry.getKey(), createEntry(index));
       inlineBytes += size;

@@ -3,7 +3,6 @@ package dev.surety.core.state;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.CheckpointOrBuilder;
 import dev.surety.protocol.CodeRevision;
-import dev.surety.protocol.Commit;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.StateEntry;
 import java.util.List;
@@ -38,7 +37,7 @@ public final class StateWriters {
         && !state.needsRebuild(checkpoint.build())
         && !checkpoint.hasRerunVersion()
         && checkpoint.getCursor() >= checkpoint.getRebuildUntilOffset()) {
-      checkpoint.setRerunStateDifference(0).setRerunStructureDifference(0);
+      checkpoint.setRerunStateDifference(0);
     }
   }
 
@@ -54,12 +53,9 @@ public final class StateWriters {
       setWriter(result, getNewestWriter(state, previous));
     }
     if (previous.getStateVersion() != result.getStateVersion()) {
-      clearDifferences(result);
+      result.clearRerunStateDifference();
     } else if (previous.hasRerunStateDifference()) {
-      addDifferences(
-          result,
-          removedEntries.stream().mapToLong(StateChanges::computeHash).sum(),
-          removedEntries.stream().mapToLong(StateChanges::computeStructureHash).sum());
+      addDifference(result, removedEntries.stream().mapToLong(StateChanges::computeHash).sum());
     }
   }
 
@@ -67,31 +63,13 @@ public final class StateWriters {
       PartitionState state,
       Checkpoint previous,
       Checkpoint.Builder result,
-      Commit commit,
       CodeRevision revision,
       StateChanges changes) {
     CodeRevision writer = getNewestWriter(state, previous);
     boolean isOlderCode = revision.isOlderThan(writer);
     long rebuildEndOffset = previous.getRebuildUntilOffset();
-    CodeRevision effectWriter =
-        previous.hasEffectVersion()
-            ? new CodeRevision(previous.getEffectVersion(), previous.getEffectBuildNumber())
-            : writer;
-    // The state of a rebuild or an import records effects that were caused earlier.
-    boolean foldsHistory = previous.getCursor() < rebuildEndOffset || commit.getHasImportedEvents();
-    if (commit.getOutputsCount() > 0 || (foldsHistory && !changes.isEmpty())) {
-      effectWriter = chooseNewer(effectWriter, revision);
-    }
     if (!changes.isEmpty()) {
-      writer = chooseNewer(writer, revision);
-      setWriter(result, writer);
-    }
-    if (effectWriter.equals(writer)) {
-      result.clearEffectVersion().clearEffectBuildNumber();
-    } else {
-      result
-          .setEffectVersion(effectWriter.version())
-          .setEffectBuildNumber(effectWriter.buildNumber());
+      setWriter(result, chooseNewer(writer, revision));
     }
     if (isOlderCode && previous.getCursor() < rebuildEndOffset) {
       requireRepeatedRebuild(state, result, revision);
@@ -103,30 +81,19 @@ public final class StateWriters {
     // After a change by the newest writer, the state before the rerun is not the one to preserve.
     if ((result.getCursor() > rebuildEndOffset && !isKeyScan)
         || (!isOlderCode && !changes.isEmpty())) {
-      clearDifferences(result);
+      result.clearRerunStateDifference();
       return;
     }
-    addDifferences(result, changes.getHashDifference(), changes.getStructureHashDifference());
-    // A rerun is meant to correct values, and these cannot record an effect of newer code.
-    boolean correctsOnlyScalars =
-        result.getRerunStructureDifference() == 0 && !revision.isOlderThan(effectWriter);
+    addDifference(result, changes.getHashDifference());
     if (result.getCursor() == rebuildEndOffset
         && !isKeyScan
-        && (result.getRerunStateDifference() == 0 || correctsOnlyScalars)) {
+        && result.getRerunStateDifference() == 0) {
       result.clearRebuildAtVersion().clearRebuildAtBuildNumber();
     }
   }
 
-  private static void addDifferences(
-      Checkpoint.Builder checkpoint, long hashDifference, long structureHashDifference) {
-    checkpoint
-        .setRerunStateDifference(checkpoint.getRerunStateDifference() + hashDifference)
-        .setRerunStructureDifference(
-            checkpoint.getRerunStructureDifference() + structureHashDifference);
-  }
-
-  private static void clearDifferences(Checkpoint.Builder checkpoint) {
-    checkpoint.clearRerunStateDifference().clearRerunStructureDifference();
+  private static void addDifference(Checkpoint.Builder checkpoint, long hashDifference) {
+    checkpoint.setRerunStateDifference(checkpoint.getRerunStateDifference() + hashDifference);
   }
 
   private static CodeRevision chooseNewer(CodeRevision stored, CodeRevision revision) {
