@@ -5,9 +5,11 @@ import static dev.surety.core.PartitionFixture.createEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.core.port.ProviderCall;
+import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.OperatorRequest;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +61,32 @@ class ForgottenCredentialsTest {
     resumeWork();
 
     assertThat(fixture.calls).extracting(ProviderCall::credentialFingerprint).containsExactly(2L);
+  }
+
+  /** No hash is stored for the account, because its fingerprint is 0 until the restore. */
+  @ParameterizedTest
+  @CsvSource({"true, 2", "false, 1"})
+  void accountWithoutAHashIsPinnedToTheDefaultSecretOnlyIfItHasNoSettings(
+      boolean hasSettings, long expectedFingerprint) {
+    fixture.workerResponds = false;
+    fixture.processor =
+        event -> List.of(PartitionFixture.createObligation("t").setAccount("tenant").build());
+    fixture.append("s", createEvent("a", "t"));
+    fixture.partition.stopLeading();
+    AccountDefinition.Builder account = AccountDefinition.newBuilder();
+    if (hasSettings) {
+      account.putSettings("token", "file:/tenant-token");
+    }
+    fixture.changeProvider(provider -> provider.putAccounts("tenant", account.build()));
+    fixture.credentialFingerprint = 0;
+    fixture.restart();
+    restoreWithSecret(2);
+
+    resumeWork();
+
+    assertThat(fixture.calls)
+        .extracting(ProviderCall::credentialFingerprint)
+        .containsOnly(expectedFingerprint);
   }
 
   @Test

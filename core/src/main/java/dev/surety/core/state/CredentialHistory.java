@@ -3,6 +3,7 @@ package dev.surety.core.state;
 import com.google.protobuf.Int64Value;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.store.Key;
+import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.RecordCredentials;
 
@@ -38,11 +39,17 @@ public final class CredentialHistory {
         fingerprint == 0 && count < state.getConfiguration().getRecoveryCount();
         count++) {
       fingerprint = getFingerprint(state, stored.getProvider(), stored.getAccount(), count);
-      if (fingerprint == 0) {
+      if (fingerprint == 0 && !hasAccountSettings(state, stored)) {
         fingerprint = getFingerprint(state, stored.getProvider(), "", count);
       }
     }
     return fingerprint;
+  }
+
+  private static boolean hasAccountSettings(PartitionState state, OpenObligation obligation) {
+    AccountDefinition account =
+        state.getProvider(obligation).getAccountsMap().get(obligation.getAccount());
+    return account != null && account.getSettingsCount() > 0;
   }
 
   private static long getFingerprint(

@@ -49,7 +49,6 @@ final class WalRecovery {
   private ByteBuffer lastBatch = ByteBuffer.allocate(0);
 
   private boolean hasLeftovers;
-  private boolean hasReplayedMarkedRun;
 
   WalRecovery(Path directory, Visitor visitor, DiskIdentity identity) throws IOException {
     this.identity = identity;
@@ -71,7 +70,7 @@ final class WalRecovery {
         }
       }
     }
-    if (hasLeftovers && !hasReplayedMarkedRun) {
+    if (hasLeftovers) {
       requireNoLeftoverOfMarkedRun();
     }
     if (damage != null || hasLeftovers) {
@@ -93,7 +92,7 @@ final class WalRecovery {
     return new SegmentHeader(lastSequence + 1, lastSize, identity.computeSalt(lastSequence + 1));
   }
 
-  /** Otherwise the replayed segments are those of the directory that the copy overwrote. */
+  /** Otherwise the replayed segments can be those of the directory that the copy overwrote. */
   private void requireNoLeftoverOfMarkedRun() throws IOException {
     for (Path file : files.subList(validFileCount, files.size())) {
       SegmentHeader header = SegmentFiles.readHeader(file);
@@ -165,7 +164,6 @@ final class WalRecovery {
       return damage;
     }
     validFileCount++;
-    hasReplayedMarkedRun |= identity.isOfMarkedRun(header);
     lastSequence = header.sequence();
     lastSize = size;
     lastSalt = header.salt();

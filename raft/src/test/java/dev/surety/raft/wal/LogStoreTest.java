@@ -339,8 +339,10 @@ class LogStoreTest {
     }
   }
 
-  @Test
-  void compactedCopyOverEarlierSegmentsRefusesToStartAndMovesNothing() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void compactedCopyOverEarlierSegmentsRefusesToStartAndMovesNothing(boolean isOfSameRun)
+      throws IOException {
     Map.Entry<Path, byte[]> leftover = writeLog(1).entrySet().iterator().next();
     DurableFiles.deleteRecursively(directory);
     List<Path> files = List.copyOf(writeLog(40).keySet());
@@ -348,7 +350,9 @@ class LogStoreTest {
     byte[] marker = Files.readAllBytes(markerFile);
     Files.move(Files.write(directory.resolve("copy"), marker), markerFile, REPLACE_EXISTING);
     Files.delete(files.get(1));
-    Files.write(leftover.getKey(), leftover.getValue());
+    if (!isOfSameRun) {
+      Files.write(leftover.getKey(), leftover.getValue());
+    }
 
     assertThatThrownBy(() -> new LogStore(directory, SEGMENT_BYTES).close())
         .hasMessageContaining("into an empty directory");
