@@ -3,4 +3,6 @@
 - **Script:** `restore__unread_account_is_pinned_to_default_secret`. **Found by** the second tester of the restore fixes (a model).
 - **How it showed:** No secret had changed, but restored work of accounts with their own tokens waited as `outdated_settings`. A regression of [the pin to the backup's secrets](replaced-secret-of-another-account-charges-twice.md). Never released.
 - **Cause:** Without a stored hash, `CredentialHistory` used that of the provider's default secrets, also for an account with settings of its own.
-- **Status:** Open.
+- **Fix:** The default hash applies only to an account without settings.
+- **Test:** `ForgottenCredentialsTest.accountWithoutAHashIsPinnedToTheDefaultSecretOnlyIfItHasNoSettings`.
+- **Cost:** An unread account that has settings but shares the default token is no longer pinned. The guarantees assume that a secret whose hash the backup lacks still selects the same account.
