@@ -17,7 +17,7 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Restore | The rules for races are probably off for a backlog that runs under feature version 1. A stray directory may end a forced recovery before its commit. A node that was force-recovered in isolation ends a healthy cluster, whose error advises discarding the good data |
 | Restore | Withholding varies: 42 of 620, 279 of 407, 26 of 701 and 69 of 850 restored obligations ended as `outcome_unknown`, before the rule for resent obligations added more. Idle event loops read secrets, also on a hanging file system |
 | Deploys | A partition that first sees only one of two builds orders them by connection. More than 32 builds, and builds across a restore, are untested |
-| Workers | `leads__heap_exhausting_event_loses_its_failure` twice missed its precondition on a busy machine. Five crashing events slowed other handlers to one a second for a minute |
+| Workers | `leads__heap_exhausting_event_loses_its_failure` twice missed its precondition on a busy machine, and passed on a quieter one. Five crashing events slowed other handlers to one a second for a minute |
 | SDK and client | A boxed `Boolean issued` with the accessor `issued()` is written as `sued`. A number of 1,500 digits fails in a sorted set. One run of 70 kB appends was 37% slower than on 0.2.0, on a busy machine |
 
 ## Checks that a second reader found looser than they should be
@@ -29,7 +29,7 @@ Model testers named these. None is reproduced on real processes unless it says s
 | `DeployChecker` and the simulated operator | They compare versions but not builds, and never skip a rebuild |
 | `ClientFailureTest` | Its test of other partitions starts with a small append, and one test no longer checks `mayHaveTakenEffect` |
 | `connectors__pod_stuck_before_its_container_stays_open` | Its pod is an hour old, so none crosses the 10 minutes |
-| `history_check.py` (too strict) | It reports `no_outcome` for a keyed doubt that is then rejected, which waits by design. That failed 3 of about 15 longer runs |
+| `history_check.py` (too strict) | It reports `no_outcome` for a keyed doubt that is then rejected, which waits by design. That failed 4 of about 19 runs |
 
 ## Fixes that no tester has tried to break
 

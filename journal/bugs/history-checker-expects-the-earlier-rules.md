@@ -10,3 +10,5 @@
 
 Longer runs met two more intended rules. The copy now accepts a rerun's 409 if both versions that it names had a worker, and the cancellation of a resubmitted copy
 after a `fulfilled` note on its original. It excuses a stream that is parked at a newer type only if a lower version started after the higher one.
+
+It also accepts a stream that parks for a rebuild, if that stream has a rerun after a rollback, and expects `skip_rebuild` for its skip. No second reader has checked these two rules.

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Several versions or builds of one processor take turns at a stream. */
 class MixedCodeTest extends OperatorTestBase {
@@ -416,6 +417,22 @@ class MixedCodeTest extends OperatorTestBase {
 
   private Worker deployWorker(Worker worker) {
     return deployWorker(worker, /* runsWorker= */ true);
+  }
+
+  @Test
+  @ExpectedToFail("See journal/bugs/interrupted-rebuild-parks-newer-code.md")
+  void newerCodeIsNotParkedIfItHadOnlyBegunTheRebuildOfItsStateVersion() {
+    deployWorker(new Worker(1, 0, 1, createCounter(1)));
+    processEvents(
+        IntStream.range(0, 2000).mapToObj(index -> "usage" + index).toArray(String[]::new));
+    Worker newest = deployWorker(new Worker(3, 1, 3, createCounter(3)), /* runsWorker= */ false);
+    appendEvents("next");
+    newest.answerDelivery();
+    deployWorker(new Worker(2, 1, 2, createCounter(2)));
+    deployWorker(newest);
+    processEvents("last");
+
+    assertThat(getFailure().getError()).isEmpty();
   }
 
   private Worker deployWorker(Worker worker, boolean runsWorker) {

@@ -8,6 +8,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
   @Test
@@ -42,6 +43,18 @@ class SimulationTest {
   @ValueSource(longs = {42632, 55432, 65692, 68492})
   void justifiesOutcomeUnknownAfterAbsentLookups(long seed) {
     assertThat(SimulatedCluster.runSeed(seed).counts()).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("See journal/bugs/four-seeds-end-in-unjustified-outcomes.md")
+  void justifiesOutcomeUnknownForASharedKey() {
+    assertThat(SimulatedCluster.runSeed(64002).counts()).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("See journal/bugs/four-seeds-end-in-unjustified-outcomes.md")
+  void justifiesAnAbortAfterTheKeyWindow() {
+    assertThat(SimulatedCluster.runSeed(58465).counts()).isNotEmpty();
   }
 
   @Test
