@@ -18,7 +18,7 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Restore | Withholding varies: 42 of 620, 279 of 407, 26 of 701 and 69 of 850 restored obligations ended as `outcome_unknown`, before the rule for resent obligations added more. Idle event loops read secrets, also on a hanging file system |
 | Deploys | A partition that first sees only one of two builds orders them by connection. More than 32 builds, and builds across a restore, are untested |
 | Workers | `leads__heap_exhausting_event_loses_its_failure` twice missed its precondition on a busy machine, and passed on a quieter one. Five crashing events slowed other handlers to one a second for a minute |
-| SDK and client | A boxed `Boolean issued` with the accessor `issued()` is written as `sued`. A number of 1,500 digits fails in a sorted set. One run of 70 kB appends was 37% slower than on 0.2.0, on a busy machine |
+| SDK and client | One run of 70 kB appends was 37% slower than on 0.2.0, on a busy machine |
 
 ## Checks that a second reader found looser than they should be
 

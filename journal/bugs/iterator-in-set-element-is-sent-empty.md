@@ -5,5 +5,5 @@
 - **How it showed:** The provider got `[]`. No release had it.
 - **Cause:** [The sort key](set-element-with-private-lazy-list-parks-stream.md) consumed the iterator.
 - **Fix:** A set whose element is about to write an `Iterator` is not sorted.
-- **Test:** `SetOrderTest.doesNotConsumeAnIterator`. It was not run without the fix; the script failed without it.
+- **Test:** `SetOrderTest.doesNotConsumeAnIterator`, seen to fail without the fix: both iterators were written as `[]`. The script failed without it too.
 - **Cost:** A custom serializer or an `Iterable` that can run only once still runs twice in a sorted set.

@@ -1,5 +1,6 @@
 package dev.surety.sdk;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Json {
   private static final ObjectMapper MAPPER = JsonMappers.createDataMapper();
+  private static final JsonFactory UNLIMITED_FACTORY = JsonMappers.createUnlimitedFactory();
   private static final ObjectReader UNIQUE_KEY_READER =
       MAPPER.reader().with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
   private static final ObjectWriter PAYLOAD_WRITER = MAPPER.writer();
@@ -46,14 +48,23 @@ public final class Json {
   /** Encodes the data of an event or timer, and checks that its own class reads it back equal. */
   public static byte[] encodeData(String description, @Nullable Object value) {
     byte[] json = writeValue(description, DATA_WRITER, value);
-    checkSyntax(description, json);
+    checkSyntax(description, json, MAPPER.getFactory());
     ValueComparison.checkData(description, value, Json::copyValue);
     return json;
   }
 
   /** Returns a null node for empty input. */
   public static JsonNode decodeTree(String description, byte[] json) {
-    try (JsonParser parser = MAPPER.createParser(json)) {
+    return parseTree(description, json, MAPPER.getFactory());
+  }
+
+  /** Reads what this process has written, whose numbers and keys can have any length. */
+  static JsonNode decodeOwnTree(String description, byte[] json) {
+    return parseTree(description, json, UNLIMITED_FACTORY);
+  }
+
+  private static JsonNode parseTree(String description, byte[] json, JsonFactory factory) {
+    try (JsonParser parser = factory.createParser(json)) {
       return json.length == 0 ? NullNode.getInstance() : JsonTrees.readDocument(parser);
     } catch (IOException e) {
       throw createMismatch(description, JsonNode.class, e);
@@ -116,14 +127,19 @@ public final class Json {
    * an unpaired surrogate in a key but does not read it.
    */
   static void checkSyntax(String description, byte[] json) {
-    try (JsonParser parser = UNIQUE_KEY_READER.createParser(json)) {
+    checkSyntax(description, json, UNLIMITED_FACTORY);
+  }
+
+  private static void checkSyntax(String description, byte[] json, JsonFactory factory) {
+    try (JsonParser parser = factory.createParser(json)) {
+      parser.enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
       if (parser.nextToken() != null && parser.skipChildren().nextToken() == null) {
         return;
       }
     } catch (IOException e) {
       // The tree accepts a repeated key with the same value, and names the field of any other
       // error.
-      var unused = decodeTree(description, json);
+      var unused = parseTree(description, json, factory);
       return;
     }
     throw new IllegalArgumentException(description + ": expected exactly one JSON value");

@@ -33,19 +33,28 @@ final class JsonMappers {
             new SimpleModule("unsettable-fields").setDeserializerModifier(new UnsettableFields()))
         .addModule(createPrimitiveCheck(false))
         .addModule(new SimpleModule("sorted-sets").setSerializerModifier(new SetOrder()))
+        .addModule(new SimpleModule("accessor-names").setSerializerModifier(new AccessorNames()))
         .build();
   }
 
-  /** Only Java code reads and writes state, so its JSON can keep more of a Java value. */
-  static ObjectMapper createStateMapper() {
+  /** Its parsers read numbers and keys of any length, so it is not for a producer's input. */
+  static JsonFactory createUnlimitedFactory() {
     var unlimited =
         StreamReadConstraints.builder()
             .maxNumberLength(Integer.MAX_VALUE)
             .maxNameLength(Integer.MAX_VALUE)
             .build();
+    return JsonFactory.builder()
+        .streamReadConstraints(unlimited)
+        .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+        .build();
+  }
+
+  /** Only Java code reads and writes state, so its JSON can keep more of a Java value. */
+  static ObjectMapper createStateMapper() {
     // These two types read a JSON null as an object, so a Java null is stored by omission.
     var omitNull = JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, null);
-    return createBuilder(JsonFactory.builder().streamReadConstraints(unlimited).build())
+    return createBuilder(createUnlimitedFactory())
         .withConfigOverride(JsonNode.class, it -> it.setIncludeAsProperty(omitNull))
         .withConfigOverride(Optional.class, it -> it.setIncludeAsProperty(omitNull))
         .addModule(

@@ -63,7 +63,7 @@ final class SortKeys {
       throw e;
     }
     // The text separates lists that differ only in their order.
-    return formatUnordered(Json.decodeTree("set element", output.toByteArray()))
+    return formatUnordered(Json.decodeOwnTree("set element", output.toByteArray()))
         + output.toString(UTF_8);
   }
 

@@ -245,7 +245,8 @@ final class ValueComparison {
     Difference difference = null;
     for (int index = 0; difference == null && index < fields.size(); index++) {
       ValueField field = fields.get(index);
-      difference = compareField(field, field.readValue(value), field.readValue(copy));
+      difference =
+          compareField(value.getClass(), field, field.readValue(value), field.readValue(copy));
     }
     if (isTracked) {
       getAncestors().remove(value);
@@ -254,11 +255,15 @@ final class ValueComparison {
   }
 
   private @Nullable Difference compareField(
-      ValueField field, @Nullable Object value, @Nullable Object copy) {
+      Class<?> owner, ValueField field, @Nullable Object value, @Nullable Object copy) {
     // Other programs read data too, so its class may choose a format and omit empty properties.
-    if (dataCopier != null
-        && (field.hasCustomFormat() || (field.isExposed() && (value == null || copy == null)))) {
+    if (dataCopier != null && field.hasCustomFormat()) {
       return null;
+    }
+    if (dataCopier != null && field.isExposed() && (value == null || copy == null)) {
+      return value != null && WrittenFields.forType(owner).isUnlinked(field)
+          ? prependPath(field.field().getName(), NO_PROPERTY)
+          : null;
     }
     Difference difference = compareValues(value, copy);
     return prependPath(

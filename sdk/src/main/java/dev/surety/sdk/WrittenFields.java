@@ -10,7 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Says which fields of a class reach its JSON. It serves classes that cannot be read back. */
+/** Says which fields of a class reach its JSON. It serves values that are not read back. */
 final class WrittenFields {
   private static final ClassValue<WrittenFields> INSTANCES =
       new ClassValue<>() {
@@ -22,6 +22,7 @@ final class WrittenFields {
 
   private final boolean choosesFormat;
   private final Set<String> fieldNames = new HashSet<>();
+  private final Set<ValueField> unlinkedFields = new HashSet<>();
 
   /** The accessors that have no field of their own name. */
   private final List<AnnotatedMember> otherAccessors = new ArrayList<>();
@@ -39,6 +40,11 @@ final class WrittenFields {
         otherAccessors.add(property.getAccessor());
       }
     }
+    for (ValueField field : ValueFields.getFields(type)) {
+      if (AccessorNames.findUnlinkedProperty(bean, field).isPresent()) {
+        unlinkedFields.add(field);
+      }
+    }
     if (bean.findAnyGetter() != null) {
       otherAccessors.add(bean.findAnyGetter());
     }
@@ -52,6 +58,11 @@ final class WrittenFields {
   /** Returns whether the class writes itself, so that its fields say nothing of its JSON. */
   boolean choosesFormat() {
     return choosesFormat;
+  }
+
+  /** Returns whether {@code field} is written only under a key that sets nothing. */
+  boolean isUnlinked(ValueField field) {
+    return unlinkedFields.contains(field);
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.surety.sdk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.fasterxml.jackson.annotation.JsonBackReference;
 import com.fasterxml.jackson.annotation.JsonIdentityInfo;
@@ -16,6 +17,7 @@ import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.URI;
 import java.time.DayOfWeek;
 import java.util.AbstractList;
@@ -252,6 +254,21 @@ class SetOrderTest {
   void doesNotConsumeAnIterator() {
     var cursors = Set.of(new Cursor(List.of("a").iterator()), new Cursor(List.of("b").iterator()));
     assertThat(Json.encode("payload", cursors)).asString(UTF_8).contains("[\"a\"]", "[\"b\"]");
+  }
+
+  @Test
+  void writesAPayloadWithANumberOfAnyLength() {
+    var number = new BigInteger("9".repeat(1500));
+    assertThat(Json.encode("payload", List.of(number, 1)))
+        .asString(UTF_8)
+        .isEqualTo("[" + number + ",1]");
+    assertThat(Json.encode("payload", Set.of(number, 1)))
+        .asString(UTF_8)
+        .isEqualTo("[1," + number + "]");
+    // No processor could read such data.
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> encodeData(Set.of(number, 1)))
+        .withMessageStartingWith("data, field \"1\"");
   }
 
   private static <T> Set<T> createUnorderedView(List<T> elements) {
