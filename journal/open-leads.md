@@ -27,7 +27,6 @@ Model testers named these. None is reproduced on real processes unless it says s
 | The consensus simulation | `hasLostDiscardedLogs` skips the whole recovery check. Discarded replicas count as holders of an entry. `canRefuse` reads the product's own token history |
 | `RestoreChecker` | `sharedKeys` excuses `outcome_unknown` even where the contract can prove absence. It models no racing timers or supersede keys |
 | `DeployChecker` and the simulated operator | They compare versions but not builds, and never skip a rebuild |
-| `ClientFailureTest` | Its test of other partitions starts with a small append, and one test no longer checks `mayHaveTakenEffect` |
 | `connectors__pod_stuck_before_its_container_stays_open` | Its pod is an hour old, so none crosses the 10 minutes |
 | `history_check.py` (too strict) | It reports `no_outcome` for a keyed doubt that is then rejected, which waits by design. That failed 4 of about 19 runs |
 

@@ -6,4 +6,4 @@
 - **Cause:** [Limiting only repeats](unavailable-partition-delays-large-appends-to-others.md) let all first attempts time out. The kernel kept sending the abandoned bodies, so the repeats timed out too.
 - **Fix:** `UploadLimiter` limits all large attempts to 2 MiB, and lets each partition have one beyond that. An append's response names the partition count, so that this also works without discovery.
 - **Test:** `ClientFailureTest.limitsTheBytesOfLargeAppendsInFlight`, which I had wrongly removed, and which failed without the fix.
-- **Cost:** One header in each append's response. With nodes of 0.2.0 and without discovery, all partitions share one queue.
+- **Cost:** One header in each append's response.

@@ -104,6 +104,10 @@ final class NodeDirectory {
         : leaders.get(StreamHash.getPartition(stream, leaders.size()));
   }
 
+  boolean hasPartitionCount() {
+    return partitionCount > 0;
+  }
+
   void setPartitionCount(int count) {
     partitionCount = count;
   }

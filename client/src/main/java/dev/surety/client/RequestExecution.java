@@ -114,8 +114,11 @@ final class RequestExecution<T> {
   private @Nullable Response<T> runLimitedAttempt(Semaphore permits, UploadLimiter uploads)
       throws InterruptedException {
     String stream = request.stream();
-    int partition = stream == null ? NodeDirectory.UNKNOWN_PARTITION : nodes.findPartition(stream);
-    UploadLimiter.Permit permit = uploads.acquirePermit(partition, request.body().bytes.length);
+    UploadLimiter.Permit permit =
+        uploads.acquirePermit(
+            () -> stream == null ? NodeDirectory.UNKNOWN_PARTITION : nodes.findPartition(stream),
+            transport::startPartitionCountLookup,
+            request.body().bytes.length);
     // The wait for uploads that succeed is no failure of this request.
     retryTimeoutMs += NANOSECONDS.toMillis(permit.progressNs);
     Response<T> response = null;

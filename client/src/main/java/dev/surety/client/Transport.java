@@ -18,6 +18,8 @@ import java.net.http.HttpResponse.BodySubscribers;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,7 @@ final class Transport implements AutoCloseable {
       new BodyType<>(BodySubscribers::ofInputStream, Transport::closeBody);
 
   private static final int MAX_CONCURRENT_REQUESTS = 256;
+  private static final Duration LOOKUP_INTERVAL = Duration.ofSeconds(1);
 
   private final HttpClient http;
   private final NodeDirectory nodes;
@@ -51,6 +54,7 @@ final class Transport implements AutoCloseable {
   private final Duration retryTimeout;
   private final Semaphore requestPermits = new Semaphore(MAX_CONCURRENT_REQUESTS, true);
   private final UploadLimiter uploads = new UploadLimiter();
+  private final AtomicBoolean isLookingUp = new AtomicBoolean();
   private volatile boolean closed;
 
   Transport(
@@ -87,6 +91,25 @@ final class Transport implements AutoCloseable {
   /** Returns once the headers have arrived. */
   Response<InputStream> openStream(Request request) {
     return executeRequest(request, STREAM, System.nanoTime());
+  }
+
+  /** Asks for the partition count in the background, unless it is known or being asked for. */
+  void startPartitionCountLookup() {
+    if (nodes.hasPartitionCount() || !isLookingUp.compareAndSet(false, true)) {
+      return;
+    }
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            Request request = Request.create("GET", "cluster", "leaders");
+            nodes.setPartitionCount(fetchJson(request).path("leaders").size());
+          } catch (RuntimeException e) {
+            // The appends report their own failures, and a response to one names the count too.
+            LockSupport.parkNanos(LOOKUP_INTERVAL.toNanos());
+          } finally {
+            isLookingUp.set(false);
+          }
+        });
   }
 
   NodeDirectory getNodes() {

@@ -220,6 +220,7 @@ class ClientFailureTest {
 
   @Test
   void limitsTheBytesOfLargeAppendsInFlight() throws Exception {
+    first.partitionCount = 1;
     try (SuretyClient client = createBuilder(first.getUrl()).build()) {
       startLargeAppends(client, 3);
       List<Call> calls = List.of(first.calls.take(), first.calls.take());
@@ -233,14 +234,22 @@ class ClientFailureTest {
     }
   }
 
-  @Test
-  void sendsALargeAppendBesideUnansweredOnesOfOtherPartitions() throws Exception {
-    try (SuretyClient client = createBuilder(first.getUrl()).build()) {
-      var small = client.appendAsync("s", EVENT);
-      Call reply = first.calls.take();
-      reply.exchange().getResponseHeaders().add("surety-partition-count", "1024");
-      reply.sendResponse(200, STORED);
-      small.get();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sendsALargeAppendBesideUnansweredOnesOfOtherPartitions(boolean isNewClient)
+      throws Exception {
+    // No attempt ends before the test's timeout, so none frees its share of the limit.
+    try (SuretyClient client =
+        createBuilder(first.getUrl()).requestTimeout(Duration.ofSeconds(65)).build()) {
+      if (isNewClient) {
+        first.partitionCount = 1024;
+      } else {
+        var small = client.appendAsync("s", EVENT);
+        Call reply = first.calls.take();
+        reply.exchange().getResponseHeaders().add("surety-partition-count", "1024");
+        reply.sendResponse(200, STORED);
+        small.get();
+      }
 
       startLargeAppends(client, 6);
       List<Call> calls = new ArrayList<>();
@@ -258,13 +267,27 @@ class ClientFailureTest {
 
   @Test
   void countsTheWaitForFailingUploadsAgainstTheRetryTimeout() throws Exception {
+    first.partitionCount = 1;
     try (SuretyClient client =
         createBuilder(first.getUrl())
             .requestTimeout(Duration.ofMillis(500))
             .retryTimeout(Duration.ofMillis(1500))
             .build()) {
+      List<SuretyException> failures = new ArrayList<>();
       for (var offset : startLargeAppends(client, 12)) {
-        assertThat(getFailure(offset).getStatus()).isZero();
+        failures.add(getFailure(offset));
+      }
+
+      for (SuretyException failure : failures) {
+        assertThat(failure.getStatus()).isZero();
+        assertThat(failure.mayHaveTakenEffect())
+            .isEqualTo(!failure.getMessage().startsWith("Not sent"));
+      }
+      assertThat(first.calls).isNotEmpty();
+      for (Call call : first.calls) {
+        int index =
+            Integer.parseInt(call.exchange().getRequestURI().getPath().split("/")[3].substring(1));
+        assertThat(failures.get(index).mayHaveTakenEffect()).isTrue();
       }
 
       assertThat(first.calls).as("not every append is repeated").hasSizeLessThan(24);

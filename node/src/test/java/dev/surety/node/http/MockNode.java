@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Collections;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -35,6 +36,9 @@ final class MockNode implements AutoCloseable {
   volatile boolean silent;
   volatile int readinessStatus = 200;
 
+  /** If positive, a request for the leaders is answered at once, with this many unknown ones. */
+  volatile int partitionCount;
+
   MockNode() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
@@ -42,7 +46,11 @@ final class MockNode implements AutoCloseable {
         exchange -> {
           var call =
               new Call(exchange, new String(exchange.getRequestBody().readAllBytes(), UTF_8));
-          if (!exchange.getRequestURI().getPath().equals("/health/ready")) {
+          String path = exchange.getRequestURI().getPath();
+          if (partitionCount > 0 && path.equals("/v1/cluster/leaders")) {
+            call.sendResponse(
+                200, "{\"leaders\":" + Collections.nCopies(partitionCount, null) + "}");
+          } else if (!path.equals("/health/ready")) {
             calls.add(call);
           } else if (!silent) {
             exchange.sendResponseHeaders(readinessStatus, -1);
