@@ -26,7 +26,7 @@ Only the application knows which it was, so no derivation of keys helps. An API 
 | Assumption | Where R' comes from | The narrowest safe policy | Why it is not taken |
 |---|---|---|---|
 | The same event and state give the same outputs | The same call, with another clock reading or random number | Withhold the whole backlog | A restore could finish no event that was unprocessed in the backup |
-| No lost event had changed that state | A timer, outcome or emitted event that followed the lost event. Clients' events in the backup precede every lost one, and are safe | Withhold the output of every such call that reads state | Nearly every timer and follow-up would be dropped after each restore, although nothing was lost. This policy is narrow enough that the README lists the case, with a test that is expected to fail |
+| No lost event had requested the same work, or moved it to another position in the output | A lost event that cancelled a timer and charged at once, or whose state change shifted the keys of a later call. A lost event can also supersede an open obligation | Withhold all restored work that a later event could have replaced | Every timer and follow-up would be dropped after each restore, although nothing was lost. The README lists the case. Its other half, a false `fulfilled`, [is fixed](lost-event-changes-state-of-a-timer.md) |
 | A new event does not request what the lost history did | The call for an earlier record, whose state change would have stopped R | Withhold all new work, for good | The new event can be a client's repeat of a lost one, at any time and in any stream |
 
 The [follow-up of a resent obligation](keyed-charge-after-forgotten-rejection-reuses-key.md) has the same form. There the safe policy is taken, because the request is still sent and only its outcome is `outcome_unknown`.

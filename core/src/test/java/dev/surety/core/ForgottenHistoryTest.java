@@ -16,6 +16,8 @@ import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.ObligationSettled;
 import dev.surety.protocol.OperatorRequest;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.RecordEvidence;
 import dev.surety.protocol.StartPosition;
 import dev.surety.protocol.StateEntry;
 import dev.surety.protocol.StreamRecord;
@@ -369,12 +371,11 @@ class ForgottenHistoryTest {
 
   @Test
   void longChainOfOutcomesAtAProcessorWithStateIsNotWithheld() {
-    createChain(KEYS_AND_LOOKUP, SETTLED, "first");
+    createChain(KEYS_AND_LOOKUP.toBuilder().setRequestLifetimeMs(10).build(), SETTLED, "first");
     fixture.stateChanges = List.of(createState());
-    fixture.provider = call -> answerCall(call, "first");
     fixture.processor =
         event ->
-            fixture.calls.size() < 200 ? List.of(createObligation("first").build()) : List.of();
+            listSentTargets().size() < 200 ? List.of(createObligation("first").build()) : List.of();
     fixture.append("s", createEvent("a", "order"));
 
     restoreAfter(Duration.ofSeconds(1));
@@ -430,40 +431,96 @@ class ForgottenHistoryTest {
     assertThat(getCause("next")).isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
   }
 
+  /** The forgotten history may have had the effect, and still recorded outcome_unknown. */
   @ParameterizedTest
-  @CsvSource({"1, CAUSE_NONE", "2, CAUSE_OUTCOME_UNKNOWN"})
-  void lookupBeforeTheResendProvesTheOutcomeOfASingleForgottenHistory(
-      int restoreCount, Cause expected) {
-    createChain(KEYS_AND_LOOKUP, SETTLED, "first");
+  @ValueSource(ints = {1, 61})
+  void followUpOfAFoundEffectIsNotFulfilledByAnEffectUnderItsKey(int copyAgeSeconds) {
+    createChain(LOOKUP_ONLY, SETTLED, "first");
     fixture.append("s", createEvent("a", "order"));
     fixture.provider = call -> EvidenceKind.EVIDENCE_KIND_APPLIED;
-    if (restoreCount == 2) {
-      recordRestore(Duration.ofSeconds(1));
-    }
 
-    restoreAfter(Duration.ofSeconds(1));
+    restoreAfter(Duration.ofSeconds(copyAgeSeconds));
 
     assertThat(listSentTargets()).isEmpty();
-    assertThat(getCause("next")).isEqualTo(expected);
+    assertThat(getCause("first")).isEqualTo(Cause.CAUSE_NONE);
+    assertThat(getCause("next")).isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
   }
 
   /** A lost event can have made the forgotten call request other work under the same key. */
-  @Test
-  @ExpectedToFail("The restored data has no trace of a lost event")
-  void effectOfATimerThatReadsStateIsNotFulfilledByAReplayForAnotherRequest() {
-    createFixture(KEYS_ONLY);
-    fixture.stateChanges = List.of(createState());
-    var timer = TimerChange.newBuilder().setName("bill").setDueAtMs(fixture.getWallMs() + 2_000);
-    fixture.timerChanges =
-        event -> event.getType().equals("order") ? List.of(timer.build()) : List.of();
-    fixture.processor =
-        event ->
-            event.getType().equals("order") ? List.of() : List.of(createObligation("t").build());
-    fixture.append("s", createEvent("a", "order"));
+  @ParameterizedTest
+  @CsvSource({
+    "true, false, CAUSE_OUTCOME_UNKNOWN",
+    "true, true, CAUSE_NONE",
+    "false, false, CAUSE_NONE"
+  })
+  void effectOfATimerThatReadsStateIsNotFulfilledByAReplayForAnotherRequest(
+      boolean readsState, boolean hasLookup, Cause expected) {
+    createFixture(hasLookup ? KEYS_AND_LOOKUP : KEYS_ONLY);
+    fixture.readsEmptyState = readsState;
+    setBillingTimer();
 
     restoreAfter(Duration.ofSeconds(3));
 
+    assertThat(listSentTargets()).containsExactly("t");
+    assertThat(getCause("t")).isEqualTo(expected);
+  }
+
+  @Test
+  void repeatedReplyUnderASharedKeyIsNotNotedAsProof() {
+    createFixture(KEYS_ONLY);
+    fixture.readsEmptyState = true;
+    setBillingTimer();
+    restoreAfter(Duration.ofSeconds(3));
+    ObligationSettled settled = listOutcomes().getFirst();
+
+    fixture.send(
+        PartitionRequest.newBuilder()
+            .setStream("s")
+            .setLateEvidence(
+                RecordEvidence.newBuilder()
+                    .setOffset(settled.getObligationOffset())
+                    .setEvidence(settled.getHistory().getEvidenceList().getLast())));
+
+    var resubmit = OperatorRequest.newBuilder().setResubmitOffset(settled.getObligationOffset());
+    assertThat(fixture.operate("s", resubmit).hasError()).isFalse();
+  }
+
+  @Test
+  void effectOfAnEmittedEventThatReadsStateIsNotFulfilledByKeysAlone() {
+    createChain(KEYS_ONLY, "unused", "first");
+    emitApprovalFor("review");
+    fixture.processor =
+        event ->
+            event.getType().equals("approved") ? List.of(createObligation("t").build()) : List.of();
+    fixture.append("s", createEvent("a", "review"));
+    fixture.workerResponds = true;
+
+    restoreAfter(Duration.ofSeconds(1));
+
+    assertThat(listSentTargets()).containsExactly("t");
     assertThat(getCause("t")).isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
+  }
+
+  /** The two partitions are the forgotten history and the restored one, at a single provider. */
+  @Test
+  @ExpectedToFail("The restored data has no trace of a lost event")
+  void timerDoesNotRepeatTheEffectOfALostEventThatCancelledIt() {
+    Set<String> sentKeys = new HashSet<>();
+    for (boolean isRestored : List.of(false, true)) {
+      createFixture(KEYS_ONLY);
+      setBillingTimer();
+      if (isRestored) {
+        restoreAfter(Duration.ofSeconds(3));
+      } else {
+        fixture.timerChanges = event -> List.of(TimerChange.newBuilder().setName("bill").build());
+        fixture.append("s", createEvent("b", "pay_now"));
+        fixture.grantPermits();
+        fixture.advanceTime(Duration.ofSeconds(3));
+      }
+      fixture.calls.forEach(call -> sentKeys.add(call.obligation().getIdempotencyKey()));
+    }
+
+    assertThat(sentKeys).hasSize(1);
   }
 
   /** The two partitions are the forgotten history and the restored one, at a single provider. */
@@ -494,7 +551,7 @@ class ForgottenHistoryTest {
   }
 
   @Test
-  void failedLookupDoesNotBlockTheResend() {
+  void resendNeedsNoLookup() {
     createChain(KEYS_AND_LOOKUP, SETTLED, "first");
     fixture.append("s", createEvent("a", "order"));
     fixture.provider =
@@ -505,6 +562,7 @@ class ForgottenHistoryTest {
 
     restoreAfter(Duration.ofSeconds(1));
 
+    assertThat(fixture.calls.getFirst().kind()).isEqualTo(CallKind.CALL_KIND_SEND);
     assertThat(getCause("first")).isEqualTo(Cause.CAUSE_NONE);
   }
 
@@ -756,6 +814,17 @@ class ForgottenHistoryTest {
                     ? List.of(targets)
                     : mentions(event, lastTarget) ? List.of("next") : List.<String>of())
                 .stream().map(target -> createObligation(target).build()).toList();
+  }
+
+  /** An order sets a timer, and every other record has an obligation for the target "t". */
+  private void setBillingTimer() {
+    var timer = TimerChange.newBuilder().setName("bill").setDueAtMs(fixture.getWallMs() + 2_000);
+    fixture.timerChanges =
+        event -> event.getType().equals("order") ? List.of(timer.build()) : List.of();
+    fixture.processor =
+        event ->
+            event.getType().equals("order") ? List.of() : List.of(createObligation("t").build());
+    fixture.append("s", createEvent("a", "order"));
   }
 
   private void declareEventType(String type) {

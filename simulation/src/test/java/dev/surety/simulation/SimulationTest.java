@@ -45,10 +45,11 @@ class SimulationTest {
     assertThat(SimulatedCluster.runSeed(seed).counts()).isNotEmpty();
   }
 
-  @Test
-  @ExpectedToFail("See journal/bugs/four-seeds-end-in-unjustified-outcomes.md")
-  void justifiesOutcomeUnknownForASharedKey() {
-    assertThat(SimulatedCluster.runSeed(64002).counts()).isNotEmpty();
+  /** The provider reports work under a shared key as pending for long, and then as applied. */
+  @ParameterizedTest
+  @ValueSource(longs = {17757, 64002, 98142})
+  void justifiesOutcomeUnknownForASharedKey(long seed) {
+    assertThat(SimulatedCluster.runSeed(seed).counts()).isNotEmpty();
   }
 
   @Test

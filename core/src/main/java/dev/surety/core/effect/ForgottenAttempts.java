@@ -3,7 +3,6 @@ package dev.surety.core.effect;
 import dev.surety.core.effect.EvidenceRules.Transition;
 import dev.surety.core.port.TimeRange;
 import dev.surety.protocol.Attempt;
-import dev.surety.protocol.AttemptHistory;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.Evidence;
@@ -199,12 +198,6 @@ public final class ForgottenAttempts {
     List<Attempt> open =
         obligation.getHistory().getAttemptsList().stream().filter(Attempt::getOpen).toList();
     return !obligation.getAccepted() && !open.isEmpty() && open.getLast().hasRetentionEndMs();
-  }
-
-  /** Whether the last attempt stands for forgotten ones, so that nothing was sent since. */
-  public static boolean isLastAttemptAssumed(AttemptHistory history) {
-    return history.getAttemptsCount() > 0
-        && history.getAttemptsList().getLast().hasRetentionEndMs();
   }
 
   /**

@@ -10,7 +10,6 @@ import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.effect.Step;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.TimeRange;
-import dev.surety.core.record.EventFilter;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.CallKind;
@@ -102,9 +101,6 @@ final class StepPlanner {
     if (step == Step.SEND && nowMs < obligation.getNotBeforeMs()) {
       step = Step.WAIT; // R6, for the attempt that a restore assumes.
     }
-    if (step == Step.SEND && progress != null && needsLookupBeforeResend(progress, current)) {
-      step = Step.LOOKUP;
-    }
     // A pause must not cost the answer that the next call would get.
     boolean callDelayed = progress != null && progress.pausedSinceLastReply && step != Step.WAIT;
     boolean watched = context.getMonotonicNs() >= watchEndNs;
@@ -178,18 +174,6 @@ final class StepPlanner {
             obligation,
             state.getProvider(obligation),
             EffectRules.getPinnedFingerprint(obligation));
-  }
-
-  /**
-   * Only a lookup before the first resend can show that a forgotten history had the effect, and so
-   * the same follow-ups. A leader tries it once, because a failing lookup must not block the send.
-   */
-  private boolean needsLookupBeforeResend(HeadProgress progress, OpenObligation obligation) {
-    return progress.lastLookupStartNs == Long.MIN_VALUE
-        && ForgottenAttempts.hasOpenAttempt(obligation)
-        && ForgottenAttempts.isLastAttemptAssumed(obligation.getHistory())
-        && state.getProvider(obligation).getContract().hasLookupLagMs()
-        && EventFilter.hasOutcomeProcessor(state.getConfiguration());
   }
 
   private boolean hasLookedUp(

@@ -46,6 +46,11 @@ public final class Findings {
       return CommandResult.STALE;
     }
     ObligationRecorded recorded = record.getObligationRecorded();
+    if (evidence.getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED
+        && record.getForgottenTime().getMayShareKey()
+        && isUnknownAfterRestore(stream, recorded)) {
+      return CommandResult.STALE; // The effect can be that of another request with the same key.
+    }
     Outcome proof = deriveNewProof(stream, recorded, evidence);
     if (proof == null) {
       return CommandResult.STALE;

@@ -9,6 +9,7 @@ import dev.surety.core.store.Key;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Commit;
 import dev.surety.protocol.EventOutput;
+import dev.surety.protocol.ForgottenTime;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.PendingTimer;
 import dev.surety.protocol.ProcessorDefinition;
@@ -50,14 +51,18 @@ final class ForgottenOrder {
     boolean isAmbiguous =
         (hasRace && dependsOnOrder(source, output))
             || ForgottenVersions.mayDiffer(stream.state, commit, source);
-    if (!hasRace && !isAmbiguous) {
+    // An event that the restore has lost can have preceded the source, and changed that state.
+    boolean mayReadLostState = ForgottenLineage.isUnordered(source) && !output.getIgnoresState();
+    if (!hasRace && !isAmbiguous && !mayReadLostState) {
       return source;
     }
+    ForgottenTime time = source.getForgottenTime();
     return source.toBuilder()
         .setForgottenTime(
-            source.getForgottenTime().toBuilder()
+            time.toBuilder()
                 .setEarliestMs(ForgottenAttempts.getEarliestTimeMs(source))
-                .setFollowsRace(true)
+                .setFollowsRace(time.getFollowsRace() || hasRace || isAmbiguous)
+                .setMayShareKey(time.getMayShareKey() || mayReadLostState)
                 .setAmbiguityDepth(isAmbiguous ? 1 : 0))
         .build();
   }

@@ -58,9 +58,8 @@ final class ForgottenRecords {
       // The forgotten history probably had another outcome, under the same event id.
       time.setAmbiguityDepth(time.getAmbiguityDepth() + 1);
     }
-    if (!isForgottenOutcome(stream, recorded, obligation, outcome)) {
-      time.setMayShareKey(true);
-    }
+    // No reply shows which outcome was forgotten: even an effect can have ended as outcome_unknown.
+    time.setMayShareKey(true);
     return ForgottenAttempts.mayHaveReached(
             time.getEarliestMs(), stream.state.getHeader().getRecoveredAtMs())
         ? stream.createRecord(recorded.getRecoveryCount()).setForgottenTime(time)
@@ -104,19 +103,6 @@ final class ForgottenRecords {
   static boolean mayBeRepeated(StreamWriter stream, StreamRecord record) {
     return stream.state.isApplyingAtLeast(FeatureVersions.SECOND)
         && stream.state.mayRepeatForgottenWork(record.getRecoveryCount());
-  }
-
-  /**
-   * Whether every forgotten history that settled {@code obligation} had {@code outcome}. A
-   * rejection or withdrawal leaves no trace, so a later request can have caused the effect: a
-   * resend, or that of another forgotten history.
-   */
-  private static boolean isForgottenOutcome(
-      StreamWriter stream, StreamRecord recorded, OpenObligation obligation, Outcome outcome) {
-    return ForgottenAttempts.hasOpenAttempt(obligation)
-        && outcome.getKind() != OutcomeKind.OUTCOME_KIND_EXPIRED
-        && ForgottenAttempts.isLastAttemptAssumed(obligation.getHistory())
-        && recorded.getRecoveryCount() + 1 == stream.state.getConfiguration().getRecoveryCount();
   }
 
   /** Only a withdrawal can settle an obligation before its not-before time. */

@@ -125,9 +125,7 @@ final class PromiseChecker {
       int firstOffset = records.size();
       while (records.size() < machine.getState().getHead(keys).getNextOffset()) {
         StreamRecord record = machine.getState().getRecord(keys, records.size());
-        if (record.hasObligationRecorded()) {
-          restores.recordObligation(records, record.getObligationRecorded());
-        }
+        restores.recordRecord(records, record);
         restores.checkWithholding(stream, records, firstOffset, record.getObligationSettled());
         checkRecord(new ObligationId(stream, records.size()), record);
         deploys.checkRecord(stream, records.size(), record);
@@ -207,6 +205,7 @@ final class PromiseChecker {
     reruns.forgetRecords(records.subList((int) endOffset, records.size()));
     restores.forgetRecords(records.subList((int) endOffset, records.size()));
     records.subList((int) endOffset, records.size()).clear();
+    restores.keepRecords(records);
     for (int offset = 0; offset < endOffset; offset++) {
       StreamRecord record = records.get(offset);
       if (record.hasObligationRecorded()) {
@@ -375,11 +374,13 @@ final class PromiseChecker {
               tracked.recorded.hasExpiresAtMs() && timeMs >= tracked.recorded.getExpiresAtMs();
           case CAUSE_INVALID, CAUSE_DECLINED -> tracked.rejected;
           case CAUSE_OUTCOME_UNKNOWN ->
-              (!tracked.pendingForLong || isAbortedAfterRestore(settled))
-                  && (!scenario.resolvable()
-                      || (hasAssumedAttempt(settled)
-                          && restores.explainsUnknown(tracked.recorded, withdrawnIds.contains(id)))
-                      || !canResolveDoubt(settled));
+              restores.explainsSharedEffect(settled, getContract(settled), tracked.sendCount)
+                  || ((!tracked.pendingForLong || isAbortedAfterRestore(settled))
+                      && (!scenario.resolvable()
+                          || (hasAssumedAttempt(settled)
+                              && restores.explainsUnknown(
+                                  tracked.recorded, withdrawnIds.contains(id)))
+                          || !canResolveDoubt(settled)));
           case UNRECOGNIZED -> false;
         };
     require(justified, "unjustified outcome", settled);
@@ -400,13 +401,16 @@ final class PromiseChecker {
         .anyMatch(attempt -> attempt.getOpen() && attempt.hasRetentionEndMs());
   }
 
+  private Contract getContract(ObligationSettled settled) {
+    return scenario.providers().stream()
+        .filter(provider -> provider.getName().equals(settled.getProvider()))
+        .findFirst()
+        .orElseThrow()
+        .getContract();
+  }
+
   private boolean canResolveDoubt(ObligationSettled settled) {
-    Contract contract =
-        scenario.providers().stream()
-            .filter(provider -> provider.getName().equals(settled.getProvider()))
-            .findFirst()
-            .orElseThrow()
-            .getContract();
+    Contract contract = getContract(settled);
     boolean mayLackHandle = hasAssumedAttempt(settled) && contract.getPrepare();
     return contract.hasKeyRetentionMs()
         || (Contracts.canProveAbsenceByLookup(contract) && !mayLackHandle);

@@ -1,10 +1,13 @@
 package dev.surety.simulation.cluster;
 
+import dev.surety.core.effect.Contracts;
 import dev.surety.core.port.ProviderCall;
 import dev.surety.protocol.AppendRequest;
-import dev.surety.protocol.Attempt;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.Contract;
+import dev.surety.protocol.Evidence;
+import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ObligationSettled;
 import dev.surety.protocol.ProcessorDefinition;
@@ -33,16 +36,19 @@ final class RestoreChecker {
 
   private final Set<String> withheldKeys = new HashSet<>();
 
+  private final Set<String> restoredEventIds = new HashSet<>();
+
+  /** The keys of the obligations of restored events that have settled after the restore. */
+  private final Set<String> uncertainOutcomeKeys = new HashSet<>();
+
   /** The keys of follow-ups whose forgotten source may have been another outcome. */
   private final Set<String> sharedKeys = new HashSet<>();
 
   private boolean mayHaveEndedWindows;
-  private int restoreCount;
 
   void recordRestore(boolean isLate) {
     mayHaveEndedWindows |= isLate;
     withheldKeys.clear();
-    restoreCount++;
   }
 
   void forgetRecords(List<StreamRecord> records) {
@@ -115,15 +121,40 @@ final class RestoreChecker {
     }
   }
 
-  /** Only an effect that precedes the first restore shows which outcome was forgotten. */
-  void recordObligation(List<StreamRecord> records, ObligationRecorded recorded) {
-    StreamRecord source = records.get((int) recorded.getSourceOffset());
-    List<Attempt> attempts = source.getObligationSettled().getHistory().getAttemptsList();
-    if (restoreCount > 0
-        && !attempts.isEmpty()
-        && (restoreCount > 1 || attempts.getLast().hasSender())) {
-      sharedKeys.add(recorded.getIdempotencyKey());
+  /** No reply shows which outcome was forgotten, if a restore lies between its order and it. */
+  void recordRecord(List<StreamRecord> records, StreamRecord record) {
+    if (record.hasObligationSettled()) {
+      ObligationSettled settled = record.getObligationSettled();
+      var recorded = records.get((int) settled.getObligationOffset()).getObligationRecorded();
+      if (restoredEventIds.contains(
+          records.get((int) recorded.getSourceOffset()).getEvent().getId())) {
+        uncertainOutcomeKeys.add(settled.getIdempotencyKey());
+      }
+    } else if (record.hasObligationRecorded()) {
+      ObligationRecorded recorded = record.getObligationRecorded();
+      StreamRecord source = records.get((int) recorded.getSourceOffset());
+      if (uncertainOutcomeKeys.contains(source.getObligationSettled().getIdempotencyKey())) {
+        sharedKeys.add(recorded.getIdempotencyKey());
+      }
     }
+  }
+
+  void keepRecords(List<StreamRecord> records) {
+    records.stream()
+        .filter(StreamRecord::hasEvent)
+        .forEach(record -> restoredEventIds.add(record.getEvent().getId()));
+  }
+
+  /**
+   * Whether {@code settled} may be unknown although the provider has reported its effect. If the
+   * contract can prove absence, the proof must precede every send, and then the effect is its own.
+   */
+  boolean explainsSharedEffect(ObligationSettled settled, Contract contract, int sendCount) {
+    List<Evidence> evidence = settled.getHistory().getEvidenceList();
+    return sharedKeys.contains(settled.getIdempotencyKey())
+        && !evidence.isEmpty()
+        && evidence.getLast().getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED
+        && (sendCount == 0 || !Contracts.canProveAbsenceByLookup(contract));
   }
 
   /** Whether the doubt that a restore has added to {@code recorded} may stay unresolved. */
@@ -131,7 +162,6 @@ final class RestoreChecker {
     return mayHaveEndedWindows
         || isWithdrawn
         || changedProviders.contains(recorded.getRequest().getProvider())
-        || sharedKeys.contains(recorded.getIdempotencyKey())
         || withheldKeys.contains(recorded.getIdempotencyKey());
   }
 
