@@ -28,7 +28,6 @@ Model testers named these. None is reproduced on real processes unless it says s
 | `RestoreChecker` | `sharedKeys` excuses `outcome_unknown` even where the contract can prove absence. It models no racing timers or supersede keys |
 | `DeployChecker` and the simulated operator | They compare versions but not builds, and never skip a rebuild |
 | `connectors__pod_stuck_before_its_container_stays_open` | Its pod is an hour old, so none crosses the 10 minutes |
-| `history_check.py` (too strict) | It reports `no_outcome` for a keyed doubt that is then rejected, which waits by design. That failed 4 of about 19 runs |
 
 ## Fixes that no tester has tried to break
 

@@ -1470,6 +1470,13 @@ class Run:
             "status": await self.repeat_request("GET", f"/v1/streams/{quote(stream)}"),
         }
 
+    async def resolve_rejected_doubts(self):
+        """With keys alone, a rejection after an unanswered send waits 24 h for an operator. The checker verifies each."""
+        for item in (await self.list_items("/v1/obligations?state=in_doubt&", "obligations", 1000))[1]:
+            if item["provider"] == "keyed" and item["withdrawn"] == "invalid" and not item["blocked_by"]:
+                body = {"outcome": "failed", "reason": "outcome_unknown"}
+                await self.send_decision("resolve", item["obligation_id"], body, is_rejected_doubt=True)
+
     async def wait_until_settled(self, timeout_s):
         deadline, previous, stable_since = time.monotonic() + timeout_s, None, time.monotonic()
         while time.monotonic() < deadline:
@@ -1478,6 +1485,7 @@ class Run:
                 for item in (await self.list_items("/v1/obligations?state=in_doubt&", "obligations", 1000))[1]:
                     if not item["blocked_by"]:
                         self.start_task(self.resolve_truthfully(item))
+            await self.resolve_rejected_doubts()
             entry, items = await self.list_items("/v1/streams?", "streams", 1000)
             current = (sum(item["next_offset"] for item in items), sum(item["open_obligation_count"] for item in items))
             if entry["status"] != 200 or current != previous or current[1]:
