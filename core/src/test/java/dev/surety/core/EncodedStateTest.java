@@ -27,7 +27,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader holds no object for each key of a large state. */
 class EncodedStateTest {
@@ -132,6 +131,25 @@ class EncodedStateTest {
   }
 
   @Test
+  void deliversTheEventsOfAnUnparsedResultSinglyAndFailsOnlyASingleOne() {
+    fixture.workerResponds = false;
+    fixture.append("s", createEvent("a", "t"), createEvent("b", "t"));
+    var keys = new StreamKeys("s");
+
+    for (int eventCount : List.of(2, 1)) {
+      Delivery delivery = fixture.deliveries.getLast();
+      assertThat(delivery.getEventsCount()).isEqualTo(eventCount);
+      assertThat(fixture.partition.getState().findCheckpoint(keys, "main").hasFailure()).isFalse();
+      var result = DeliveryResult.newBuilder().setEpoch(delivery.getEpoch()).setSizeError("large");
+      fixture.partition.handleDeliveryResult(fixture, result.setProcessedCount(eventCount).build());
+      fixture.runUntilIdle();
+    }
+
+    assertThat(fixture.partition.getState().findCheckpoint(keys, "main").getFailure().getError())
+        .isEqualTo("large");
+  }
+
+  @Test
   void answersAnAppendWhileALargeStateIsRead() {
     sendResult(EncodedStateEntries.encodeEntries(ENTRIES));
     List<String> answered = new ArrayList<>();
@@ -194,7 +212,6 @@ class EncodedStateTest {
   }
 
   @Test
-  @ExpectedToFail("A commit is one command, which every replica applies in one task")
   void writesAtMostOneBatchOfBytesForEachCommand() {
     fixture.workerResponds = false;
     fixture.append("s".repeat(1000), createEvent("a", "t"));

@@ -260,6 +260,11 @@ final class PartitionFixture
 
   void resumeCommits() {
     commitsStalled = false;
+    applyStalledCommits();
+  }
+
+  /** Applies the entries in flight, without a change of {@link #commitsStalled}. */
+  void applyStalledCommits() {
     tasks.addAll(stalledCommits);
     stalledCommits.clear();
     runUntilIdle();

@@ -71,6 +71,27 @@ public final class EncodedStateEntries extends AbstractList<StateEntry> implemen
     }
   }
 
+  /** Returns the encoding of the entries from {@code fromIndex} to before {@code toIndex}. */
+  public ByteString encodeRange(int fromIndex, int toIndex) {
+    int start = getEndPosition(fromIndex - 1);
+    return ByteString.copyFrom(bytes, start, getEndPosition(toIndex - 1) - start);
+  }
+
+  private int getEndPosition(int index) {
+    if (index < 0) {
+      return 0;
+    }
+    int position = positions[index];
+    try {
+      CodedInputStream input =
+          CodedInputStream.newInstance(bytes, position, bytes.length - position);
+      input.skipRawBytes(input.readRawVarint32());
+      return position + input.getTotalBytesRead();
+    } catch (IOException e) {
+      throw createMalformed(e);
+    }
+  }
+
   @Override
   public int size() {
     return positions.length;

@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Pushes committed events to workers and turns their results into atomic commits. A host is always
- * in exactly one state: ready, loading, delivered, committing, backing off, deferred, paused or
+ * in exactly one state: ready, merging, loading, delivered, committing, backing off, deferred, paused or
  * parked.
  */
 public final class Dispatcher {
@@ -96,6 +96,7 @@ public final class Dispatcher {
 
   private final RunningProcessorReporter reporter;
   private final StateLoadPermits loadPermits;
+  private final StateMerger merger;
   private final HostBudget readyBudget;
   private final HostBudget parkedBudget;
 
@@ -123,6 +124,7 @@ public final class Dispatcher {
     this.onCommitSubmitted = onCommitSubmitted;
     nextEpoch = context.ports().random().nextLong(1, 1L << 62);
     loadPermits = new StateLoadPermits(context);
+    merger = new StateMerger(context);
     readyBudget = new HostBudget(context, MAX_READY_BYTES);
     parkedBudget = new HostBudget(context, MAX_PARKED_BYTES);
     reporter = new RunningProcessorReporter(context, () -> selectionConfiguration = null);
@@ -137,6 +139,10 @@ public final class Dispatcher {
 
   public IndexScanner<?> getScanner() {
     return scanner;
+  }
+
+  public StateMerger getMerger() {
+    return merger;
   }
 
   public int getBehindHostCount() {
@@ -388,6 +394,12 @@ public final class Dispatcher {
         recordCount++;
         continue;
       }
+      if (checkpoint.hasUnmergedChanges()) {
+        queue.removeFirstReadyHost();
+        merger.mergeChanges(host.id.stream(), queue.processorId, () -> resumeHost(host));
+        recordCount++;
+        continue;
+      }
       if (pausedId != null && pausedId.equals(host.id)) {
         pausedHost = queue.removeFirstReadyHost();
         pausedHost.stateLoad = null; // No permit covers it any longer.
@@ -593,10 +605,20 @@ public final class Dispatcher {
         || result.getOutputsCount() > 0) {
       setBuildId(commit, delivery.slot);
     }
+    merger.prepareCommit(
+        delivery.host.id.stream(), commit, () -> submitPreparedCommit(delivery, result, commit));
+  }
+
+  private void submitPreparedCommit(
+      PendingDelivery delivery, DeliveryResult result, Commit.Builder commit) {
     String stream = delivery.host.id.stream();
+    long newCursor = commit.getNewCursor();
     submitCommand(
         Command.newBuilder().setStream(stream).setCommit(commit),
         outcome -> {
+          if (commit.hasStateTotals()) {
+            merger.mergeChanges(stream, delivery.host.id.processorId(), () -> {});
+          }
           if (outcome instanceof CommandResult.Rejected(ErrorCode code, String message)
               && code == ErrorCode.ERROR_CODE_INVALID) {
             handleInvalidResult(delivery, result, message);

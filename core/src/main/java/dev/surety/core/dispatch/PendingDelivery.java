@@ -83,6 +83,9 @@ final class PendingDelivery {
     if (processedCount < 0 || processedCount > maxCount) {
       return "processed_count: expected 0 to " + maxCount + ", actual " + processedCount;
     }
+    if (!result.getSizeError().isEmpty()) {
+      return result.getSizeError();
+    }
     if (result.getStateNeeded() && stateIncluded) {
       return "state_needed: the delivery included the state";
     }

@@ -13,6 +13,7 @@ import dev.surety.protocol.StateEntry;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import dev.surety.core.state.StateChunks;
 
 /** Reads the spilled entries of one checkpoint in pages, so that no task of a partition is long. */
 public final class StateLoad {
@@ -32,6 +33,7 @@ public final class StateLoad {
   private int unreadCount;
 
   public StateLoad(StreamKeys keys, Checkpoint checkpoint) {
+    StateChunks.requireMerged(checkpoint);
     epoch = checkpoint.getEpoch();
     unreadCount = checkpoint.getSpilledEntryCount();
     long countPerPage = (long) PAGE_BYTES * unreadCount / Math.max(1, checkpoint.getStateBytes());
@@ -48,7 +50,8 @@ public final class StateLoad {
   }
 
   public static boolean fitsOnePage(Checkpoint checkpoint) {
-    return checkpoint.getSpilledEntryCount() <= PAGE_ENTRY_COUNT
+    return !checkpoint.hasUnmergedChanges()
+        && checkpoint.getSpilledEntryCount() <= PAGE_ENTRY_COUNT
         && checkpoint.getStateBytes() <= PAGE_BYTES;
   }
 

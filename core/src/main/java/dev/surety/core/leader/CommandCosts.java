@@ -10,6 +10,7 @@ import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.StreamRecord;
 import org.jspecify.annotations.Nullable;
+import dev.surety.core.state.StateChunks;
 
 /** Estimates how many bytes the state machine writes for a command beyond the command's own. */
 public final class CommandCosts {
@@ -31,6 +32,7 @@ public final class CommandCosts {
                   + CHECKPOINT_BYTES * state.getConfiguration().getProcessorsCount());
       case COMMIT -> nameBytes * countKeys(command.getCommit());
       case RESET_STATE -> nameBytes * command.getResetState().getSpilledKeysCount();
+      case MERGE_STATE -> nameBytes * StateChunks.CHUNK_CHANGE_COUNT;
       case REVIEW_OBLIGATION ->
           getSize(state.findStoredRecord(keys, command.getReviewObligation().getOffset()));
       case OPERATOR -> getSize(state.findRecord(keys, getObligationOffset(command.getOperator())));
@@ -58,6 +60,8 @@ public final class CommandCosts {
     for (EventOutput output : commit.getOutputsList()) {
       outputCount += InputValidator.countOutputs(output);
     }
-    return EncodedStateEntries.listChanges(commit).size() + KEYS_PER_OUTPUT * outputCount;
+    int changeCount = EncodedStateEntries.listChanges(commit).size();
+    return (commit.hasStateTotals() ? StateChunks.countChunks(changeCount) : changeCount)
+        + KEYS_PER_OUTPUT * outputCount;
   }
 }

@@ -26,6 +26,8 @@ public enum HeapShare {
   STATE_LOADS(4),
   /** Results and evidence, from their arrival until their log entry is applied. */
   COMMANDS(3),
+  /** The parsed outputs of one message of a worker. */
+  ONE_WORKER_MESSAGE(8),
   PROVIDER_CALLS(16),
   /** The lanes that leaders track beyond each provider's fixed part. */
   EXTRA_LANES(8),

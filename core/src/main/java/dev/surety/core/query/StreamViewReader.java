@@ -77,7 +77,17 @@ final class StreamViewReader {
     if (read == null) {
       return;
     }
-    PartitionResponse response = readPages(read);
+    String processorId = read.request().getStateProcessorId();
+    Checkpoint checkpoint = state.findCheckpoint(read.keys(), processorId);
+    if (checkpoint != null && checkpoint.hasUnmergedChanges()) {
+      String stream = read.keys().getStream();
+      dispatcher.pauseHost(stream, processorId);
+      dispatcher
+          .getMerger()
+          .mergeChanges(stream, processorId, () -> context.scheduleAfter(0, this::continueReading));
+      return;
+    }
+    PartitionResponse response = readPages(read, checkpoint);
     if (response != null) {
       largeReads.removeFirst();
       load = null;
@@ -92,14 +102,12 @@ final class StreamViewReader {
   }
 
   /** Returns null while pages remain. */
-  private @Nullable PartitionResponse readPages(Read read) {
-    String processorId = read.request().getStateProcessorId();
-    Checkpoint checkpoint = state.findCheckpoint(read.keys(), processorId);
+  private @Nullable PartitionResponse readPages(Read read, @Nullable Checkpoint checkpoint) {
     if (checkpoint == null) {
       return readHead(read.keys());
     }
     if (load != null && !load.isValidFor(checkpoint)) {
-      dispatcher.pauseHost(read.keys().getStream(), processorId);
+      dispatcher.pauseHost(read.keys().getStream(), checkpoint.getProcessorId());
       load = null;
     }
     if (load == null) {

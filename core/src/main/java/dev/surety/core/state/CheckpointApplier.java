@@ -34,6 +34,7 @@ final class CheckpointApplier {
   static CommandResult applyCommit(StreamWriter stream, Commit commit) {
     Checkpoint checkpoint = stream.findCheckpoint(commit.getCondition());
     if (checkpoint == null
+        || checkpoint.hasUnmergedChanges()
         || commit.getNewCursor() <= checkpoint.getCursor()
         || commit.getNewCursor() > checkpoint.getPendingEnd()
         || commit.getNewCursor() > stream.getAbsenceOffset(checkpoint.getProcessorId())) {
@@ -56,8 +57,11 @@ final class CheckpointApplier {
       }
     }
     CodeRevision revision = getRevision(stream, commit);
-    var changes =
-        new StateChanges(stream, checkpoint, EncodedStateEntries.listChanges(commit), revision);
+    StateUpdate changes =
+        commit.hasStateTotals()
+            ? new StateChunks(stream, commit, revision)
+            : new StateChanges(
+                stream, checkpoint, EncodedStateEntries.listChanges(commit), revision);
     if (changes.getStateBytes() > Limits.MAX_STATE_BYTES) {
       return rejectAsInvalid(
           "state: the limit is %d bytes, actual %d"
@@ -134,6 +138,7 @@ final class CheckpointApplier {
   static CommandResult applyReset(StreamWriter stream, ResetState command) {
     Checkpoint checkpoint = stream.findCheckpoint(command.getCondition());
     if (checkpoint == null
+        || checkpoint.hasUnmergedChanges()
         || !(stream.state.needsRebuild(checkpoint) || checkpoint.hasRebuildAtVersion())) {
       return CommandResult.STALE;
     }

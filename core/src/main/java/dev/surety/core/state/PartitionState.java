@@ -211,6 +211,7 @@ public final class PartitionState {
 
   /** Returns the inline entries, then the spilled ones. */
   public List<StateEntry> getProcessorState(StreamKeys keys, Checkpoint checkpoint) {
+    StateChunks.requireMerged(checkpoint);
     if (checkpoint.getSpilledEntryCount() == 0) {
       return checkpoint.getInlineStateList();
     }

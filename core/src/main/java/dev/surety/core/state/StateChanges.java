@@ -18,7 +18,7 @@ import java.util.TreeMap;
 /**
  * Works out a commit's state changes first, so that their size can be checked, then stores them.
  */
-final class StateChanges {
+final class StateChanges implements StateUpdate {
   /** Bounds what each commit rewrites, whatever the size of the whole state. */
   static final int MAX_INLINE_BYTES = 2048;
 
@@ -69,16 +69,18 @@ final class StateChanges {
     }
   }
 
-  long getStateBytes() {
+  @Override
+  public long getStateBytes() {
     return stateBytes;
   }
 
-  boolean isEmpty() {
+  @Override
+  public boolean isEmpty() {
     return changes.isEmpty();
   }
 
-  /** Returns what the changes add to the checkpoint's {@code rerun_state_difference}. */
-  long getHashDifference() {
+  @Override
+  public long getHashDifference() {
     return hashDifference;
   }
 
@@ -90,7 +92,8 @@ final class StateChanges {
     return ByteBuffer.wrap(digest.digest()).getLong();
   }
 
-  void storeInto(Checkpoint.Builder checkpoint) {
+  @Override
+  public void storeInto(Checkpoint.Builder checkpoint) {
     spilledDeletions.stream().forEach(index -> stream.store.delete(createSpilledKey(index)));
     spilledInsertions.stream()
         .forEach(index -> stream.store.insert(createSpilledKey(index), createEntry(index)));

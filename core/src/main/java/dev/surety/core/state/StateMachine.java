@@ -161,6 +161,7 @@ public final class StateMachine {
           case COMMIT -> CheckpointApplier.applyCommit(stream, command.getCommit());
           case RECORD_FAILURE -> CheckpointApplier.applyFailure(stream, command.getRecordFailure());
           case RESET_STATE -> CheckpointApplier.applyReset(stream, command.getResetState());
+          case MERGE_STATE -> StateChunks.applyMerge(stream, command.getMergeState());
           case START_ATTEMPT -> EffectApplier.applyStartAttempt(stream, command.getStartAttempt());
           case RECORD_EVIDENCE -> EffectApplier.applyEvidence(stream, command.getRecordEvidence());
           case REVIEW_OBLIGATION ->

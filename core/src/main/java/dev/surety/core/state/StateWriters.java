@@ -64,7 +64,7 @@ public final class StateWriters {
       Checkpoint previous,
       Checkpoint.Builder result,
       CodeRevision revision,
-      StateChanges changes) {
+      StateUpdate changes) {
     CodeRevision writer = getNewestWriter(state, previous);
     boolean isOlderCode = revision.isOlderThan(writer);
     long rebuildEndOffset = previous.getRebuildUntilOffset();

@@ -42,6 +42,8 @@ public enum Table {
   INDIRECT_OUTPUTS('J'),
   /** Stream and the offset of an event that was not emitted to EmitCount. */
   EMIT_COUNTS('M'),
+  /** Stream, processor and chunk index in decimal to a BytesValue with encoded state changes. */
+  STATE_CHUNKS('G'),
   /**
    * Provider, account and configuration version to the account's definition before that version.
    */

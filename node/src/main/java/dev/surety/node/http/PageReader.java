@@ -84,12 +84,13 @@ final class PageReader {
   private CompletableFuture<List<StateEntry>> readCheckpointState(
       String stream, Checkpoint checkpoint) {
     requireWholeState(checkpoint);
-    if (checkpoint.getSpilledEntryCount() == 0) {
+    long maxSpilledCount =
+        (long) checkpoint.getSpilledEntryCount() + checkpoint.getUnmergedChanges().getChangeCount();
+    if (maxSpilledCount == 0) {
       return CompletableFuture.completedFuture(checkpoint.getInlineStateList());
     }
     PartitionRequest request = createGetStream(stream, checkpoint.getProcessorId());
-    long heapBytes =
-        checkpoint.getStateBytes() + STATE_ENTRY_OVERHEAD_BYTES * checkpoint.getSpilledEntryCount();
+    long heapBytes = checkpoint.getStateBytes() + STATE_ENTRY_OVERHEAD_BYTES * maxSpilledCount;
     return runRead(largeReads, getPartition(stream), request, heapBytes)
         .thenApply(
             response -> {

@@ -1,0 +1,116 @@
+package dev.surety.core.dispatch;
+
+import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.state.CommandResult;
+import dev.surety.core.state.StateChunks;
+import dev.surety.core.state.StateMeasurement;
+import dev.surety.core.state.StreamKeys;
+import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.Command;
+import dev.surety.protocol.Commit;
+import dev.surety.protocol.EncodedStateEntries;
+import dev.surety.protocol.HeapSizes;
+import dev.surety.protocol.MergeState;
+import dev.surety.protocol.StateTotals;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+
+/**
+ * The leader's part of {@link StateChunks}. A merge that a term leaves unfinished continues when a
+ * delivery or a read needs the state.
+ */
+public final class StateMerger {
+  /** A commit with more changes stores them in chunks. */
+  private static final int MAX_DIRECT_CHANGE_COUNT = 10_000;
+
+  private final LeaderContext context;
+
+  /** Only the first host has a command in flight, so other commands wait for one chunk at most. */
+  private final SequencedMap<Host.Id, List<Runnable>> callbacksByHost = new LinkedHashMap<>();
+
+  StateMerger(LeaderContext context) {
+    this.context = context;
+  }
+
+  /** Runs {@code onMerged} once the checkpoint has no unmerged changes, unless the term ends. */
+  public void mergeChanges(String stream, String processorId, Runnable onMerged) {
+    boolean wasIdle = callbacksByHost.isEmpty();
+    callbacksByHost
+        .computeIfAbsent(new Host.Id(stream, processorId), id -> new ArrayList<>())
+        .add(onMerged);
+    if (wasIdle) {
+      submitMerge();
+    }
+  }
+
+  /** Sets the {@code state_totals} of a large commit, over several tasks. */
+  void prepareCommit(String stream, Commit.Builder commit, Runnable onPrepared) {
+    if (commit.getEncodedStateChanges().isEmpty()) {
+      onPrepared.run();
+      return;
+    }
+    var keys = new StreamKeys(stream);
+    var changes = new EncodedStateEntries(commit.getEncodedStateChanges());
+    Checkpoint checkpoint =
+        context.state().findCheckpoint(keys, commit.getCondition().getProcessorId());
+    if (checkpoint == null || changes.size() <= MAX_DIRECT_CHANGE_COUNT) {
+      onPrepared.run();
+      return;
+    }
+    long heapBytes =
+        HeapSizes.estimateBytes(Command.newBuilder().setCommit(commit).build())
+            + commit.getEncodedStateChanges().size()
+            + (long) (Integer.BYTES + Long.BYTES) * changes.size();
+    context.batcher().addBudgetedBytes(heapBytes);
+    continueMeasuring(
+        new StateMeasurement(context.state(), keys, checkpoint, changes),
+        commit,
+        () -> {
+          context.batcher().addBudgetedBytes(-heapBytes);
+          onPrepared.run();
+        });
+  }
+
+  private void continueMeasuring(
+      StateMeasurement measurement, Commit.Builder commit, Runnable onMeasured) {
+    if (!measurement.measureChanges()) {
+      context.scheduleAfter(0, () -> continueMeasuring(measurement, commit, onMeasured));
+      return;
+    }
+    StateTotals totals = measurement.computeTotals();
+    if (totals != null) {
+      commit.setStateTotals(totals);
+    }
+    onMeasured.run();
+  }
+
+  private void submitMerge() {
+    Host.Id id = callbacksByHost.firstEntry().getKey();
+    context
+        .batcher()
+        .submit(
+            Command.newBuilder()
+                .setStream(id.stream())
+                .setMergeState(MergeState.newBuilder().setProcessorId(id.processorId())),
+            result -> {
+              if (!result.equals(CommandResult.UNKNOWN)) {
+                continueMerging(id);
+              }
+            });
+  }
+
+  private void continueMerging(Host.Id id) {
+    Checkpoint checkpoint =
+        context.state().findCheckpoint(new StreamKeys(id.stream()), id.processorId());
+    List<Runnable> callbacks =
+        checkpoint != null && checkpoint.hasUnmergedChanges()
+            ? List.of()
+            : callbacksByHost.pollFirstEntry().getValue();
+    if (!callbacksByHost.isEmpty()) {
+      submitMerge();
+    }
+    callbacks.forEach(Runnable::run);
+  }
+}
