@@ -74,6 +74,7 @@ final class DeliveryExecutor {
   private final Duration eventTimeout;
   private final Consumer<String> onFatalError;
   private final HeapGuard heapGuard;
+  private final GcOverheadLimit overheadLimit;
   private final HeapFailures heapFailures = new HeapFailures();
   private final DeliveryMemory memory;
   private final IntToDoubleFunction measureWaitFraction;
@@ -125,6 +126,7 @@ final class DeliveryExecutor {
     this.eventTimeout = eventTimeout;
     this.onFatalError = onFatalError;
     heapGuard = new HeapGuard(runner.getCache(), onFatalError);
+    overheadLimit = new GcOverheadLimit(onFatalError);
     Thread.ofPlatform().name("surety-carrier-monitor").daemon().start(this::monitorCarriers);
   }
 
@@ -181,6 +183,11 @@ final class DeliveryExecutor {
   synchronized void close() {
     closed = true;
     pools.values().forEach(pool -> pool.threads.forEach(ProcessorThread::retire));
+  }
+
+  /** See {@link GcOverheadLimit#awaitFreeHeap}. */
+  void awaitFreeHeap() {
+    overheadLimit.awaitFreeHeap();
   }
 
   Stream<Thread> listThreads() {
@@ -312,6 +319,7 @@ final class DeliveryExecutor {
     while (!closed) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(SAMPLE_INTERVAL_MS));
       try {
+        awaitFreeHeap();
         long eventCount = 0;
         int busyCount = 0;
         for (ProcessorPool pool : pools.values()) {

@@ -175,6 +175,7 @@ final class NodeConnections {
       try {
         while (awaitTurn(this)) {
           try {
+            executor.awaitFreeHeap();
             LockSupport.parkNanos(connectOnce().toNanos());
           } catch (OutOfMemoryError e) {
             // A processor has exhausted the heap, and the thread of its event handles that.

@@ -55,6 +55,7 @@ final class NodeSession implements ResultSink {
       socket.writeMessage(WorkerMessage.newBuilder().setHello(hello).build());
       writer.start();
       while (true) {
+        executor.awaitFreeHeap();
         NodeMessage message = socket.readMessage();
         if (message.getDeliveriesCount() > 0) {
           unansweredCount.addAndGet(message.getDeliveriesCount());
@@ -161,6 +162,7 @@ final class NodeSession implements ResultSink {
     long heartbeatNs = System.nanoTime() + HEARTBEAT_INTERVAL_NS;
     try {
       while (open) {
+        executor.awaitFreeHeap();
         if (draining && !drainingWritten) {
           writeMessage(WorkerMessage.newBuilder().setDraining(true).build());
           drainingWritten = true;

@@ -112,6 +112,7 @@ public final class Worker implements AutoCloseable {
     while (!closed) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(DeliveryExecutor.TICK_MS));
       try {
+        executor.awaitFreeHeap();
         cache.evictIdleHosts(executor.runTick(), idleTimeoutMs);
       } catch (OutOfMemoryError e) {
         // A processor has exhausted the heap, and the thread of its event handles that.
