@@ -11,10 +11,12 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.SortedMap;
 import java.util.UUID;
+import java.time.Duration;
 
 /** Resolves the references {@code env:NAME} and {@code file:PATH}. */
 final class Secrets {
   private static final long MAX_FILE_BYTES = 64 << 10;
+  private static final TimedFileReader READER = new TimedFileReader(Duration.ofSeconds(1));
 
   private Secrets() {}
 
@@ -52,8 +54,12 @@ final class Secrets {
     return value;
   }
 
-  /** Accepts only a small regular file, because this runs on an event loop. */
+  /** Accepts only a small regular file, because an event loop waits for the result. */
   static String readFile(String name, Path file) {
+    return READER.readFile(name, file, () -> readSmallFile(name, file));
+  }
+
+  private static String readSmallFile(String name, Path file) {
     try {
       if (!Files.isRegularFile(file) || Files.size(file) > MAX_FILE_BYTES) {
         throw new InvalidSettingException(
