@@ -6,4 +6,4 @@
 - **Cause:** The budget of results counted serialized bytes, and a small output takes 20 times as much. A result whose state changes were being validated was not counted at all.
 - **Fix:** `HeapSizes` adds 160 bytes for each output, parsed state change and attribute, and the validation holds its result's share. A worker fills a message by the same estimate, and ends a delivery once it has 10,000 outputs, so that one message cannot take the heap.
 - **Test:** `MemoryBudgetTest.countsTheObjectsOfACommitWithManySmallOutputs` and `countsAResultWhileItsStateChangesAreValidated`, and `DeliveryExecutorTest.deliveryStopsAfterTenThousandOutputs`.
-- **Cost:** A backlog with over 39 outputs for each event takes more commits. Speed was not measured. A node still parses whatever one message of another SDK or of 0.2.0 holds.
+- **Cost:** A backlog with over 39 outputs for each event takes more commits. Speed was not measured. Other workers' messages have [their own bound](result-with-millions-of-outputs-exhausts-node-heap.md).

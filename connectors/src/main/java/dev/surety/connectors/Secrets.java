@@ -9,9 +9,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.SortedMap;
 import java.util.UUID;
-import java.time.Duration;
 
 /** Resolves the references {@code env:NAME} and {@code file:PATH}. */
 final class Secrets {

@@ -45,8 +45,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Pushes committed events to workers and turns their results into atomic commits. A host is always
- * in exactly one state: ready, merging, loading, delivered, committing, backing off, deferred, paused or
- * parked.
+ * in exactly one state: ready, merging, loading, delivered, committing, backing off, deferred,
+ * paused or parked.
  */
 public final class Dispatcher {
   /** Further hosts stay in the index of streams that are behind until a rescan has room. */

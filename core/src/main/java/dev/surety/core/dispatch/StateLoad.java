@@ -2,6 +2,7 @@ package dev.surety.core.dispatch;
 
 import com.google.protobuf.ByteString;
 import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.StateChunks;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
 import dev.surety.core.store.BufferedStore;
@@ -13,7 +14,6 @@ import dev.surety.protocol.StateEntry;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.surety.core.state.StateChunks;
 
 /** Reads the spilled entries of one checkpoint in pages, so that no task of a partition is long. */
 public final class StateLoad {

@@ -1,6 +1,7 @@
 package dev.surety.core.leader;
 
 import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.StateChunks;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.Commit;
@@ -10,7 +11,6 @@ import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.StreamRecord;
 import org.jspecify.annotations.Nullable;
-import dev.surety.core.state.StateChunks;
 
 /** Estimates how many bytes the state machine writes for a command beyond the command's own. */
 public final class CommandCosts {

@@ -36,7 +36,12 @@ final class LargeStateMessages {
                 .build());
   }
 
-  static WorkerMessage parseMessage(WorkerFrames frames, ByteBuffer frame) throws IOException {
+  /**
+   * @param maxItemCount bounds the outputs and attributes that are parsed. A result with more gets
+   *     a {@code size_error}, and one that only does not fit beside earlier ones is declined
+   */
+  static WorkerMessage parseMessage(WorkerFrames frames, ByteBuffer frame, long maxItemCount)
+      throws IOException {
     if (frame.remaining() < MIN_LARGE_BYTES) {
       return frames.parseMessage(WorkerMessage.parser(), frame);
     }
@@ -46,11 +51,41 @@ final class LargeStateMessages {
     WorkerMessage.Builder message =
         WorkerMessage.newBuilder()
             .mergeFrom(fields.toBuilder().clearField(number).build().toByteString());
+    long remainingCount = maxItemCount;
     for (ByteString result : fields.getField(number).getLengthDelimitedList()) {
-      message.addResults(
-          result.size() < MIN_LARGE_BYTES ? DeliveryResult.parseFrom(result) : parseResult(result));
+      long itemCount = ResultItems.countItems(result);
+      if (itemCount > maxItemCount) {
+        message.addResults(
+            parseHeader(result)
+                .setSizeError(
+                    "outputs and attributes: the limit for this node's heap is %d items, actual %d"
+                        .formatted(maxItemCount, itemCount)));
+      } else if (itemCount > remainingCount) {
+        message.addResults(parseHeader(result).clearProcessedCount().setDeclined(true));
+      } else {
+        remainingCount -= itemCount;
+        message.addResults(
+            result.size() < MIN_LARGE_BYTES
+                ? DeliveryResult.parseFrom(result)
+                : parseResult(result));
+      }
     }
     return message.build();
+  }
+
+  private static DeliveryResult.Builder parseHeader(ByteString result) throws IOException {
+    DeliveryResult.Builder header = DeliveryResult.newBuilder();
+    CodedInputStream input = result.newCodedInput();
+    for (int tag; (tag = input.readTag()) != 0; ) {
+      switch (WireFormat.getTagFieldNumber(tag)) {
+        case DeliveryResult.PARTITION_FIELD_NUMBER -> header.setPartition(input.readInt32());
+        case DeliveryResult.EPOCH_FIELD_NUMBER -> header.setEpoch(input.readInt64());
+        case DeliveryResult.PROCESSED_COUNT_FIELD_NUMBER ->
+            header.setProcessedCount(input.readInt32());
+        default -> input.skipField(tag);
+      }
+    }
+    return header;
   }
 
   private static DeliveryResult parseResult(ByteString result) throws IOException {

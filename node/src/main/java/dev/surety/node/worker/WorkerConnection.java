@@ -1,7 +1,9 @@
 package dev.surety.node.worker;
 
+import dev.surety.core.memory.HeapShare;
 import dev.surety.core.port.WorkerLink;
 import dev.surety.node.BarrierTimeoutException;
+import dev.surety.node.ProcessLimits;
 import dev.surety.node.WorkerRegistry;
 import dev.surety.protocol.DeliveredEvent;
 import dev.surety.protocol.Delivery;
@@ -54,6 +56,9 @@ final class WorkerConnection implements WorkerLink {
   private static final int REGISTRATION_RETRY_MS = 50;
   private static final int MAX_PROCESSOR_COUNT = 1000;
   private static final int MAX_UNFLUSHED_MESSAGE_COUNT = 64;
+
+  private static final long MAX_ITEM_COUNT =
+      HeapShare.ONE_WORKER_MESSAGE.getBytes(ProcessLimits.HEAP_BYTES) / HeapSizes.ITEM_BYTES;
 
   /** Smaller messages are bounded by the credit of a worker, and skip the shared counter. */
   private static final int MIN_BUDGETED_BYTES = 4 << 10;
@@ -401,7 +406,8 @@ final class WorkerConnection implements WorkerLink {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
       try {
-        handleMessage(LargeStateMessages.parseMessage(receivedFrames, frame.nioBuffer()));
+        handleMessage(
+            LargeStateMessages.parseMessage(receivedFrames, frame.nioBuffer(), MAX_ITEM_COUNT));
       } catch (IOException e) {
         close("invalid message: " + e.getMessage());
       }

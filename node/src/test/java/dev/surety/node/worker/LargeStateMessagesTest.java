@@ -1,11 +1,13 @@
 package dev.surety.node.worker;
 
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.EncodedStateEntries;
+import dev.surety.protocol.Event;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.NodeMessage;
 import dev.surety.protocol.StateEntry;
@@ -46,13 +48,44 @@ class LargeStateMessagesTest {
     ByteBuffer frame =
         ByteBuffer.wrap(WorkerFrames.encodeFrame(sent, hasChecksum)).position(Integer.BYTES);
 
-    WorkerMessage parsed = LargeStateMessages.parseMessage(new WorkerFrames(), frame);
+    WorkerMessage parsed = LargeStateMessages.parseMessage(new WorkerFrames(), frame, 1);
 
     assertThat(parsed.getDraining()).isTrue();
     assertThat(parsed.getResults(1)).isEqualTo(small);
     assertThat(parsed.getResults(0).toBuilder().clearEncodedStateChanges().build())
         .isEqualTo(large.build());
     assertThat(EncodedStateEntries.listChanges(parsed.getResults(0))).isEqualTo(ENTRIES);
+  }
+
+  @Test
+  void parsesNoMoreOutputsAndAttributesThanItsLimit() throws Exception {
+    Event.Builder event = Event.newBuilder().setType("t");
+    IntStream.range(0, 998).forEach(index -> event.putAttributes("a" + index, ""));
+    EventOutput thousandItems = EventOutput.newBuilder().addEmittedEvents(event).build();
+    DeliveryResult.Builder header = DeliveryResult.newBuilder().setPartition(3).setEpoch(7);
+    DeliveryResult.Builder result = header.clone().setProcessedCount(10);
+    DeliveryResult fitting = result.clone().addAllOutputs(nCopies(10, thousandItems)).build();
+    DeliveryResult oneItem = result.clone().addOutputs(EventOutput.getDefaultInstance()).build();
+    WorkerMessage sent =
+        WorkerMessage.newBuilder()
+            .addResults(fitting.toBuilder().mergeFrom(oneItem).addAllStateChanges(ENTRIES))
+            .addResults(fitting)
+            .addResults(oneItem.toBuilder().addStateChanges(ENTRIES.get(1)).setError("failed"))
+            .addResults(result)
+            .build();
+    ByteBuffer frame =
+        ByteBuffer.wrap(WorkerFrames.encodeFrame(sent, true)).position(Integer.BYTES);
+
+    assertThat(LargeStateMessages.parseMessage(new WorkerFrames(), frame, 10_000).getResultsList())
+        .containsExactly(
+            result
+                .clone()
+                .setSizeError(
+                    "outputs and attributes: the limit for this node's heap is 10000 items, actual 10001")
+                .build(),
+            fitting,
+            header.setDeclined(true).build(),
+            result.build());
   }
 
   @Test
