@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
 import com.fasterxml.jackson.databind.node.NullNode;
 import java.io.IOException;
 import java.lang.reflect.Type;
@@ -49,7 +50,7 @@ public final class Json {
   public static byte[] encodeData(String description, @Nullable Object value) {
     byte[] json = writeValue(description, DATA_WRITER, value);
     checkSyntax(description, json, MAPPER.getFactory());
-    ValueComparison.checkData(description, value, Json::copyValue);
+    ValueComparison.checkData(description, value, object -> copyValue(description, object));
     return json;
   }
 
@@ -92,8 +93,12 @@ public final class Json {
 
   public static <T> T convert(String description, JsonNode tree, Class<T> type) {
     try {
-      return requireValue(description, MAPPER.treeToValue(tree, type), type);
-    } catch (JsonProcessingException e) {
+      T value =
+          RepeatedKeyNode.occursIn(tree)
+              ? MAPPER.readValue(RepeatedKeyNode.writeOriginal(tree), type)
+              : MAPPER.treeToValue(tree, type);
+      return requireValue(description, value, type);
+    } catch (IOException e) {
       throw createMismatch(description, type, e);
     }
   }
@@ -150,6 +155,18 @@ public final class Json {
     return decodeTree("field", encode("field", value)).equals(ValueComparison::compareLeaves, tree);
   }
 
+  /** Returns whether the JSON of {@code copy} has content under a key that {@code value} omits. */
+  static boolean hasAdditionalContent(Object value, Object copy) {
+    JsonNode written = decodeOwnTree("field", encode("field", value));
+    return decodeOwnTree("field", encode("field", copy))
+        .propertyStream()
+        .anyMatch(member -> !written.hasNonNull(member.getKey()) && !isEmpty(member.getValue()));
+  }
+
+  private static boolean isEmpty(JsonNode tree) {
+    return tree.isNull() || (tree.isContainerNode() ? tree.isEmpty() : tree.asText().isEmpty());
+  }
+
   static ObjectMapper getMapper() {
     return MAPPER;
   }
@@ -159,10 +176,16 @@ public final class Json {
   }
 
   /** Returns null if the class is write-only. Its data is then read as a tree or another class. */
-  private static @Nullable Object copyValue(Object value) {
+  private static @Nullable Object copyValue(String description, Object value) {
     try {
       return MAPPER.readValue(MAPPER.writeValueAsBytes(value), value.getClass());
     } catch (IOException e) {
+      if (e instanceof InvalidDefinitionException failure && TypeIds.isMissing(failure)) {
+        throw new IllegalArgumentException(
+            "%s%s: would be changed by its conversion to JSON: it has no type id. Declare its exact type, or annotate %s with @JsonTypeInfo"
+                .formatted(description, formatField(e), failure.getType().getRawClass().getName()),
+            e);
+      }
       return null;
     }
   }

@@ -51,6 +51,9 @@ final class JsonTrees {
         if (previous != null && !previous.equals(value)) {
           throw JsonMappingException.from(parser, "the key occurs twice, with different values");
         }
+        if (previous != null) {
+          object = RepeatedKeyNode.markKey(object, key);
+        }
       } catch (JsonProcessingException | NumberFormatException e) {
         throw JsonMappingException.wrapWithPath(e, object, key);
       }

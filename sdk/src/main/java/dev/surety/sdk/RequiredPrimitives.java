@@ -61,6 +61,9 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
   @Override
   public JsonDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription bean, JsonDeserializer<?> deserializer) {
+    if (bean.getType().isPrimitive()) {
+      return new OptionalParameter(deserializer, bean.getBeanClass());
+    }
     return listRequired(deserializer).isEmpty()
         ? deserializer
         : new CheckingDeserializer(deserializer);

@@ -67,6 +67,9 @@ final class ValueComparison {
       new Difference("", "it is read back with another value");
   private static final Difference OTHER_SIZE =
       new Difference("", "it is read back with another size");
+  private static final Difference NULL_WITH_DEFAULT =
+      new Difference(
+          "", "a null is read back as another value. Annotate it with @JsonInclude(ALWAYS)");
   private static final Difference NO_PROPERTY =
       new Difference(
           "",
@@ -245,8 +248,7 @@ final class ValueComparison {
     Difference difference = null;
     for (int index = 0; difference == null && index < fields.size(); index++) {
       ValueField field = fields.get(index);
-      difference =
-          compareField(value.getClass(), field, field.readValue(value), field.readValue(copy));
+      difference = compareField(field, value, copy);
     }
     if (isTracked) {
       getAncestors().remove(value);
@@ -254,16 +256,21 @@ final class ValueComparison {
     return difference;
   }
 
-  private @Nullable Difference compareField(
-      Class<?> owner, ValueField field, @Nullable Object value, @Nullable Object copy) {
+  private @Nullable Difference compareField(ValueField field, Object owner, Object ownerCopy) {
+    Object value = field.readValue(owner);
+    Object copy = field.readValue(ownerCopy);
     // Other programs read data too, so its class may choose a format and omit empty properties.
     if (dataCopier != null && field.hasCustomFormat()) {
       return null;
     }
     if (dataCopier != null && field.isExposed() && (value == null || copy == null)) {
-      return value != null && WrittenFields.forType(owner).isUnlinked(field)
-          ? prependPath(field.field().getName(), NO_PROPERTY)
-          : null;
+      Difference difference = null;
+      if (value != null && WrittenFields.forType(owner.getClass()).isUnlinked(field)) {
+        difference = NO_PROPERTY;
+      } else if (copy != null && Json.hasAdditionalContent(owner, ownerCopy)) {
+        difference = NULL_WITH_DEFAULT;
+      }
+      return prependPath(field.field().getName(), difference);
     }
     Difference difference = compareValues(value, copy);
     return prependPath(
