@@ -2,11 +2,12 @@
 """A healthy node with a correct clock exits as "replaced" when it regains replicas, though no other process exists.
 
 1. Of four nodes, node-4 starts with a clock that is 90 s ahead. An operator drains it, stops it and corrects the clock.
-2. It is started again, and activated once those 90 s have passed.
+2. It is started again, under --new-disk with an empty directory, and activated once those 90 s have passed.
 
 Expected: node-4 gets replicas and keeps running. Without the trigger, its clock is never wrong.
 """
 import json
+import shutil
 import struct
 import sys
 import time
@@ -35,6 +36,8 @@ with scenario.create_deployment() as deployment:
     time.sleep(5)
     deployment.stop_nodes([node])
     del deployment.command_prefixes["node-4"]
+    if "--new-disk" in sys.argv:
+        shutil.rmtree(node["arguments"][node["arguments"].index("--data") + 1])
     deployment.restart_node(node)
     support.require_precondition(time.monotonic() < start_s + 85 or not OFFSET_S, "node-4 restarts within the offset")
     time.sleep(max(5, ready_s + OFFSET_S - time.monotonic()))

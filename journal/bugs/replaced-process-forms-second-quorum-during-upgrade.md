@@ -25,8 +25,4 @@
 
 guarantees.md states the assumption that covers all four.
 
-## Still open
-
-The last case also remains if the replacement runs this release, although that one could mark its disk. The only suitable field that 0.2.0 reports is the list of earlier disk ids.
-It holds 16 ids and decides which disks a restore accepts, so marks could displace real ones. That was not built.
-`ConsensusScenarioTest.unseenProcessOfThePreviousReleaseIsRefusedAfterAReplacementOnItsImage` is expected to fail.
+A replacement that runs this release [marks its image](unseen-process-of-0-2-0-forms-second-quorum-beside-its-image.md).

@@ -18,10 +18,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Such a process names its disk in its reports, and its token in its requests. A run that this
  * replica has missed has proved its disk current, so it has the disk of the newest known run, or a
- * copy of it, and a new token. A process that has passed its check and lacks either was replaced.
+ * copy of it, and a new token. A process that has passed its check and lacks either was replaced. A
+ * block-level image has the same disk id, so each run with a run id adds that to its disk's ids.
  */
 final class LegacyFence {
   private static final int MAX_TOKEN_COUNT = 32;
+  private static final int MAX_RUN_ID_COUNT = 16;
 
   /** The last report and the last request of one connection. */
   private static final class Connection {
@@ -66,6 +68,35 @@ final class LegacyFence {
     return state.putAllTokenHistories(histories).setFencedToken(state.getToken());
   }
 
+  /**
+   * Adds {@code runId} to the disk ids that a release without run ids reports. Run ids come first,
+   * so that they are dropped before any disk id. An empty list has to show that no check has
+   * passed.
+   */
+  static ReplicaState.Builder recordOwnRun(ReplicaState.Builder state, long runId) {
+    List<Long> runIds = new ArrayList<>(state.getOwnRunIdsList());
+    List<Long> diskIds = new ArrayList<>(state.getCheckedDiskIdsList());
+    diskIds.removeAll(runIds);
+    if (diskIds.isEmpty()) {
+      return state;
+    }
+    appendBounded(runIds, runId, MAX_RUN_ID_COUNT);
+    diskIds.addAll(0, runIds);
+    return state
+        .clearOwnRunIds()
+        .addAllOwnRunIds(runIds)
+        .clearCheckedDiskIds()
+        .addAllCheckedDiskIds(diskIds);
+  }
+
+  private static void appendBounded(List<Long> ids, long id, int maxCount) {
+    ids.remove(Long.valueOf(id));
+    ids.add(id);
+    if (ids.size() > maxCount) {
+      ids.removeFirst();
+    }
+  }
+
   /** Thread-safe. */
   boolean isAdmitted(String peerId, long connectionId) {
     Long admittedId = admittedConnectionIds.get(peerId);
@@ -88,11 +119,7 @@ final class LegacyFence {
     if (token == 0 || (!tokens.isEmpty() && tokens.getLast() == token)) {
       return false;
     }
-    tokens.remove(Long.valueOf(token));
-    tokens.add(token);
-    if (tokens.size() > MAX_TOKEN_COUNT) {
-      tokens.removeFirst();
-    }
+    appendBounded(tokens, token, MAX_TOKEN_COUNT);
     histories.put(peerId, TokenHistory.newBuilder().addAllTokens(tokens).build());
     return true;
   }
@@ -125,8 +152,7 @@ final class LegacyFence {
     }
     boolean hasNewestDisk =
         newest.getDiskId() == 0
-            || newest.getDiskId() == report.getDiskId()
-            || report.getEarlierDiskIdsList().contains(newest.getDiskId());
+            || (hasId(report, newest.getDiskId()) && !predatesImage(newest, report, request));
     if (request == null) {
       // A process that has passed its check sends its token only to voters.
       if (hasNewestDisk && !Quorums.listMembers(report.getVoters()).contains(nodeId)) {
@@ -155,6 +181,22 @@ final class LegacyFence {
         .setGeneration(newest.getGeneration() + 1)
         .setDiskId(report.getDiskId())
         .build();
+  }
+
+  /** Returns whether {@code newest} may have run on an image of the disk in {@code report}. */
+  private static boolean predatesImage(
+      ReplicaRun newest, DiskReport report, @Nullable DiskReportRequest request) {
+    if (newest.getRunId() == 0 || hasId(report, newest.getRunId())) {
+      return false;
+    }
+    // A replica stores no run id before its first check has passed, and loses them with its state.
+    return request == null
+        || (request.getToken() != newest.getToken()
+            && (request.getHasPassed() || report.getLastLog().getIndex() > 0));
+  }
+
+  private static boolean hasId(DiskReport report, long id) {
+    return report.getDiskId() == id || report.getEarlierDiskIdsList().contains(id);
   }
 
   private List<Long> listTokens(String peerId) {

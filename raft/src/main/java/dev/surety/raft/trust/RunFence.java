@@ -1,5 +1,6 @@
 package dev.surety.raft.trust;
 
+import dev.surety.raft.proto.DiskMarker;
 import dev.surety.raft.proto.DiskReport;
 import dev.surety.raft.proto.DiskReportRequest;
 import dev.surety.raft.proto.KnownRuns;
@@ -8,6 +9,7 @@ import dev.surety.raft.proto.ReplicaState;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -131,10 +133,15 @@ final class RunFence {
 
   private boolean adoptLegacyRun(String peerId, @Nullable ReplicaRun run) {
     if (run != null) {
-      runs.put(peerId, run);
+      putPeerRun(peerId, run);
       storeRuns();
     }
     return run != null;
+  }
+
+  private void putPeerRun(String peerId, ReplicaRun run) {
+    long seenAtMs = run.getFirstSeenAtMs() == 0 ? ports.getWallClockMs() : run.getFirstSeenAtMs();
+    runs.put(peerId, run.toBuilder().setFirstSeenAtMs(seenAtMs).build());
   }
 
   /** Requires that {@code token} comes from the newest run of {@code peerId}. */
@@ -146,7 +153,7 @@ final class RunFence {
 
   /** Returns whether the sender of {@code other} refuses the earlier runs of this node. */
   boolean isHeldBy(KnownRuns other) {
-    return isLegacy(other) || getRun(other, nodeId).equals(getRun(nodeId));
+    return isLegacy(other) || ORDER.compare(getRun(other, nodeId), getRun(nodeId)) == 0;
   }
 
   /** Returns whether {@code other} names a newer run of this node, in this node's history. */
@@ -160,18 +167,21 @@ final class RunFence {
   /**
    * Makes this run newer than the one in {@code other}. Returns false if it already is. Throws a
    * {@link SupersededRunException} if that run has started since this process did. A generation in
-   * the future comes from a wrong clock, and must not bar every start. An added replica has no
-   * record of the earlier runs on its own disk, whose generations may come from such a clock too.
+   * the future comes from a wrong clock, and must not bar every start. An added replica may meet
+   * one only after its time has come, so it also passes a run on its own disk, and one that a peer
+   * had heard of before this process started.
    */
   boolean advanceOwnRun(String senderId, KnownRuns other) {
     ReplicaRun held = getRun(other, nodeId);
     if (isForeign(other.getClusterId()) || !isOlder(getRun(nodeId), held)) {
       return false;
     }
-    boolean isEarlierRunOnOwnDisk = isAdded && held.getDiskId() == getRun(nodeId).getDiskId();
+    boolean isEarlierRun =
+        held.getDiskId() == getRun(nodeId).getDiskId()
+            || held.getFirstSeenAtMs() < ports.getStartTimeMs();
     if (isSupersededIn(other)
         && held.getGeneration() <= ports.getWallClockMs()
-        && !isEarlierRunOnOwnDisk) {
+        && !(isAdded && isEarlierRun)) {
       throw new SupersededRunException(nodeId, senderId);
     }
     advancePast(held);
@@ -188,7 +198,7 @@ final class RunFence {
               boolean isRelevant =
                   id.equals(senderId) ? !isForeign(other.getClusterId()) : sharesHistory(other);
               if (isRelevant && !id.equals(nodeId) && isOlder(getRun(id), run)) {
-                runs.put(id, run);
+                putPeerRun(id, run);
                 legacyFence.forgetConnection(id);
                 changedIds.add(id);
               }
@@ -202,13 +212,22 @@ final class RunFence {
   /** A replica without a state has to keep counting as empty. It asks again after a restart. */
   void storeRuns() {
     if (ports.getState() != null) {
-      ports.updateState(state -> legacyFence.writeTo(state.putAllRuns(runs)));
+      ports.updateState(
+          state -> {
+            legacyFence.writeTo(state.putAllRuns(runs));
+            return ports.requiresRunIds()
+                ? state
+                : LegacyFence.recordOwnRun(state, ports.getRunId());
+          });
     }
   }
 
   /** A replica that is opened again by the same process keeps its generation. */
   private void advancePast(ReplicaRun earlier) {
     long runId = ports.getRunId();
+    DiskMarker marker = ports.getDisk().marker();
+    ReplicaState state =
+        Objects.requireNonNullElse(ports.getState(), ReplicaState.getDefaultInstance());
     long generation =
         Math.max(
             ports.getStartTimeMs(),
@@ -218,7 +237,8 @@ final class RunFence {
         ReplicaRun.newBuilder()
             .setGeneration(generation)
             .setRunId(runId)
-            .setDiskId(ports.getDisk().marker().getDiskId())
+            .setDiskId(marker.getDiskId())
+            .setToken(DiskProofs.deriveNextToken(state, marker))
             .build());
     storeRuns();
   }

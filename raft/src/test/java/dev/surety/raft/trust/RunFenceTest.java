@@ -4,22 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.surety.raft.RestoreRecord;
+import dev.surety.raft.consensus.LogPositions;
 import dev.surety.raft.proto.DiskMarker;
 import dev.surety.raft.proto.DiskReport;
 import dev.surety.raft.proto.DiskReportRequest;
 import dev.surety.raft.proto.KnownRuns;
+import dev.surety.raft.proto.ReplicaState;
 import dev.surety.raft.proto.Voters;
 import java.lang.reflect.Proxy;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Processes with empty disks, whose runs reach each other through the peer b. */
 class RunFenceTest {
   private static final long OLD_DISK_ID = 100;
   private static final long DISK_ID = 200;
+  private static final long WITNESS_ID = 300;
 
   private long wallClockMs = 3_000;
   private boolean requiresRunIds;
+  private final DiskReport.Builder legacyReport = DiskReport.newBuilder();
 
   @Test
   void earlierProcessThatIsStillInItsCheckExits() {
@@ -59,15 +63,19 @@ class RunFenceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Its peers hold the same run as after a later start on another disk",
-      withExceptions = SupersededRunException.class)
   void fastClockOnAnEarlierDiskDoesNotEndAProcessThatRegainsAReplica() {
+    wallClockMs = 1_000;
     KnownRuns held = passThroughPeer(createFence("a", 2, 9_000, /* isAdded= */ false, OLD_DISK_ID));
     wallClockMs = 10_000;
     RunFence added = createFence("a", 1, 2_000, /* isAdded= */ true, DISK_ID);
 
     assertThat(added.advanceOwnRun("b", held)).isTrue();
+    RunFence laterPeer = createFence("c", 4, 0);
+    laterPeer.mergeRuns("b", held);
+    assertThat(
+            createFence("a", 1, 2_000, /* isAdded= */ true, DISK_ID)
+                .advanceOwnRun("c", laterPeer.describeRuns()))
+        .isTrue();
   }
 
   @Test
@@ -119,6 +127,7 @@ class RunFenceTest {
   void nodeThatWentBackWhileThePeerWasDownIsAdmitted() {
     RunFence fence = createFence("b", 3, 0);
     fence.mergeRuns("a", createFence("a", 1, 2_000).describeRuns());
+    legacyReport.addEarlierDiskIds(1);
 
     connectLegacyProcess(fence, -1, DISK_ID, 10, /* hasPassed= */ true);
 
@@ -139,6 +148,46 @@ class RunFenceTest {
   }
 
   @Test
+  void processThatWasReplacedFromItsImageDuringItsCheckIsRefused() {
+    RunFence fence = createFence("b", 3, 0);
+    legacyReport.setLastLog(LogPositions.of(1, 1));
+    connectLegacyProcess(fence, -1, DISK_ID, 10, /* hasPassed= */ false);
+    fence.mergeRuns("a", createFence("a", 1, 2_000).describeRuns());
+    fence.recordToken("a", 20);
+
+    connectLegacyProcess(fence, -2, DISK_ID, 10, /* hasPassed= */ false);
+
+    assertThat(fence.acceptsMessages("a", -2)).isFalse();
+  }
+
+  @Test
+  void nodeThatWentBackBeforeItsFirstCheckPassedIsAdmitted() {
+    RunFence fence = createFence("b", 3, 0);
+    fence.mergeRuns("a", createFence("a", 1, 2_000).describeRuns());
+
+    connectLegacyProcess(fence, -1, DISK_ID, WITNESS_ID, /* hasPassed= */ true);
+
+    assertThat(fence.acceptsMessages("a", -1)).isTrue();
+  }
+
+  @Test
+  void runIdsDisplaceNoDiskId() {
+    ReplicaState.Builder state = ReplicaState.newBuilder();
+    assertThat(LegacyFence.recordOwnRun(state, 1).getCheckedDiskIdsList()).isEmpty();
+    state.addCheckedDiskIds(OLD_DISK_ID);
+    LongStream.rangeClosed(1, 40).forEach(runId -> LegacyFence.recordOwnRun(state, runId));
+
+    DiskMarker copy = DiskMarker.newBuilder().setDiskId(DISK_ID).build();
+    DiskProofs.recordCheck(state, copy, 10, LogPositions.of(0, 0));
+
+    assertThat(state.getCheckedDiskIdsList()).endsWith(39L, 40L, OLD_DISK_ID, DISK_ID);
+    assertThat(LegacyFence.recordOwnRun(state, 40).getCheckedDiskIdsList())
+        .hasSize(18)
+        .startsWith(25L)
+        .endsWith(39L, 40L, OLD_DISK_ID, DISK_ID);
+  }
+
+  @Test
   void emptiedReplicaThatRepeatsItsFirstTokenIsAdmitted() {
     RunFence fence = createFence("b", 3, 0);
     connectLegacyProcess(fence, -1, DISK_ID, 10, /* hasPassed= */ false);
@@ -150,7 +199,7 @@ class RunFenceTest {
   }
 
   /** Gives {@code fence} a request and a report of a process of a that runs release 0.2.0. */
-  private static void connectLegacyProcess(
+  private void connectLegacyProcess(
       RunFence fence, long connectionId, long diskId, long token, boolean hasPassed) {
     KnownRuns runs = KnownRuns.newBuilder().setConnectionId(connectionId).build();
     fence.addLegacyRequest(
@@ -162,7 +211,7 @@ class RunFenceTest {
             .build());
     fence.addLegacyReport(
         "a",
-        DiskReport.newBuilder()
+        legacyReport
             .setKnownRuns(runs)
             .setDiskId(diskId)
             .setVoters(Voters.newBuilder().addNodeIds("a").addNodeIds("b"))
@@ -197,7 +246,13 @@ class RunFenceTest {
                   case "getRestores" -> RestoreRecord.NONE;
                   case "getDisk" ->
                       new NodeDisk(
-                          DiskMarker.newBuilder().setDiskId(diskId).build(), "", false, true);
+                          DiskMarker.newBuilder()
+                              .setDiskId(diskId)
+                              .setWitnessId(WITNESS_ID)
+                              .build(),
+                          "",
+                          false,
+                          true);
                   case "getState" -> null;
                   default -> throw new UnsupportedOperationException(method.getName());
                 });

@@ -273,9 +273,10 @@ final class ReplicaProcess implements DiskCheckPorts {
     return getStartTimeMs();
   }
 
+  /** Release 0.2.0 writes nothing for the fence, and sees a run id for every peer. */
   @Override
   public boolean requiresRunIds() {
-    return !group.isUpgrading;
+    return isLegacy || !group.isUpgrading;
   }
 
   @Override

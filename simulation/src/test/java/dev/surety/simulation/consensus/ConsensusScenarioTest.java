@@ -181,9 +181,39 @@ class ConsensusScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("It looks like a node that has gone back on the replacement's disk")
   void unseenProcessOfThePreviousReleaseIsRefusedAfterAReplacementOnItsImage() {
     verifyFenceOfUnseenLegacyProcess(/* isImage= */ true);
+  }
+
+  /** No disk and no peer has the token of the replaced process when its replacement starts. */
+  @Test
+  void unseenProcessOfThePreviousReleaseIsRefusedAfterAReplacementOnAnOlderImage() {
+    switchRelease("b", /* isLegacy= */ true);
+    LogDisk image = group.getMachine("a").disk.copy();
+    cutLinks("c", "ab");
+    restartReplica("a", /* isLegacy= */ true);
+    group.cutPower(group.getMachine("b"));
+    Machine replaced = replaceMachine("a", /* isLegacy= */ false, image);
+    commitWithoutC();
+
+    resumeBeside(replaced, "c");
+
+    assertThat(getCore("c").getLeaderId()).isNull();
+  }
+
+  @Test
+  void replacementOnAnImageRestartsAndGoesBackWhileAPeerIsDown() {
+    switchRelease("b", /* isLegacy= */ true);
+    replaceMachine("a", /* isLegacy= */ false, group.getMachine("a").disk.copy());
+    group.stopPredecessor(group.getMachine("a"));
+    group.killProcess(group.getMachine("c"));
+    restartReplica("a", /* isLegacy= */ false);
+    restartReplica("a", /* isLegacy= */ true);
+    verifyRecovery();
+
+    group.killProcess(group.getMachine("b"));
+
+    commitEntry("ac");
   }
 
   private void verifyFenceOfUnseenLegacyProcess(boolean isImage) {

@@ -137,6 +137,13 @@ class ConsensusMutantTest extends MutantTest {
             "true",
             runScenario("replacedProcessOfThePreviousReleaseIsRefusedByItsDisk")),
         new Mutant(
+            "ADMITS_THE_SOURCE_OF_AN_IMAGE",
+            "raft.trust.LegacyFence",
+            "hasId(report, newest.getRunId())",
+            "true",
+            runScenario(
+                "unseenProcessOfThePreviousReleaseIsRefusedAfterAReplacementOnAnOlderImage")),
+        new Mutant(
             "ADMITS_A_REPLACED_TOKEN",
             "raft.trust.LegacyFence",
             "!tokens.contains(request.getToken())",
