@@ -16,6 +16,8 @@ public enum Table {
   HEADER('C'),
   /** Version and provider name to ProviderDefinition. */
   PROVIDER_VERSIONS('P'),
+  /** Processor, version and build id to a ProcessorBuild that has left the header. */
+  FORMER_BUILDS('B'),
   /** Provider name to ProviderCounts. */
   PROVIDER_COUNTS('N'),
   /** Chunk number to a full OutcomeChunk. The key without a number has the last chunk. */
