@@ -400,22 +400,30 @@ class ForgottenHistoryTest {
     assertThat(listSentTargets()).filteredOn("next"::equals).hasSize(expectedCount);
   }
 
+  /** A forgotten rerun can have replaced the obligation, and done the work under its own key. */
   @ParameterizedTest
-  @CsvSource({"next, CAUSE_OUTCOME_UNKNOWN, 0", "none, CAUSE_NONE, 1"})
-  void effectOfAWithdrawalIsLookedUpBeforeItsKeyIsSent(
-      String appliedTarget, Cause expected, int expectedCount) {
+  @ValueSource(booleans = {false, true})
+  void followUpOfAnUnfulfilledOutcomeIsWithheld(boolean isCancelledBeforeBackup) {
     createChain(KEYS_AND_LOOKUP, SETTLED, "first");
     fixture.append("s", createEvent("a", "order"));
-    fixture.provider = call -> answerCall(call, appliedTarget);
+    fixture.workerResponds = false;
+    var cancel = OperatorRequest.newBuilder().setCancelOffset(1);
+    if (isCancelledBeforeBackup) {
+      fixture.operate("s", cancel);
+    }
     recordRestore(Duration.ofSeconds(1));
-    fixture.operate("s", OperatorRequest.newBuilder().setCancelOffset(1));
+    if (!isCancelledBeforeBackup) {
+      fixture.operate("s", cancel);
+    }
 
+    fixture.workerResponds = true;
+    fixture.restart();
     fixture.grantPermits();
     fixture.advanceTime(Duration.ofSeconds(15));
 
     assertThat(getCause("first")).isEqualTo(Cause.CAUSE_CANCELLED);
-    assertThat(getCause("next")).isEqualTo(expected);
-    assertThat(listSentTargets()).hasSize(expectedCount);
+    assertThat(getCause("next")).isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
+    assertThat(listSentTargets()).isEmpty();
   }
 
   /** The forgotten history may have had a rejection, and another follow-up under the same key. */

@@ -11,6 +11,7 @@ import dev.surety.protocol.Commit;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.ForgottenTime;
 import dev.surety.protocol.OpenObligation;
+import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.PendingTimer;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.StreamRecord;
@@ -50,6 +51,7 @@ final class ForgottenOrder {
             && new ForgottenOrder(stream).hasRace(commit, offset, source);
     boolean isAmbiguous =
         (hasRace && dependsOnOrder(source, output))
+            || mayHaveBeenReplaced(source)
             || ForgottenVersions.mayDiffer(stream.state, commit, source);
     // An event that the restore has lost can have preceded the source, and changed that state.
     boolean mayReadLostState = ForgottenLineage.isUnordered(source) && !output.getIgnoresState();
@@ -65,6 +67,12 @@ final class ForgottenOrder {
                 .setMayShareKey(time.getMayShareKey() || mayReadLostState)
                 .setAmbiguityDepth(isAmbiguous ? 1 : 0))
         .build();
+  }
+
+  /** A forgotten rerun withholds such an outcome, and does its follow-up's work under a new key. */
+  private static boolean mayHaveBeenReplaced(StreamRecord source) {
+    return source.hasObligationSettled()
+        && source.getObligationSettled().getOutcome().getKind() != OutcomeKind.OUTCOME_KIND_FULFILLED;
   }
 
   /** Timers and supersede keys are state too, since another record's call can replace them. */
