@@ -62,7 +62,10 @@ with recovery_support.create_cluster() as cluster:
     restart_node(cluster.restore_nodes)
     require_precondition(wait_until(cluster.get_recovery_count, 20), "the restore is detected")
     resume_billing()
-    print("actions:", [(item["action"], item.get("comment")) for item in cluster.read_data(STREAM, undo_support.OPERATOR_ACTION)])
+    print(
+        "actions:",
+        [(item["action"], item.get("comment")) for item in cluster.read_data(STREAM, undo_support.OPERATOR_ACTION)],
+    )
     print("outcomes:", [item["outcome"] for item in cluster.read_data(STREAM, support.SETTLED)])
     charges = [call.payload for call in cluster.provider.effects]
 

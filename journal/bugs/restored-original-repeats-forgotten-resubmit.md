@@ -1,9 +1,13 @@
-# A restored original takes effect beside its forgotten copy (open)
+# A restored original takes effect beside its forgotten copy (open; no fix is possible)
 
 - **Found by** a tester (a model), from reading. Reproduced on the virtual clock, not on real processes.
 - **How it shows:** The backup has an open obligation. It is rejected as `invalid`, an operator corrects the account and resubmits it, and the copy takes effect. After the restore the original succeeds too.
-- **Cause:** The copy has a new key, and the restored data has no trace of it.
-- **Why it is open:** No code was tried. With keys alone, the restored cluster has the same data and replies as if the original had never been sent. A copy under the original's key would be deduplicated, but a provider may replay the rejection for that key, and then no resubmit could succeed.
-  With a lookup, the copy's derived key could be looked up before each restored send. That is left to try. A processor that answers the rejection with a new obligation has the same result.
+- **Cause:** The copy has a new key, and the restored data has no trace of it. A processor that answers the rejection with a new obligation has the same result.
+- **Tried:** The copy kept the key of its original. That passed the test below, but no resubmit succeeded any more at a provider that replays a rejection, as Stripe does for a refund (`resubmitSucceedsAtAProviderThatReplaysTheRejectionOfTheOriginal`).
+  It also broke the promised new key (`ObligationTest.handsAnUnprovableDoubtToAnOperator`). It was undone.
+- **Why no fix is possible:** Since a provider may replay a rejection, a resubmit must use a new key at some time, however often it tries the old one first. A provider that replays nothing gives the same replies if the account is corrected just before that send.
+  It then has the effect under the new key, and no trace of the old one. With keys alone, the restored cluster has the same data and replies as if the original had never been sent, and in that run it must send it.
+- **Rejected without code:** Looking up the copy's key before each restored send. It needs a lookup that proves absence, and a rejected copy can be resubmitted in turn without a trace, so no finite number of lookups is enough.
+  A [lookup before each resend](failing-lookups-block-resends.md) has also stalled restored work. Barring the old key before the resubmit needs `abort`.
 - **Remedy:** The restore's checklist says to cancel what was resubmitted since the backup.
 - **Test:** `ForgottenHistoryTest.restoredOriginalDoesNotRepeatTheEffectOfAForgottenResubmit`, expected to fail.

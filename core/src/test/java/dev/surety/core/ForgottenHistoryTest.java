@@ -558,6 +558,27 @@ class ForgottenHistoryTest {
     assertThat(appliedKeys).hasSize(1);
   }
 
+  /** This is why a copy cannot share the key of its original, which would deduplicate the two. */
+  @Test
+  void resubmitSucceedsAtAProviderThatReplaysTheRejectionOfTheOriginal() {
+    createFixture(KEYS_ONLY);
+    fixture.append("s", createEvent("a", "t"));
+    fixture.provider =
+        call ->
+            call.obligation()
+                    .getIdempotencyKey()
+                    .equals(fixture.calls.getFirst().obligation().getIdempotencyKey())
+                ? EvidenceKind.EVIDENCE_KIND_INVALID
+                : EvidenceKind.EVIDENCE_KIND_APPLIED;
+    fixture.grantPermits();
+
+    fixture.operate("s", OperatorRequest.newBuilder().setResubmitOffset(1));
+
+    assertThat(listOutcomes())
+        .extracting(settled -> settled.getOutcome().getCause())
+        .containsExactly(Cause.CAUSE_INVALID, Cause.CAUSE_NONE);
+  }
+
   @Test
   void resendNeedsNoLookup() {
     createChain(KEYS_AND_LOOKUP, SETTLED, "first");

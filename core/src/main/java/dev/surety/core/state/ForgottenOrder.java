@@ -72,7 +72,8 @@ final class ForgottenOrder {
   /** A forgotten rerun withholds such an outcome, and does its follow-up's work under a new key. */
   private static boolean mayHaveBeenReplaced(StreamRecord source) {
     return source.hasObligationSettled()
-        && source.getObligationSettled().getOutcome().getKind() != OutcomeKind.OUTCOME_KIND_FULFILLED;
+        && source.getObligationSettled().getOutcome().getKind()
+            != OutcomeKind.OUTCOME_KIND_FULFILLED;
   }
 
   /** Timers and supersede keys are state too, since another record's call can replace them. */
