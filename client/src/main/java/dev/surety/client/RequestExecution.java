@@ -34,6 +34,7 @@ final class RequestExecution<T> {
   private static final long CHECK_INTERVAL_MS = 50;
   private static final long MAX_BACKOFF_MS = 1000;
   private static final int MAX_UNANSWERED_ATTEMPTS = 3;
+  private static final long UPLOAD_BYTES_PER_TIMEOUT = 1 << 20;
 
   private record Attempt<T>(
       String url,
@@ -202,7 +203,9 @@ final class RequestExecution<T> {
   /** Returns null once every attempt has failed. */
   private @Nullable Response<T> waitForAttempts() throws InterruptedException {
     while (true) {
+      long waitStartMs = getElapsedMs();
       var unused = completions.tryAcquire(CHECK_INTERVAL_MS, MILLISECONDS);
+      extendUploadTimeouts(getElapsedMs() - waitStartMs);
       for (Attempt<T> attempt : List.copyOf(unanswered)) {
         // HttpRequest's own timeout would not cover a stalled body.
         if (attempt.response.isDone() || getElapsedMs() - attempt.progressMs.get() >= timeoutMs) {
@@ -217,6 +220,21 @@ final class RequestExecution<T> {
         return null;
       }
       hedgeRequest();
+    }
+  }
+
+  /**
+   * Uploads share the link, and the kernel keeps sending an abandoned one. So until the retry
+   * timeout, only a share of {@code intervalMs} counts while many bytes are in flight.
+   */
+  private void extendUploadTimeouts(long intervalMs) {
+    long byteCount = transport.getUnansweredBytes();
+    if (byteCount > UPLOAD_BYTES_PER_TIMEOUT
+        && request.body().bytes.length > 0
+        && !request.isCommand()
+        && getElapsedMs() < retryTimeoutMs) {
+      long extensionMs = intervalMs - intervalMs * UPLOAD_BYTES_PER_TIMEOUT / byteCount;
+      unanswered.forEach(attempt -> attempt.progressMs.addAndGet(extensionMs));
     }
   }
 

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -55,6 +56,7 @@ final class Transport implements AutoCloseable {
   private final Semaphore requestPermits = new Semaphore(MAX_CONCURRENT_REQUESTS, true);
   private final UploadLimiter uploads = new UploadLimiter();
   private final AtomicBoolean isLookingUp = new AtomicBoolean();
+  private final AtomicLong unansweredBytes = new AtomicLong();
   private volatile boolean closed;
 
   Transport(
@@ -116,6 +118,11 @@ final class Transport implements AutoCloseable {
     return nodes;
   }
 
+  /** Returns the size of the bodies of all attempts in flight. */
+  long getUnansweredBytes() {
+    return unansweredBytes.get();
+  }
+
   long getRequestTimeoutMs() {
     return requestTimeout.toMillis();
   }
@@ -154,17 +161,22 @@ final class Transport implements AutoCloseable {
           RequestChecksum.computeChecksum(request.target(), request.body().bytes));
     }
     long sentNs = System.nanoTime();
-    return http.sendAsync(
-        builder.build(),
-        head -> {
-          nodes.getHealth(url).recordResponse(sentNs);
-          return head.statusCode() == 200
-              ? BodySubscribers.mapping(
-                  new ProgressSubscriber<>(bodyType.createReader.get(), onProgress),
-                  body -> new Reply<>(body, ""))
-              : BodySubscribers.mapping(
-                  BodySubscribers.ofString(UTF_8), text -> new Reply<T>(null, text));
-        });
+    var response =
+        http.sendAsync(
+            builder.build(),
+            head -> {
+              nodes.getHealth(url).recordResponse(sentNs);
+              return head.statusCode() == 200
+                  ? BodySubscribers.mapping(
+                      new ProgressSubscriber<>(bodyType.createReader.get(), onProgress),
+                      body -> new Reply<>(body, ""))
+                  : BodySubscribers.mapping(
+                      BodySubscribers.ofString(UTF_8), text -> new Reply<T>(null, text));
+            });
+    int byteCount = request.body().bytes.length;
+    unansweredBytes.addAndGet(byteCount);
+    response.whenComplete((value, error) -> unansweredBytes.addAndGet(-byteCount));
+    return response;
   }
 
   static void closeBody(Closeable body) {

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -262,6 +263,30 @@ class ClientFailureTest {
 
       assertThat(calls.stream().map(call -> call.exchange().getRequestURI()))
           .doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void repeatsNoUploadOfABurstThatSharesTheLink() throws Exception {
+    List<NewEvent> events = List.of(NewEvent.of("1", "t", "x".repeat(60_000)));
+    try (SuretyClient client =
+            createBuilder(first.getUrl()).requestTimeout(Duration.ofSeconds(3)).build();
+        var producers = Executors.newVirtualThreadPerTaskExecutor()) {
+      IntStream.range(0, 200)
+          .forEach(index -> producers.execute(() -> client.appendBatch("s" + index, events, 7)));
+      List<Call> calls = new ArrayList<>();
+      while (calls.size() < 200) {
+        calls.add(first.calls.take());
+      }
+      Call repeat = first.calls.poll(4, TimeUnit.SECONDS);
+      try {
+        assertThat(repeat).isNull();
+        for (Call call : calls) {
+          call.sendResponse(200, STORED);
+        }
+      } finally {
+        producers.shutdownNow();
+      }
     }
   }
 
