@@ -118,6 +118,9 @@ public final class FakeProvider {
     if (reply != null && reply.transport == Reply.Transport.NEVER_ANSWERED) {
       return TIMEOUT;
     }
+    if (call.kind() == CallKind.CALL_KIND_CLEANUP) {
+      return createEvidence(EvidenceKind.EVIDENCE_KIND_APPLIED);
+    }
     if (call.kind() == CallKind.CALL_KIND_LOOKUP) {
       return statesByKey.getOrDefault(key, ABSENT);
     }

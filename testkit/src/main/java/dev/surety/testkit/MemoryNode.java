@@ -64,6 +64,10 @@ final class MemoryNode implements LeaderLog, PeerGateway {
     partition.addWorker(worker);
   }
 
+  boolean hasWorker() {
+    return worker != null;
+  }
+
   void stopWorker() {
     if (worker != null) {
       partition.removeWorker(worker);

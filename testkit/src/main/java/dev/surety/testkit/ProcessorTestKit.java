@@ -36,10 +36,12 @@ import dev.surety.worker.host.StateCache;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -68,6 +70,7 @@ public final class ProcessorTestKit {
   private final PausablePermits permits;
   private final MemoryNode node;
   private final Map<String, FakeProvider> providers = new LinkedHashMap<>();
+  private final Set<String> usedIds = new HashSet<>();
   private ClusterMetadata metadata = ClusterMetadata.newBuilder().setVersion(1).build();
   private List<Supplier<? extends Processor>> factories = List.of();
   private boolean failuresAllowed;
@@ -107,7 +110,9 @@ public final class ProcessorTestKit {
     if (providers.putIfAbsent(name, provider) != null) {
       throw new IllegalArgumentException("provider \"" + name + "\": is already added");
     }
-    evict();
+    if (node.hasWorker()) {
+      evict();
+    }
     return provider;
   }
 
@@ -118,7 +123,11 @@ public final class ProcessorTestKit {
 
   /** Appends an event with a fresh id and {@code data} as JSON, and returns its offset. */
   public long append(String stream, String type, Object data) {
-    return append(stream, "event-" + ++eventCount, type, data);
+    String id;
+    do {
+      id = "event-" + ++eventCount;
+    } while (usedIds.contains(id));
+    return append(stream, id, type, data);
   }
 
   /** Appends an event, unless the stream has one with {@code id}, and returns its offset. */
@@ -132,6 +141,7 @@ public final class ProcessorTestKit {
                     .setData(ByteString.copyFrom(Json.encodeData("data", data))))
             .build();
     InputValidator.validateAppend(stream, request);
+    usedIds.add(id);
     long offset =
         node.sendRequest(createRequest(stream).setAppend(request)).getAppend().getOffsets(0);
     checkFailures();

@@ -11,8 +11,11 @@ import java.util.function.LongSupplier;
 
 /** A clock that moves only on request, and the tasks that wait for it. */
 final class VirtualTime implements Clock {
-  /** Steps in which the clock does not move. More than this means an endless loop. */
-  private static final int MAX_STEP_COUNT = 50_000;
+  /**
+   * Steps in which the clock does not move. More than this means an endless loop: the longest chain
+   * of emitted events needs fewer.
+   */
+  private static final int MAX_STEP_COUNT = 400_000;
 
   private record Task(long dueNs, long sequence, Runnable action) {}
 

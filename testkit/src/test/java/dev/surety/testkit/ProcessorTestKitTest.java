@@ -293,6 +293,15 @@ class ProcessorTestKitTest {
   void endlessEmissionFailsTheTest() {
     body = (event, context) -> context.emitEvent("again", 1);
 
+    assertThatThrownBy(() -> append("a"))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("emitted events: the limit is 100000");
+  }
+
+  @Test
+  void endlessChainOfTimersFailsTheTest() {
+    body = (event, context) -> context.setTimer("again", START);
+
     assertThatThrownBy(() -> append("a")).hasMessageContaining("endlessly");
   }
 
