@@ -15,3 +15,6 @@ A rejection speaks only for its own request, and the contract has no other call,
 
 So the lane has to wait for a bound on T. The contract gives none, and the operator's only bounds are `key_retention`, for the network, and `doubt_timeout`, for the provider's work. The wait is the longer of the two.
 Any tighter bound is a `request_lifetime`, which ends the wait as above.
+
+Further resends are no way out. A provider that validates a request before it checks the key rejects each of them, whether or not the first took effect.
+During the wait, the obligation shows `in_doubt: true`, `withdrawn: "invalid"`, and an open attempt before the rejected one.

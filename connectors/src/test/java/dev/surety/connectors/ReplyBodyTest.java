@@ -150,6 +150,18 @@ class ReplyBodyTest {
           <b>Warning</b>: bad <script> tag<br />{"state":"rejected"}<!-- 1 --> | UNKNOWN
           <b>Notice</b>: array<int {"state":"rejected","message":"x>1"}<!-- 1 --> | UNKNOWN
           <b>Notice</b>: array<int {"state":"rejected"}> | UNKNOWN
+          <p>City: Austin, state: TX</p> | APPLIED
+          <style>p {top: 0}</style><p>Austin, state: TX</p> | APPLIED
+          <p>Order 7, state: Rejected</p> | UNKNOWN
+          <p>Order 7, state: "bounced"</p> | UNKNOWN
+          <p>Order 7, 'state': bounced</p> | UNKNOWN
+          <pre>{id: 1, state: bounced}</pre> | UNKNOWN
+          <pre>{a: "}", <b>id</b>: 1, state: bounced</pre> | UNKNOWN
+          <pre>&#123;id: 1, state: bounced&#125;</pre> | UNKNOWN
+          id: 1, state: bounced         | UNKNOWN
+          {"state":"ok","a":NaN}        | APPLIED
+          {"state":"bounced","a":NaN}   | UNKNOWN
+          {"state":"ok","a":NaN,"state":"failed"} | UNKNOWN
           {"state":"APPLIED"}           | APPLIED
           {"state":""}                  | APPLIED
           {"state":"unblocked"}         | APPLIED

@@ -7,6 +7,9 @@ import static dev.surety.core.PartitionFixture.createObligation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.core.memory.PartitionMemory;
+import dev.surety.protocol.CallKind;
+import dev.surety.protocol.Cause;
+import dev.surety.protocol.Contract;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.Outcome;
 import dev.surety.protocol.OutcomeKind;
@@ -288,6 +291,88 @@ class BacklogTest {
   }
 
   @Test
+  void pausedAccountLeavesThePollReserveToOthers() {
+    PartitionFixture small = createSmallFixture();
+    small.provider = call -> EvidenceKind.EVIDENCE_KIND_PENDING;
+    small.processor =
+        event -> List.of(createObligation(event.getId()).setAccount(event.getType()).build());
+    int jobCount = 20;
+    for (int index = 0; index < 15 * jobCount; index++) {
+      small.append("paused-job-" + index, createEvent("p" + index, "paused"));
+    }
+    for (int index = 0; index < jobCount + SMALL_BACKLOG_COUNT; index++) {
+      if (index == jobCount) {
+        small.advanceTime(Duration.ofMinutes(2));
+        small.permitsAvailable = false;
+      }
+      small.append(
+          (index < jobCount ? "running-job-" : "s") + index, createEvent("e" + index, "live"));
+    }
+    small.waitReason =
+        request ->
+            request.account().equals("paused")
+                ? WaitReason.WAIT_REASON_PAUSED
+                : WaitReason.WAIT_REASON_RATE_LIMIT;
+    small.restart();
+    small.calls.clear();
+
+    for (int second = 0; second < 600; second++) {
+      small.grantPermits(request -> request.stream().startsWith("running-job"), jobCount);
+      small.advanceTime(Duration.ofSeconds(1));
+    }
+
+    assertThat(small.calls.stream().map(call -> call.id().stream()).distinct().count())
+        .isEqualTo(jobCount);
+  }
+
+  @Test
+  void refusalTimeoutCountsTheTimeOutsideTheLaneTable() {
+    PartitionFixture small = createSmallFixture();
+    small.changeProvider(provider -> provider.setRefusalTimeoutMs(600_000));
+    small.provider = call -> EvidenceKind.EVIDENCE_KIND_REFUSED;
+    small.append("s", createEvent("a", "t"));
+
+    small.advanceTime(Duration.ofSeconds(590));
+    assertThat(getCounts(small).getOpenCount()).isEqualTo(SMALL_BACKLOG_COUNT);
+    small.advanceTime(Duration.ofSeconds(310));
+
+    assertThat(getCounts(small).getOpenCount()).isZero();
+  }
+
+  @Test
+  void fullLaneTableKeepsThePauseOfResendsAfterAnEarlyDenial() {
+    PartitionFixture small = createSmallFixture(EffectTestBase.LOOKUP);
+    var backlogProcessor = small.processor;
+    small.processor = event -> List.of(createObligation("t").build());
+    small.provider =
+        call ->
+            !call.id().stream().equals("denied")
+                ? EvidenceKind.EVIDENCE_KIND_PENDING
+                : call.kind() == CallKind.CALL_KIND_SEND
+                    ? EvidenceKind.EVIDENCE_KIND_UNKNOWN
+                    : EvidenceKind.EVIDENCE_KIND_ABSENT;
+    small.append("denied", createEvent("a", "t"));
+    var request = PartitionRequest.newBuilder().setStream("denied");
+    request
+        .getOperatorBuilder()
+        .getResolveBuilder()
+        .setOffset(1)
+        .getOutcomeBuilder()
+        .setKind(OutcomeKind.OUTCOME_KIND_EXPIRED)
+        .setCause(Cause.CAUSE_CANCELLED);
+    small.partition.handleRequest(request.build(), response -> {});
+    small.processor = backlogProcessor;
+    small.append("s", createEvent("a", "t"));
+
+    small.advanceTime(Duration.ofSeconds(44)); // The attempt lapses after 15 s.
+    assertThat(small.getObligation("denied", 1).getOpen().getHistory().getAttemptCount()).isOne();
+    small.advanceTime(Duration.ofSeconds(2));
+
+    assertThat(small.getObligation("denied", 1).getOpen().getHistory().getAttemptCount())
+        .isEqualTo(2);
+  }
+
+  @Test
   void queuesAnotherAccountAfterFurtherProvidersHaveLoweredTheLimit() {
     var memory = new PartitionMemory(2L << 30);
     memory.setReplicaCount(500);
@@ -369,13 +454,15 @@ class BacklogTest {
 
   /** Returns a partition whose table holds a fraction of the lanes that each event records. */
   private static PartitionFixture createSmallFixture() {
+    return createSmallFixture(EffectTestBase.KEYS_AND_LOOKUP);
+  }
+
+  private static PartitionFixture createSmallFixture(Contract contract) {
     var memory = new PartitionMemory(2L << 30);
     memory.setReplicaCount(3_000);
     memory.extraLanes.forceReserve(memory.extraLanes.getLimit());
     assertThat(memory.scaleLimit(125_000)).isLessThan(SMALL_BACKLOG_COUNT / 2);
-    var small =
-        new PartitionFixture(
-            EffectTestBase.KEYS_AND_LOOKUP, PartitionSettings.DEFAULT.withMemory(memory));
+    var small = new PartitionFixture(contract, PartitionSettings.DEFAULT.withMemory(memory));
     small.processor =
         event ->
             IntStream.range(0, SMALL_BACKLOG_COUNT)
@@ -411,6 +498,10 @@ class BacklogTest {
   }
 
   private ProviderCounts getCounts() {
-    return fixture.getStatistics().getProvidersOrThrow(PROVIDER).getCounts();
+    return getCounts(fixture);
+  }
+
+  private static ProviderCounts getCounts(PartitionFixture source) {
+    return source.getStatistics().getProvidersOrThrow(PROVIDER).getCounts();
   }
 }

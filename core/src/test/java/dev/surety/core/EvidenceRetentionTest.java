@@ -13,6 +13,8 @@ import dev.surety.protocol.Contract;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.OperatorRequest;
 import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -62,6 +64,27 @@ class EvidenceRetentionTest extends EffectTestBase {
     advanceSeconds(1_500);
 
     assertThat(getState("s")).isEqualTo(expectedState);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"EVIDENCE_KIND_NOT_SENT, ''", "EVIDENCE_KIND_MORE_PAGES, cursor"})
+  void unsentOrUnfinishedLookupAllowsNoAbortNearTheEndOfTheRetention(
+      EvidenceKind firstReply, String handle) {
+    startPartition(
+        KEYS_AND_LOOKUP.toBuilder().setAbort(true).build(),
+        EVIDENCE_KIND_UNKNOWN,
+        EVIDENCE_KIND_UNKNOWN);
+    recordObligation("s");
+    pauseProvider(53);
+    Iterator<EvidenceKind> lookupReplies =
+        List.of(firstReply, EVIDENCE_KIND_PENDING, EVIDENCE_KIND_APPLIED).iterator();
+    fixture.provider =
+        call -> call.kind() == CALL_KIND_ABORT ? EVIDENCE_KIND_ABORTED : lookupReplies.next();
+    fixture.replyHandle = call -> handle;
+    resumeProvider();
+    advanceSeconds(10);
+
+    assertThat(getState("s")).isEqualTo(FULFILLED);
   }
 
   @Test

@@ -97,6 +97,8 @@ final class PartitionFixture
   /** The permit requests that wait for {@link #grantPermits}. */
   final Map<Ticket, QueuedRequest> queuedRequests = new LinkedHashMap<>();
 
+  Function<PermitRequest, WaitReason> waitReason = request -> WaitReason.WAIT_REASON_RATE_LIMIT;
+
   /** Whether proposed entries stay in flight until {@link #resumeCommits}. */
   boolean commitsStalled;
 
@@ -454,7 +456,7 @@ final class PartitionFixture
 
           @Override
           public WaitReason getWaitReason() {
-            return WaitReason.WAIT_REASON_RATE_LIMIT;
+            return waitReason.apply(request);
           }
         };
     queuedRequests.put(ticket, new QueuedRequest(request, onGrant));

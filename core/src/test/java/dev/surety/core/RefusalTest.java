@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.surety.core.port.ProviderCall;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.OperatorRequest;
 import java.time.Duration;
 import java.util.function.Function;
@@ -57,9 +58,13 @@ class RefusalTest extends EffectTestBase {
     assertThat(getState("invalid")).isEqualTo("failed/invalid");
   }
 
-  @Test
-  void inconclusiveReplyConfirmsNoRefusal() {
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureVersions.INITIAL, FeatureVersions.SECOND})
+  void inconclusiveReplyConfirmsNoRefusal(int featureVersion) {
     startPartition(KEYS_AND_LOOKUP, EVIDENCE_KIND_REFUSED, EvidenceKind.EVIDENCE_KIND_PENDING);
+    fixture.configure(next -> next.setFeatureVersion(featureVersion));
+    fixture.clearStore();
+    fixture.restart();
     recordObligation("refused");
     fixture.provider =
         call ->

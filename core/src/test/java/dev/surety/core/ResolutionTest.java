@@ -83,6 +83,29 @@ class ResolutionTest extends EffectTestBase {
   }
 
   @Test
+  void denialDuringAHangingSendSucceedsAfterTheAdvisedDelay() {
+    startPartition(LOOKUP, EVIDENCE_KIND_UNKNOWN, EvidenceKind.EVIDENCE_KIND_ABSENT);
+    fixture.changeProvider(provider -> provider.setMaxSenderPauseMs(600_000));
+    fixture.stallsCall = call -> call.kind() == CallKind.CALL_KIND_SEND;
+    recordObligation("s");
+    var request = PartitionRequest.newBuilder().setStream("s");
+    request.getOperatorBuilder().getResolveBuilder().setOffset(1).setOutcome(EXPIRY);
+    List<String> messages = new ArrayList<>();
+    fixture.partition.handleRequest(
+        request.build(), response -> messages.add(response.getError().getMessage()));
+    advanceSeconds(8);
+    fixture.finishStalledCalls();
+
+    advanceSeconds(
+        Long.parseLong(messages.getFirst().replaceAll(".*Try again in (\\d+) s.*", "$1")));
+    resolveDoubt(EXPIRY);
+    advanceSeconds(1);
+
+    assertThat(countCalls(CallKind.CALL_KIND_SEND)).isOne();
+    assertThat(getState("s")).isEqualTo("expired/cancelled");
+  }
+
+  @Test
   void refusesAFulfilmentAfterTheLookupThatProvesAbsence() {
     startPartition(LOOKUP, EVIDENCE_KIND_UNKNOWN, EvidenceKind.EVIDENCE_KIND_ABSENT);
     recordObligation("s");

@@ -8,7 +8,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
   @Test
@@ -53,7 +52,6 @@ class SimulationTest {
   }
 
   @Test
-  @ExpectedToFail("See journal/bugs/four-seeds-end-in-unjustified-outcomes.md")
   void justifiesAnAbortAfterTheKeyWindow() {
     assertThat(SimulatedCluster.runSeed(58465).counts()).isNotEmpty();
   }

@@ -140,7 +140,7 @@ public final class HttpConnector implements Connector {
     JsonNode body = response.getJson();
     if (INCONCLUSIVE_SUCCESSES.contains(status)
         || state.equals("absent")
-        || SuccessBodies.mayHideState(response)) {
+        || SuccessBodies.mayHideState(call, response)) {
       return Evidence.unknown(describeResponse(response));
     }
     if (!body.hasNonNull("state")) {

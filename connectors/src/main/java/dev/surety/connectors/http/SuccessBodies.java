@@ -5,6 +5,8 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonEOFException;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.surety.sdk.connector.Call;
 import dev.surety.sdk.connector.ProviderResponse;
 import java.io.IOException;
 import java.util.Locale;
@@ -15,10 +17,19 @@ final class SuccessBodies {
   private static final Pattern STATE_FIELD =
       Pattern.compile("([\"']state[\"']|[{,]\\s*state)\\s*:");
 
+  /** Without an object around it, an unquoted name with an ordinary word is prose. */
+  private static final Pattern STATE_FIELD_IN_PROSE =
+      Pattern.compile(
+          "[\"']state[\"']\\s*:|,\\s*state\\s*:\\s*"
+              + "(?i:[\"'&]|pending|declined|aborted|absent|invalid|fail|reject|error)");
+
+  private static final Pattern OBJECT_START =
+      Pattern.compile("(?i)\\{|&(#0*123|#x0*7b|lbrace|lcub);");
+
   /** A page's scripts and attributes have states of their own. Its text can be the reply. */
   private static final Pattern SCRIPT_OR_START_TAG =
       Pattern.compile(
-          "(?is)<script\\b(?:[^<]++|<(?!/?script))*+</script"
+          "(?is)<(script|style)\\b(?:[^<]++|<(?!/?\\1))*+</\\1"
               + "|<[a-z](?:[^<>{\"']++|\"[^<>\"]*+\"|'[^<>']*+')*+>");
 
   /** These count even in a script or an attribute. */
@@ -42,7 +53,7 @@ final class SuccessBodies {
   private SuccessBodies() {}
 
   /** Whether a body that has no JSON tree has a state, or is a part of one that could have. */
-  static boolean mayHideState(ProviderResponse response) {
+  static boolean mayHideState(Call call, ProviderResponse response) {
     if (!response.getJson().isMissingNode()) {
       return false;
     }
@@ -54,8 +65,10 @@ final class SuccessBodies {
     }
     boolean isMarkup = body.startsWith("<") && body.endsWith(">");
     String text = isMarkup ? SCRIPT_OR_START_TAG.matcher(body).replaceAll("") : body;
-    if (STATE_FIELD.matcher(text).find() || UNAPPLIED_STATE_FIELD.matcher(body).find()) {
-      return !isLenientSuccess(body);
+    boolean isProse = isMarkup && !OBJECT_START.matcher(text).find();
+    if ((isProse ? STATE_FIELD_IN_PROSE : STATE_FIELD).matcher(text).find()
+        || UNAPPLIED_STATE_FIELD.matcher(body).find()) {
+      return !isLenientSuccess(call, body);
     }
     // Some receivers label a word or an id as JSON. No continuation of that could have a state.
     boolean isContainer = body.startsWith("{") || (labelledAsJson && body.startsWith("["));
@@ -65,19 +78,28 @@ final class SuccessBodies {
   }
 
   /** Whether {@code body} is one whole object whose own state, if it has one, is applied. */
-  private static boolean isLenientSuccess(String body) {
+  private static boolean isLenientSuccess(Call call, String body) {
     try (JsonParser parser = LENIENT_JSON.createParser(body)) {
       boolean isSuccess = parser.nextToken() == JsonToken.START_OBJECT;
       while (isSuccess && parser.nextToken() == JsonToken.FIELD_NAME) {
         boolean isState = parser.currentName().equals("state");
         parser.nextToken();
-        isSuccess = !isState || parser.getText().equals("applied");
+        isSuccess = !isState || isAppliedState(call, parser);
         parser.skipChildren();
       }
       return isSuccess && parser.nextToken() == null;
     } catch (IOException e) {
       return false;
     }
+  }
+
+  /** With a lookup, the provider's own states are left to it, as in strict JSON. */
+  private static boolean isAppliedState(Call call, JsonParser parser) throws IOException {
+    String state = parser.getText();
+    return state.equals("applied")
+        || (parser.currentToken() == JsonToken.VALUE_STRING
+            && call.contract().lookupLag().isEmpty()
+            && ResultStates.isApplied(call, TextNode.valueOf(state)));
   }
 
   private static boolean endsWithConnection(ProviderResponse response) {

@@ -60,8 +60,13 @@ public final class ProviderReach {
     return !findings.isEmpty();
   }
 
-  /** The successes must overlap the failures, since an outage ends for one node after another. */
+  /**
+   * The successes must overlap the failures, since an outage ends for one node after another. They
+   * may lie between two failing calls, because a hanging call can hold the only concurrency slot.
+   */
   private static @Nullable Finding findWitness(AccountCalls own, List<NodeStatus> others) {
+    FailingCalls failing = own.getFailing();
+    long failingAgeMs = Math.max(failing.getFirstAgeMs(), failing.getPrecedingAgeMs());
     for (NodeStatus other : others) {
       for (AccountCalls calls : other.getSignals().getAccountsList()) {
         SuccessfulCalls successful = calls.getSuccessful();
@@ -69,7 +74,8 @@ public final class ProviderReach {
             Math.max(MIN_OVERDUE_MS, OVERDUE_LATENCY_RATIO * successful.getLatencyMs());
         if (calls.hasSuccessful()
             && calls.getId().equals(own.getId())
-            && successful.getRecentAgeMs() + overdueMs < own.getFailing().getFirstAgeMs()
+            && overdueMs < failing.getFirstAgeMs()
+            && successful.getRecentAgeMs() + overdueMs < failingAgeMs
             && successful.getFirstAgeMs() > getLastFailureAgeMs(own.getFailing(), overdueMs)) {
           return new Finding(other.getNodeId(), overdueMs);
         }

@@ -1,6 +1,7 @@
 package dev.surety.core.reconcile;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.surety.core.effect.Attempts;
 import dev.surety.core.effect.Contracts;
@@ -77,6 +78,7 @@ final class CallRunner {
   private final Sender sender;
   private final EvidenceOutbox outbox;
   private final RefusalPoller refusalPoller;
+  private final long termStartNs;
   private int forwardingCount;
   private boolean closed;
 
@@ -85,6 +87,7 @@ final class CallRunner {
     this.context = context;
     this.state = context.state();
     this.lanes = lanes;
+    termStartNs = context.getMonotonicNs();
     refusalPoller = new RefusalPoller(context, lanes);
     sender = context.ports().process().createSender(context.ports().nodeId(), context.term());
   }
@@ -313,6 +316,9 @@ final class CallRunner {
     if (evidence.getReplayed()) {
       evidence = evidence.toBuilder().clearReplayed().build(); // Earlier releases lack the field.
     }
+    if (evidence.getInconclusive() && state.getFeatureVersion() < FeatureVersions.SECOND) {
+      evidence = evidence.toBuilder().clearInconclusive().build();
+    }
     RecordEvidence command =
         RecordEvidence.newBuilder().setOffset(call.offset()).setEvidence(evidence).build();
     if (closed) {
@@ -363,7 +369,7 @@ final class CallRunner {
       if (evidence.getResultAbridged()) {
         evidence.clearResultJson();
       }
-      evidence.clearResultAbridged().clearUnsendable().clearInconclusive();
+      evidence.clearResultAbridged().clearUnsendable();
     }
     if (call.kind() == CallKind.CALL_KIND_PREPARE) {
       evidence
@@ -458,8 +464,12 @@ final class CallRunner {
             evidence.getScope());
     if (progress.refusal == null || !progress.refusal.scope.equals(scope)) {
       RefusalLog log = context.ports().permits().getRefusalLog();
-      progress.refusal =
-          new RefusalWatch(log, scope, call.obligation().getRefusal().getElapsedMs(), nowNs);
+      long elapsedMs = call.obligation().getRefusal().getElapsedMs();
+      if (progress.refusal == null) {
+        long termAgeMs = NANOSECONDS.toMillis(nowNs - termStartNs);
+        elapsedMs += RefusalWatch.getUnwatchedMs(call.obligation(), context.getWallMs(), termAgeMs);
+      }
+      progress.refusal = new RefusalWatch(log, scope, elapsedMs, nowNs);
     }
     if (!evidence.getReplayed()) {
       refusalPoller.addWatch(lane, progress.refusal);
@@ -502,6 +512,7 @@ final class CallRunner {
     boolean abort = call.kind() == CallKind.CALL_KIND_ABORT;
     progress.abortTried |= abort;
     progress.lastCallWasAbort = abort;
+    progress.lastCallWasUnsent = kind == EvidenceKind.EVIDENCE_KIND_NOT_SENT;
     if (after.getAccepted()) {
       progress.lookedUp = !abort || kind == EvidenceKind.EVIDENCE_KIND_PENDING;
     } else if (kind == EvidenceKind.EVIDENCE_KIND_ABSENT) {

@@ -63,6 +63,7 @@ final class HeadProgress {
   boolean awaitsLapse;
 
   boolean lastCallWasAbort;
+  boolean lastCallWasUnsent;
 
   /** The end of a Retry-After that applies to this obligation alone. */
   long retryAfterEndNs = Long.MIN_VALUE;
@@ -178,10 +179,13 @@ final class HeadProgress {
   /**
    * An abort that nobody asked for would end running work, which a lookup shows as pending.
    *
-   * @param isUrgent a later abort may prove nothing, so an unanswered lookup has to suffice
+   * @param isUrgent a later abort may prove nothing, so an unanswered lookup has to suffice, but
+   *     not one that was never sent or has further pages
    */
   boolean needsLookupBeforeAbort(boolean isUrgent) {
     return lastCallWasAbort
+        || lastCallWasUnsent
+        || lastReplyWasPage
         || lastLookupStartNs < keyWindowClosedNs
         || !(isUrgent || absentSinceKeyWindow);
   }

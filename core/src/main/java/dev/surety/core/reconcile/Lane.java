@@ -3,6 +3,7 @@ package dev.surety.core.reconcile;
 import dev.surety.core.leader.WakeQueue;
 import dev.surety.core.port.PermitRequest;
 import dev.surety.core.port.PermitSource;
+import dev.surety.protocol.WaitReason;
 import org.jspecify.annotations.Nullable;
 
 /** What a leader is doing about one lane. None of it is needed for safety after the term ends. */
@@ -104,11 +105,20 @@ final class Lane {
     return pendingCount == 0
         && !inDoubt
         && (progress == null
-            || (progress.resolutionCount == 0 && progress.resolutionHoldEndNs == Long.MIN_VALUE));
+            || (!progress.awaitsDenial
+                && progress.resolutionCount == 0
+                && progress.resolutionHoldEndNs == Long.MIN_VALUE));
   }
 
   LaneRotation getRotation() {
     return isInPollReserve ? group.pollRotation : group.rotation;
+  }
+
+  /** Whether an operator's pause withholds the permit that the lane waits for. */
+  boolean isPaused() {
+    return permitWait != null
+        && permitWait.ticket != null
+        && permitWait.ticket.getWaitReason() == WaitReason.WAIT_REASON_PAUSED;
   }
 
   boolean isUnanswered() {

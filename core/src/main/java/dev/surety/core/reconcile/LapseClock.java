@@ -129,7 +129,8 @@ final class LapseClock {
     return MILLISECONDS.toNanos(Contracts.getSendLeaseMs(provider.getContract()) + pauseMs);
   }
 
-  private static long getWaitMs(Contract contract) {
+  /** Returns the time from the stop of a sender to the lapse of its attempt. */
+  static long getWaitMs(Contract contract) {
     return contract.getRequestLifetimeMs() + contract.getLookupLagMs();
   }
 

@@ -318,9 +318,13 @@ public final class Reconciler {
     }
   }
 
-  /** A lane that waits to repeat a call has had its turn, so an untracked one may replace it. */
+  /**
+   * A lane that waits to repeat a call has had its turn, and a paused one cannot use its turn in
+   * the poll reserve, so an untracked one may replace it.
+   */
   private static void recordCallWait(Lane lane, Step step) {
-    if (lane.progress != null && lane.progress.isRepetition(step) && lane.isEvictable()) {
+    boolean isRepetition = lane.progress != null && lane.progress.isRepetition(step);
+    if ((isRepetition || (lane.isInPollReserve && lane.isPaused())) && lane.isEvictable()) {
       lane.getRotation().addIdleLane(lane);
     }
   }

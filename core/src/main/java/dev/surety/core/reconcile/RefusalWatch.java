@@ -8,7 +8,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.surety.core.port.RefusalLog;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
+import java.util.List;
 
 /** Decides when the repeated refusal of one obligation is about its content, and so is final. */
 final class RefusalWatch {
@@ -36,6 +38,18 @@ final class RefusalWatch {
     this.earlierElapsedMs = earlierElapsedMs;
     firstRefusalNs = nowNs;
     log.recordFirstRefusal(scope);
+  }
+
+  /**
+   * Returns the time since the last reply, if that was a refusal. No watch measures it while the
+   * lane is evicted. The monotonic {@code termAgeMs} bounds the error from a step of the wall
+   * clock.
+   */
+  static long getUnwatchedMs(OpenObligation obligation, long nowMs, long termAgeMs) {
+    List<Evidence> replies = obligation.getHistory().getEvidenceList();
+    return !replies.isEmpty() && replies.getLast().getKind() == EvidenceKind.EVIDENCE_KIND_REFUSED
+        ? Math.clamp(nowMs - replies.getLast().getTimeMs(), 0, termAgeMs)
+        : 0;
   }
 
   /** Returns {@code refusal} with its duration, and as INVALID if it is final. */

@@ -12,6 +12,7 @@ import dev.surety.core.time.CommandDeadlines;
 import dev.surety.protocol.Attempt;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Command;
+import dev.surety.protocol.Contract;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.Outcome;
@@ -125,7 +126,7 @@ public final class ResolutionGate {
         return false;
       }
       lanes.markLane(lane);
-      resolution.onResult().accept(rejectEarlyDenial(earliestDenialNs - nowNs));
+      resolution.onResult().accept(rejectEarlyDenial(head, earliestDenialNs - nowNs));
       return true;
     }
     // This leader's calls go on meanwhile, since they can replace a reply that is lost.
@@ -175,12 +176,26 @@ public final class ResolutionGate {
     return maySenderRun ? termStartNs + LapseClock.getMaxSendDelayNs(provider) : Long.MIN_VALUE;
   }
 
-  private static CommandResult rejectEarlyDenial(long remainingNs) {
+  /**
+   * A sender can stop sooner than {@code remainingNs} assumes, and the pause of the resends then
+   * ends sooner too. The advised delay lies within the shortest possible pause.
+   */
+  private CommandResult rejectEarlyDenial(OpenObligation obligation, long remainingNs) {
+    Contract contract = context.state().getProvider(obligation).getContract();
+    long maxDelayNs = MILLISECONDS.toNanos(LapseClock.getWaitMs(contract)) + HOLD_NS / 2;
+    long delayNs =
+        contract.hasRequestLifetimeMs() ? Math.min(remainingNs, maxDelayNs) : remainingNs;
+    String worstCase =
+        delayNs < remainingNs
+            ? " (it can take up to %d s)".formatted(Math.ceilDiv(remainingNs, SECONDS.toNanos(1)))
+            : "";
     return new CommandResult.Rejected(
         ErrorCode.ERROR_CODE_CONFLICT,
         "A request can still take effect, or its effect may not be visible yet. Try again in "
-            + Math.ceilDiv(remainingNs, SECONDS.toNanos(1))
-            + " s, or resolve the obligation as outcome_unknown and then record your finding");
+            + Math.ceilDiv(delayNs, SECONDS.toNanos(1))
+            + " s"
+            + worstCase
+            + ", or resolve the obligation as outcome_unknown and then record your finding");
   }
 
   /** Lookups and aborts are not committed, so only their timeout shows that they have ended. */

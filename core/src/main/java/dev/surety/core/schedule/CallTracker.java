@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * to any node.
  */
 final class CallTracker {
-  private static final int MIN_FAILURE_COUNT = 3;
+  static final int MIN_FAILURE_COUNT = 3;
   private static final int RECENT_SUCCESS_COUNT = 5;
   private static final int MAX_ENTRY_COUNT = 4096;
   private static final int MAX_LISTED_ACCOUNT_COUNT = 16;
@@ -52,6 +52,7 @@ final class CallTracker {
     final List<String> streams = new ArrayList<>(MIN_FAILURE_COUNT);
     int suspectCount;
     long failingSinceNs;
+    long precedingStartNs;
     long lastFailedStartNs = Timing.DISTANT_PAST;
     long unansweredStartNs = Timing.DISTANT_PAST;
   }
@@ -132,6 +133,7 @@ final class CallTracker {
     if (history.suspectCount == MIN_FAILURE_COUNT) {
       FailingCalls.Builder failing =
           calls.getFailingBuilder().setFirstAgeMs(toAgeMs.applyAsLong(history.failingSinceNs));
+      failing.setPrecedingAgeMs(toAgeMs.applyAsLong(history.precedingStartNs));
       if (history.lastFailedStartNs != Timing.DISTANT_PAST) {
         failing.setLastFailedAgeMs(toAgeMs.applyAsLong(history.lastFailedStartNs));
       }
@@ -172,6 +174,8 @@ final class CallTracker {
     if (++history.suspectCount == MIN_FAILURE_COUNT) {
       history.failingSinceNs = startNs;
       failingAccounts.put(key, history);
+    } else {
+      history.precedingStartNs = startNs;
     }
   }
 

@@ -20,6 +20,8 @@ final class FairQueue {
     NORMAL,
     /** Other classes are served only if no doubt waits. */
     DOUBTS_FIRST,
+    /** Doubts are served only if no other class waits. */
+    DOUBTS_LAST,
     /** Each quantum is 1. */
     ALTERNATING
   }
@@ -121,10 +123,12 @@ final class FairQueue {
     if (mode == Mode.DOUBTS_FIRST) {
       servedCounts[0] = 0; // DOUBT is the first class.
     }
+    boolean skipsDoubts = mode == Mode.DOUBTS_LAST && getStreamCount() > doubts.size();
+    boolean usesQuanta = mode == Mode.NORMAL || mode == Mode.DOUBTS_LAST;
     while (size > 0) {
-      for (int index = 0; index < CLASSES.length; index++) {
+      for (int index = skipsDoubts ? 1 : 0; index < CLASSES.length; index++) {
         Waiter waiter =
-            servedCounts[index] < (mode == Mode.NORMAL ? CLASSES[index].quantum : 1)
+            servedCounts[index] < (usesQuanta ? CLASSES[index].quantum : 1)
                 ? findFirst(CLASSES[index], nowNs)
                 : null;
         if (waiter != null) {

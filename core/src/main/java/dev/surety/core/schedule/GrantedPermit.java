@@ -169,6 +169,7 @@ final class GrantedPermit implements Permit {
     innermostScope.defaultLimit.recordCall(commitEndNs - grantNs, nowNs - commitEndNs);
     for (Scope scope = innermostScope; scope != null; scope = scope.parent) {
       scope.recordEnd(nowNs);
+      scope.health.recordCallEnd(failed);
     }
     if (failed) {
       getAccountOrProvider(nowNs).stallDetector.recordFailure(target, monitored, startNs);

@@ -209,7 +209,7 @@ final class PermitScheduler {
     }
     Waiter waiter =
         availableCount > scope.awaitedCount
-            ? queue.poll(nowNs, scope.health.getQueueMode(nowNs))
+            ? queue.poll(nowNs, scope.health.getQueueMode(scope.getLimit(), nowNs))
             : queue.pollAdmitted(nowNs);
     if (waiter == null) {
       return false;

@@ -29,6 +29,10 @@ final class ScopeHealth {
   private long lastFirstSendNs = Timing.DISTANT_PAST;
   private long failureCount;
   private long consecutiveFailureCount;
+
+  /** Unlike the counts above, this includes the failures that only an inner scope records. */
+  private long unansweredCount;
+
   private final DistinctStreams failedStreams = new DistinctStreams();
 
   /**
@@ -69,16 +73,30 @@ final class ScopeHealth {
   /**
    * An open breaker probes with doubts, because a first send that fails is one more. A rare first
    * send keeps doubts that always fail from holding the breaker open.
+   *
+   * <p>Under a concurrency limit, other lanes follow the first failures. Retries would hold a slot
+   * for one call_timeout each, and not show whether the lane or this node is at fault.
    */
-  FairQueue.Mode getQueueMode(long nowNs) {
+  FairQueue.Mode getQueueMode(ScopeLimit limit, long nowNs) {
+    if (!hasFault()) {
+      boolean defersDoubts =
+          limit.hasConcurrency()
+              && unansweredCount > 0
+              && unansweredCount < CallTracker.MIN_FAILURE_COUNT;
+      return defersDoubts ? FairQueue.Mode.DOUBTS_LAST : FairQueue.Mode.NORMAL;
+    }
     if (fault != ScopeFault.SCOPE_FAULT_CIRCUIT_OPEN) {
-      return hasFault() ? FairQueue.Mode.ALTERNATING : FairQueue.Mode.NORMAL;
+      return FairQueue.Mode.ALTERNATING;
     }
     long sendNs = Math.max(faultStartNs, lastFirstSendNs);
     long intervalNs =
         Math.clamp(
             3 * (sendNs - faultStartNs), MIN_SEND_PROBE_INTERVAL_NS, MAX_SEND_PROBE_INTERVAL_NS);
     return nowNs < sendNs + intervalNs ? FairQueue.Mode.DOUBTS_FIRST : FairQueue.Mode.ALTERNATING;
+  }
+
+  void recordCallEnd(boolean failed) {
+    unansweredCount = failed ? unansweredCount + 1 : 0;
   }
 
   void recordFirstSend(long nowNs) {

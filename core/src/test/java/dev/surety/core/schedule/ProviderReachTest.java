@@ -25,6 +25,7 @@ class ProviderReachTest extends SchedulingFixture {
   private static final int NODE_COUNT = 3;
   private static final Reply APPLIED = new Reply(EvidenceKind.EVIDENCE_KIND_APPLIED, 0.02);
   private static final Reply TIMEOUT = new Reply(EvidenceKind.EVIDENCE_KIND_UNKNOWN, 2);
+  private static final Reply HANGING = new Reply(EvidenceKind.EVIDENCE_KIND_UNKNOWN, 10);
   private static final List<AccountId> ACCOUNTS =
       List.of(AccountId.newBuilder().setProvider("p").build());
 
@@ -58,22 +59,51 @@ class ProviderReachTest extends SchedulingFixture {
   @ValueSource(ints = {1, 2})
   void findsANodeWhoseHangingCallsHoldEveryConcurrencySlot(int concurrency) {
     startCluster(NODE_COUNT, createProvider().setLimit(createConcurrencyLimit(concurrency)));
-    var hanging = new Reply(EvidenceKind.EVIDENCE_KIND_UNKNOWN, 10);
     List<String> appliedStreams = new ArrayList<>();
     lanes.provider =
         request -> {
           if (request.stream().startsWith("1-")) {
-            return hanging;
+            return HANGING;
           }
           appliedStreams.add(request.stream());
           return APPLIED;
         };
 
-    runLoad(45, 10);
+    runLoad(29, 10); // The third call has not timed out yet.
+    assertThat(accusedIndexes).containsExactly(1);
+    runLoad(16, 10);
 
     assertThat(appliedStreams.size()).isGreaterThan(200);
-    runLoad(135, 10); // Three streams have to fail, one call_timeout after another.
+    runLoad(135, 10);
     assertThat(accusedIndexes).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void hangingLaneUnderAConcurrencyLimitAccusesNoNodeAndIsRetried(int concurrency) {
+    startCluster(NODE_COUNT, createProvider().setLimit(createConcurrencyLimit(concurrency)));
+    lanes.provider = request -> request.stream().equals("bad") ? HANGING : APPLIED;
+    lanes.addLane(1, "bad");
+
+    runLoad(120, 10);
+
+    assertThat(accusedIndexes).isEmpty();
+    assertThat(lanes.log.calls())
+        .filteredOn(call -> call.request().stream().equals("bad"))
+        .hasSizeGreaterThan(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void outageUnderAConcurrencyLimitAccusesNoNode(int concurrency) {
+    startCluster(NODE_COUNT, createProvider().setLimit(createConcurrencyLimit(concurrency)));
+    for (int round = 0; round < 30; round++) {
+      lanes.provider = request -> APPLIED;
+      runLoad(60, 10);
+      assertThat(accusedIndexes).as("round %d", round).isEmpty();
+      lanes.provider = request -> HANGING;
+      runLoad(1 + 4 * round, 10);
+    }
   }
 
   @Test
