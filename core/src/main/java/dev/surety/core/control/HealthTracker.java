@@ -155,7 +155,12 @@ final class HealthTracker {
     Comparison response = compareNodes(nodeId, observed, id -> responsesMs.getOrDefault(id, 0));
     Comparison stall =
         compareNodes(nodeId, observed, id -> observed.getNode(id).getSignals().getStallMs());
-    Comparison commit = compareNodes(nodeId, observed, commits::getMeanCommitMs);
+    // A node that commits nothing would need at least its response time.
+    Comparison commit =
+        compareNodes(
+            nodeId,
+            observed,
+            id -> Math.max(commits.getMeanCommitMs(id), responsesMs.getOrDefault(id, 0)));
     boolean respondsSlowly = response.isOutlier(MIN_SLOW_MS);
     // A probe waits for a core once, and a commit many times.
     boolean isSlow =

@@ -30,6 +30,7 @@ class HealthTrackerTest {
 
   private final HealthTracker tracker = new HealthTracker();
   private Map<String, Integer> workerVersions = Map.of();
+  private int syncMs;
   private long nowNs;
 
   @Test
@@ -110,6 +111,22 @@ class HealthTrackerTest {
     assertThat(tracker.getSickReasons()).isEmpty();
   }
 
+  @Test
+  void onlyActiveLeaderIsNotSickForASlownessOfAllNodes() {
+    syncMs = 600;
+
+    observeCommits(/* stallMsOfB= */ 60, /* otherCommitMs= */ 0);
+
+    assertThat(tracker.getSickReasons()).isEmpty();
+  }
+
+  @Test
+  void onlyActiveLeaderThatIsStarvedOfCpuIsSick() {
+    observeCommits(/* stallMsOfB= */ 60, /* otherCommitMs= */ 0);
+
+    assertThat(tracker.getSickReasons()).containsOnlyKeys("b");
+  }
+
   private void observeCommits(int stallMsOfB, long otherCommitMs) {
     for (int step = 1; step <= 100; step++) {
       var nodes = new TreeMap<String, NodeStatus>();
@@ -121,13 +138,13 @@ class HealthTrackerTest {
     }
   }
 
-  private static NodeStatus createLeaderStatus(
+  private NodeStatus createLeaderStatus(
       String nodeId, int commitCount, int stallMs, long commitMs) {
     return NodeStatus.newBuilder()
         .setNodeId(nodeId)
         .setJoined(true)
         .setMetadataLeaderId("a")
-        .setSignals(HealthSignals.newBuilder().setStallMs(stallMs))
+        .setSignals(HealthSignals.newBuilder().setStallMs(stallMs).setSyncMs(syncMs))
         .addReplicas(
             ReplicaStatus.newBuilder()
                 .setPartition(nodeId.charAt(0) - 'a')
