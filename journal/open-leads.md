@@ -9,7 +9,6 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Memory | A worker of another SDK or of 0.2.0 can send one result with millions of small outputs or attributes, which the node parses whole |
 | Replication | The scrub once found a divergent replica, after a hung disk, a snapshot install and power losses. That was on 0.2.0. [Twelve more runs and a search](bugs/scrub-found-a-divergent-replica.md) found no cause, and the harness was not ruled out |
 | Network | HTTP responses have no checksum without TLS |
-| Replication | A spill on a hung disk still blocked its event loop for 6 to 12 s (seen once). A sole active leader always passes the starvation rule's commit ratio, and no real run has shown that this rule fires |
 | Restore | The rules for races are probably off for a backlog that runs under feature version 1. A stray directory may end a forced recovery before its commit. A node that was force-recovered in isolation ends a healthy cluster, whose error advises discarding the good data |
 | Restore | Withholding varies: 42 of 620, 279 of 407, 26 of 701 and 69 of 850 restored obligations ended as `outcome_unknown`, before the rule for resent obligations added more. Idle event loops read secrets, also on a hanging file system |
 | Deploys | A partition that first sees only one of two builds orders them by connection. More than 32 builds, and builds across a restore, are untested |
@@ -20,7 +19,6 @@ Model testers named these. None is reproduced on real processes unless it says s
 
 | Check | Gap |
 |---|---|
-| The consensus simulation | `hasLostDiscardedLogs` skips the whole recovery check. Discarded replicas count as holders of an entry. `canRefuse` reads the product's own token history |
 | `RestoreChecker` | `sharedKeys` excuses `outcome_unknown` even where the contract can prove absence. It models no racing timers or supersede keys |
 | `DeployChecker` and the simulated operator | They compare versions but not builds, and never skip a rebuild |
 

@@ -5,11 +5,12 @@
   The two overwrote acknowledged entries, and current nodes exited with "index of a new entry".
 - **Cause:** the old process had the replacement's disk id, and a token that the upgraded node had never seen. So it looked like the replacement after a rollback.
 - **Fix:** until feature version 2, each run adds its run id to `checked_disk_ids`, which 0.2.0 keeps and reports. `LegacyFence` takes a disk for that of the newest run only if it lists that id.
-  The source of an image never does. A replica keeps 16 run ids, in front of the disk ids, because both releases drop the front of the list first.
+  The source of an image never does. A replica keeps 128 run ids, in front of the disk ids, because both releases drop the front of the list first.
 - **Sibling:** a process of 0.2.0 that was replaced from its image during its own disk check is now refused too.
 - **Runs without a state** cannot store their id. If one dies in its check, its successor repeats its token, which counts as well.
+- **Failed attempt:** 16 run ids did not cover a crash loop before a rollback, and stalled seed 41433.
 - **Rejected design:** the replacement tells its peers the tokens that it has replaced. If the image is older than the hung process and the third node has rebooted, nobody has that token.
 - **Tests:** `ConsensusScenarioTest.unseenProcessOfThePreviousReleaseIsRefusedAfterAReplacementOnItsImage` and `...OnAnOlderImage`, `replacementOnAnImageRestartsAndGoesBackWhileAPeerIsDown`, three in `RunFenceTest`, and the mutant `ADMITS_THE_SOURCE_OF_AN_IMAGE`.
   The script fails on `592f4616` and passes now. On real processes, a node that restarted and went back to 0.2.0 while a peer was down was admitted by that peer.
-- **Cost:** two optional fields, and up to 260 bytes in a replica's state. A replica also [refuses a current process](upgraded-replica-refuses-a-current-process-of-0-2-0.md) of 0.2.0 if it has missed the rollback, and also
-  16 restarts before it, or the loss and return of all of that node's replicas after it (seed 18618).
+- **Cost:** two optional fields, and 16 bytes in a replica's state for each start during the upgrade. A replica also [refuses a current process](upgraded-replica-refuses-a-current-process-of-0-2-0.md) of 0.2.0 if it has missed the rollback, and also
+  128 restarts before it, or the loss and return of all of that node's replicas after it (seed 18618).

@@ -510,6 +510,24 @@ class DiskTrustTest extends ClusterTestBase {
   }
 
   @Test
+  void discardedLogsThatAreSuspendedAgainDuringTheirCheckAreRebuilt() throws Exception {
+    startAll();
+    cluster.pinLeader("a");
+    cluster.verifyReplicas("a", "b", "c");
+    cluster.crashNode("c");
+    discardRunningLogs("a", "b");
+
+    for (String nodeId : List.of("a", "b")) {
+      cluster.getNode(nodeId).suspendLog(TestCluster.GROUP_ID);
+      cluster.reopenLog(nodeId);
+    }
+    cluster.unpinLeader();
+    cluster.startNodes("c");
+
+    cluster.verifyReplicas("a", "b", "c");
+  }
+
+  @Test
   void twoDiscardedLogsAreNotRebuiltFromOneThatLacksTheirEntries() throws Exception {
     startAll();
     cluster.crashNode("c");

@@ -281,10 +281,14 @@ public final class DiskCheck {
   /**
    * Returns a bound on everything that this node has voted for or acknowledged in the group, or
    * null if the replica knows none. Requires a closed core. A sole voter has asked nobody, so its
-   * disk may be an old copy.
+   * disk may be an old copy. A replica in its check has added nothing to the earlier bound.
    */
   public @Nullable VoteFloor findVoteFloor() {
-    return hasCompleteLog() && !isOnlyVoterOf(core.getVoters())
+    if (passedVerdict == null) {
+      return ports.getSuspendedFloor();
+    }
+    boolean isBounded = hasCompleteLog() || (isTrusted && hasReachedFloor && recoveryTerm == 0);
+    return isBounded && !isOnlyVoterOf(core.getVoters())
         ? new VoteFloor(core.getTerm(), core.getLog().getLastPosition())
         : null;
   }

@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class LegacyFence {
   private static final int MAX_TOKEN_COUNT = 32;
-  private static final int MAX_RUN_ID_COUNT = 16;
+
+  /** Covers a crash loop before a rollback, which a peer that is down misses. */
+  private static final int MAX_RUN_ID_COUNT = 128;
 
   /** The last report and the last request of one connection. */
   private static final class Connection {

@@ -175,16 +175,16 @@ class RunFenceTest {
     ReplicaState.Builder state = ReplicaState.newBuilder();
     assertThat(LegacyFence.recordOwnRun(state, 1).getCheckedDiskIdsList()).isEmpty();
     state.addCheckedDiskIds(OLD_DISK_ID);
-    LongStream.rangeClosed(1, 40).forEach(runId -> LegacyFence.recordOwnRun(state, runId));
+    LongStream.rangeClosed(1001, 1200).forEach(runId -> LegacyFence.recordOwnRun(state, runId));
 
     DiskMarker copy = DiskMarker.newBuilder().setDiskId(DISK_ID).build();
     DiskProofs.recordCheck(state, copy, 10, LogPositions.of(0, 0));
 
-    assertThat(state.getCheckedDiskIdsList()).endsWith(39L, 40L, OLD_DISK_ID, DISK_ID);
-    assertThat(LegacyFence.recordOwnRun(state, 40).getCheckedDiskIdsList())
-        .hasSize(18)
-        .startsWith(25L)
-        .endsWith(39L, 40L, OLD_DISK_ID, DISK_ID);
+    assertThat(state.getCheckedDiskIdsList()).endsWith(1199L, 1200L, OLD_DISK_ID, DISK_ID);
+    assertThat(LegacyFence.recordOwnRun(state, 1200).getCheckedDiskIdsList())
+        .hasSize(130)
+        .startsWith(1073L)
+        .endsWith(1199L, 1200L, OLD_DISK_ID, DISK_ID);
   }
 
   @Test

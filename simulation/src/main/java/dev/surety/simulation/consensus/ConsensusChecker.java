@@ -23,11 +23,17 @@ final class ConsensusChecker {
   /** {@code commitTerm} is the term of the leader that committed the entry. */
   private record CommittedEntry(LogEntry entry, long commitTerm) {}
 
+  /** {@code runId} is of the process that discarded it. */
+  record DiscardedLog(LogDisk disk, long runId) {}
+
   /** The one node whose disk may lack what it has acknowledged, until it has caught up. */
   @Nullable String faultyDiskId;
 
   /** By node id, the replicas that discard their logs at once, until each has caught up. */
   final Map<String, ReplicaProcess> discardedReplicas = new HashMap<>();
+
+  /** By node id, what each of {@link #discardedReplicas} had when it discarded its log. */
+  final Map<String, DiscardedLog> discardedLogs = new HashMap<>();
 
   /** The nodes whose replica has been out of quarantine at least once. */
   final Set<String> readyIds = new HashSet<>();
@@ -82,6 +88,7 @@ final class ConsensusChecker {
         && getMachine.apply(core.getNodeId()) == process.machine
         && !process.machine.hasUncheckedPredecessor) {
       discardedReplicas.computeIfPresent(core.getNodeId(), (_, old) -> old == process ? old : null);
+      discardedLogs.keySet().retainAll(discardedReplicas.keySet());
       readyIds.add(core.getNodeId());
       faultyDiskId = core.getNodeId().equals(faultyDiskId) ? null : faultyDiskId;
     }
@@ -124,13 +131,15 @@ final class ConsensusChecker {
     }
   }
 
-  /** A majority's disks have the last committed entry, and by log matching all earlier ones. */
+  /** A majority has stored the last committed entry, and by log matching all earlier ones. */
   private void checkDurability(List<String> voterIds) {
     int holderCount = 0;
     for (String voterId : voterIds) {
+      LogEntry entry = committed.getLast().entry();
+      DiscardedLog discarded = discardedLogs.get(voterId);
       if (voterId.equals(faultyDiskId)
-          || discardedReplicas.containsKey(voterId)
-          || getMachine.apply(voterId).disk.containsEntry(committed.getLast().entry())) {
+          || (discarded != null && discarded.disk().containsEntry(entry))
+          || getMachine.apply(voterId).disk.containsEntry(entry)) {
         holderCount++;
       }
     }

@@ -1,14 +1,17 @@
 package dev.surety.simulation.consensus;
 
-import dev.surety.raft.consensus.LogPositions;
+import static dev.surety.raft.consensus.LogPositions.ORDER;
+
 import dev.surety.raft.consensus.Quorums;
-import dev.surety.raft.proto.ReplicaState;
-import dev.surety.raft.proto.TokenHistory;
+import dev.surety.raft.proto.Voters;
 import dev.surety.simulation.cluster.Timeline;
+import dev.surety.simulation.consensus.ConsensusChecker.DiscardedLog;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -147,25 +150,37 @@ final class ConsensusFaults {
   }
 
   /**
-   * Returns whether the group has to wait for a forced recovery: a replica that discarded its log
-   * has forgotten where that ended, or no voter's log is as new.
+   * Returns whether the group rightly waits for a forced recovery: most of its old, new or placed
+   * voters have discarded their logs, and have since restarted or had a newer log than any voter
+   * has now. A replica has to say so, unless it waits for a deleted one, whose node would answer.
    */
-  boolean hasLostDiscardedLogs() {
+  boolean awaitsForcedRecovery() {
     List<ReplicaProcess> processes = group.listProcesses();
-    return group.checker.discardedReplicas.size() > 1
-        && processes.stream()
-            .filter(each -> group.checker.discardedReplicas.containsKey(each.machine.nodeId))
-            .map(ReplicaProcess::getSuspendedFloor)
-            .allMatch(
-                floor ->
-                    floor == null
-                        || processes.stream()
-                            .filter(
-                                each ->
-                                    Quorums.listMembers(each.getCore().getVoters())
-                                        .contains(each.machine.nodeId))
-                            .map(each -> each.getCore().getLog().getLastPosition())
-                            .allMatch(last -> LogPositions.isOlder(last, floor.log())));
+    Voters voters =
+        processes.stream()
+            .max(Comparator.comparing(each -> each.machine.disk.getLastPosition(), ORDER))
+            .map(each -> each.getCore().getVoters())
+            .orElseThrow();
+    List<String> lostIds =
+        group.checker.discardedLogs.keySet().stream().filter(id -> isLogLost(id, voters)).toList();
+    return Stream.of(voters.getNodeIdsList(), voters.getOldNodeIdsList(), owner.getReplicaIds())
+            .anyMatch(ids -> ids.stream().filter(lostIds::contains).count() > ids.size() / 2)
+        && (Quorums.listMembers(voters).stream()
+                .anyMatch(id -> group.getMachine(id).process == null)
+            || processes.stream()
+                .map(each -> String.valueOf(each.getQuarantineReason()))
+                .anyMatch(
+                    reason -> reason.matches(".*(force a recovery|has the change of voters).*")));
+  }
+
+  private boolean isLogLost(String nodeId, Voters voters) {
+    DiscardedLog discarded = Objects.requireNonNull(group.checker.discardedLogs.get(nodeId));
+    ReplicaProcess process = group.getMachine(nodeId).process;
+    return process == null
+        || process.getRunId() != discarded.runId()
+        || Quorums.listMembers(voters).stream()
+            .map(id -> group.getMachine(id).disk.getLastPosition())
+            .allMatch(last -> ORDER.compare(last, discarded.disk().getLastPosition()) < 0);
   }
 
   private void isolateMachine(Machine machine) {
@@ -245,34 +260,30 @@ final class ConsensusFaults {
       replacement.disk = machine.disk.copy();
       replacement.hasCopiedFiles = timeline.drawChance(0.5);
     }
-    owner.getReplicaIds().stream()
-        .filter(id -> canRefuse(group.getMachine(id), process, isImage))
-        .forEach(replacement.fencingPeerIds::add);
+    boolean isChecked = process.getQuarantineReason() == null;
+    for (String peerId : owner.getReplicaIds()) {
+      Machine peer = group.getMachine(peerId);
+      if (!canRefuse(peer, process)) {
+        continue;
+      }
+      // A process of release 0.2.0 differs from a run on its image by its token, or by a run id.
+      if (!(isImage && process.isLegacy())
+          || (isChecked && peer.disk.receivedTokens.contains(process.getSentToken()))) {
+        replacement.fencingPeerIds.add(peerId);
+      } else if (isChecked || machine.disk.getLastIndex() > 0) {
+        replacement.fencingPeerIds.add(peerId);
+        replacement.runIdFencingPeerIds.add(peerId);
+      }
+    }
     owner.startReplica(replacement);
   }
 
-  /**
-   * Release 0.2.0 refuses no process. A process of that release differs from a run on an image of
-   * its disk only for a peer that has seen its token.
-   */
-  private boolean canRefuse(Machine peer, ReplicaProcess replaced, boolean isImage) {
-    ReplicaProcess process = peer.process;
-    if (owner.isMoving()
-        || !owner.isPlaced(replaced.machine)
-        || process == null
-        || process.isLegacy()) {
-      return false;
-    }
-    ReplicaState held = peer.disk.state;
-    ReplicaState own = replaced.getState();
-    return !(isImage && replaced.isLegacy())
-        || (replaced.getQuarantineReason() == null
-            && held != null
-            && own != null
-            && held.getTokenHistoriesOrDefault(
-                    replaced.machine.nodeId, TokenHistory.getDefaultInstance())
-                .getTokensList()
-                .contains(own.getToken()));
+  /** Release 0.2.0 refuses no process, and a replica that is no voter can miss a replacement. */
+  private boolean canRefuse(Machine peer, ReplicaProcess replaced) {
+    return !owner.isMoving()
+        && owner.isPlaced(replaced.machine)
+        && peer.process != null
+        && !peer.process.isLegacy();
   }
 
   private void reconnectPredecessor(Machine machine) {

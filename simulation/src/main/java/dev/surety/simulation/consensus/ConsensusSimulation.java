@@ -95,14 +95,16 @@ public final class ConsensusSimulation {
   private void checkRecovery() {
     timeline.repeatWhile(() -> true, 500, () -> group.listMachines().forEach(owner::startReplica));
     timeline.runFor(MAX_FAULT_DELAY_MS);
-    if (faults.hasLostDiscardedLogs()) {
-      return;
-    }
-    waitUntil("the voters change", () -> !owner.isMoving());
+    waitUntil("the voters change", () -> !owner.isMoving() || faults.awaitsForcedRecovery());
     long index = checker.getCommitIndex() + 2;
     waitUntil(
         "every voter commits",
-        () -> owner.getReplicaIds().stream().allMatch(id -> hasRecovered(id, index)));
+        () ->
+            owner.getReplicaIds().stream().allMatch(id -> hasRecovered(id, index))
+                || faults.awaitsForcedRecovery());
+    if (faults.awaitsForcedRecovery()) {
+      return;
+    }
     int termCount = checker.getTermCount();
     long earlierReadCount = readCount;
     timeline.runFor(STABLE_DURATION_MS);

@@ -63,6 +63,9 @@ final class GroupOwner {
     process.suspendReplica(
         mayResume -> {
           if (discardsLog) {
+            group.checker.discardedLogs.put(
+                machine.nodeId,
+                new ConsensusChecker.DiscardedLog(machine.disk.copy(), process.getRunId()));
             machine.disk.clearReplica(NodeDisk.LOST_STATE);
           }
           StartMode mode = mayResume && !discardsLog ? StartMode.RESUMED : StartMode.CHECKED;

@@ -1,14 +1,17 @@
 package dev.surety.simulation.consensus;
 
 import dev.surety.raft.consensus.LogEntry;
+import dev.surety.raft.consensus.LogPositions;
 import dev.surety.raft.consensus.RecoveredState;
 import dev.surety.raft.proto.DiskMarker;
 import dev.surety.raft.proto.LogPosition;
 import dev.surety.raft.proto.ReplicaState;
 import dev.surety.raft.proto.Voters;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,9 @@ final class LogDisk {
   /** Grows with each write, like the position in a write-ahead log. */
   long logEnd;
 
+  /** The tokens that this release has confirmed, or found on the disk. Only faults read them. */
+  final Set<Long> receivedTokens = new HashSet<>();
+
   private final List<LogEntry> entries = new ArrayList<>();
   private long firstIndex = 1;
 
@@ -35,6 +41,7 @@ final class LogDisk {
     copy.marker = marker;
     copy.damageCount = damageCount;
     copy.logEnd = logEnd;
+    copy.receivedTokens.addAll(receivedTokens);
     copy.entries.addAll(entries);
     copy.firstIndex = firstIndex;
     return copy;
@@ -46,6 +53,13 @@ final class LogDisk {
 
   long getLastIndex() {
     return firstIndex + entries.size() - 1;
+  }
+
+  LogPosition getLastPosition() {
+    LogPosition base = snapshot == null ? LogPosition.getDefaultInstance() : snapshot.position();
+    return entries.isEmpty()
+        ? base
+        : LogPositions.selectNewer(base, LogPositions.of(entries.getLast().term(), getLastIndex()));
   }
 
   LogEntry getEntry(long index) {
@@ -69,6 +83,7 @@ final class LogDisk {
 
   void clearReplica(@Nullable ReplicaState newState) {
     state = newState;
+    receivedTokens.clear();
     snapshot = null;
     resetLog(1);
   }

@@ -31,6 +31,9 @@ final class Machine {
   /** During an upgrade, the peers that {@link #predecessor} may reach. */
   final Set<String> fencingPeerIds = new HashSet<>();
 
+  /** Those of {@link #fencingPeerIds} that need a run id from this machine's process. */
+  final Set<String> runIdFencingPeerIds = new HashSet<>();
+
   /** {@link #predecessor} was in its disk check, so it may still become the newest run. */
   boolean hasUncheckedPredecessor;
 

@@ -9,6 +9,7 @@ import dev.surety.raft.consensus.RaftMessage;
 import dev.surety.raft.consensus.VoteFloor;
 import dev.surety.raft.proto.DiskReport;
 import dev.surety.raft.proto.DiskReportRequest;
+import dev.surety.raft.proto.HeldToken;
 import dev.surety.raft.proto.KnownRuns;
 import dev.surety.raft.proto.ReplicaState;
 import dev.surety.raft.trust.DiskCheck;
@@ -49,6 +50,7 @@ final class ReplicaProcess implements DiskCheckPorts {
   /** The runs that the last request of a process of release 0.2.0 would have named. */
   private KnownRuns unsentRuns = KnownRuns.getDefaultInstance();
 
+  private long sentToken;
   private long wakeNs = Long.MAX_VALUE;
   private long resumeNs;
   private boolean isStopping;
@@ -73,6 +75,11 @@ final class ReplicaProcess implements DiskCheckPorts {
     disk = suspended == null ? openDisk() : suspended.disk;
     isLegacy = suspended == null && machine.hasLegacyRelease;
     suspendedFloor = suspended == null ? null : suspended.check.findVoteFloor();
+    if (!isLegacy && machine.disk.state != null) {
+      for (HeldToken held : machine.disk.state.getHeldTokensMap().values()) {
+        machine.disk.receivedTokens.add(held.getToken());
+      }
+    }
     storage = new SimulatedStorage(this, machine);
     snapshots = new SimulatedSnapshots(this, machine, listener);
     if (machine.disk.snapshot != null) {
@@ -155,6 +162,11 @@ final class ReplicaProcess implements DiskCheckPorts {
 
   boolean isLegacy() {
     return isLegacy;
+  }
+
+  /** Returns the token of this process's last request, or 0. */
+  long getSentToken() {
+    return sentToken;
   }
 
   /** Returns the run id by which this process knows {@code peer}. */
@@ -335,6 +347,7 @@ final class ReplicaProcess implements DiskCheckPorts {
       String nodeId, DiskReportRequest.Builder request, Consumer<@Nullable DiskReport> onReport) {
     var reply = new CompletableFuture<@Nullable DiskReport>();
     reply.thenAccept(report -> schedule(0, () -> onReport.accept(report)));
+    sentToken = request.getToken();
     ReplicaProcess peer = group.findConnectedProcess(machine, nodeId);
     timeline.schedule(peer == null ? 0 : REQUEST_TIMEOUT_NS, () -> reply.complete(null));
     if (isLegacy) {
@@ -353,11 +366,15 @@ final class ReplicaProcess implements DiskCheckPorts {
       CompletableFuture<@Nullable DiskReport> reply) {
     String senderId = sender.machine.nodeId;
     Consumer<@Nullable DiskReport> sendReply =
-        report ->
-            group.network.sendMessage(
-                machine.nodeId,
-                senderId,
-                () -> reply.complete(report == null ? null : sender.receiveReport(this, report)));
+        report -> {
+          if (report != null && !isLegacy && machine.disk.state != null) {
+            machine.disk.receivedTokens.add(request.getToken());
+          }
+          group.network.sendMessage(
+              machine.nodeId,
+              senderId,
+              () -> reply.complete(report == null ? null : sender.receiveReport(this, report)));
+        };
     request.setKnownRuns(receiveRuns(sender, request.getKnownRuns()));
     if (isLegacy) {
       request.clearIsSeal();

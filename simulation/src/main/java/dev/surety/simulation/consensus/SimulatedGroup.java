@@ -133,6 +133,7 @@ final class SimulatedGroup {
   void startProcess(Machine machine, KnownVoters voters) {
     if (machine.hasLegacyRelease) {
       removeFencingPeer(machine);
+      machine.fencingPeerIds.removeAll(machine.runIdFencingPeerIds);
     }
     machine.process = new ReplicaProcess(this, machine, voters);
     announceConnection(machine.nodeId, true);

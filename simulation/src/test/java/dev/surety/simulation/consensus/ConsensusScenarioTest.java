@@ -242,6 +242,33 @@ class ConsensusScenarioTest {
     assertThat(getCore("c").getLeaderId()).isNull();
   }
 
+  /**
+   * Without the entry, this is a replacement whose dead predecessor was the last to start a check.
+   */
+  @Test
+  void processOfThePreviousReleaseThatWasReplacedDuringItsCheckCannotPassIt() {
+    switchRelease("b", /* isLegacy= */ true);
+    cutLinks("a", "b");
+    replaceDisk("a", new LogDisk());
+    restartReplica("a", /* isLegacy= */ true);
+    Machine replaced = replaceMachine("a", /* isLegacy= */ true, new LogDisk());
+    LogDisk image = group.getMachine("c").disk.copy();
+    cutLinks("b", "ac");
+    commitEntry("ac");
+    replaceDisk("c", image);
+
+    group.network.restoreLinks();
+    group.getMachine("a").fencingPeerIds.addAll(List.of("b", "c"));
+    group.connectPredecessor(group.getMachine("a"), List.of("b", "c"));
+    startReplicas();
+    timeline.runFor(30_000);
+
+    assertThat(replaced.process.getQuarantineReason()).contains("waiting for c");
+    assertThat(getQuarantineReason("c")).contains("waiting for a");
+    group.stopPredecessor(group.getMachine("a"));
+    verifyRecovery();
+  }
+
   @Test
   void replacedProcessExitsBesideAPeerOfThePreviousRelease() {
     switchRelease("c", /* isLegacy= */ true);

@@ -45,6 +45,11 @@ class ConsensusSimulationTest {
   }
 
   @Test
+  void recoversFromDiscardingTwoEmptyLogs() {
+    assertThat(ConsensusSimulation.runSeed(9_325).get("entries")).isPositive();
+  }
+
+  @Test
   void repeatsASeedExactly() {
     for (long seed = 0; seed < 10; seed++) {
       assertThat(ConsensusSimulation.runSeed(seed)).isEqualTo(ConsensusSimulation.runSeed(seed));

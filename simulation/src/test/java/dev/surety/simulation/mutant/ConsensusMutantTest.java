@@ -144,6 +144,12 @@ class ConsensusMutantTest extends MutantTest {
             runScenario(
                 "unseenProcessOfThePreviousReleaseIsRefusedAfterAReplacementOnAnOlderImage")),
         new Mutant(
+            "ADMITS_EVERY_PROCESS_IN_ITS_CHECK",
+            "raft.trust.LegacyFence",
+            "!hasNewestDisk && !hasNewestToken",
+            "false",
+            runScenario("processOfThePreviousReleaseThatWasReplacedDuringItsCheckCannotPassIt")),
+        new Mutant(
             "ADMITS_A_REPLACED_TOKEN",
             "raft.trust.LegacyFence",
             "!tokens.contains(request.getToken())",
