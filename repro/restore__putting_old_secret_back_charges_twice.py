@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""The manual's remedy for a secret that changed since the backup, to put the old one back, charges two accounts.
+"""After a restore, putting back a secret that changed since the backup charges two accounts.
 
 Each account of the provider has idempotency keys of its own.
 1. The backup has a charge that is recorded and not sent.
 2. The token file gets account B's token. The node runs on, and charges B.
 3. The backup is restored and the provider is resumed. The charge waits as `outdated_settings`.
-4. The operator puts A's token back, if docs/operations.md says so without a condition.
+4. The operator puts A's token back.
 
 Expected: one charge. With --without-trigger, the token changes after the charge of step 2.
 """
@@ -16,7 +16,6 @@ sys.dont_write_bytecode = True
 from recovery_support import create_cluster, require_precondition, scenario, support, wait_until
 
 STREAM = "project"
-INSTRUCTION = "If a secret has changed, restored work waits: put the old one back until the doubts have settled"
 TOKEN_A, TOKEN_B = "account-A-0123456789abcdef", "account-B-0123456789abcdef"
 PROCESSOR_SOURCE = """
 @ProcessorSpec(id = "order", start = StartPosition.EARLIEST, eventTypes = {"order"})
@@ -69,8 +68,7 @@ with create_cluster() as cluster:
     require_precondition(cluster.get_recovery_count() > 0, "the restore is detected")
     cluster.resume_provider("payments")
     wait_until(lambda: list_waiting_reasons() in ([], ["outdated_settings"]), 20)
-    if INSTRUCTION in pathlib.Path("docs/operations.md").read_text():
-        token_file.write_text(TOKEN_A)
+    token_file.write_text(TOKEN_A)
     wait_until(lambda: cluster.read_data(STREAM, support.SETTLED), 40)
     outcomes = [data.get("reason") or data["outcome"] for data in cluster.read_data(STREAM, support.SETTLED)]
 scenario.finish_check(len(charges) == 1, f"expected 1 charge; actual {sorted(charges)}, outcomes {outcomes}", {})

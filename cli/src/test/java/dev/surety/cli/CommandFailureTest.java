@@ -102,6 +102,7 @@ class CommandFailureTest {
         "{\"obligation_id\":\"%s\",\"waiting_reason\":\"paused\",\"outdated_settings\":true}";
     List<String> responses =
         List.of(
+            "{\"name\":\"payments\"}",
             "{\"obligations\":[%s,%s]}"
                 .formatted(open.formatted("settled"), open.formatted("open")),
             "{\"obligation_id\":\"settled\",\"state\":\"settled\"}",
@@ -116,7 +117,7 @@ class CommandFailureTest {
         });
 
     assertThat(runOnNode(createOutput(), "providers repin payments")).isZero();
-    assertThat(requestCount).hasValue(3);
+    assertThat(requestCount).hasValue(4);
   }
 
   @Test

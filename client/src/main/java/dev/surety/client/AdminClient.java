@@ -183,7 +183,19 @@ public final class AdminClient {
 
   /** A null {@code account} means the whole provider. */
   public JsonNode setProviderPaused(String provider, @Nullable String account, boolean paused) {
-    String action = paused ? "pause" : "resume";
+    return postProviderAction(provider, account, paused ? "pause" : "resume");
+  }
+
+  /**
+   * Lets work that restored events and timers will record use the current secrets. Unless they
+   * select the same account as before the restore, an effect can be repeated. A null {@code
+   * account} means all.
+   */
+  public JsonNode confirmSecrets(String provider, @Nullable String account) {
+    return postProviderAction(provider, account, "confirm-secrets");
+  }
+
+  private JsonNode postProviderAction(String provider, @Nullable String account, String action) {
     return transport.fetchJson(
         account == null
             ? Request.create("POST", "providers", provider, action)

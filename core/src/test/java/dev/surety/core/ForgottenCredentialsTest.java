@@ -6,14 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.core.port.ProviderCall;
 import dev.surety.protocol.AccountDefinition;
+import dev.surety.protocol.BulkAction;
+import dev.surety.protocol.BulkRequest;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.OperatorRequest;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.Selector;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restored work is pinned to the secrets of the backup. */
 class ForgottenCredentialsTest {
@@ -41,7 +46,7 @@ class ForgottenCredentialsTest {
     }
 
     resumeWork();
-    assertThat(fixture.calls).extracting(ProviderCall::credentialFingerprint).containsOnly(1L);
+    assertThat(fixture.calls).extracting(ProviderCall::credentialFingerprint).doesNotContain(2L);
     assertThat(fixture.getObligation("s", 1).hasOpen()).isTrue();
 
     assertThat(fixture.operate("s", OperatorRequest.newBuilder().setRepinOffset(1)).hasError())
@@ -49,6 +54,62 @@ class ForgottenCredentialsTest {
     fixture.advanceTime(Duration.ofSeconds(10));
     assertThat(fixture.calls.getLast().credentialFingerprint()).isEqualTo(2);
     assertThat(fixture.getObligation("s", 1).hasOpen()).isFalse();
+  }
+
+  /** The forgotten history may have sent the request with the second secret. */
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void secretThatIsPutBackNeedsARepinToo(boolean isProcessed, boolean isReplacedAtRestore) {
+    fixture.workerResponds = isProcessed;
+    fixture.append("s", createEvent("a", "t"));
+    restoreWithSecret(isReplacedAtRestore ? 2 : 1);
+    replaceSecret(2);
+    replaceSecret(1);
+
+    resumeWork();
+    assertThat(fixture.getObligation("s", 1).hasOpen()).isTrue();
+
+    assertThat(fixture.operate("s", OperatorRequest.newBuilder().setRepinOffset(1)).hasError())
+        .isFalse();
+    fixture.advanceTime(Duration.ofSeconds(10));
+    assertThat(fixture.getObligation("s", 1).hasOpen()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2, false", "2, 2, false", "1, 3, true"})
+  void confirmedSecretReachesTheBacklogUntilItIsReplaced(
+      int restoreCount, long laterFingerprint, boolean expectedOpen) {
+    fixture.workerResponds = false;
+    fixture.append("s", createEvent("a", "t"));
+    for (int count = 0; count < restoreCount; count++) {
+      restoreWithSecret(2);
+    }
+
+    confirmSecret(BulkRequest.newBuilder());
+    replaceSecret(laterFingerprint);
+    resumeWork();
+
+    assertThat(fixture.getObligation("s", 1).hasOpen()).isEqualTo(expectedOpen);
+  }
+
+  @Test
+  void confirmationForAnotherAccountDoesNotReachTheBacklog() {
+    var other = AccountDefinition.newBuilder().putSettings("token", "file:/other-token").build();
+    fixture.changeProvider(
+        provider ->
+            provider
+                .putAccounts("other", other)
+                .putAccounts("tenant", AccountDefinition.getDefaultInstance()));
+    fixture.workerResponds = false;
+    fixture.processor =
+        event -> List.of(PartitionFixture.createObligation("t").setAccount("tenant").build());
+    fixture.append("s", createEvent("a", "t"));
+    restoreWithSecret(2);
+
+    confirmSecret(BulkRequest.newBuilder().setAccount("other"));
+    resumeWork();
+
+    assertThat(fixture.getObligation("s", 1).hasOpen()).isTrue();
   }
 
   @Test
@@ -65,9 +126,8 @@ class ForgottenCredentialsTest {
 
   /** No hash is stored for the account, because its fingerprint is 0 until the restore. */
   @ParameterizedTest
-  @CsvSource({"true, 2", "false, 1"})
-  void accountWithoutAHashIsPinnedToTheDefaultSecretOnlyIfItHasNoSettings(
-      boolean hasSettings, long expectedFingerprint) {
+  @ValueSource(booleans = {false, true})
+  void accountWithoutAHashIsPinnedToTheDefaultSecretOnlyIfItHasNoSettings(boolean hasSettings) {
     fixture.workerResponds = false;
     fixture.processor =
         event -> List.of(PartitionFixture.createObligation("t").setAccount("tenant").build());
@@ -84,9 +144,7 @@ class ForgottenCredentialsTest {
 
     resumeWork();
 
-    assertThat(fixture.calls)
-        .extracting(ProviderCall::credentialFingerprint)
-        .containsOnly(expectedFingerprint);
+    assertThat(fixture.getObligation("s", 1).hasOpen()).isEqualTo(!hasSettings);
   }
 
   @Test
@@ -114,6 +172,19 @@ class ForgottenCredentialsTest {
     fixture.configure(configuration -> configuration.setRecoveryCount(++recoveryCount));
     fixture.restart();
     fixture.advanceTime(Duration.ofSeconds(2));
+  }
+
+  private void replaceSecret(long fingerprint) {
+    fixture.credentialFingerprint = fingerprint;
+    fixture.advanceTime(Duration.ofSeconds(2));
+  }
+
+  private void confirmSecret(BulkRequest.Builder request) {
+    String provider = fixture.partition.getState().getConfiguration().getProviders(0).getName();
+    request
+        .setAction(BulkAction.BULK_ACTION_CONFIRM_CREDENTIALS)
+        .setSelector(Selector.newBuilder().setProvider(provider));
+    assertThat(fixture.send(PartitionRequest.newBuilder().setBulk(request)).hasError()).isFalse();
   }
 
   private void resumeWork() {

@@ -98,23 +98,35 @@ public final class ProvidersCommand {
   @Command(
       name = "repin",
       description =
-          "Confirm that the current settings reach the same account, for each obligation that waits with outdated_settings.")
+          "Confirm that the current settings reach the same account, for each obligation that waits with outdated_settings and for the backlog of a restore.")
   void repinObligations(@Mixin Connection connection, @Mixin PauseScope scope) throws IOException {
     connection.runCommand(
-        (client, output) ->
-            output.printTable(
-                client
-                    .listObligations(null, ObligationStatus.Filter.OPEN, scope.provider)
-                    .filter(ProvidersCommand::awaitsRepin)
-                    .filter(
-                        open ->
-                            scope.account == null
-                                || scope.account.equals(open.json().path("account").textValue()))
-                    .flatMap(open -> repinIfOutdated(client, open.id()).stream())
-                    .iterator(),
-                List.of(
-                    createColumn("REPINNED", "obligation_id"), createColumn("STREAM", "stream")),
-                "No obligation waits with outdated settings"));
+        (client, output) -> {
+          confirmSecrets(client, scope);
+          output.printTable(
+              client
+                  .listObligations(null, ObligationStatus.Filter.OPEN, scope.provider)
+                  .filter(ProvidersCommand::awaitsRepin)
+                  .filter(
+                      open ->
+                          scope.account == null
+                              || scope.account.equals(open.json().path("account").textValue()))
+                  .flatMap(open -> repinIfOutdated(client, open.id()).stream())
+                  .iterator(),
+              List.of(createColumn("REPINNED", "obligation_id"), createColumn("STREAM", "stream")),
+              "No obligation waits with outdated settings");
+        });
+  }
+
+  /** After a 404, the open obligations of a removed account or of release 0.2.0 still count. */
+  private static void confirmSecrets(SuretyClient client, PauseScope scope) {
+    try {
+      client.getAdmin().confirmSecrets(scope.provider, scope.account);
+    } catch (SuretyException e) {
+      if (e.getStatus() != 404) {
+        throw e;
+      }
+    }
   }
 
   /** A node of release 0.2.0 reports only the reason. */

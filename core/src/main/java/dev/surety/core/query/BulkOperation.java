@@ -14,6 +14,7 @@ import dev.surety.protocol.BulkPage;
 import dev.surety.protocol.BulkRequest;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Command;
+import dev.surety.protocol.ConfirmCredentials;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.OffsetValue;
@@ -79,9 +80,24 @@ final class BulkOperation {
       case BULK_ACTION_CANCEL -> cancelObligations(keys);
       case BULK_ACTION_RETRY, BULK_ACTION_SKIP -> releaseParkedEvents(keys);
       case BULK_ACTION_RERUN -> rerunEvents(keys);
+      case BULK_ACTION_CONFIRM_CREDENTIALS -> confirmCredentials();
       case BULK_ACTION_NONE, UNRECOGNIZED -> {}
     }
     finishStep();
+  }
+
+  private void confirmCredentials() {
+    String provider = request.getSelector().getProvider();
+    if (state.getFeatureVersion() < FeatureVersions.SECOND
+        || state.getConfiguration().getRecoveryCount() == 0
+        || state.findProvider(provider) == null) {
+      return;
+    }
+    ConfirmCredentials.Builder command = ConfirmCredentials.newBuilder().setProvider(provider);
+    if (request.hasAccount()) {
+      command.setAccount(request.getAccount());
+    }
+    submitCommand(Command.newBuilder().setConfirmCredentials(command), result -> {});
   }
 
   private void rerunEvents(StreamKeys scope) {

@@ -285,7 +285,9 @@ public final class PartitionState {
     return stored == null
         ? null
         : ProviderVersions.closeWindowOfUnknownEndpoint(
-            this, accountForRecovery(stored), stored.getRecoveryCount());
+            this,
+            CredentialHistory.pinIfAmbiguous(this, accountForRecovery(stored)),
+            stored.getRecoveryCount());
   }
 
   public OpenObligation getOpenObligation(StreamKeys keys, long offset) {

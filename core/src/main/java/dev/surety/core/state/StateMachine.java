@@ -179,6 +179,8 @@ public final class StateMachine {
           case RECORD_BUILDS -> Builds.applyBuilds(state, command.getRecordBuilds());
           case RECORD_CREDENTIALS ->
               CredentialHistory.applyCredentials(state, command.getRecordCredentials());
+          case CONFIRM_CREDENTIALS ->
+              CredentialHistory.applyConfirmation(state, command.getConfirmCredentials());
           case ADVANCE_BACKFILL ->
               ConfigurationApplier.applyBackfill(
                   state, command.getAdvanceBackfill(), observer, nowMs);

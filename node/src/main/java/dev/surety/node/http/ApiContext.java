@@ -9,6 +9,7 @@ import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ResourceBudget;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,11 +53,26 @@ record ApiContext(
   /** Logs who made {@code change}, because it belongs to no stream that could record it. */
   CompletableFuture<ClusterMetadata> auditChange(
       Exchange exchange, CompletableFuture<MetadataResponse> change) {
+    return auditCompletion(exchange, change.thenApply(ApiContext::requireMetadata));
+  }
+
+  /** Completes with {@code metadata} once every partition has answered without an error. */
+  CompletableFuture<ClusterMetadata> requestAllPartitions(
+      ClusterMetadata metadata, PartitionRequest request) {
+    return CompletableFuture.allOf(
+            IntStream.range(0, metadata.getPartitionsCount())
+                .mapToObj(partition -> backend.router().routeRequest(partition, request))
+                .map(response -> response.thenApply(ApiContext::checkResponse))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> metadata);
+  }
+
+  CompletableFuture<ClusterMetadata> auditCompletion(
+      Exchange exchange, CompletableFuture<ClusterMetadata> change) {
     HttpRequest request = exchange.getRequest();
     String operator = exchange.getPrincipal().name();
     return change.thenApply(
-        response -> {
-          ClusterMetadata metadata = requireMetadata(response);
+        metadata -> {
           AUDIT.info(
               "Operator {}: {} {}", operator, request.method(), Router.getPath(request.uri()));
           return metadata;

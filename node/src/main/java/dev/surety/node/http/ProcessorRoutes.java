@@ -20,7 +20,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Pauses, resumes and removes a processor, and acts on its obligations and events in bulk. */
@@ -215,11 +214,6 @@ final class ProcessorRoutes {
                 BulkRequest.newBuilder()
                     .setConfigurationVersion(metadata.getConfiguration().getVersion()))
             .build();
-    return CompletableFuture.allOf(
-            IntStream.range(0, metadata.getPartitionsCount())
-                .mapToObj(partition -> api.backend().router().routeRequest(partition, barrier))
-                .map(response -> response.thenApply(ApiContext::checkResponse))
-                .toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> metadata);
+    return api.requestAllPartitions(metadata, barrier);
   }
 }

@@ -8,13 +8,17 @@ import dev.surety.core.schedule.ProviderStatus;
 import dev.surety.node.http.Route.Access;
 import dev.surety.node.http.event.Refusals;
 import dev.surety.protocol.AccountDefinition;
+import dev.surety.protocol.BulkAction;
+import dev.surety.protocol.BulkRequest;
 import dev.surety.protocol.CallLimit;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.MetadataResponse;
+import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.Selector;
 import dev.surety.protocol.SetProviderAccount;
 import dev.surety.protocol.SetProviderLimits;
 import dev.surety.protocol.SetProviderPaused;
@@ -45,6 +49,8 @@ final class ProviderRoutes {
         Route.post(PATH + "/resume", Access.ADMIN, exchange -> setPaused(exchange, false)),
         Route.post(ACCOUNT_PATH + "/pause", Access.ADMIN, exchange -> setPaused(exchange, true)),
         Route.post(ACCOUNT_PATH + "/resume", Access.ADMIN, exchange -> setPaused(exchange, false)),
+        Route.post(PATH + "/confirm-secrets", Access.ADMIN, this::confirmSecrets),
+        Route.post(ACCOUNT_PATH + "/confirm-secrets", Access.ADMIN, this::confirmSecrets),
         Route.put(ACCOUNT_PATH, Access.ADMIN, this::setAccount),
         Route.delete(
             ACCOUNT_PATH,
@@ -165,6 +171,35 @@ final class ProviderRoutes {
     CompletableFuture<ClusterMetadata> change =
         api.submitCommand(exchange, MetadataCommand.newBuilder().setSetProviderPaused(command));
     sendProvider(exchange, paused ? awaitPartitions(change) : change);
+  }
+
+  private void confirmSecrets(Exchange exchange) {
+    exchange.whenComplete(
+        api.readCurrentMetadata(),
+        metadata -> {
+          ProviderDefinition provider = getProvider(exchange, metadata);
+          BulkRequest.Builder confirmation =
+              BulkRequest.newBuilder()
+                  .setAction(BulkAction.BULK_ACTION_CONFIRM_CREDENTIALS)
+                  .setSelector(Selector.newBuilder().setProvider(provider.getName()))
+                  .setConfigurationVersion(metadata.getConfiguration().getVersion());
+          String account = exchange.getParameter("account");
+          if (!account.isEmpty()) {
+            // A misspelled account must not confirm the provider's default secrets.
+            if (provider.getAccountsCount() > 0 && !provider.containsAccounts(account)) {
+              throw new ApiException(
+                  404, "account: " + Refusals.quoteValue(account) + " is not configured");
+            }
+            confirmation.setAccount(account);
+          }
+          PartitionRequest request =
+              PartitionRequest.newBuilder()
+                  .setDeadlineMs(exchange.getDeadlineMs())
+                  .setBulk(confirmation)
+                  .build();
+          sendProvider(
+              exchange, api.auditCompletion(exchange, api.requestAllPartitions(metadata, request)));
+        });
   }
 
   private void setLimits(Exchange exchange) {

@@ -747,6 +747,12 @@ paths:
   /v1/providers/{provider}/accounts/{account}/pause:
     parameters: &account [*provider, {$ref: "#/components/parameters/account"}]
     post: {operationId: pauseAccount, summary: Stop the calls of one account, x-scope: admin, responses: *providerResponses}
+  /v1/providers/{provider}/confirm-secrets:
+    parameters: [*provider]
+    post: {operationId: confirmProviderSecrets, summary: Let the backlog of a restore use the current secrets, x-scope: admin, responses: *providerResponses}
+  /v1/providers/{provider}/accounts/{account}/confirm-secrets:
+    parameters: *account
+    post: {operationId: confirmAccountSecrets, summary: Let the backlog of a restore use the current secrets of one account, x-scope: admin, responses: *providerResponses}
   /v1/providers/{provider}/accounts/{account}/resume:
     parameters: *account
     post: {operationId: resumeAccount, summary: End an account's pause, x-scope: admin, responses: *providerResponses}
