@@ -531,6 +531,40 @@ class RerunTest extends OperatorTestBase {
   }
 
   @Test
+  void refusesAnEventWhoseRerunWasFollowedUpBeforeFeatureVersion2() {
+    startAtFirstFeatureVersion();
+    deployVersion(1, "placed", OUTCOME_TYPE);
+    fixture.permitsAvailable = false;
+    appendWithoutOutput("placed1");
+    code = RerunTest::compensateCharge;
+    runAction(BULK_ACTION_RERUN);
+    runWorker();
+    runAction(BULK_ACTION_CANCEL);
+    runWorker();
+    fixture.configure(next -> next.setFeatureVersion(FeatureVersions.SECOND));
+    deployVersion(2, "placed");
+
+    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("followed_up");
+  }
+
+  @Test
+  void refusesAnEventWhoseOutcomeARerunFollowedUpBeforeFeatureVersion2() {
+    startAtFirstFeatureVersion();
+    recordCompensatedObligation();
+    code = (event, output) -> {};
+    runAction(BULK_ACTION_CANCEL);
+    runWorker();
+    code = RerunTest::compensateCharge;
+    deployVersion(2, OUTCOME_TYPE);
+    runAction(BULK_ACTION_RERUN);
+    runWorker();
+    fixture.configure(next -> next.setFeatureVersion(FeatureVersions.SECOND));
+    deployVersion(3, "placed");
+
+    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("followed_up");
+  }
+
+  @Test
   void refusesAnOutcomeThatWasReplacedBeforeFeatureVersion2() {
     startAtFirstFeatureVersion();
     recordCompensatedObligation();
@@ -683,16 +717,17 @@ class RerunTest extends OperatorTestBase {
   private void recordCompensatedObligation() {
     deployVersion(1, "placed", OUTCOME_TYPE);
     fixture.permitsAvailable = false;
-    code =
-        (event, output) -> {
-          if (event.getType().equals("placed")) {
-            recordCharge(event, output);
-          } else if (event.getData().toStringUtf8().contains("expired")) {
-            output.addObligations(createObligation("refund"));
-          }
-        };
+    code = RerunTest::compensateCharge;
     appendEvents("placed1");
     runWorker();
+  }
+
+  private static void compensateCharge(Event event, EventOutput.Builder output) {
+    if (event.getType().equals("placed")) {
+      recordCharge(event, output);
+    } else if (event.getData().toStringUtf8().contains("expired")) {
+      output.addObligations(createObligation("refund"));
+    }
   }
 
   private static void processOrder(Event event, EventOutput.Builder output) {

@@ -151,7 +151,7 @@ final class RerunScanner {
       BulkItem.Builder item = page.addItemsBuilder().setStream(keys.getStream()).setOffset(offset);
       RerunRules.Refusal refusal = rules.findRefusal(event, processor.getVersion());
       if (refusal == null) {
-        refusal = findUnmarkedFollowUp(keys, event);
+        refusal = findUnmarkedFollowUp(keys, rules.listObligationOffsets(event));
       }
       if (refusal == null && predatesMarks && offset < position.getUnmarkedOutputOffset()) {
         refusal = new RerunRules.Refusal("predates_upgrade", -1);
@@ -201,11 +201,11 @@ final class RerunScanner {
     return true;
   }
 
-  private RerunRules.@Nullable Refusal findUnmarkedFollowUp(StreamKeys keys, RerunEvent event) {
+  private RerunRules.@Nullable Refusal findUnmarkedFollowUp(StreamKeys keys, List<Long> obligationOffsets) {
     for (ProcessorDefinition follower : state.getConfiguration().getProcessorsList()) {
       var followUps =
           new UnmarkedFollowUps(state, keys, follower.getId(), offset -> readRecord(keys, offset));
-      for (long offset : event.getObligationOffsetsList()) {
+      for (long offset : obligationOffsets) {
         if (followUps.mayExist(
             offset, new RerunRules(state, keys.getStream(), follower.getId()).getEndOffset())) {
           return new RerunRules.Refusal("followed_up", offset);

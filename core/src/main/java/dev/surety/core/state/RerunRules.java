@@ -124,6 +124,11 @@ public final class RerunRules {
     return mark != null && offset < mark.getReplacedUntilOffset();
   }
 
+  /** Returns the obligations of every run of {@code event}, without their resubmitted copies. */
+  public List<Long> listObligationOffsets(RerunEvent event) {
+    return loadMark(event).getObligationOffsetsList();
+  }
+
   RerunMark loadMark(RerunEvent event) {
     RerunMark mark = findMark(event.getOffset());
     return mark != null

@@ -2,6 +2,7 @@ package dev.surety.core.state;
 
 import dev.surety.core.record.EventFilter;
 import dev.surety.protocol.ObligationRecorded;
+import dev.surety.protocol.RerunMark;
 import dev.surety.protocol.StreamRecord;
 import java.util.function.LongFunction;
 
@@ -38,7 +39,10 @@ public record UnmarkedFollowUps(
     }
   }
 
-  /** First runs record obligations in the order of their sources, so a later source ends this. */
+  /**
+   * A rerun's obligations are in the outcome's mark. First runs record theirs in the order of their
+   * sources, so a later source ends the search.
+   */
   private boolean searchFollowUp(long outcomeOffset) {
     StreamRecord outcome = readRecord.apply(outcomeOffset);
     long markedFromMs = state.getSecondVersionAtMs();
@@ -46,6 +50,10 @@ public record UnmarkedFollowUps(
       return false;
     }
     var stream = new StreamWriter(state, keys.getStream(), StateObserver.NONE, 0);
+    RerunMark mark = new RerunRules(stream, processorId).findMark(outcomeOffset);
+    if (mark != null && mark.getObligationOffsetsCount() > 0) {
+      return true;
+    }
     String emittedId = new DerivedIds(stream, processorId, outcomeOffset, outcome).deriveEventId(0);
     long readBytes = 0;
     for (long offset = outcomeOffset + 1; offset < stream.getNextOffset(); offset++) {
