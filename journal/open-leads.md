@@ -11,7 +11,6 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Network | HTTP responses have no checksum without TLS |
 | Restore | The rules for races are probably off for a backlog that runs under feature version 1. A stray directory may end a forced recovery before its commit. A node that was force-recovered in isolation ends a healthy cluster, whose error advises discarding the good data |
 | Restore | Withholding varies: 42 of 620, 279 of 407, 26 of 701 and 69 of 850 restored obligations ended as `outcome_unknown`, before the rule for resent obligations added more. Idle event loops read secrets, also on a hanging file system |
-| Deploys | A partition that first sees only one of two builds orders them by connection. More than 32 builds, and builds across a restore, are untested |
 | Workers | `leads__heap_exhausting_event_loses_its_failure` twice missed its precondition on a busy machine, and passed on a quieter one. Five crashing events slowed other handlers to one a second for a minute |
 | SDK and client | One run of 70 kB appends was 37% slower than on 0.2.0, on a busy machine |
 
@@ -20,7 +19,6 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Check | Gap |
 |---|---|
 | `RestoreChecker` | `sharedKeys` excuses `outcome_unknown` even where the contract can prove absence. It models no racing timers or supersede keys |
-| `DeployChecker` and the simulated operator | They compare versions but not builds, and never skip a rebuild |
 
 ## Fixes that no tester has tried to break
 

@@ -1,6 +1,6 @@
 # An accessor that starts with "is" lost its value
 
-- **Found by:** a tester of the binding's fixes (a model), as a lead. No script. 0.2.0 has it too.
+- **Found by:** a tester (a model), as a lead. No script. 0.2.0 has it too.
 - **How it showed:** A class with `Boolean issued` and `issued()` was written as `{"sued":true}`, in data and in payloads. With a creator or a setter, the data was read back as null without an error. Records and state were not affected.
 - **Cause:** Jackson takes `issued()` for the getter of "sued". The read-back check excused every null of an exposed field, since a class may omit an empty property.
 - **Siblings:** `isActive` with `isActive()`, and `eTag` with `getETag()`, were also read back as null if only a creator set them.

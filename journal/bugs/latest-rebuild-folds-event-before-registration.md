@@ -11,6 +11,9 @@ state changes.
 need opposite results. Starting later would leave events out on every stream created after the registration, and parking would stop all of those.
 docs/guarantees.md states the assumption.
 
+A second model checked this against the source of 0.1.0, and it holds. No record, head, header or definition has a log index or the time of a registration. An event that 0.1.0 withheld on another
+stream would prove some events to be earlier, but there need not be one, and an operator who was asked would have no stored evidence either.
+
 **Test.** `DeployTest.unversionedEntriesDoNotStoreWhetherAnUndeclaredEventPrecededTheRegistration` runs both executions, and finds every key and value of
 the two stores equal. It first compared only two heads, which left open whether records or the header could tell. The metadata of 0.1.0 has no time or offset of a registration either, and only a log that is not yet compacted has their order.
 `rebuildOmitsAnUndeclaredEventFromBeforeAnUnversionedRegistration` is expected to fail.

@@ -9,6 +9,7 @@ import dev.surety.core.port.WorkerLink;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.DeliveredEvent;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
@@ -23,6 +24,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -406,6 +408,168 @@ class MixedCodeTest extends OperatorTestBase {
     assertThat(getCheckpoint().getCursor()).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void newerCodeIsNotParkedIfItHadOnlyBegunTheRebuildOfItsStateVersion(int interruptionCount) {
+    deployWorker(new Worker(1, 0, 1, createCounter(1)));
+    processEvents("usage1", "usage2", "usage3", "usage4", "usage5");
+    var newest = new Worker(3, 1, 3, createCounter(3));
+    var older = new Worker(2, 1, 2, createCounter(2));
+    for (int count = 0; count < interruptionCount; count++) {
+      deployWorker(newest, /* runsWorker= */ false).answerDelivery();
+      deployWorker(older, /* runsWorker= */ false).answerDelivery();
+    }
+    runWorkers();
+
+    deployWorker(newest);
+    processEvents("usage6");
+
+    assertStreamIsProcessed();
+    // It has restarted the unfinished rebuild, and not the finished one.
+    assertThat(newest.replayedOffsets).hasSize(interruptionCount).containsOnly(0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void newerCodeIsParkedIfItHadWrittenTheStateBeforeAnInterruptedRebuild(boolean isRerun) {
+    Worker newest = deployWorker(new Worker(3, 1, 3, createCounter(3)));
+    processEvents("usage1", "usage2", "usage3");
+    if (isRerun) {
+      runAction(BULK_ACTION_RERUN);
+    } else {
+      deployWorker(new Worker(1, 0, 1, createCounter(1)));
+      deployWorker(newest, /* runsWorker= */ false);
+    }
+    newest.answerDelivery();
+    deployWorker(new Worker(2, 1, 2, createCounter(2)), /* runsWorker= */ false);
+    if (isRerun) {
+      runAction(BULK_ACTION_RERUN);
+    }
+    runWorkers();
+    newest.replayedOffsets.clear();
+
+    deployWorker(newest);
+    processEvents("usage4");
+
+    assertStreamAwaitsDecision(newest);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void replacedVersionIsParkedIfARollbackHasPassedIt(int highestStateVersion) {
+    Worker replaced = deployWorker(new Worker(2, 0, 2, createEntries(2)));
+    processEvents("usage1");
+    deployWorker(new Worker(3, highestStateVersion, 3, createEntries(2)));
+    Worker first = deployWorker(new Worker(1, 0, 1, createEntries(1)));
+    if (highestStateVersion == 0) {
+      rerunEvents(first);
+    }
+
+    deployWorker(replaced);
+    processEvents("usage2");
+
+    assertStreamAwaitsDecision(replaced);
+  }
+
+  @Test
+  void newerCodeIsParkedIfARerunHasDroppedWhatItHadRebuilt() {
+    deployWorker(new Worker(1, 0, 1, createCounter(1)));
+    processEvents("usage1", "usage2");
+    Worker newest = deployWorker(new Worker(3, 1, 3, createCounter(3)));
+    rerunEvents(deployWorker(new Worker(2, 1, 2, createCounter(2))));
+    newest.replayedOffsets.clear();
+
+    deployWorker(newest);
+    processEvents("usage3");
+
+    assertStreamAwaitsDecision(newest);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void recognizesARollbackAfterManyBuilds(boolean staysConnected) {
+    Worker first = deployWorker(new Worker(1, 0, 1, createEntries(1)));
+    first.silent = true;
+    if (!staysConnected) {
+      disconnectWorker(first);
+    }
+    for (long buildId = 2; buildId < 70; buildId++) {
+      Worker canary = connectWorker(new Worker(1, 0, buildId, createEntries(2)));
+      processEvents("usage" + buildId);
+      disconnectWorker(canary);
+    }
+    first.silent = false;
+    if (!staysConnected) {
+      restartPartition();
+      connectWorker(first);
+    }
+
+    assertNextDeliveryIsRolledBack(first);
+  }
+
+  @Test
+  void recognizesARollbackToABuildThatThePartitionHasMissed() {
+    var newer = new Worker(1, 0, 2, createEntries(2));
+    registerDefinition(newer.definition);
+    fixture.partition.stopLeading();
+    recordClusterBuilds(1, 2);
+    connectWorker(newer);
+    fixture.changeLeader();
+    processEvents("usage1");
+
+    assertNextDeliveryIsRolledBack(deployWorker(new Worker(1, 0, 1, createEntries(1))));
+  }
+
+  @Test
+  void keepsTheOrderOfTheBuildsInABackup() {
+    Worker first = deployWorker(new Worker(1, 0, 1, createEntries(1)));
+    recordRestore();
+    deployWorker(new Worker(1, 0, 2, createEntries(2)));
+    processEvents("usage1");
+
+    assertNextDeliveryIsRolledBack(deployWorker(first));
+  }
+
+  @Test
+  @ExpectedToFail("See journal/bugs/restore-forgets-the-order-of-builds.md")
+  void recognizesARollbackToABuildThatARestoreHasForgotten() {
+    Worker first = deployWorker(new Worker(1, 0, 1, createEntries(1)));
+    Worker second = deployWorker(new Worker(1, 0, 2, createEntries(2)));
+    fixture.clearStore(); // The backup precedes both builds.
+    recordRestore();
+    deployWorker(second);
+    processEvents("usage1");
+
+    assertNextDeliveryIsRolledBack(deployWorker(first));
+  }
+
+  private void recordRestore() {
+    restartPartition();
+    changeConfiguration(next -> next.setRecoveryCount(next.getRecoveryCount() + 1));
+  }
+
+  private void restartPartition() {
+    connectedWorkers.clear();
+    fixture.restart();
+    fixture.partition.removeWorker(fixture);
+  }
+
+  private void recordClusterBuilds(long... buildIds) {
+    changeConfiguration(
+        next -> {
+          for (long buildId : buildIds) {
+            next.addBuildsBuilder().setProcessorId("main").setVersion(1).setBuildId(buildId);
+          }
+          return next;
+        });
+  }
+
+  private void assertNextDeliveryIsRolledBack(Worker worker) {
+    appendEvents("last");
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(worker.deliveries.getFirst().getRolledBack()).isTrue();
+  }
+
   /** The standby has the time for one delivery while the worker is gone. */
   private void answerOneDeliveryAndRestart(Worker worker, Worker standby) {
     standby.answerDelivery();
@@ -419,22 +583,6 @@ class MixedCodeTest extends OperatorTestBase {
     return deployWorker(worker, /* runsWorker= */ true);
   }
 
-  @Test
-  @ExpectedToFail("See journal/bugs/interrupted-rebuild-parks-newer-code.md")
-  void newerCodeIsNotParkedIfItHadOnlyBegunTheRebuildOfItsStateVersion() {
-    deployWorker(new Worker(1, 0, 1, createCounter(1)));
-    processEvents(
-        IntStream.range(0, 2000).mapToObj(index -> "usage" + index).toArray(String[]::new));
-    Worker newest = deployWorker(new Worker(3, 1, 3, createCounter(3)), /* runsWorker= */ false);
-    appendEvents("next");
-    newest.answerDelivery();
-    deployWorker(new Worker(2, 1, 2, createCounter(2)));
-    deployWorker(newest);
-    processEvents("last");
-
-    assertThat(getFailure().getError()).isEmpty();
-  }
-
   private Worker deployWorker(Worker worker, boolean runsWorker) {
     List.copyOf(connectedWorkers).forEach(this::disconnectWorker);
     registerDefinition(worker.definition);
@@ -446,12 +594,13 @@ class MixedCodeTest extends OperatorTestBase {
   }
 
   private void registerDefinition(ProcessorDefinition definition) {
+    changeConfiguration(next -> next.setProcessors(0, definition));
+  }
+
+  private void changeConfiguration(UnaryOperator<ClusterConfiguration.Builder> change) {
     var configuration = fixture.partition.getConfiguration().toBuilder();
     fixture.partition.offerConfiguration(
-        configuration
-            .setVersion(configuration.getVersion() + 1)
-            .setProcessors(0, definition)
-            .build());
+        change.apply(configuration).setVersion(configuration.getVersion() + 1).build());
     fixture.advanceTime(Duration.ofSeconds(1));
   }
 

@@ -31,6 +31,8 @@ class SimulationTest {
             "restore/receipt",
             "deploy/rollback",
             "deploy/rebuild",
+            "deploy/older_build",
+            "deploy/skip_rebuild",
             "deploy/inherited_event",
             "deploy/skip_undeclared",
             "surety.processor.parked",
@@ -54,6 +56,13 @@ class SimulationTest {
   @Test
   void justifiesAnAbortAfterTheKeyWindow() {
     assertThat(SimulatedCluster.runSeed(58465).counts()).isNotEmpty();
+  }
+
+  /** A park overtook a skip, and a version was registered again with another state version. */
+  @ParameterizedTest
+  @ValueSource(longs = {10962, 11982})
+  void parksExactlyTheStreamsWhoseStateOlderCodeHasRebuilt(long seed) {
+    assertThat(SimulatedCluster.runSeed(seed).counts()).isNotEmpty();
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.surety.core.metadata;
 
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.ConnectedBuild;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.InputValidator;
@@ -18,6 +19,9 @@ import java.util.stream.Stream;
 final class ProcessorRules {
   private static final int MAX_PROCESSOR_COUNT = 1000;
   private static final int MAX_DEFINITION_BYTES = 16 << 10;
+
+  /** For each processor. Partitions keep the older ones. */
+  private static final int MAX_BUILD_COUNT = 8;
 
   private ProcessorRules() {}
 
@@ -46,6 +50,9 @@ final class ProcessorRules {
             ErrorCode.ERROR_CODE_TOO_LARGE,
             "A cluster has at most " + MAX_PROCESSOR_COUNT + " processors");
       }
+    }
+    if (featureVersion >= FeatureVersions.SECOND) {
+      command.getBuildsList().forEach(build -> recordBuild(configuration, build));
     }
   }
 
@@ -85,6 +92,24 @@ final class ProcessorRules {
                 each -> !each.getId().equals(next.getId()) || each.getVersion() > next.getVersion())
             .toList();
     configuration.clearRolledBackProcessors().addAllRolledBackProcessors(rolledBack);
+  }
+
+  /** A partition without a quorum can also miss a build, and would count its return as new. */
+  private static void recordBuild(
+      ClusterConfiguration.Builder configuration, ConnectedBuild build) {
+    String id = build.getProcessorId();
+    if (configuration.getBuildsList().contains(build)
+        || configuration.getProcessorsList().stream().noneMatch(each -> each.getId().equals(id))) {
+      return;
+    }
+    List<ConnectedBuild> earlierBuilds =
+        configuration.getBuildsList().stream()
+            .filter(each -> each.getProcessorId().equals(id))
+            .toList();
+    if (earlierBuilds.size() >= MAX_BUILD_COUNT) {
+      configuration.removeBuilds(configuration.getBuildsList().indexOf(earlierBuilds.getFirst()));
+    }
+    configuration.addBuilds(build);
   }
 
   private static void validateDefinition(ProcessorDefinition processor) {

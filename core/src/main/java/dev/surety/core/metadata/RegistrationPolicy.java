@@ -1,7 +1,9 @@
 package dev.surety.core.metadata;
 
 import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.ConnectedBuild;
 import dev.surety.protocol.Declarations;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.RegisterProcessors;
@@ -35,6 +37,13 @@ public final class RegistrationPolicy {
   /** Returns the command for the processors of a worker that connects. */
   public static MetadataCommand createRegistration(List<ProcessorDefinition> processors) {
     return createCommand(RegisterProcessors.newBuilder().addAllProcessors(processors));
+  }
+
+  /** Returns the command for builds whose workers have connected. It needs feature version 2. */
+  public static MetadataCommand createBuildRecord(List<ConnectedBuild> builds) {
+    return createCommand(RegisterProcessors.newBuilder().addAllBuilds(builds)).toBuilder()
+        .setFeatureVersion(FeatureVersions.SECOND)
+        .build();
   }
 
   /**

@@ -106,6 +106,11 @@ final class CheckpointApplier {
     if (checkpoint == null) {
       return CommandResult.STALE;
     }
+    // An operator's decision changes nothing that the condition has.
+    if (command.getAwaitsRebuildDecision()
+        && (!checkpoint.hasRebuildAtVersion() || stream.state.needsRebuild(checkpoint))) {
+      return CommandResult.STALE;
+    }
     ProcessorFailure previous = checkpoint.getFailure();
     boolean repeated =
         !previous.getAwaitsRebuildDecision()

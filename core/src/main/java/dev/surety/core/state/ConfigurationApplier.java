@@ -55,6 +55,7 @@ final class ConfigurationApplier {
       ProviderVersions.storeVersion(state, provider, offered.getVersion());
     }
     state.setHeader(header.build());
+    Builds.addBuilds(state, offered.getBuildsList());
     return CommandResult.APPLIED;
   }
 

@@ -147,6 +147,9 @@ final class DeploymentRules {
     if (next.getVersion() != previous.getVersion() && !deployment.hasVersionAtUpgrade()) {
       deployment.setVersionAtUpgrade(previous.getVersion());
     }
+    if (!next.equals(previous)) {
+      recordReplacedDefinition(deployment, previous);
+    }
     Set<String> patterns = new LinkedHashSet<>();
     if (next.getVersion() <= previous.getVersion()) {
       patterns.addAll(deployment.getRolledBackEventTypesList());
@@ -165,6 +168,21 @@ final class DeploymentRules {
         .addAllRolledBackDefinitions(rolledBack)
         .clearRolledBackEventTypes()
         .addAllRolledBackEventTypes(patterns);
+  }
+
+  /** A version that a higher one has replaced can still return after a rollback past it. */
+  private static void recordReplacedDefinition(
+      ProcessorDeployment.Builder deployment, ProcessorDefinition replaced) {
+    for (ProcessorDefinition.Builder known : deployment.getReplacedDefinitionsBuilderList()) {
+      if (known.getStateVersion() == replaced.getStateVersion()) {
+        known.setVersion(Math.max(known.getVersion(), replaced.getVersion()));
+        return;
+      }
+    }
+    deployment
+        .addReplacedDefinitionsBuilder()
+        .setVersion(replaced.getVersion())
+        .setStateVersion(replaced.getStateVersion());
   }
 
   private static Deployments finishChange(Deployments old, Deployments.Builder result) {

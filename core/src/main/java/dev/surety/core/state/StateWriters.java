@@ -52,6 +52,13 @@ public final class StateWriters {
     if (previous.getStateBytes() > 0) {
       setWriter(result, getNewestWriter(state, previous));
     }
+    if (!previous.hasPreviousWriterVersion()
+        || previous.getCursor() >= previous.getRebuildUntilOffset()) {
+      CodeRevision writer = getNewestWriter(state, previous);
+      result
+          .setPreviousWriterVersion(writer.version())
+          .setPreviousWriterBuildNumber(writer.buildNumber());
+    }
     if (previous.getStateVersion() != result.getStateVersion()) {
       result.clearRerunStateDifference();
     } else if (previous.hasRerunStateDifference()) {
@@ -74,6 +81,9 @@ public final class StateWriters {
     if (isOlderCode && previous.getCursor() < rebuildEndOffset) {
       requireRepeatedRebuild(state, result, revision);
     }
+    if (previous.hasPreviousWriterVersion()) {
+      updatePreviousWriter(previous, result, revision);
+    }
     if (!previous.hasRerunStateDifference()) {
       return;
     }
@@ -89,6 +99,26 @@ public final class StateWriters {
         && !isKeyScan
         && result.getRerunStateDifference() == 0) {
       result.clearRebuildAtVersion().clearRebuildAtBuildNumber();
+    }
+  }
+
+  /**
+   * A rebuild without a rerun causes no effect. So newer code that has only begun this one can
+   * continue its result, as if older code had run all of it.
+   */
+  private static void updatePreviousWriter(
+      Checkpoint previous, Checkpoint.Builder result, CodeRevision revision) {
+    boolean mayDropEffects =
+        previous.hasRerunVersion()
+            || revision.isOlderThan(
+                new CodeRevision(
+                    previous.getPreviousWriterVersion(), previous.getPreviousWriterBuildNumber()));
+    boolean isFinished = result.getCursor() >= previous.getRebuildUntilOffset();
+    if (isFinished && !mayDropEffects) {
+      result.clearRebuildAtVersion().clearRebuildAtBuildNumber();
+    }
+    if (isFinished || mayDropEffects) {
+      result.clearPreviousWriterVersion().clearPreviousWriterBuildNumber();
     }
   }
 
@@ -128,10 +158,15 @@ public final class StateWriters {
       lowerRebuildRevision(
           checkpoint, new CodeRevision(revision.version(), revision.buildNumber() + 1));
     }
-    listHighestDefinitions(state, processorId)
-        .filter(definition -> definition.getStateVersion() == checkpoint.getStateVersion())
-        .filter(definition -> definition.getVersion() > revision.version())
-        .forEach(each -> lowerRebuildRevision(checkpoint, new CodeRevision(each.getVersion(), 0)));
+    boolean hasHigherVersion =
+        Stream.concat(
+                listHighestDefinitions(state, processorId),
+                state.getDeployment(processorId).getReplacedDefinitionsList().stream())
+            .filter(definition -> definition.getStateVersion() == checkpoint.getStateVersion())
+            .anyMatch(definition -> definition.getVersion() > revision.version());
+    if (hasHigherVersion) {
+      lowerRebuildRevision(checkpoint, new CodeRevision(revision.version() + 1, 0));
+    }
   }
 
   private static void lowerRebuildRevision(Checkpoint.Builder checkpoint, CodeRevision revision) {

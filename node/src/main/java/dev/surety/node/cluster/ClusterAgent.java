@@ -98,6 +98,7 @@ public final class ClusterAgent implements AutoCloseable {
   private final HealthProbes probes;
   private final ControllerRunner controller;
   private final RegistrationUpdater registrations;
+  private final BuildRecorder builds;
 
   // These belong to the supervisor thread.
   private boolean joined;
@@ -220,6 +221,7 @@ public final class ClusterAgent implements AutoCloseable {
     controller =
         new ControllerRunner(options.createControllerOptions(), view, metadata, replicas, health);
     registrations = new RegistrationUpdater(nodeId, view, metadata);
+    builds = new BuildRecorder(metadata);
     copy.addListener(next -> partitions.applyMetadata(next, router));
     restores = new RestoreRecorder(raft, metadata, view);
     copy.addListener(usedCounts::recordCount);
@@ -244,7 +246,7 @@ public final class ClusterAgent implements AutoCloseable {
 
   public WorkerRegistry createWorkerRegistry() {
     var registrar = new ProcessorRegistrar(metadata, view, () -> partitions.getCount() > 0);
-    return new WorkerFanOut(partitions, registrar::registerProcessors);
+    return new WorkerFanOut(partitions, registrar::registerProcessors, builds::addBuilds);
   }
 
   /** Starts to join in the background. */
@@ -345,6 +347,7 @@ public final class ClusterAgent implements AutoCloseable {
       }
 
       registrations.updateRegistrations(current, clock.getMonotonicNs());
+      builds.recordBuilds(current.getConfiguration());
     }
     logReadiness();
   }

@@ -7,11 +7,9 @@ import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Checkpoint;
-import dev.surety.protocol.CheckpointCondition;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
-import dev.surety.protocol.Commit;
 import dev.surety.protocol.Event;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.StartPosition;
@@ -60,19 +58,6 @@ final class DeployChecker {
     }
   }
 
-  private static final class StateHistory {
-    int highestWriterVersion;
-
-    /** The index of the registration at the last reset. */
-    int resetIndex;
-
-    /** The index of the registration at the last reset without a change of the state version. */
-    int repeatedRebuildIndex;
-
-    long rebuildEndOffset;
-    boolean isRebuiltByOlderCode;
-  }
-
   private static final class PartitionHistory {
     /** By id, in the order of their appends. */
     final Map<String, LedgerEvent> events = new LinkedHashMap<>();
@@ -90,10 +75,12 @@ final class DeployChecker {
     /** The index of the last registration that changed the state version. */
     int rebuildIndex;
 
-    /** By stream. */
-    final Map<String, StateHistory> states = new HashMap<>();
-
+    final RebuildChecker rebuilds;
     boolean running;
+
+    PartitionHistory(Map<String, Long> counts) {
+      rebuilds = new RebuildChecker(counts);
+    }
   }
 
   /** What the runs have exercised. */
@@ -157,7 +144,9 @@ final class DeployChecker {
     for (int index = 0; index < results.size(); index++) {
       Command command = batch.getCommands(index);
       if (results.get(index) instanceof CommandResult.Applied) {
-        checkRebuild(getHistory(partition), command, index);
+        PartitionHistory history = getHistory(partition);
+        history.rebuilds.checkCommand(
+            command, history.registrations.subList(0, history.registrationCounts.get(index)));
       }
       if (results.get(index) instanceof CommandResult.Applied
           && command.getCommit().getCondition().getProcessorId().equals(LedgerRelease.ID)) {
@@ -176,41 +165,6 @@ final class DeployChecker {
               command);
         }
       }
-    }
-  }
-
-  /**
-   * Only two things permit a rebuild: a change of the state version, and a rebuild by code that is
-   * older than a version which has changed the stream's state.
-   */
-  private void checkRebuild(PartitionHistory history, Command command, int commandIndex) {
-    int registrationCount = history.registrationCounts.get(commandIndex);
-    StateHistory state =
-        history.states.computeIfAbsent(command.getStream(), stream -> new StateHistory());
-    Commit commit = command.getCommit();
-    CheckpointCondition reset = command.getResetState().getCondition();
-    if (commit.getCondition().getProcessorId().equals(LedgerRelease.ID)) {
-      state.isRebuiltByOlderCode |=
-          commit.getCondition().getCursor() < state.rebuildEndOffset
-              && commit.getProcessorVersion() < state.highestWriterVersion;
-      if (commit.getStateChangesCount() > 0) {
-        state.highestWriterVersion =
-            Math.max(state.highestWriterVersion, commit.getProcessorVersion());
-      }
-    } else if (reset.getProcessorId().equals(LedgerRelease.ID)) {
-      long stateVersionCount =
-          history.registrations.subList(state.resetIndex, registrationCount).stream()
-              .map(ProcessorDefinition::getStateVersion)
-              .distinct()
-              .count();
-      require(stateVersionCount > 1 || state.isRebuiltByOlderCode, "needless rebuild", command);
-      if (stateVersionCount == 1) {
-        state.repeatedRebuildIndex = registrationCount - 1;
-        counts.merge("deploy/repeated_rebuild", 1L, Long::sum);
-      }
-      state.resetIndex = registrationCount - 1;
-      state.rebuildEndOffset = Math.max(state.rebuildEndOffset, reset.getCursor());
-      state.isRebuiltByOlderCode = false;
     }
   }
 
@@ -255,9 +209,7 @@ final class DeployChecker {
   void checkStream(String stream, PartitionState state) {
     PartitionHistory history = getHistory(stream);
     int rebuildIndex =
-        Math.max(
-            history.rebuildIndex,
-            history.states.getOrDefault(stream, new StateHistory()).repeatedRebuildIndex);
+        Math.max(history.rebuildIndex, history.rebuilds.getRepeatedRebuildIndex(stream));
     List<ProcessorDefinition> stateWriters =
         history.registrations.subList(rebuildIndex, history.registrations.size());
     String actual = readOffsets(stream, state);
@@ -362,6 +314,6 @@ final class DeployChecker {
   }
 
   private PartitionHistory getHistory(int partition) {
-    return partitions.computeIfAbsent(partition, index -> new PartitionHistory());
+    return partitions.computeIfAbsent(partition, index -> new PartitionHistory(counts));
   }
 }

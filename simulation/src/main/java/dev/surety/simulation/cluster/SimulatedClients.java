@@ -67,19 +67,23 @@ final class SimulatedClients {
     }
   }
 
-  /** An operator lets newer code rebuild each state that rolled-back code has rebuilt. */
-  void retryParkedRebuilds() {
+  /**
+   * An operator decides on each state that rolled-back code has rebuilt.
+   *
+   * @param maySkip whether some states are kept. Otherwise newer code rebuilds all of them
+   */
+  void decideParkedRebuilds(boolean maySkip) {
     for (String stream : STREAMS) {
       var head = cluster.checker.getState(stream).getHead(new StreamKeys(stream));
       for (var checkpoint : head.getCheckpointsList()) {
         if (checkpoint.getFailure().getAwaitsRebuildDecision()) {
-          var retry = OperatorRequest.newBuilder().setOperator("root");
-          retry
-              .getRetryBuilder()
+          var decision = OperatorRequest.newBuilder().setOperator("root");
+          boolean skips = maySkip && timeline.drawChance(0.5);
+          (skips ? decision.getSkipBuilder() : decision.getRetryBuilder())
               .setProcessorId(checkpoint.getProcessorId())
               .setEventOffset(checkpoint.getFailure().getEventOffset());
           sendRequest(
-              PartitionRequest.newBuilder().setStream(stream).setOperator(retry), response -> {});
+              PartitionRequest.newBuilder().setStream(stream).setOperator(decision), response -> {});
         }
       }
     }

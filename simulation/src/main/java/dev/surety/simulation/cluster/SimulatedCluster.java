@@ -9,6 +9,7 @@ import dev.surety.core.schedule.IssuerLease;
 import dev.surety.core.state.Table;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.ConnectedBuild;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.MetadataResponse;
@@ -67,6 +68,10 @@ public final class SimulatedCluster {
   private final boolean removesProcessor;
   private final boolean replacesMachines;
   private final boolean changesDeclarations;
+
+  /** Workers of release 0.2.0 report none. */
+  final boolean reportsBuilds;
+
   private @Nullable SimulatedDeploys deploys;
   private ClusterConfiguration configuration;
   private int release = 1;
@@ -83,6 +88,7 @@ public final class SimulatedCluster {
     rerunsEvents = seed >= FIRST_RERUN_SEED;
     removesProcessor = seed >= FIRST_REMOVAL_SEED;
     changesDeclarations = seed % 3 == 0;
+    reportsBuilds = changesDeclarations && seed % 9 != 3;
     restoresCopies = seed % 5 == 2;
     restoreCount = restoresCopies ? 1 + (int) (seed % 2) : 0;
     configuration =
@@ -137,6 +143,18 @@ public final class SimulatedCluster {
           configuration.toBuilder().clearProcessors().addAllProcessors(processors));
     }
     return response.hasMetadata();
+  }
+
+  void recordBuild(ConnectedBuild build) {
+    ClusterConfiguration next =
+        MetadataRules.applyCommand(
+                ClusterMetadata.newBuilder().setVersion(1).setConfiguration(configuration).build(),
+                RegistrationPolicy.createBuildRecord(List.of(build)))
+            .getMetadata()
+            .getConfiguration();
+    if (!next.equals(configuration)) {
+      publishConfiguration(next.toBuilder());
+    }
   }
 
   void setProcessorPaused(boolean paused) {
@@ -218,7 +236,7 @@ public final class SimulatedCluster {
     var finalChecker = new FinalChecker(this);
     Map<ObligationId, Long> unrecordedSinceMs = new HashMap<>();
     for (long waitedMs = 0; !hasSettled(clients, finalChecker); waitedMs += 2_000) {
-      clients.retryParkedRebuilds();
+      clients.decideParkedRebuilds(reportsBuilds);
       List<Table> indexes = finalChecker.listNonEmptyIndexes();
       var unrecorded = checker.listUnrecordedEffects();
       unrecordedSinceMs.keySet().retainAll(unrecorded);

@@ -2,6 +2,7 @@ package dev.surety.simulation.cluster;
 
 import dev.surety.core.metadata.RegistrationPolicy;
 import dev.surety.protocol.AppendRequest;
+import dev.surety.protocol.ConnectedBuild;
 import dev.surety.protocol.Declarations;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.ProcessorDefinition;
@@ -12,13 +13,14 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Starts and kills workers of one processor, with random versions, event types and state versions,
+ * Starts and kills workers of one processor, with random versions, builds, types and state versions,
  * while clients append. That makes deploys, overlaps, rollbacks and times without a worker.
  */
 final class SimulatedDeploys {
   static final List<String> TYPES = List.of("usage.recorded", "usage.estimated", "discount");
 
   private static final int MAX_VERSION = 4;
+  private static final int MAX_BUILD_ID = 3;
 
   /** Above every version that is drawn, faulty ones included. */
   private static final int CONFIRMING_VERSION = 2 * MAX_VERSION;
@@ -74,6 +76,10 @@ final class SimulatedDeploys {
     timeline.repeatWhile(
         cluster::hasFaults, durationMs / timeline.drawItem(List.of(2, 5, 12)), this::changeWorkers);
     timeline.repeatWhile(() -> !finished && period == periodCount, 300, this::updateRegistration);
+    if (cluster.reportsBuilds) {
+      timeline.repeatWhile(
+          cluster::hasFaults, durationMs / 4, () -> clients.decideParkedRebuilds(true));
+    }
   }
 
   /** Whether the registration has reached the highest version that is left running. */
@@ -121,9 +127,24 @@ final class SimulatedDeploys {
               definition,
               definition.getVersion() == faultyVersion,
               cluster.checker.deploys::recordViolation);
-      var process = new SimulatedWorker(cluster, List.of(new LoadedProcessor(definition, code)));
-      workers.add(new RunningWorker(definition, process));
+      var loaded = new LoadedProcessor(definition, code).withBuildId(drawBuildId(definition));
+      workers.add(new RunningWorker(definition, new SimulatedWorker(cluster, List.of(loaded))));
     }
+  }
+
+  /** The metadata group learns of a build before or after the partitions do. */
+  private long drawBuildId(ProcessorDefinition definition) {
+    if (!cluster.reportsBuilds) {
+      return 0;
+    }
+    ConnectedBuild build =
+        ConnectedBuild.newBuilder()
+            .setProcessorId(definition.getId())
+            .setVersion(definition.getVersion())
+            .setBuildId(timeline.random.nextInt(1, MAX_BUILD_ID + 1))
+            .build();
+    timeline.schedule(timeline.drawNs(2_000), () -> cluster.recordBuild(build));
+    return build.getBuildId();
   }
 
   private void killWorkers(Predicate<ProcessorDefinition> condition) {

@@ -80,7 +80,31 @@ class DeployMutantTest extends MutantTest {
             "core.state.StateWriters",
             "isOlderCode && previous.getCursor() < rebuildEndOffset",
             "isOlderCode",
-            Detector.simulate("needless rebuild")),
+            Detector.simulate("needless park")),
+        new Mutant(
+            "INTERRUPTED_REBUILD_PARKS",
+            "core.state.StateWriters",
+            "isFinished && !mayDropEffects",
+            "false",
+            Detector.simulate("needless park")),
+        new Mutant(
+            "NEWER_BUILD_CONTINUES_A_REBUILT_STATE",
+            "core.state.StateWriters",
+            "Builds.hasNewerBuild(state, processorId, revision)",
+            "false",
+            Detector.simulate("continues without its state")),
+        new Mutant(
+            "REPLACED_VERSION_CONTINUES_A_REBUILT_STATE",
+            "core.state.DeploymentRules",
+            "recordReplacedDefinition(deployment, previous);",
+            "",
+            Detector.simulate("continues without its state")),
+        new Mutant(
+            "SKIP_OF_A_REBUILD_SKIPS_THE_EVENT",
+            "core.state.OperatorApplier",
+            "} else if (skip) {",
+            "} if (skip) {",
+            Detector.simulate("event is lost|state differs")),
         new Mutant(
             "REPLACED_CODE_COMMITS",
             "core.state.StreamWriter",
