@@ -35,7 +35,8 @@ def decline_first_request(request: support.Request) -> bytes:
 def wait_for_outcomes() -> None:
     deployment.wait_until_processed(STREAM)
     require_precondition(
-        wait_until(lambda: not deployment.request_json("/v1/obligations")["obligations"], 40), "every obligation settles"
+        wait_until(lambda: not deployment.request_json("/v1/obligations")["obligations"], 40),
+        "every obligation settles",
     )
 
 

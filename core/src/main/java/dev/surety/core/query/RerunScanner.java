@@ -201,7 +201,8 @@ final class RerunScanner {
     return true;
   }
 
-  private RerunRules.@Nullable Refusal findUnmarkedFollowUp(StreamKeys keys, List<Long> obligationOffsets) {
+  private RerunRules.@Nullable Refusal findUnmarkedFollowUp(
+      StreamKeys keys, List<Long> obligationOffsets) {
     for (ProcessorDefinition follower : state.getConfiguration().getProcessorsList()) {
       var followUps =
           new UnmarkedFollowUps(state, keys, follower.getId(), offset -> readRecord(keys, offset));

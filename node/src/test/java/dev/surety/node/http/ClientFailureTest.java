@@ -311,7 +311,8 @@ class ClientFailureTest {
       assertThat(first.calls).isNotEmpty();
       for (Call call : first.calls) {
         int index =
-            Integer.parseInt(call.exchange().getRequestURI().getPath().split("/")[3].substring(1));
+            Integer.parseInt(
+                call.exchange().getRequestURI().getPath().split("/", -1)[3].substring(1));
         assertThat(failures.get(index).mayHaveTakenEffect()).isTrue();
       }
 

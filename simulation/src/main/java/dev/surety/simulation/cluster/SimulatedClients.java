@@ -83,7 +83,8 @@ final class SimulatedClients {
               .setProcessorId(checkpoint.getProcessorId())
               .setEventOffset(checkpoint.getFailure().getEventOffset());
           sendRequest(
-              PartitionRequest.newBuilder().setStream(stream).setOperator(decision), response -> {});
+              PartitionRequest.newBuilder().setStream(stream).setOperator(decision),
+              response -> {});
         }
       }
     }

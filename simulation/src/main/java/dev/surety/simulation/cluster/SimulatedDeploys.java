@@ -13,8 +13,9 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Starts and kills workers of one processor, with random versions, builds, types and state versions,
- * while clients append. That makes deploys, overlaps, rollbacks and times without a worker.
+ * Starts and kills workers of one processor, with random versions, builds, types and state
+ * versions, while clients append. That makes deploys, overlaps, rollbacks and times without a
+ * worker.
  */
 final class SimulatedDeploys {
   static final List<String> TYPES = List.of("usage.recorded", "usage.estimated", "discount");
