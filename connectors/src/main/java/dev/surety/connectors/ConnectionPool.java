@@ -20,6 +20,9 @@ final class ConnectionPool {
 
   private static final int MAX_WAITER_COUNT = 65_536;
 
+  /** Longer than the backoff of a call that found no connection in time. */
+  private static final long PRECONNECT_NS = TimeUnit.MINUTES.toNanos(1);
+
   /** Receives exactly one of the two calls, unless it is removed first. */
   interface Waiter {
     /** Returns false if the waiter has ended without writing to {@code connection}. */
@@ -38,6 +41,12 @@ final class ConnectionPool {
   private int openCount;
   private int connectingCount;
 
+  /**
+   * Until when the pool keeps a connection ready, because the last call ended while it waited for
+   * one. If every handshake is that slow, only a connection that precedes its retry can serve it.
+   */
+  private long preconnectEndNs = Long.MIN_VALUE;
+
   ConnectionPool(
       ProviderDialer dialer, Clock clock, Endpoint.Origin origin, ProviderBudgets budgets) {
     this.budgets = budgets;
@@ -55,7 +64,9 @@ final class ConnectionPool {
     while (!idleConnections.isEmpty()) {
       PooledConnection connection = idleConnections.removeLast();
       if (connection.isOpen() && !connection.isExpired(nowNs)) {
-        if (!waiter.tryUseConnection(connection)) {
+        if (waiter.tryUseConnection(connection)) {
+          preconnectEndNs = Long.MIN_VALUE;
+        } else {
           idleConnections.addLast(connection);
         }
         return;
@@ -71,7 +82,9 @@ final class ConnectionPool {
   }
 
   void removeWaiter(Waiter waiter) {
-    waiters.remove(waiter);
+    if (waiters.remove(waiter)) {
+      preconnectEndNs = clock.getMonotonicNs() + PRECONNECT_NS;
+    }
   }
 
   /** {@code keepAliveSeconds} is the idle timeout that the provider announced, or negative. */
@@ -79,22 +92,20 @@ final class ConnectionPool {
     if (!connection.isOpen()) {
       return;
     }
-    if (waiters.isEmpty()) {
-      long maxIdleNs =
-          keepAliveSeconds < 0
-              ? idleTimeoutNs
-              : Math.min(idleTimeoutNs, TimeUnit.SECONDS.toNanos(keepAliveSeconds) / 2);
-      connection.setExpiryNs(clock.getMonotonicNs() + maxIdleNs);
-      idleConnections.addLast(connection);
-      return;
-    }
     // If each overdue call closed a connection, a backlog would cost one handshake for each call.
     while (!waiters.isEmpty()) {
       if (waiters.removeFirst().tryUseConnection(connection)) {
+        preconnectEndNs = Long.MIN_VALUE;
         return;
       }
+      preconnectEndNs = clock.getMonotonicNs() + PRECONNECT_NS;
     }
-    connection.close();
+    long maxIdleNs =
+        keepAliveSeconds < 0
+            ? idleTimeoutNs
+            : Math.min(idleTimeoutNs, TimeUnit.SECONDS.toNanos(keepAliveSeconds) / 2);
+    connection.setExpiryNs(clock.getMonotonicNs() + maxIdleNs);
+    idleConnections.addLast(connection);
   }
 
   /** Also passes descriptors from the pools with idle connections to those with waiters. */
@@ -104,17 +115,21 @@ final class ConnectionPool {
             || !budgets.connections().hasCapacity(2L * openCount))) {
       idleConnections.removeFirst().close();
     }
-    openConnections();
+    openConnections(nowNs < preconnectEndNs && idleConnections.isEmpty() ? 1 : 0);
   }
 
   boolean isUnused() {
     return openCount == 0 && connectingCount == 0 && waiters.isEmpty();
   }
 
-  /** Leaves as many descriptors free as it holds, so that a slow origin cannot take them all. */
   private void openConnections() {
+    openConnections(0);
+  }
+
+  /** Leaves as many descriptors free as it holds, so that a slow origin cannot take them all. */
+  private void openConnections(int minConnectingCount) {
     int maxConnectingCount = origin.tls() ? MAX_HANDSHAKE_COUNT : MAX_CONNECTING_COUNT;
-    while (connectingCount < Math.min(waiters.size(), maxConnectingCount)
+    while (connectingCount < Math.clamp(waiters.size(), minConnectingCount, maxConnectingCount)
         && openCount + connectingCount < MAX_CONNECTION_COUNT
         && budgets.connections().tryReserve(1, (long) openCount + connectingCount)) {
       connectingCount++;
@@ -140,6 +155,7 @@ final class ConnectionPool {
 
   private void onConnectFailed(Throwable error) {
     connectingCount--;
+    preconnectEndNs = Long.MIN_VALUE;
     budgets.connections().release(1);
     if (!waiters.isEmpty()) {
       waiters

@@ -132,6 +132,7 @@ class HttpProviderGatewayTest {
 
     assertThat(getKindName(evidence)).isEqualTo("NOT_SENT");
     assertThat(evidence.getMessage()).contains("lease");
+    fixture.advanceClock(TimeUnit.MINUTES.toNanos(1)); // The unused connection expires.
     assertThat(fixture.server.endedConnections.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
     assertThat(fixture.server.requests).isEmpty();
   }
@@ -144,7 +145,29 @@ class HttpProviderGatewayTest {
 
     assertThat(getKindName(evidence)).isEqualTo("NOT_SENT");
     assertThat(evidence.getMessage()).contains("half of call_timeout");
+    fixture.advanceClock(TimeUnit.MINUTES.toNanos(1)); // The unused connection expires.
     assertThat(fixture.server.endedConnections.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
+    assertThat(fixture.server.requests).isEmpty();
+  }
+
+  @Test
+  void retryUsesTheConnectionThatOpenedTooLate() {
+    fixture.afterStart = () -> fixture.monotonicNs = TimeUnit.MILLISECONDS.toNanos(15_001);
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("NOT_SENT");
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 200, "{}"))).isEqualTo("APPLIED");
+    assertThat(fixture.getLastRequest().connectionIndex()).isZero();
+  }
+
+  @Test
+  void replacesALateConnectionThatExpiresBeforeTheRetry() throws InterruptedException {
+    fixture.configure(PROVIDER + "connection_idle_timeout: 1s, call_timeout: 30s");
+    fixture.afterStart = () -> fixture.monotonicNs = TimeUnit.MILLISECONDS.toNanos(15_001);
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("NOT_SENT");
+
+    fixture.advanceClock(TimeUnit.SECONDS.toNanos(2));
+
+    assertThat(fixture.server.acceptedConnections.tryAcquire(2, 30, TimeUnit.SECONDS)).isTrue();
     assertThat(fixture.server.requests).isEmpty();
   }
 

@@ -30,6 +30,9 @@ final class ScriptedServer implements AutoCloseable {
   /** Has one permit for each connection that has ended. */
   final Semaphore endedConnections = new Semaphore(0);
 
+  /** Has one permit for each connection that was accepted. */
+  final Semaphore acceptedConnections = new Semaphore(0);
+
   private final BlockingQueue<Action> actions = new LinkedBlockingQueue<>();
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private final ServerSocket listener = new ServerSocket(0, 4096, InetAddress.getLoopbackAddress());
@@ -72,6 +75,7 @@ final class ScriptedServer implements AutoCloseable {
         Socket socket = listener.accept();
         int connectionIndex = sockets.size();
         sockets.add(socket);
+        acceptedConnections.release();
         Thread.ofPlatform().daemon().start(() -> serveConnection(socket, connectionIndex));
       }
     } catch (IOException e) {

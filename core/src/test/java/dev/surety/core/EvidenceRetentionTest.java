@@ -216,6 +216,30 @@ class EvidenceRetentionTest extends EffectTestBase {
     assertThat(getState("s")).isEqualTo(expectedState);
   }
 
+  /** The longer request_lifetime outlasts the retention. */
+  @ParameterizedTest
+  @CsvSource({
+    "20, 19, EVIDENCE_KIND_APPLIED, fulfilled/none",
+    "20, 19, EVIDENCE_KIND_ABORTED, failed/declined",
+    "3600, 2900, EVIDENCE_KIND_ABORTED, failed/declined"
+  })
+  void abortsAKeylessDoubtOnceItsAttemptHasLapsed(
+      int lifetimeSeconds, int waitSeconds, EvidenceKind abortReply, String expectedState) {
+    startPartition(
+        Contract.newBuilder().setRequestLifetimeMs(lifetimeSeconds * 1_000L).setAbort(true).build(),
+        EVIDENCE_KIND_UNKNOWN,
+        abortReply);
+    fixture.changeProvider(provider -> provider.setDoubtTimeoutMs(3_600_000));
+    recordObligation("s");
+    advanceSeconds(waitSeconds);
+    assertThat(countCalls(CALL_KIND_ABORT)).isZero();
+
+    advanceSeconds(waitSeconds / 10 + 1);
+
+    assertThat(getState("s")).isEqualTo(expectedState);
+    assertThat(countCalls(CALL_KIND_SEND)).isOne();
+  }
+
   private void cancelObligation() {
     assertThat(fixture.operate("s", OperatorRequest.newBuilder().setCancelOffset(1)).hasError())
         .isFalse();

@@ -182,7 +182,8 @@ public final class EffectRules {
         && !obligation.hasPreviousOffset()
         && mayHaveEffect(obligation)
         && (hasInconclusiveSend(obligation)
-            || (obligation.getKeyWindowClosed() && !ForgottenAttempts.hasOpenAttempt(obligation)));
+            || ((obligation.getKeyWindowClosed() || !contract.hasKeyRetentionMs())
+                && !ForgottenAttempts.hasOpenAttempt(obligation)));
   }
 
   /** A resend would get the same reply. */

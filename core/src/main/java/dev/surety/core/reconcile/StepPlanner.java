@@ -89,7 +89,7 @@ final class StepPlanner {
     boolean lookedUp = progress != null && hasLookedUp(progress, obligation, provider);
     Step step = EffectRules.decideStepWithoutGivingUp(current, provider, now, lookedUp);
     if (progress != null) {
-      step = selectProvingCall(step, progress, current, provider);
+      step = selectProvingCall(step, progress, current, provider, lapsed);
     }
     step = ForgottenAttempts.limitStep(current, contract, step);
     if (step == Step.SEND
@@ -192,7 +192,11 @@ final class StepPlanner {
 
   /** Chooses between an abort and a lookup by what the provider still remembers. */
   private Step selectProvingCall(
-      Step step, HeadProgress progress, OpenObligation obligation, ProviderDefinition provider) {
+      Step step,
+      HeadProgress progress,
+      OpenObligation obligation,
+      ProviderDefinition provider,
+      List<Integer> lapsedAttemptNumbers) {
     Contract contract = provider.getContract();
     if (step == Step.ABORT && progress.needsLookupAfterAbort(obligation, contract)) {
       return Step.LOOKUP;
@@ -208,6 +212,13 @@ final class StepPlanner {
     }
     boolean isUrgent =
         progress.retention.isRetentionEnding(context, provider, CallKind.CALL_KIND_ABORT);
+    if (needsAbort
+        && !contract.hasKeyRetentionMs()
+        && !isUrgent
+        && !EffectRules.hasInconclusiveSend(obligation)
+        && !Attempts.haveLapsed(obligation, lapsedAttemptNumbers)) {
+      return step; // An abort now would end a request that is only slow.
+    }
     boolean prefersLookup =
         !abortCanProve || (needsAbort && progress.needsLookupBeforeAbort(isUrgent));
     return prefersLookup && contract.hasLookupLagMs() ? Step.LOOKUP : Step.ABORT;

@@ -78,7 +78,9 @@ final class EffectApplier {
       String message =
           EffectRules.hasInconclusiveSend(obligation)
               ? "The request was aborted, because its reply was inconclusive"
-              : "The request was aborted, because the key window closed without an answer";
+              : contract.hasKeyRetentionMs()
+                  ? "The request was aborted, because the key window closed without an answer"
+                  : "The request was aborted, because it got no answer";
       obligation = EffectRules.withdraw(obligation, Cause.CAUSE_DECLINED, message);
     }
     EvidenceRules.Transition transition =

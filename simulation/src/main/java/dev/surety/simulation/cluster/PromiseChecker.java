@@ -413,6 +413,7 @@ final class PromiseChecker {
     Contract contract = getContract(settled);
     boolean mayLackHandle = hasAssumedAttempt(settled) && contract.getPrepare();
     return contract.hasKeyRetentionMs()
+        || (contract.getAbort() && !hasAssumedAttempt(settled))
         || (Contracts.canProveAbsenceByLookup(contract) && !mayLackHandle);
   }
 

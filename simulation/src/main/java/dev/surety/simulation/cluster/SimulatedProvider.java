@@ -37,6 +37,7 @@ final class SimulatedProvider {
   /** The keys whose last send or lookup was a lookup that may not have shown the node anything. */
   private final Set<String> failedLookupKeys = new HashSet<>();
 
+  private final Map<String, Long> lastSendTimesNs = new HashMap<>();
   private long outageEndNs;
 
   SimulatedProvider(SimulatedCluster cluster, Contract contract) {
@@ -55,6 +56,7 @@ final class SimulatedProvider {
       failedLookupKeys.add(key);
     } else if (call.kind() == CallKind.CALL_KIND_SEND) {
       failedLookupKeys.remove(key);
+      lastSendTimesNs.put(key, timeline.getNowNs());
     }
     double ambiguity = cluster.scenario.ambiguityProbability();
     boolean outage = cluster.hasFaults() && timeline.getNowNs() < outageEndNs;
@@ -258,6 +260,14 @@ final class SimulatedProvider {
         && timeline.getWallMs() >= operation.finishedAtMs + retentionMs;
   }
 
+  /** Also true if a step of the clocks can make the retention seem to end before the lapse. */
+  private boolean mayHaveLapsed(ProviderCall call) {
+    Long sendNs = lastSendTimesNs.get(call.obligation().getIdempotencyKey());
+    return sendNs == null
+        || timeline.getNowNs() - sendNs >= contract.getRequestLifetimeMs() * Timeline.NS_PER_MS
+        || 2 * cluster.scenario.maxClockOffsetMs() >= call.provider().getDoubtTimeoutMs() * 3 / 4;
+  }
+
   private EvidenceKind handleAbort(ProviderCall call, Operation operation) {
     // Only the last chance of a proof, after a failed lookup, justifies ending pending work.
     if (contract.hasKeyRetentionMs()
@@ -266,6 +276,9 @@ final class SimulatedProvider {
         && timeline.getWallMs() - call.recordedAtMs()
             >= contract.getKeyRetentionMs() / 2 - 2 * cluster.scenario.maxClockOffsetMs()) {
       cluster.checker.recordRejection(call); // An abort after the key window ends as declined.
+    }
+    if (!contract.hasKeyRetentionMs() && !contract.hasLookupLagMs() && mayHaveLapsed(call)) {
+      cluster.checker.recordRejection(call); // So does one after the lapse, without keys.
     }
     if (isForgotten(call, operation)) {
       operation.barred = true;
