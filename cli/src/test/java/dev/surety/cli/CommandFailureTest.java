@@ -97,6 +97,37 @@ class CommandFailureTest {
   }
 
   @Test
+  void failsIfAGeneratedTokenIsLost() {
+    assertThat(runCommand(new StandardOutput(FAILING_OUTPUT, () -> true), "tokens generate"))
+        .isOne();
+    assertThat(errors.toString()).contains("No space left on device");
+  }
+
+  @Test
+  void printsEveryValueThatANodeStores() {
+    for (String value :
+        List.of(
+            "1e9999999999",
+            "0." + "1".repeat(1500),
+            "{\"%s\":1}".formatted("k".repeat(60_000)),
+            "[".repeat(1000) + "]".repeat(1000))) {
+      String record = "{\"offset\":0,\"event\":{\"data\":%s}}".formatted(value);
+      createResponse =
+          index ->
+              "{\"records\":[%s],\"next_offset\":1,\"end_offset\":1,\"obligations\":[{\"payload\":%s}]}"
+                  .formatted(record, value);
+      for (String command : List.of("read s", "read s --json", "obligations list --json")) {
+        var text = new ByteArrayOutputStream();
+
+        assertThat(runOnNode(new StandardOutput(text, () -> false), command)).as(command).isZero();
+        if (command.endsWith("--json")) {
+          assertThat(text.toString(UTF_8)).contains(value);
+        }
+      }
+    }
+  }
+
+  @Test
   void repinsPausedObligationsAndContinuesPastOneThatHasSettled() {
     String open =
         "{\"obligation_id\":\"%s\",\"waiting_reason\":\"paused\",\"outdated_settings\":true}";

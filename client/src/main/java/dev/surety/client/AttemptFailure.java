@@ -88,6 +88,7 @@ record AttemptFailure(
   private static String describeException(Throwable failure) {
     return switch (failure) {
       case ConnectException ignored -> "cannot connect";
+      case HttpConnectTimeoutException ignored -> "cannot connect in time";
       case TimeoutException ignored -> "no response in time";
       case SSLHandshakeException e ->
           "TLS handshake failed; check the certificate authority and the host name: "

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The settings of a {@link SuretyClient}. A token is required. */
 public final class ClientBuilder {
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
   private final List<String> nodeUrls;
@@ -129,7 +128,8 @@ public final class ClientBuilder {
             .version(HttpClient.Version.HTTP_1_1)
             // The default pool wakes a platform thread for each step of each request.
             .executor(Thread::startVirtualThread)
-            .connectTimeout(CONNECT_TIMEOUT);
+            // It ends before the attempt does, and so proves that nothing was sent.
+            .connectTimeout(requestTimeout.multipliedBy(4).dividedBy(5));
     if (sslContext != null) {
       http.sslContext(sslContext);
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.sdk.Json;
 import java.io.IOException;
@@ -15,14 +16,26 @@ import org.jspecify.annotations.Nullable;
 /** The JSON of requests and responses. Values are converted by the SDK's {@link Json}. */
 final class ClientJson {
   /** Has no symbol table, which keys with one hash code would overflow. */
-  static final JsonFactory FACTORY =
+  private static final JsonFactory FACTORY =
       JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build();
+
+  /** A worker's output has no limit on numbers and keys, and a response adds to its depth. */
+  static final JsonFactory RESPONSE_FACTORY =
+      FACTORY
+          .rebuild()
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNumberLength(Integer.MAX_VALUE)
+                  .maxNameLength(Integer.MAX_VALUE)
+                  .maxNestingDepth(Integer.MAX_VALUE)
+                  .build())
+          .build();
 
   private ClientJson() {}
 
   static JsonNode parseTree(String json) {
     try {
-      return Json.decodeTree("response", json.getBytes(UTF_8));
+      return Json.decodeStoredTree("response", json.getBytes(UTF_8));
     } catch (IllegalArgumentException e) {
       throw createUnreadable(e);
     }

@@ -21,7 +21,7 @@ public record RecordPage(List<StreamRecord> records, long nextOffset, long endOf
     List<StreamRecord> records = new ArrayList<>();
     long nextOffset = 0;
     long endOffset = 0;
-    try (JsonParser parser = ClientJson.FACTORY.createParser(document)) {
+    try (JsonParser parser = ClientJson.RESPONSE_FACTORY.createParser(document)) {
       parser.nextToken();
       String field;
       while ((field = parser.nextFieldName()) != null) {

@@ -201,7 +201,7 @@ public final class Tail implements AutoCloseable {
       if (line.startsWith(DATA_PREFIX)) {
         data = line.substring(DATA_PREFIX.length());
       } else if (line.isEmpty() && data != null) {
-        try (JsonParser parser = ClientJson.FACTORY.createParser(data)) {
+        try (JsonParser parser = ClientJson.RESPONSE_FACTORY.createParser(data)) {
           parser.nextToken();
           return StreamRecord.readRecord(parser, data);
         } catch (IOException e) {

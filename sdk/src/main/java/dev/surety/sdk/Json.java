@@ -31,6 +31,16 @@ import org.jspecify.annotations.Nullable;
 public final class Json {
   private static final ObjectMapper MAPPER = JsonMappers.createDataMapper();
   private static final JsonFactory UNLIMITED_FACTORY = JsonMappers.createUnlimitedFactory();
+  private static final JsonFactory STORED_FACTORY =
+      UNLIMITED_FACTORY
+          .rebuild()
+          .streamReadConstraints(
+              UNLIMITED_FACTORY
+                  .streamReadConstraints()
+                  .rebuild()
+                  .maxNestingDepth(Integer.MAX_VALUE)
+                  .build())
+          .build();
   private static final ObjectReader UNIQUE_KEY_READER =
       MAPPER.reader().with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
   private static final ObjectWriter PAYLOAD_WRITER = MAPPER.writer();
@@ -59,6 +69,18 @@ public final class Json {
     return parseTree(description, json, MAPPER.getFactory());
   }
 
+  /**
+   * Reads a node's response, which has values of any size. A number that BigDecimal cannot hold, or
+   * a value that is nested over 900 deep, is a raw value node with its text.
+   */
+  public static JsonNode decodeStoredTree(String description, byte[] json) {
+    try (JsonParser parser = STORED_FACTORY.createParser(json)) {
+      return json.length == 0 ? NullNode.getInstance() : new JsonTrees(parser, json).readDocument();
+    } catch (IOException e) {
+      throw createMismatch(description, JsonNode.class, e);
+    }
+  }
+
   /** Reads what this process has written, whose numbers and keys can have any length. */
   static JsonNode decodeOwnTree(String description, byte[] json) {
     return parseTree(description, json, UNLIMITED_FACTORY);
@@ -66,7 +88,7 @@ public final class Json {
 
   private static JsonNode parseTree(String description, byte[] json, JsonFactory factory) {
     try (JsonParser parser = factory.createParser(json)) {
-      return json.length == 0 ? NullNode.getInstance() : JsonTrees.readDocument(parser);
+      return json.length == 0 ? NullNode.getInstance() : new JsonTrees(parser, null).readDocument();
     } catch (IOException e) {
       throw createMismatch(description, JsonNode.class, e);
     }

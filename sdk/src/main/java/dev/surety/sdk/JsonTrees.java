@@ -1,5 +1,7 @@
 package dev.surety.sdk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -8,18 +10,32 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import java.io.IOException;
 import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
 
 /** Parses JSON into a tree. It keeps every digit and sign, and refuses a key with two values. */
 final class JsonTrees {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
-  private JsonTrees() {}
+  /** Jackson writes at most 1,000 levels of a tree. */
+  private static final int MAX_STORED_DEPTH = 900;
 
-  static JsonNode readDocument(JsonParser parser) throws IOException {
+  private final JsonParser parser;
+  private final byte @Nullable [] storedJson;
+
+  /**
+   * @param storedJson the parser's input, if a value that a tree cannot hold is to stay text
+   */
+  JsonTrees(JsonParser parser, byte @Nullable [] storedJson) {
+    this.parser = parser;
+    this.storedJson = storedJson;
+  }
+
+  JsonNode readDocument() throws IOException {
     try {
-      JsonNode tree = parser.nextToken() == null ? null : readValue(parser);
+      JsonNode tree = parser.nextToken() == null ? null : readValue();
       if (tree == null || parser.nextToken() != null) {
         throw JsonMappingException.from(parser, "expected exactly one JSON value");
       }
@@ -29,24 +45,31 @@ final class JsonTrees {
     }
   }
 
-  private static JsonNode readValue(JsonParser parser) throws IOException {
+  private JsonNode readValue() throws IOException {
+    if (storedJson != null
+        && parser.currentToken().isStructStart()
+        && parser.getParsingContext().getNestingDepth() > MAX_STORED_DEPTH) {
+      int start = (int) parser.currentTokenLocation().getByteOffset();
+      int end = (int) parser.skipChildren().currentLocation().getByteOffset();
+      return NODES.rawValueNode(new RawValue(new String(storedJson, start, end - start, UTF_8)));
+    }
     return switch (parser.currentToken()) {
-      case START_OBJECT -> readObject(parser);
-      case START_ARRAY -> readArray(parser);
+      case START_OBJECT -> readObject();
+      case START_ARRAY -> readArray();
       case VALUE_STRING -> NODES.textNode(parser.getText());
-      case VALUE_NUMBER_INT -> readInteger(parser);
-      case VALUE_NUMBER_FLOAT -> readDecimal(parser);
+      case VALUE_NUMBER_INT -> readInteger();
+      case VALUE_NUMBER_FLOAT -> readDecimal();
       case VALUE_NULL -> NODES.nullNode();
       default -> NODES.booleanNode(parser.getBooleanValue());
     };
   }
 
-  private static JsonNode readObject(JsonParser parser) throws IOException {
+  private JsonNode readObject() throws IOException {
     ObjectNode object = NODES.objectNode();
     for (String key; (key = parser.nextFieldName()) != null; ) {
       parser.nextToken();
       try {
-        JsonNode value = readValue(parser);
+        JsonNode value = readValue();
         JsonNode previous = object.replace(key, value);
         if (previous != null && !previous.equals(value)) {
           throw JsonMappingException.from(parser, "the key occurs twice, with different values");
@@ -61,11 +84,11 @@ final class JsonTrees {
     return object;
   }
 
-  private static JsonNode readArray(JsonParser parser) throws IOException {
+  private JsonNode readArray() throws IOException {
     ArrayNode array = NODES.arrayNode();
     try {
       while (parser.nextToken() != JsonToken.END_ARRAY) {
-        array.add(readValue(parser));
+        array.add(readValue());
       }
       return array;
     } catch (JsonProcessingException e) {
@@ -73,7 +96,7 @@ final class JsonTrees {
     }
   }
 
-  private static JsonNode readInteger(JsonParser parser) throws IOException {
+  private JsonNode readInteger() throws IOException {
     return switch (parser.getNumberType()) {
       case INT -> NODES.numberNode(parser.getIntValue());
       case LONG -> NODES.numberNode(parser.getLongValue());
@@ -81,8 +104,16 @@ final class JsonTrees {
     };
   }
 
-  private static JsonNode readDecimal(JsonParser parser) throws IOException {
-    BigDecimal value = parser.getDecimalValue();
+  private JsonNode readDecimal() throws IOException {
+    BigDecimal value;
+    try {
+      value = parser.getDecimalValue();
+    } catch (JsonProcessingException | NumberFormatException e) {
+      if (storedJson == null) {
+        throw e;
+      }
+      return NODES.rawValueNode(new RawValue(parser.getText()));
+    }
     // BigDecimal has no negative zero.
     return value.signum() == 0 && parser.getText().startsWith("-")
         ? NODES.numberNode(-0.0)

@@ -22,8 +22,8 @@ public final class TokensCommand {
   @Spec private CommandSpec command;
 
   @Command(name = "generate", description = "Print a random root token for a node's --token-file.")
-  void generateToken() {
-    command.commandLine().getOut().println(Secrets.generateToken());
+  void generateToken() throws IOException {
+    ((StandardOutput) command.commandLine().getOut()).writeText(Secrets.generateToken() + "\n");
   }
 
   @Command(name = "list", description = "List the scoped tokens.")
