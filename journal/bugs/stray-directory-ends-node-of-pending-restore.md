@@ -5,5 +5,5 @@
 - **Cause:** The rule compared recorded recoveries, but the operator's last decision was the restore that had none yet.
 - **Fix:** It does not apply to a node whose replicas are all unchecked copies, which serves nothing. It still ends if most of its own voters have another history, or if most voters of a later one are running.
 - **Test:** `PendingRestoreTest.oneDirectoryOfALaterRestoreDoesNotEndARestoredNode`.
-- **Not changed:** A forced recovery before its commit may have the same weakness. It was not run.
+- **Not changed:** A stray node still [ends a forced recovery before its commit](isolated-recovery-ends-a-healthy-cluster.md).
 - **Cost:** None known.

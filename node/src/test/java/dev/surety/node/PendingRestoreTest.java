@@ -57,6 +57,53 @@ class PendingRestoreTest {
     }
   }
 
+  /** Nothing shows whether the majority or the recovered node is the stray history. */
+  @Test
+  void refusalByAnIsolatedRecoveryExplainsHowToKeepTheMajority() throws Exception {
+    try (var cluster = new TestCluster(directory)) {
+      cluster.startCluster("a", "b", "c");
+      cluster.stopAll();
+      cluster.runScript("mv c original && cp -a original c");
+      forceRecovery(cluster, "c");
+      cluster.stopAll();
+      cluster.runScript("mv c recovered && mv original c");
+      cluster.startNodes("a", "b", "c");
+      cluster.appendEvents("a", 12);
+      cluster.stopNode("c");
+      cluster.runScript("rm -r c && mv recovered c");
+
+      cluster.startNode("c");
+      cluster.waitUntil("a node is refused", () -> !cluster.failures.isEmpty());
+      cluster.stopAll();
+      assertThat(cluster.failures)
+          .allMatch(failure -> failure.contains("To continue with this history"));
+      cluster.failures.clear();
+
+      cluster.runScript("mv c stray");
+      cluster.startNode("a", "--restore");
+      cluster.startNode("b", "--restore");
+      cluster.startNodes("c");
+      cluster.checkEvents("a");
+    }
+  }
+
+  @Test
+  void forcedRecoveryThatAStrayNodeHasEndedSucceedsWithoutIt() throws Exception {
+    try (var cluster = new TestCluster(directory)) {
+      cluster.startCluster("a", "b", "c");
+      cluster.appendEvents("a", 12);
+      cluster.stopAll();
+      forceRecovery(cluster, "c");
+
+      cluster.startNode("a", "--force-recovery=a,b");
+      verifyRefusal(cluster, "a");
+      cluster.stopAll();
+      forceRecovery(cluster, "a", "b");
+
+      cluster.checkEvents("a");
+    }
+  }
+
   private static void forceRecovery(TestCluster cluster, String... survivorIds) throws IOException {
     for (String id : survivorIds) {
       cluster.startNode(id, "--force-recovery=" + String.join(",", survivorIds));
@@ -68,7 +115,10 @@ class PendingRestoreTest {
     cluster.waitUntil("a node is refused", () -> !cluster.failures.isEmpty());
     cluster.stopNode(id);
     assertThat(cluster.failures)
-        .allMatch(failure -> failure.contains(directory.resolve(id) + ", which has another"));
+        .allMatch(
+            failure ->
+                failure.matches(
+                    "(?s).*\\Q" + directory.resolve(id) + "\\E, which (now )?has another.*"));
     cluster.failures.clear();
   }
 }

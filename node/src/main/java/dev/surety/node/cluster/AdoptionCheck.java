@@ -73,7 +73,7 @@ record AdoptionCheck(
 
   private IllegalStateException createRefusal(String kind) {
     return new IllegalStateException(
-        "The cluster went through a %s without the data in %s, which now has another history; move it away and start with an empty directory"
-            .formatted(kind, metadataFile.getParent()));
+        "The cluster went through a %s without the data in %s, which now has another history. %s"
+            .formatted(kind, metadataFile.getParent(), MetadataCopy.HISTORY_CHOICE));
   }
 }

@@ -31,6 +31,10 @@ import org.slf4j.LoggerFactory;
  * stored before it is used, so a restarted node opens its partitions without the metadata group.
  */
 final class MetadataCopy implements AutoCloseable {
+  /** Only an operator knows which of two histories is the stray one. */
+  static final String HISTORY_CHOICE =
+      "Each history can have acknowledged events that the other lacks, so delete no data. To continue with this history, stop every node, move the other history's directories away, and start this history's nodes with --restore. To join the other history, move this directory away and start with an empty directory";
+
   private static final Logger LOG = LoggerFactory.getLogger(MetadataCopy.class);
 
   /** Decides whether the data directory may go on with newer metadata. */
@@ -132,8 +136,8 @@ final class MetadataCopy implements AutoCloseable {
       failures.failNode(
           "Cannot adopt the cluster's metadata",
           new IllegalStateException(
-              "The nodes %s went through another recovery or restore without the data in %s, which has another history; move it away and start with an empty directory"
-                  .formatted(divergedIds, file.getParent())));
+              "The nodes %s went through another recovery or restore without the data in %s, which has another history. %s"
+                  .formatted(divergedIds, file.getParent(), HISTORY_CHOICE)));
     }
   }
 
