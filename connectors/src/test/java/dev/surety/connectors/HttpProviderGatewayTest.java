@@ -15,17 +15,21 @@ import io.vertx.core.net.JksOptions;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Path;
+import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -399,19 +403,7 @@ class HttpProviderGatewayTest {
   @ValueSource(strings = {"secp384r1", "secp521r1"})
   void verifiesTheProvidersCertificateAndName(String curveName) throws Exception {
     Path store = directory.resolve("server.jks");
-    Path certificate = directory.resolve("server.pem");
-    runKeytool(
-        store,
-        "-genkeypair",
-        "-keyalg",
-        "EC",
-        "-groupname",
-        curveName,
-        "-dname",
-        "CN=test",
-        "-ext",
-        "san=ip:127.0.0.1");
-    runKeytool(store, "-exportcert", "-rfc", "-file", certificate.toString());
+    Path certificate = createServerCertificate(store, curveName);
     var options =
         new HttpServerOptions()
             .setSsl(true)
@@ -435,6 +427,61 @@ class HttpProviderGatewayTest {
     Evidence wrongName = fixture.runCall(CALL_KIND_SEND);
     assertThat(getKindName(wrongName)).isEqualTo("NOT_SENT");
     assertThat(wrongName.getMessage()).contains("matching localhost");
+  }
+
+  /** The curves select BoringSSL and the JDK's engine. The TCP connection stays open. */
+  @ParameterizedTest
+  @ValueSource(strings = {"secp384r1", "secp521r1"})
+  void closeNotifyEndsAResponseWithoutALength(String curveName) throws Exception {
+    Path store = directory.resolve("server.jks");
+    Path certificate = createServerCertificate(store, curveName);
+    char[] password = "password".toCharArray();
+    var keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+    keys.init(KeyStore.getInstance(store.toFile(), password), password);
+    SSLContext context = SSLContext.getInstance("TLSv1.3");
+    context.init(keys.getKeyManagers(), null, null);
+    try (var listener = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+      Thread.ofPlatform().daemon().start(() -> answerWithCloseNotify(listener, context));
+      String url = "https://127.0.0.1:" + listener.getLocalPort();
+      fixture.configure(HTTP + "call_timeout: 20s, url: '" + url + "', ca_file: " + certificate);
+
+      Evidence evidence = fixture.runCall(CALL_KIND_SEND);
+
+      assertThat(getKindName(evidence)).isEqualTo("APPLIED");
+      assertThat(evidence.getResultJson().toStringUtf8()).isEqualTo("{\"id\":1}");
+    }
+  }
+
+  private static void answerWithCloseNotify(ServerSocket listener, SSLContext context) {
+    while (!listener.isClosed()) {
+      try (Socket socket = listener.accept()) {
+        Socket tls = context.getSocketFactory().createSocket(socket, null, /* autoClose= */ false);
+        if (tls.getInputStream().read() >= 0) {
+          tls.getOutputStream().write("HTTP/1.1 200 OK\r\n\r\n{\"id\":1}".getBytes(UTF_8));
+          tls.shutdownOutput();
+          socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+        }
+      } catch (IOException e) {
+        // BoringSSL's handshake fails first for P-521, and the client resets its connections.
+      }
+    }
+  }
+
+  private Path createServerCertificate(Path store, String curveName) throws Exception {
+    Path certificate = directory.resolve("server.pem");
+    runKeytool(
+        store,
+        "-genkeypair",
+        "-keyalg",
+        "EC",
+        "-groupname",
+        curveName,
+        "-dname",
+        "CN=test",
+        "-ext",
+        "san=ip:127.0.0.1");
+    runKeytool(store, "-exportcert", "-rfc", "-file", certificate.toString());
+    return certificate;
   }
 
   private String sendForResult(String body) {
