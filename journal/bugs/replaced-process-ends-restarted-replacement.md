@@ -6,5 +6,6 @@
 - **State:** not fixed, and no fix was built. The check stays, because without it a replaced process of this release can lose acknowledged events.
 - **Possible fix:** a replica stores the tokens that its earlier runs replaced, and does not exit for those. That has two costs. A disk whose process died in its check repeats its token at a later start, which would go unnoticed.
   And a peer of 0.2.0 may have counted the old process's votes and acknowledgements, which the replacement learns of only through the disk check of a new start.
+- **Why it stays:** the peer reports the same token after the old process resumes as after a restart of one that died in its check. The second can pass a new check and vote, so only the exit is safe for both.
 - **Remedy:** end the old process, and start the replacement again. guarantees.md requires the first before a replacement during the upgrade.
 - **Test:** `ConsensusScenarioTest.restartedReplacementOutlivesAResumedProcessOfThePreviousRelease` is expected to fail. It passes without the restart.

@@ -13,4 +13,4 @@
 - **Tests:** `ConsensusScenarioTest.unseenProcessOfThePreviousReleaseIsRefusedAfterAReplacementOnItsImage` and `...OnAnOlderImage`, `replacementOnAnImageRestartsAndGoesBackWhileAPeerIsDown`, three in `RunFenceTest`, and the mutant `ADMITS_THE_SOURCE_OF_AN_IMAGE`.
   The script fails on `592f4616` and passes now. On real processes, a node that restarted and went back to 0.2.0 while a peer was down was admitted by that peer.
 - **Cost:** two optional fields, and 16 bytes in a replica's state for each start during the upgrade. A replica also [refuses a current process](upgraded-replica-refuses-a-current-process-of-0-2-0.md) of 0.2.0 if it has missed the rollback, and also
-  128 restarts before it, or the loss and return of all of that node's replicas after it (seed 18618).
+  128 restarts before it, or the loss and return of all of that node's replicas after it. That stalls 5 of 100,000 seeds of the simulation, whose nodes have one replica.
