@@ -17,7 +17,6 @@ Model testers named these. None is reproduced on real processes unless it says s
 
 | Check | Gap |
 |---|---|
-| `RestoreChecker` | `sharedKeys` excuses `outcome_unknown` even where the contract can prove absence. It models no racing timers or supersede keys |
 
 ## Fixes that no tester has tried to break
 

@@ -68,7 +68,7 @@ final class FinalChecker {
             Long.parseLong(
                 record.getObligationRecorded().getRequest().getPayloadJson().toStringUtf8());
       }
-      missingTimerCount -= record.hasTimerFired() ? 1 : 0;
+      missingTimerCount -= isTimerOfMain(record) ? 1 : 0;
       missingEchoCount -= hasType(record, SimulatedProcessors.ECHO_TYPE) ? 1 : 0;
     }
     require(
@@ -83,7 +83,7 @@ final class FinalChecker {
     checkOffsetHash(
         stream,
         SimulatedProcessors.MAIN_ID,
-        record -> record.hasTimerFired() || hasType(record, SimulatedProcessors.ORDER_TYPE));
+        record -> isTimerOfMain(record) || hasType(record, SimulatedProcessors.ORDER_TYPE));
     checkOffsetHash(
         stream,
         SimulatedProcessors.FOLLOWER_ID,
@@ -138,8 +138,14 @@ final class FinalChecker {
         .filter(StreamRecord::hasObligationRecorded)
         .map(StreamRecord::getObligationRecorded)
         .filter(recorded -> !recorded.getRerun() && !recorded.hasResubmittedFromOffset())
+        .filter(recorded -> !recorded.getProcessorId().equals(SimulatedBilling.ID))
         .filter(recorded -> recorded.getSourceOffset() == sourceOffset)
         .count();
+  }
+
+  private static boolean isTimerOfMain(StreamRecord record) {
+    return record.hasTimerFired()
+        && !record.getTimerFired().getProcessorId().equals(SimulatedBilling.ID);
   }
 
   private static boolean hasType(StreamRecord record, String type) {

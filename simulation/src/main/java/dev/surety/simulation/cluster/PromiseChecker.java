@@ -68,6 +68,7 @@ final class PromiseChecker {
   final RerunChecker reruns = new RerunChecker();
   final RestoreChecker restores = new RestoreChecker();
 
+  private final BillingChecker billing = new BillingChecker();
   private final Scenario scenario;
 
   private final Map<String, List<StreamRecord>> streams = new HashMap<>();
@@ -297,6 +298,7 @@ final class PromiseChecker {
     Tracked tracked = getTrackedByKey(call);
     require(++tracked.effectCount == 1, "duplicate effect", id);
     reruns.checkEffect(call.obligation());
+    billing.checkEffect(call.obligation());
     if (tracked.settled != null) {
       Outcome outcome = tracked.settled.getOutcome();
       require(Promises.isTrueOutcome(outcome, 1), "effect after " + outcome.getCause(), id);
@@ -366,6 +368,7 @@ final class PromiseChecker {
     tracked.settled = settled;
     Outcome outcome = settled.getOutcome();
     require(Promises.isTrueOutcome(outcome, tracked.effectCount), "untrue outcome", settled);
+    billing.checkOutcome(settled);
     boolean justified =
         switch (outcome.getCause()) {
           case CAUSE_NONE, CAUSE_CANCELLED -> true;

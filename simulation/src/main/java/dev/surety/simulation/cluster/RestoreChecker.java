@@ -13,6 +13,8 @@ import dev.surety.protocol.ObligationSettled;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.StreamHash;
 import dev.surety.protocol.StreamRecord;
+import dev.surety.simulation.cluster.SimulatedBilling.Plan;
+import dev.surety.simulation.cluster.SimulatedBilling.Work;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -116,7 +118,10 @@ final class RestoreChecker {
     if (settled.getOutcome().getCause() == Cause.CAUSE_OUTCOME_UNKNOWN
         && settled.getObligationOffset() >= firstOffset) {
       var recorded = records.get((int) settled.getObligationOffset()).getObligationRecorded();
-      PromiseChecker.require(mayHaveOtherKey(stream, recorded), "needless withholding", recorded);
+      PromiseChecker.require(
+          mayHaveOtherKey(stream, recorded) || mayFollowOtherRecords(recorded),
+          "needless withholding",
+          recorded);
       withheldKeys.add(recorded.getIdempotencyKey());
     }
   }
@@ -133,7 +138,8 @@ final class RestoreChecker {
     } else if (record.hasObligationRecorded()) {
       ObligationRecorded recorded = record.getObligationRecorded();
       StreamRecord source = records.get((int) recorded.getSourceOffset());
-      if (uncertainOutcomeKeys.contains(source.getObligationSettled().getIdempotencyKey())) {
+      if (uncertainOutcomeKeys.contains(source.getObligationSettled().getIdempotencyKey())
+          || (source.hasTimerFired() && mayFollowOtherRecords(recorded))) {
         sharedKeys.add(recorded.getIdempotencyKey());
       }
     }
@@ -166,8 +172,22 @@ final class RestoreChecker {
   }
 
   /**
-   * The simulated obligations follow clients' events, or fulfilled outcomes at a processor that
-   * reads no state. So only another version of their processor can have derived other keys.
+   * Whether {@code recorded} is a later step of {@link SimulatedBilling} for a restored order. Of
+   * those, only the report of a fulfilled outcome depends on no order of records and on no rerun.
+   */
+  private boolean mayFollowOtherRecords(ObligationRecorded recorded) {
+    if (!recorded.getProcessorId().equals(SimulatedBilling.ID)) {
+      return false;
+    }
+    Work work = Work.parseTag(recorded.getRequest().getTag());
+    return restoredEventIds.contains(work.orderId())
+        && !work.detail().equals(SimulatedBilling.FIRST_STEP)
+        && !(work.plan() == Plan.REPORT && work.detail().equals("Fulfilled"));
+  }
+
+  /**
+   * The other simulated obligations follow clients' events, or fulfilled outcomes at a processor
+   * that reads no state. So only another version of their processor can have derived other keys.
    */
   private boolean mayHaveOtherKey(String stream, ObligationRecorded recorded) {
     return versions

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * obligation has settled.
  */
 public final class SimulatedCluster {
+  /** From here to {@link #FIRST_RERUN_SEED}, each seed restores copies and has racing records. */
+  public static final long FIRST_BILLING_SEED = 900_000_000;
+
   /**
    * From this seed on, runs also have imports, pauses, bulk cancellations, resubmits and reruns.
    */
@@ -64,6 +67,7 @@ public final class SimulatedCluster {
   private final List<SimulatedWorker> workers = new ArrayList<>();
 
   private final int restoreCount;
+  private final boolean runsBilling;
   private final boolean rebuilds;
   private final boolean removesProcessor;
   private final boolean replacesMachines;
@@ -89,7 +93,8 @@ public final class SimulatedCluster {
     removesProcessor = seed >= FIRST_REMOVAL_SEED;
     changesDeclarations = seed % 3 == 0;
     reportsBuilds = changesDeclarations && seed % 9 != 3;
-    restoresCopies = seed % 5 == 2;
+    runsBilling = seed >= FIRST_BILLING_SEED && seed < FIRST_RERUN_SEED;
+    restoresCopies = runsBilling || seed % 5 == 2;
     restoreCount = restoresCopies ? 1 + (int) (seed % 2) : 0;
     configuration =
         ClusterConfiguration.newBuilder()
@@ -337,7 +342,8 @@ public final class SimulatedCluster {
     List<LoadedProcessor> processors =
         new ArrayList<>(SimulatedProcessors.loadRelease(newRelease, rebuilds, timeline));
     if (restoresCopies) {
-      processors.add(SimulatedProcessors.loadChain());
+      processors.add(
+          runsBilling ? SimulatedBilling.loadProcessor() : SimulatedProcessors.loadChain());
     }
     MetadataCommand registration =
         RegistrationPolicy.createRegistration(
@@ -376,6 +382,10 @@ public final class SimulatedCluster {
                 .getProcessorId()
                 .equals(SimulatedProcessors.CHAIN_ID)) {
           counts.merge("restore/chained_effect_in_doubt", 1L, Long::sum);
+        }
+        if (record.hasForgottenTime()
+            && record.getObligationSettled().getProcessorId().equals(SimulatedBilling.ID)) {
+          counts.merge("restore/billing_outcome", 1L, Long::sum);
         }
         if (record.hasEmitOrigin()
             && record.getEvent().getType().equals(LedgerRelease.RECEIPT_TYPE)) {
