@@ -31,8 +31,12 @@ final class CommandDeadline {
     this.transport = transport;
   }
 
-  /** Returns {@code request} unchanged if the node is of a release that does not tell its time. */
-  Request addDeadline(String url, Request request)
+  /**
+   * Returns {@code request} unchanged if the node is of a release that does not tell its time.
+   *
+   * @param timeoutMs the attempt's timeout, after which its success would reach nobody
+   */
+  Request addDeadline(String url, Request request, long timeoutMs)
       throws InterruptedException, ExecutionException, TimeoutException {
     var response = transport.sendRequest(url, TIME_REQUEST, Transport.TEXT);
     HttpHeaders headers;
@@ -46,8 +50,7 @@ final class CommandDeadline {
       return request;
     }
     long validityMs =
-        Math.min(transport.getRequestTimeoutMs(), MAX_VALIDITY_MS)
-            + request.body().bytes.length / MIN_BYTES_PER_MS;
+        Math.min(timeoutMs, MAX_VALIDITY_MS + request.body().bytes.length / MIN_BYTES_PER_MS);
     attemptExpiryNs = System.nanoTime() + MILLISECONDS.toNanos(validityMs + CLOCK_MARGIN_MS);
     return request.withHeader(
         "surety-deadline", Long.toString(Long.parseLong(timeMs) + validityMs));

@@ -36,10 +36,14 @@ final class RequestExecution<T> {
   private static final int MAX_UNANSWERED_ATTEMPTS = 3;
   private static final long UPLOAD_BYTES_PER_TIMEOUT = 1 << 20;
 
+  /**
+   * @param activityMs when it was sent, or when the last part of its response arrived
+   * @param progressMs the start of its timeout
+   */
   private record Attempt<T>(
       String url,
       boolean sentToLeader,
-      long sentMs,
+      AtomicLong activityMs,
       AtomicLong progressMs,
       CompletableFuture<HttpResponse<Reply<T>>> response) {}
 
@@ -186,7 +190,7 @@ final class RequestExecution<T> {
   private void sendAttempt(String url) throws InterruptedException {
     Request sent;
     try {
-      sent = request.isCommand() ? deadline.addDeadline(url, request) : request;
+      sent = request.isCommand() ? deadline.addDeadline(url, request, timeoutMs) : request;
     } catch (ExecutionException | TimeoutException e) {
       recordFailure(
           url,
@@ -195,8 +199,14 @@ final class RequestExecution<T> {
     }
     boolean sentToLeader = url.equals(nodes.findLeader(request.stream()));
     var progressMs = new AtomicLong(getElapsedMs());
-    var response = transport.sendRequest(url, sent, bodyType, () -> progressMs.set(getElapsedMs()));
-    unanswered.add(new Attempt<>(url, sentToLeader, getElapsedMs(), progressMs, response));
+    var activityMs = new AtomicLong(getElapsedMs());
+    Runnable onProgress =
+        () -> {
+          activityMs.set(getElapsedMs());
+          progressMs.set(getElapsedMs());
+        };
+    var response = transport.sendRequest(url, sent, bodyType, onProgress);
+    unanswered.add(new Attempt<>(url, sentToLeader, activityMs, progressMs, response));
     response.whenComplete((value, error) -> completions.release());
   }
 
@@ -251,7 +261,7 @@ final class RequestExecution<T> {
   }
 
   private boolean isStalled(Attempt<T> attempt) {
-    if (getElapsedMs() - attempt.sentMs < PROBE_DELAY_MS) {
+    if (getElapsedMs() - attempt.activityMs.get() < PROBE_DELAY_MS) {
       return false;
     }
     String leader = nodes.findLeader(request.stream());

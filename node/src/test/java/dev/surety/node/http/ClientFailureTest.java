@@ -291,6 +291,24 @@ class ClientFailureTest {
   }
 
   @Test
+  void endsTheDeadlineOfALargeCommandWithItsAttempt() throws Exception {
+    first.timeMs = 1_000_000;
+    try (SuretyClient client =
+        createBuilder(first.getUrl()).requestTimeout(Duration.ofSeconds(40)).build()) {
+      var result =
+          CompletableFuture.supplyAsync(
+              () -> client.getAdmin().applyConfiguration("#".repeat(1_000_000)),
+              Thread::startVirtualThread);
+      Call call = first.calls.take();
+      call.sendResponse(200, "{}");
+      result.get();
+
+      assertThat(call.exchange().getRequestHeaders().getFirst("surety-deadline"))
+          .isEqualTo("1040000");
+    }
+  }
+
+  @Test
   void countsTheWaitForFailingUploadsAgainstTheRetryTimeout() throws Exception {
     first.partitionCount = 1;
     try (SuretyClient client =

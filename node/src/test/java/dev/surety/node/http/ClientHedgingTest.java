@@ -1,6 +1,8 @@
 package dev.surety.node.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.surety.client.NewEvent;
 import dev.surety.client.SuretyClient;
@@ -120,6 +122,32 @@ class ClientHedgingTest {
 
       result.get();
       assertThat(first.calls).isEmpty();
+    }
+  }
+
+  @Test
+  void copiesNoReadWhoseResponseIsArriving() throws Exception {
+    first.silent = true;
+    try (SuretyClient client = createClient(first.getUrl(), second.getUrl())) {
+      long writeNs = System.nanoTime();
+      var page =
+          CompletableFuture.supplyAsync(() -> client.read("s", 0, 1), Thread::startVirtualThread);
+      var exchange = first.calls.take().exchange();
+      exchange.sendResponseHeaders(200, 0);
+      long maxGapNs = 0;
+      try (var body = exchange.getResponseBody()) {
+        for (byte value : (" ".repeat(150) + "{}").getBytes(UTF_8)) {
+          body.write(value);
+          body.flush();
+          maxGapNs = Math.max(maxGapNs, System.nanoTime() - writeNs);
+          writeNs = System.nanoTime();
+          Thread.sleep(5);
+        }
+      }
+      page.get();
+
+      assumeTrue(maxGapNs < Duration.ofMillis(100).toNanos(), "the response had no pause");
+      assertThat(second.calls).isEmpty();
     }
   }
 

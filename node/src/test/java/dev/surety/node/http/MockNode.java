@@ -39,6 +39,9 @@ final class MockNode implements AutoCloseable {
   /** If positive, a request for the leaders is answered at once, with this many unknown ones. */
   volatile int partitionCount;
 
+  /** If positive, the cluster's time in the response to a probe. */
+  volatile long timeMs;
+
   MockNode() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
@@ -53,6 +56,9 @@ final class MockNode implements AutoCloseable {
           } else if (!path.equals("/health/ready")) {
             calls.add(call);
           } else if (!silent) {
+            if (timeMs > 0) {
+              exchange.getResponseHeaders().add("surety-time", Long.toString(timeMs));
+            }
             exchange.sendResponseHeaders(readinessStatus, -1);
             exchange.close();
             probes.release();
