@@ -1,11 +1,14 @@
 #!/usr/bin/env python3
 """The file system of a provider's secret hangs, as a network mount can, while no obligation needs the secret.
 
-Expected: each append is answered within 5 s, and an obligation is fulfilled once the file system has returned.
+With --token, the node's token file hangs instead.
+
+Expected: each append and each read is answered within 5 s, and an obligation is fulfilled once the file system has returned.
 Without the trigger, the file system does not hang.
 """
 import os
 import subprocess
+import sys
 import time
 
 import crashes_support
@@ -36,17 +39,19 @@ with support.create_deployment() as deployment:
         ["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", str(library), "-ldl"], input=FAULT_SOURCE.encode(), check=True
     )
     secret_file.write_text("first-secret")
-    os.environ.update(LD_PRELOAD=str(library), HUNG_FILE=str(secret_file), HANG_FLAG_FILE=str(flag_file))
+    hung_file = deployment.token_file if "--token" in sys.argv else secret_file
+    os.environ.update(LD_PRELOAD=str(library), HUNG_FILE=str(hung_file), HANG_FLAG_FILE=str(flag_file))
     provider = support.ScriptedProvider()
     crashes_support.start_nodes(deployment, {"mail": provider.get_configuration(token=f"file:{secret_file}")})
     crashes_support.start_processor(deployment, 'context.recordObligation(Obligation.of("mail", "user", 1));')
     if crashes_support.HAS_TRIGGER:
         flag_file.touch()
     statuses = []
-    while len(statuses) < 20 and all(status == 200 for status in statuses):
+    while len(statuses) < 40 and all(status == 200 for status in statuses):
         time.sleep(0.3)
         path = f"/v1/streams/project-{len(statuses)}/events"
         statuses.append(send_request(deployment, "POST", path, {"id": "1", "type": "note"}, timeout_s=5)[0])
+        statuses.append(send_request(deployment, "GET", "/openapi.json" if len(statuses) > 30 else path, timeout_s=5)[0])
     if statuses[-1] == 200:
         deployment.append_event("project-1", "2", "work.requested")
         time.sleep(2)
@@ -54,4 +59,4 @@ with support.create_deployment() as deployment:
         support.wait_until(lambda: deployment.read_data("project-1", support.SETTLED), 60)
     actual = (statuses[-1], len(provider.effects))
 
-support.blackbox.finish(actual == (200, 1), f"(status of the last append, effects): expected (200, 1), actual {actual}")
+support.blackbox.finish(actual == (200, 1), f"(status of the last request, effects): expected (200, 1), actual {actual}")

@@ -47,11 +47,12 @@ public final class ApiServer implements AutoCloseable {
     authenticator.setRootTokens(options.tokenFile().getTokens());
     backend.metadata().addListener(authenticator::updateScopedTokens);
     port = openPort(eventLoops, options, router);
-    tokenTimerId =
-        vertx.setPeriodic(
-            TOKEN_CHECK_INTERVAL_MS,
-            id ->
-                Exchange.BACKGROUND.execute(() -> checkTokens(options.tokenFile(), authenticator)));
+    var reloader =
+        new TokenReloader(
+            options.tokenFile(),
+            Exchange.BACKGROUND,
+            () -> checkTokens(options.tokenFile(), authenticator));
+    tokenTimerId = vertx.setPeriodic(TOKEN_CHECK_INTERVAL_MS, id -> reloader.startReload());
   }
 
   /** Blocks until the port is bound, so it must not be called on an event loop. */
@@ -98,7 +99,6 @@ public final class ApiServer implements AutoCloseable {
   }
 
   private static void checkTokens(TokenFile tokenFile, Authenticator authenticator) {
-    tokenFile.reloadTokens();
     authenticator.setRootTokens(tokenFile.getTokens());
     authenticator.terminateInvalidSessions();
   }
