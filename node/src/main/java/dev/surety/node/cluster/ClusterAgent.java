@@ -339,6 +339,7 @@ public final class ClusterAgent implements AutoCloseable {
       ClusterMetadata current = copy.getAfterListeners();
       replicas.reconcileReplicas(current, Groups.listGroups(current), view);
       health.markJoined();
+      copy.finishStart();
       String recoveryStep = forcedRecovery.finishRecovery();
       if (recoveryStep == null) {
         announceNode();

@@ -25,6 +25,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import dev.surety.raft.wal.PreallocatedFile;
 
 /**
  * The newest committed metadata that this node has seen, from its own replica or from a peer. It is
@@ -45,6 +46,7 @@ final class MetadataCopy implements AutoCloseable {
 
   private final String nodeId;
   private final Path file;
+  private final PreallocatedFile storedCopy;
   private final Check check;
   private final FailureHandler failures;
   private final List<Consumer<ClusterMetadata>> listeners = new ArrayList<>();
@@ -56,6 +58,7 @@ final class MetadataCopy implements AutoCloseable {
   MetadataCopy(String nodeId, Path file, Check check, FailureHandler failures) throws IOException {
     this.nodeId = nodeId;
     this.file = file;
+    storedCopy = new PreallocatedFile(file);
     this.check = check;
     this.failures = failures;
     published = readFile(file);
@@ -146,6 +149,11 @@ final class MetadataCopy implements AutoCloseable {
     return published;
   }
 
+  /** See {@link PreallocatedFile#finishStart}. */
+  void finishStart() {
+    storedCopy.finishStart();
+  }
+
   @Override
   public void close() {
     publisher.close();
@@ -163,7 +171,7 @@ final class MetadataCopy implements AutoCloseable {
     }
     try {
       check.checkAdoption(published, next);
-      StorageFiles.writeMessage(file, next);
+      storedCopy.writeBody(next.toByteArray());
       published = next;
       listeners.forEach(listener -> listener.accept(next));
     } catch (IOException | RuntimeException e) {

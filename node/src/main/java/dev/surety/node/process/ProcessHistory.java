@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Proves that an earlier process of this node has exited. Thread-safe. There are three proofs:
@@ -30,11 +32,14 @@ import org.slf4j.LoggerFactory;
  */
 public final class ProcessHistory {
   private static final int MAX_EXITED_COUNT = 64;
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
   private static final Logger LOG = LoggerFactory.getLogger(ProcessHistory.class);
 
   private final Path file;
   private final ProcessTable processTable;
   private final ProcessRecord record;
+  private volatile boolean isStopped;
+  private boolean isStopWritten;
 
   ProcessHistory(DataDirectory directory, long bootId, ProcessTable processTable)
       throws IOException {
@@ -49,7 +54,9 @@ public final class ProcessHistory {
             .setLockId(lockId)
             .addAllExitedBootIds(listExitedBootIds(readRecord(file), lockId))
             .build();
-    writeRecord(file, record);
+    if (!tryWriteRecord()) {
+      Thread.ofPlatform().name("process-record").daemon().start(this::awaitRecordWrite);
+    }
   }
 
   /** Records that the process with {@code bootId} holds the lock of {@code directory}. */
@@ -61,7 +68,8 @@ public final class ProcessHistory {
 
   /** Requires that this process can write no further request to a provider. */
   public void recordStop() {
-    writeRecord(file, record.toBuilder().setStopped(true).build());
+    isStopped = true;
+    awaitRecordWrite();
   }
 
   public LocalProcess getLocalProcess() {
@@ -95,11 +103,26 @@ public final class ProcessHistory {
     }
   }
 
-  private static void writeRecord(Path file, ProcessRecord record) {
+  private void awaitRecordWrite() {
+    while (!tryWriteRecord() && !Thread.currentThread().isInterrupted()) {
+      LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+    }
+  }
+
+  /** Returns false if the disk is full. Writes nothing after the stop, which releases the lock. */
+  private synchronized boolean tryWriteRecord() {
+    if (isStopWritten) {
+      return true;
+    }
+    ProcessRecord current = record.toBuilder().setStopped(isStopped).build();
     try {
-      DurableFiles.writeChecksummedFile(file, record.toByteArray());
+      if (!DurableFiles.tryWriteChecksummedFile(file, current.toByteArray())) {
+        return false;
+      }
     } catch (IOException e) {
       LOG.warn("Cannot write {}, so calls in doubt may wait for max_sender_pause", file, e);
     }
+    isStopWritten = current.getStopped();
+    return true;
   }
 }

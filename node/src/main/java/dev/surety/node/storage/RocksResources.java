@@ -26,6 +26,9 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
+import java.util.Set;
+import java.nio.file.Path;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The memory budget and the settings that all of a node's databases share. */
 public final class RocksResources implements AutoCloseable {
@@ -80,6 +83,7 @@ public final class RocksResources implements AutoCloseable {
       new CompactionOptionsUniversal().setMaxSizeAmplificationPercent(10_000);
   private final WriteBufferManager writeBuffers;
   private final AtomicLong largestStoreBytes = new AtomicLong();
+  private final Set<Path> openedDirectories = ConcurrentHashMap.newKeySet();
   private volatile BooleanSupplier hungDiskCheck = () -> false;
   private volatile int maxOpenFileCount = Integer.MAX_VALUE;
 
@@ -138,6 +142,11 @@ public final class RocksResources implements AutoCloseable {
 
   boolean isDiskHung() {
     return hungDiskCheck.getAsBoolean();
+  }
+
+  /** Returns whether this is the first time that the process opens {@code directory}. */
+  boolean recordOpening(Path directory) {
+    return openedDirectories.add(directory);
   }
 
   void recordStoreSize(long byteCount) {

@@ -61,7 +61,10 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   /** A write that fails this often although there is space needs a reopened database. */
   private static final int MAX_RETRY_COUNT_WITH_SPACE = 5;
 
-  private static final long DISK_POLL_INTERVAL_MS = 1_000;
+  private static final long DISK_POLL_INTERVAL_MS = 20;
+
+  /** In this time, the node releases space from its reserve. */
+  private static final int MIN_SPACE_POLL_COUNT = 50;
 
   private final Path directory;
   private final RocksResources resources;
@@ -107,7 +110,8 @@ public final class RocksStore implements BaseStore, AutoCloseable {
             new ColumnFamilyDescriptor("records".getBytes(UTF_8), resources.recordOptions),
             new ColumnFamilyDescriptor("indexes".getBytes(UTF_8), resources.indexOptions));
     List<ColumnFamilyHandle> handles = new ArrayList<>();
-    database = openDatabase(descriptors, handles);
+    OpenedDatabase opened = openDatabase(descriptors, handles);
+    database = opened.database();
     lookups = handles.get(0);
     records = handles.get(1);
     indexes = handles.get(2);
@@ -117,6 +121,14 @@ public final class RocksStore implements BaseStore, AutoCloseable {
             1, Thread.ofPlatform().name("store-" + directory.getFileName()).daemon().factory());
     writer.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     writer.setRemoveOnCancelPolicy(true);
+    RocksDBException openError = opened.writeError();
+    if (openError != null) {
+      // As after a failed flush, the writes wait for space, and the store then stops.
+      enqueueTask(
+          () -> {
+            throw openError;
+          });
+    }
     enqueueTask(() -> resources.limitOpenFiles(database));
     enqueueTask(this::updateSpillMarker);
   }
@@ -203,11 +215,8 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   public void awaitWrites() {
     CompletableFuture<Boolean> written = enqueueTask(() -> {}).thenApply(_ -> true);
     try {
-      while (!written
-          .copy()
-          .completeOnTimeout(false, DISK_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS)
-          .join()) {
-        if (isWaitingForSpace || resources.isDiskHung()) {
+      for (int pollCount = 1; !awaitPollInterval(written); pollCount++) {
+        if ((isWaitingForSpace && pollCount >= MIN_SPACE_POLL_COUNT) || resources.isDiskHung()) {
           var failure =
               new StoreStoppedException(
                   new IOException("The writes to " + directory + " wait for a full or hung disk"));
@@ -219,6 +228,13 @@ public final class RocksStore implements BaseStore, AutoCloseable {
     } catch (CompletionException e) {
       throw writeFailure instanceof RuntimeException failure ? failure : e;
     }
+  }
+
+  private static boolean awaitPollInterval(CompletableFuture<Boolean> written) {
+    return written
+        .copy()
+        .completeOnTimeout(false, DISK_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS)
+        .join();
   }
 
   /** False while too many change sets of {@code bufferBytes}, or their size, wait to be written. */
@@ -304,15 +320,34 @@ public final class RocksStore implements BaseStore, AutoCloseable {
     }
   }
 
-  private RocksDB openDatabase(
+  /** With a {@code writeError}, the database is read-only. */
+  private record OpenedDatabase(RocksDB database, @Nullable RocksDBException writeError) {}
+
+  /**
+   * Opening for writes creates files. So a start on a full disk opens the database read-only. A
+   * store that has stopped waits for space instead, because the same entries would stop it again.
+   */
+  private OpenedDatabase openDatabase(
       List<ColumnFamilyDescriptor> descriptors, List<ColumnFamilyHandle> handles) {
+    boolean isStart = resources.recordOpening(directory);
+    String path = directory.toString();
     for (boolean isFirst = true; ; isFirst = false) {
       try {
         FullDisk.retryWrite(() -> SpillMarker.setMarked(directory, false));
-        return RocksDB.open(resources.databaseOptions, directory.toString(), descriptors, handles);
+        return new OpenedDatabase(
+            RocksDB.open(resources.databaseOptions, path, descriptors, handles), null);
       } catch (RocksDBException e) {
         if (!FullDisk.isCauseOf(e)) {
           throw translateException(e);
+        }
+        if (isStart && !hasSpace()) {
+          isStart = false;
+          try {
+            return new OpenedDatabase(
+                RocksDB.openReadOnly(resources.databaseOptions, path, descriptors, handles), e);
+          } catch (RocksDBException readError) {
+            e.addSuppressed(readError); // A new database, or one of release 0.1.0, needs space.
+          }
         }
         FullDisk.awaitRetry(e, isFirst);
       } catch (IOException e) {
@@ -374,8 +409,7 @@ public final class RocksStore implements BaseStore, AutoCloseable {
         if (!FullDisk.isCauseOf(e)) {
           throw e;
         }
-        boolean hasSpace = directory.toFile().getUsableSpace() >= resources.memtableBytes;
-        retryCountWithSpace = hasSpace ? retryCountWithSpace + 1 : 0;
+        retryCountWithSpace = hasSpace() ? retryCountWithSpace + 1 : 0;
         if (retryCountWithSpace > MAX_RETRY_COUNT_WITH_SPACE || writer.isShutdown()) {
           throw new StoreStoppedException(e);
         }
@@ -383,6 +417,10 @@ public final class RocksStore implements BaseStore, AutoCloseable {
         FullDisk.awaitRetry(e, isFirst);
       }
     }
+  }
+
+  private boolean hasSpace() {
+    return directory.toFile().getUsableSpace() >= resources.memtableBytes;
   }
 
   private void runTask(WriterTask task) {

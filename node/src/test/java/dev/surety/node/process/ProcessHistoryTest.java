@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Timeout;
 
 class ProcessHistoryTest {
   private static final UUID KERNEL = new UUID(1, 1);
@@ -31,6 +32,21 @@ class ProcessHistoryTest {
     assertThat(provesExit(third, first)).isTrue();
     assertThat(provesExit(third, second)).isTrue();
     assertThat(provesExit(second, third)).isFalse();
+  }
+
+  @Test
+  @Timeout(60)
+  void startsOnAFullDiskAndRecordsItsStopOnceThereIsSpace() throws IOException {
+    ProcessHistory first = startProcess("data", createProc(KERNEL, 1));
+    Path link = Files.createSymbolicLink(root.resolve("data/process.tmp"), Path.of("/dev/full"));
+
+    ProcessHistory second = startProcess("data", createProc(KERNEL, 2));
+    Files.delete(link);
+    second.recordStop();
+
+    ProcessHistory third = startProcess("data", createProc(OTHER_KERNEL, 1));
+    assertThat(provesExit(third, first)).isTrue();
+    assertThat(provesExit(third, second)).isTrue();
   }
 
   @Test

@@ -108,7 +108,7 @@ public final class DiskIdentity {
     if (marker.getIsCopy() && marker.getDiskId() != stored.getDiskId()) {
       LOG.warn("{} is a copy, or lacks writes that it once had", file.getParent());
     }
-    replaceMarker();
+    replaceMarker(/* mayUseSpare= */ true);
     if (opened != null) {
       opened.recordStart(marker.getWitnessId(), logEnd, marker.getDiskId());
     }
@@ -172,20 +172,31 @@ public final class DiskIdentity {
   public synchronized void renewMarker() throws IOException {
     if (hasNewWrites) {
       hasNewWrites = false;
-      replaceMarker();
+      replaceMarker(/* mayUseSpare= */ false);
     }
   }
 
-  private void replaceMarker() throws IOException {
-    if (!Files.exists(file) || Files.getAttribute(file, "unix:nlink").equals(1)) {
-      writeMarker(file, marker);
-      return;
-    }
+  /**
+   * @param mayUseSpare on a full disk, the marker gets the spare file, which no marker has had
+   */
+  private void replaceMarker(boolean mayUseSpare) throws IOException {
+    Path spareFile = file.resolveSibling("marker.spare");
+    boolean usesSpare = mayUseSpare && SpareFile.isUsable(spareFile, SpareFile.BLOCK_BYTES);
     // A copy made of hard links shares the old file, which therefore has to be emptied.
-    try (FileChannel oldFile = FileChannel.open(file, StandardOpenOption.WRITE)) {
-      writeMarker(file, marker);
-      oldFile.truncate(0).force(true);
+    boolean isShared = Files.exists(file) && !Files.getAttribute(file, "unix:nlink").equals(1);
+    try (FileChannel oldFile = isShared ? FileChannel.open(file, StandardOpenOption.WRITE) : null) {
+      boolean isWritten =
+          usesSpare
+              && (FullDisk.tryWrite(() -> createMarkerFile(file, marker))
+                  || FullDisk.tryWrite(() -> publishMarker(spareFile, file, marker)));
+      if (!isWritten) {
+        writeMarker(file, marker);
+      }
+      if (oldFile != null) {
+        oldFile.truncate(0).force(true);
+      }
     }
+    SpareFile.allocateFile(spareFile, SpareFile.BLOCK_BYTES);
   }
 
   static void writeMarker(Path file, DiskMarker marker) throws IOException {
@@ -195,12 +206,18 @@ public final class DiskIdentity {
   private static void createMarkerFile(Path file, DiskMarker marker) throws IOException {
     Path temporaryFile = file.resolveSibling("marker.tmp");
     Files.deleteIfExists(temporaryFile);
-    FileTime createdAt = Files.getLastModifiedTime(Files.createFile(temporaryFile));
+    publishMarker(Files.createFile(temporaryFile), file, marker);
+  }
+
+  private static void publishMarker(Path temporaryFile, Path file, DiskMarker marker)
+      throws IOException {
+    FileTime createdAt = Files.getLastModifiedTime(temporaryFile);
     DiskMarker.Builder bound = marker.toBuilder().setFileId(readFileId(temporaryFile));
     if (marker.hasRun()) {
       bound.getRunBuilder().setFileId(bound.getFileId());
     }
-    Files.write(temporaryFile, DurableFiles.prependChecksum(bound.build().toByteArray()));
+    SpareFile.overwriteFile(
+        temporaryFile, DurableFiles.prependChecksum(bound.build().toByteArray()));
     // Where a file system has no birth time, the JDK reports the modification time.
     Files.setLastModifiedTime(temporaryFile, createdAt);
     DurableFiles.syncPath(temporaryFile);

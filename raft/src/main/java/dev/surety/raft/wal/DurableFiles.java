@@ -47,9 +47,25 @@ public final class DurableFiles {
 
   /** Replaces {@code file} atomically. */
   public static void writeFile(Path file, byte[] content) throws IOException {
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-    FullDisk.retryWrite(() -> syncPath(Files.write(temporaryFile, content)));
-    movePath(temporaryFile, file);
+    FullDisk.retryWrite(() -> writeTemporaryFile(file, content));
+    movePath(getTemporaryFile(file), file);
+  }
+
+  /** Like {@link #writeChecksummedFile}, but returns false if {@code body} does not fit. */
+  public static boolean tryWriteChecksummedFile(Path file, byte[] body) throws IOException {
+    boolean isWritten = FullDisk.tryWrite(() -> writeTemporaryFile(file, prependChecksum(body)));
+    if (isWritten) {
+      movePath(getTemporaryFile(file), file);
+    }
+    return isWritten;
+  }
+
+  private static void writeTemporaryFile(Path file, byte[] content) throws IOException {
+    syncPath(Files.write(getTemporaryFile(file), content));
+  }
+
+  private static Path getTemporaryFile(Path file) {
+    return file.resolveSibling(file.getFileName() + ".tmp");
   }
 
   /** Replaces {@code file} atomically with the CRC-32C of {@code body}, followed by it. */

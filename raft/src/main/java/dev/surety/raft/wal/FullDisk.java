@@ -48,6 +48,19 @@ public final class FullDisk {
     }
   }
 
+  /** Returns false instead of waiting. */
+  public static boolean tryWrite(Write write) throws IOException {
+    try {
+      write.run();
+      return true;
+    } catch (IOException e) {
+      if (isCauseOf(e)) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
   /** Pauses after {@code failure}, and logs the first failure of a write. */
   public static void awaitRetry(Throwable failure, boolean isFirst) {
     if (isFirst) {

@@ -74,6 +74,12 @@ final class WriteAheadLog implements AutoCloseable {
         sequence--) {
       openReader(sequence);
     }
+    // On a full disk, the last run's spare file has the only space. Its content has other salts.
+    if (directory.resolve("spare").toFile().length() > 0
+        && !FullDisk.tryWrite(
+            () -> Files.write(directory.resolve("new"), new byte[SpareFile.BLOCK_BYTES]))) {
+      spare = CompletableFuture.completedFuture(true);
+    }
     startSegment();
   }
 

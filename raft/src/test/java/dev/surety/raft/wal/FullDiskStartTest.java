@@ -1,0 +1,59 @@
+package dev.surety.raft.wal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A link to /dev/full stands for a new file that gets no space. */
+@Timeout(60)
+class FullDiskStartTest {
+  private static final int SEGMENT_BYTES = 64 << 10;
+
+  @TempDir Path directory;
+
+  @Test
+  void logContinuesInTheSpareSegmentWhateverThatContains() throws IOException {
+    new LogStore(directory, SEGMENT_BYTES).close();
+    Path wal = directory.resolve("wal");
+    byte[] stale = Files.readAllBytes(SegmentFiles.listSegments(wal).getFirst());
+    SpareFile.overwriteFile(wal.resolve("spare"), Arrays.copyOf(stale, SEGMENT_BYTES));
+    refuseSpace(wal.resolve("new"));
+
+    new LogStore(directory, SEGMENT_BYTES).close();
+
+    Files.delete(wal.resolve("new"));
+    try (var store = new LogStore(directory, SEGMENT_BYTES)) {
+      assertThat(store.getLastSequence()).isEqualTo(3);
+      assertThat(store.describeDisk().marker().getIsCopy()).isFalse();
+      assertThat(directory.resolve("damaged")).doesNotExist();
+    }
+  }
+
+  @Test
+  void startReplacesAFileThroughItsSpareFilesButNoneThatABackupShares() throws IOException {
+    Path file = directory.resolve("metadata");
+    new PreallocatedFile(file).writeBody(new byte[] {1});
+    Path backup =
+        Files.createLink(directory.resolve("backup"), directory.resolve("metadata.spare-0"));
+    refuseSpace(directory.resolve("metadata.tmp"));
+    var restarted = new PreallocatedFile(file);
+
+    for (byte[] body : new byte[][] {{2, 2}, {3}, {4, 4, 4}}) {
+      restarted.writeBody(body);
+      assertThat(DurableFiles.readChecksummedFile(file)).isEqualTo(ByteBuffer.wrap(body));
+    }
+
+    assertThat(Files.readAllBytes(backup)).containsOnly(0);
+  }
+
+  private static void refuseSpace(Path file) throws IOException {
+    Files.createSymbolicLink(file, Path.of("/dev/full"));
+  }
+}
