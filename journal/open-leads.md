@@ -6,11 +6,8 @@ Model testers named these. None is reproduced on real processes unless it says s
 
 | Area | Suspicion |
 |---|---|
-| Memory | A worker of another SDK or of 0.2.0 can send one result with millions of small outputs or attributes, which the node parses whole |
 | Replication | The scrub once found a divergent replica, after a hung disk, a snapshot install and power losses. That was on 0.2.0. [Twelve more runs and a search](bugs/scrub-found-a-divergent-replica.md) found no cause, and the harness was not ruled out |
-| Network | HTTP responses have no checksum without TLS |
-| Restore | Withholding varies: 42 of 620, 279 of 407, 26 of 701 and 69 of 850 restored obligations ended as `outcome_unknown`, before the rule for resent obligations added more. Idle event loops read secrets, also on a hanging file system |
-| Workers | `leads__heap_exhausting_event_loses_its_failure` twice missed its precondition on a busy machine, and passed on a quieter one. Five crashing events slowed other handlers to one a second for a minute |
+| Restore | Withholding varies: 42 of 620, 279 of 407, 26 of 701 and 69 of 850 restored obligations ended as `outcome_unknown`, before the rule for resent obligations added more |
 | SDK and client | One run of 70 kB appends was 37% slower than on 0.2.0, on a busy machine |
 
 ## Checks that a second reader found looser than they should be

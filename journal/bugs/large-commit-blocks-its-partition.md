@@ -8,5 +8,6 @@
   Deliveries, rebuilds and reads of that state wait for the last chunk, and restart a merge that a term has left unfinished. No limit changed.
 - **Rejected fixes, neither of them run:** Applying one entry over several tasks frees the thread, but not the entries behind it. A lower limit on an event's changes refuses what 0.2.0 accepted.
 - **Tests:** `EncodedStateTest.writesAtMostOneBatchOfBytesForEachCommand`, which was expected to fail, and `ChunkedCommitTest`. The simulation has no commit of this size.
+- **Result:** With a million keys in a stream name of 1,000 bytes, the longest append to another stream of the partition took 19.7 s before, and 0.5 s after. Changing those keys again made an append fail before, and took 0.25 s after (one run each, on a busy machine).
 - **Limits:** One command still applies everything under feature version 1, for a result that changes one key twice against the protocol, and for a commit's outputs, of which an event has at most 10,000.
 - **Cost:** A command, a table and two fields, from feature version 2. Such changes are written twice, and their old values read twice.

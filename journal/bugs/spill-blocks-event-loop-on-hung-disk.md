@@ -9,3 +9,9 @@
   that had missed the flush would have diverged. A failed write could cause that before this fix. The index now advances first.
 - **Tests:** `RocksStoreTest.spillStopsTheStoreInsteadOfWaitingForAHungDisk` and `LargeEntryTest.sendsNoIncompleteChangesAfterAFlushThatFailed`.
 - **Cost:** such an entry is applied again. Not measured.
+
+## What remains
+
+A tester saw an event loop blocked for 6 to 12 s. With three nodes of 256 MiB, hung syncs on one and 24 appends that spill, its longest delay of `/health/live` was 5.1 s, and it was ready again afterwards.
+That is the 5 s after which a disk counts as hung. Polling every 20 ms instead of each second gave 5.0 s, and was dropped. A lower threshold was not tried: on a disk that is merely slow, the entry would be stopped at every try.
+Only the node with the hung disk is affected, which is sick and loses its leaders anyway.

@@ -61,10 +61,7 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   /** A write that fails this often although there is space needs a reopened database. */
   private static final int MAX_RETRY_COUNT_WITH_SPACE = 5;
 
-  private static final long DISK_POLL_INTERVAL_MS = 20;
-
-  /** In this time, the node releases space from its reserve. */
-  private static final int MIN_SPACE_POLL_COUNT = 50;
+  private static final long DISK_POLL_INTERVAL_MS = 1_000;
 
   private final Path directory;
   private final RocksResources resources;
@@ -215,8 +212,11 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   public void awaitWrites() {
     CompletableFuture<Boolean> written = enqueueTask(() -> {}).thenApply(_ -> true);
     try {
-      for (int pollCount = 1; !awaitPollInterval(written); pollCount++) {
-        if ((isWaitingForSpace && pollCount >= MIN_SPACE_POLL_COUNT) || resources.isDiskHung()) {
+      while (!written
+          .copy()
+          .completeOnTimeout(false, DISK_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS)
+          .join()) {
+        if (isWaitingForSpace || resources.isDiskHung()) {
           var failure =
               new StoreStoppedException(
                   new IOException("The writes to " + directory + " wait for a full or hung disk"));
@@ -228,13 +228,6 @@ public final class RocksStore implements BaseStore, AutoCloseable {
     } catch (CompletionException e) {
       throw writeFailure instanceof RuntimeException failure ? failure : e;
     }
-  }
-
-  private static boolean awaitPollInterval(CompletableFuture<Boolean> written) {
-    return written
-        .copy()
-        .completeOnTimeout(false, DISK_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS)
-        .join();
   }
 
   /** False while too many change sets of {@code bufferBytes}, or their size, wait to be written. */
