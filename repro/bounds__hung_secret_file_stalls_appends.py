@@ -51,7 +51,9 @@ with support.create_deployment() as deployment:
         time.sleep(0.3)
         path = f"/v1/streams/project-{len(statuses)}/events"
         statuses.append(send_request(deployment, "POST", path, {"id": "1", "type": "note"}, timeout_s=5)[0])
-        statuses.append(send_request(deployment, "GET", "/openapi.json" if len(statuses) > 30 else path, timeout_s=5)[0])
+        statuses.append(
+            send_request(deployment, "GET", "/openapi.json" if len(statuses) > 30 else path, timeout_s=5)[0]
+        )
     if statuses[-1] == 200:
         deployment.append_event("project-1", "2", "work.requested")
         time.sleep(2)
@@ -59,4 +61,6 @@ with support.create_deployment() as deployment:
         support.wait_until(lambda: deployment.read_data("project-1", support.SETTLED), 60)
     actual = (statuses[-1], len(provider.effects))
 
-support.blackbox.finish(actual == (200, 1), f"(status of the last request, effects): expected (200, 1), actual {actual}")
+support.blackbox.finish(
+    actual == (200, 1), f"(status of the last request, effects): expected (200, 1), actual {actual}"
+)

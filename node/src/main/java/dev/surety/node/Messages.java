@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.surety.protocol.SharedProviders;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 
@@ -21,7 +22,7 @@ public final class Messages {
 
   public static <T> T parseMessage(Parser<T> parser, ByteString bytes) {
     try {
-      return parser.parseFrom(bytes);
+      return SharedProviders.parseMessage(parser, bytes);
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }

@@ -7,6 +7,7 @@ import dev.surety.core.state.StateMachine;
 import dev.surety.core.state.StateObserver;
 import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.FlushedChanges;
+import dev.surety.protocol.SharedProviders;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -137,7 +138,8 @@ public final class DeferredEntries {
   private void applyFirstEntry() {
     Entry entry = removeFirstEntry();
     try {
-      machine.applyBatch(entry.index(), CommandBatch.parseFrom(entry.batch()), StateObserver.NONE);
+      CommandBatch batch = SharedProviders.parseMessage(CommandBatch.parser(), entry.batch());
+      machine.applyBatch(entry.index(), batch, StateObserver.NONE);
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("The entry at index " + entry.index() + " is invalid", e);
     }

@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.store.ChangeSet.Change;
+import dev.surety.protocol.SharedProviders;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -337,9 +339,16 @@ public final class BufferedStore {
   public static <T> T decodeValue(Object value, Parser<T> parser) {
     try {
       if (value instanceof byte[] bytes) {
-        return parser.parseFrom(bytes);
+        return bytes.length < SharedProviders.MIN_MESSAGE_BYTES
+            ? parser.parseFrom(bytes)
+            : SharedProviders.parseMessage(parser, UnsafeByteOperations.unsafeWrap(bytes));
       }
-      return value instanceof ByteBuffer bytes ? parser.parseFrom(bytes) : (T) value;
+      if (value instanceof ByteBuffer bytes) {
+        return bytes.remaining() < SharedProviders.MIN_MESSAGE_BYTES
+            ? parser.parseFrom(bytes)
+            : SharedProviders.parseMessage(parser, UnsafeByteOperations.unsafeWrap(bytes));
+      }
+      return (T) value;
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("A stored value is not a valid message", e);
     }

@@ -8,6 +8,7 @@ import dev.surety.node.storage.CorruptStateException;
 import dev.surety.node.storage.StorageFiles;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.NewerFeatureException;
+import dev.surety.raft.wal.PreallocatedFile;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -25,7 +26,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import dev.surety.raft.wal.PreallocatedFile;
 
 /**
  * The newest committed metadata that this node has seen, from its own replica or from a peer. It is

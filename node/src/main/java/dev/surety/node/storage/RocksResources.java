@@ -1,7 +1,10 @@
 package dev.surety.node.storage;
 
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,9 +29,6 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
-import java.util.Set;
-import java.nio.file.Path;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** The memory budget and the settings that all of a node's databases share. */
 public final class RocksResources implements AutoCloseable {

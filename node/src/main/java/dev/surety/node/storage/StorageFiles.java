@@ -2,6 +2,8 @@ package dev.surety.node.storage;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.surety.protocol.SharedProviders;
 import dev.surety.raft.wal.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -23,7 +25,7 @@ public final class StorageFiles {
     if (content == null) {
       throw new CorruptStateException("The checksum of " + file + " does not match", null);
     }
-    return parser.parseFrom(content);
+    return SharedProviders.parseMessage(parser, UnsafeByteOperations.unsafeWrap(content));
   }
 
   /** Renames {@code directory} first, so that a crash leaves all of it or none. */
