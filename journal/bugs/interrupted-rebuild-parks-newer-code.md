@@ -7,5 +7,6 @@
   It still restarts a rebuild that it finds unfinished.
 - **Rejected:** Never counting a writer that has only rebuilt. A finished rebuild can hold a flag for an effect of earlier code, which a later rerun by older code would drop silently.
 - **Test:** `MixedCodeTest.newerCodeIsNotParkedIfItHadOnlyBegunTheRebuildOfItsStateVersion`, seen to fail without the fix, and the mutant `INTERRUPTED_REBUILD_PARKS`. Two more tests there require the parks that remain.
+- **On real processes:** `history_load.py --nodes 5`, changed to alternate between versions 4 and 3, passed `history_check.py --strict` once. That variant was not run without the fix.
 - **Replaced test:** Its first form had 2,000 events, and required only that there is no error. It now has five, and also requires that the stream is processed without another rebuild.
 - **Cost:** Two fields in a checkpoint during a rebuild.

@@ -543,6 +543,26 @@ class MixedCodeTest extends OperatorTestBase {
     assertNextDeliveryIsRolledBack(deployWorker(first));
   }
 
+  @Test
+  @ExpectedToFail("See journal/bugs/rebuild-of-idle-streams-delays-new-events.md")
+  void newStreamDoesNotWaitForTheRebuildsOfMostIdleStreams() {
+    int idleStreamCount = 2000;
+    Worker first = deployWorker(new Worker(1, 0, 1, createCounter(1)));
+    for (int index = 0; index < idleStreamCount; index++) {
+      fixture.append("idle-" + index, PartitionFixture.createEvent("usage1", "usage"));
+      first.answerDelivery();
+    }
+    Worker second = deployWorker(new Worker(2, 1, 2, createCounter(2)), /* runsWorker= */ false);
+    fixture.advanceTime(Duration.ofSeconds(2));
+
+    appendEvents("usage1");
+    while (!second.deliveries.getFirst().getStream().equals(STREAM)) {
+      second.answerDelivery();
+    }
+
+    assertThat(second.replayedOffsets.size()).isLessThan(idleStreamCount / 2);
+  }
+
   private void recordRestore() {
     restartPartition();
     changeConfiguration(next -> next.setRecoveryCount(next.getRecoveryCount() + 1));

@@ -9,6 +9,7 @@ import dev.surety.client.SuretyClient;
 import dev.surety.client.SuretyException;
 import dev.surety.client.Tail;
 import dev.surety.core.metadata.Groups;
+import dev.surety.node.http.LegacyCursors;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.MemberState;
@@ -109,6 +110,26 @@ class RecoveryHistoryTest {
 
     expectRefusal("c", directory.resolve("c") + ", which has another history");
     cluster.checkEvents("a");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "See journal/bugs/feed-cursor-of-old-node-gets-409-after-restore.md",
+      withExceptions = AssertionError.class)
+  void acceptsACursorThatThePreviousReleaseHasIssuedSinceTheRestore() throws Exception {
+    cluster.startCluster("a", "b", "c");
+    cluster.stopAll();
+    cluster.runScript("mkdir copy && cp -a a b c copy && rm -r a b c && cp -a copy/* .");
+    cluster.startNodes("a", "b", "c");
+    cluster.appendEvents("a", 12);
+    String cursor =
+        LegacyCursors.removeRecoveryId(
+            getMetadata("a").getConfiguration().getClusterId(),
+            readOutcomes("?outcome=fulfilled")
+                .body()
+                .replaceAll("(?s).*\"cursor\":\"([^\"]+)\".*", "$1"));
+
+    assertThat(readOutcomes("?outcome=fulfilled&cursor=" + cursor).statusCode()).isEqualTo(200);
   }
 
   @Test

@@ -1,0 +1,7 @@
+# New streams wait behind the rebuilds of all idle streams (open)
+
+- **Found by:** a tester of the core (a model). 0.2.0 has it too.
+- **How it shows:** After a rolling deploy with a new `stateVersion` and 20,000 idle streams of 20 events, the effect of a new stream took 9 to 39 s. On 0.2.0 it took 8 to 36 s.
+- **Cause:** `BackfillRunner` wakes 2,000 streams a second in each partition, whatever the workers' pace. They fill the workers' credit and the one queue of ready hosts.
+- **Not tried:** A second queue does not free the credit. Pausing the pass while hosts wait would let another processor's backlog stop it, and with it the events that idle streams have inherited. It needs a limit on the woken hosts of each processor.
+- **Test:** `MixedCodeTest.newStreamDoesNotWaitForTheRebuildsOfMostIdleStreams`, expected to fail.
