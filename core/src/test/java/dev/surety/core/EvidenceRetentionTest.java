@@ -88,6 +88,29 @@ class EvidenceRetentionTest extends EffectTestBase {
   }
 
   @Test
+  void lookupInAnotherAccountAllowsNoAbortNearTheEndOfTheRetention() {
+    startPartition(
+        KEYS_AND_LOOKUP.toBuilder().setAbort(true).build(),
+        EVIDENCE_KIND_UNKNOWN,
+        EVIDENCE_KIND_UNKNOWN);
+    recordObligation("s");
+    pauseProvider(53);
+    fixture.changeProvider(provider -> provider.putSettings("account_id", "other"));
+    fixture.provider =
+        call ->
+            call.kind() == CALL_KIND_ABORT
+                ? EVIDENCE_KIND_ABORTED
+                : call.provider().containsSettings("account_id")
+                    ? EVIDENCE_KIND_ABSENT
+                    : EVIDENCE_KIND_PENDING;
+    resumeProvider();
+    advanceSeconds(10);
+
+    assertThat(fixture.calls).anyMatch(call -> call.provider().containsSettings("account_id"));
+    assertThat(getState("s")).isEqualTo("accepted");
+  }
+
+  @Test
   void aRaisedDoubtTimeoutDoesNotExtendTheRetentionOfAnEarlierAttempt() {
     startPartition(LOOKUP, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_UNKNOWN);
     recordObligation("s");

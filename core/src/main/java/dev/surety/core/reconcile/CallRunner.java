@@ -494,6 +494,11 @@ final class CallRunner {
       Call call, Evidence evidence, OpenObligation before, OpenObligation after) {
     EvidenceKind kind = evidence.getKind();
     HeadProgress progress = call.getProgress();
+    boolean finishesLookup =
+        call.kind() == CallKind.CALL_KIND_LOOKUP
+            && kind != EvidenceKind.EVIDENCE_KIND_NOT_SENT
+            && !LookupPages.hasNextPage(evidence);
+    progress.finishedLookupStartNs = finishesLookup ? progress.lastLookupStartNs : Long.MIN_VALUE;
     if (LookupPages.hasNextPage(evidence)) {
       if (progress.lookup != null && EffectRules.isInDoubt(before)) {
         var command =
@@ -512,7 +517,6 @@ final class CallRunner {
     boolean abort = call.kind() == CallKind.CALL_KIND_ABORT;
     progress.abortTried |= abort;
     progress.lastCallWasAbort = abort;
-    progress.lastCallWasUnsent = kind == EvidenceKind.EVIDENCE_KIND_NOT_SENT;
     if (after.getAccepted()) {
       progress.lookedUp = !abort || kind == EvidenceKind.EVIDENCE_KIND_PENDING;
     } else if (kind == EvidenceKind.EVIDENCE_KIND_ABSENT) {

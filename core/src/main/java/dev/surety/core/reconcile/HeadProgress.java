@@ -63,7 +63,12 @@ final class HeadProgress {
   boolean awaitsLapse;
 
   boolean lastCallWasAbort;
-  boolean lastCallWasUnsent;
+
+  /**
+   * When the last call with the pinned settings started, if it was a lookup that was sent and has
+   * no further page.
+   */
+  long finishedLookupStartNs = Long.MIN_VALUE;
 
   /** The end of a Retry-After that applies to this obligation alone. */
   long retryAfterEndNs = Long.MIN_VALUE;
@@ -179,15 +184,10 @@ final class HeadProgress {
   /**
    * An abort that nobody asked for would end running work, which a lookup shows as pending.
    *
-   * @param isUrgent a later abort may prove nothing, so an unanswered lookup has to suffice, but
-   *     not one that was never sent or has further pages
+   * @param isUrgent a later abort may prove nothing, so an unanswered lookup has to suffice
    */
   boolean needsLookupBeforeAbort(boolean isUrgent) {
-    return lastCallWasAbort
-        || lastCallWasUnsent
-        || lastReplyWasPage
-        || lastLookupStartNs < keyWindowClosedNs
-        || !(isUrgent || absentSinceKeyWindow);
+    return finishedLookupStartNs < keyWindowClosedNs || !(isUrgent || absentSinceKeyWindow);
   }
 
   /** Returns whether the absence that the last lookup reported covers the whole key window. */

@@ -35,7 +35,9 @@ final class FairQueue {
     POLL(4),
     /** The same without the age limit: a retry, or what was recorded just before a restart. */
     SPARSE(1),
-    SEND(5);
+    SEND(5),
+    /** Like ADMITTED, for the probes of inner scopes, whose number has no other bound. */
+    PROBE(1);
 
     final int quantum;
 
@@ -69,6 +71,7 @@ final class FairQueue {
   private final SequencedMap<String, Flow> sends = new LinkedHashMap<>();
   private final IndexedHeap<Flow> sparseFlows = new IndexedHeap<>(NEWEST_FIRST);
   private final SequencedSet<Waiter> admitted = new LinkedHashSet<>();
+  private final SequencedSet<Waiter> probes = new LinkedHashSet<>();
   private final int[] servedCounts = new int[CLASSES.length];
   private int size;
   private int sendCount;
@@ -78,7 +81,7 @@ final class FairQueue {
   }
 
   int getStreamCount() {
-    return doubts.size() + polls.size() + sends.size() + admitted.size();
+    return doubts.size() + polls.size() + sends.size() + admitted.size() + probes.size();
   }
 
   /** Returns the waiters that should not wait for a whole round over the cluster's streams. */
@@ -89,7 +92,7 @@ final class FairQueue {
   void add(Waiter waiter, long nowNs) {
     size++;
     if (waiter.innermostScope != null) {
-      admitted.add(waiter);
+      (waiter.isProbe ? probes : admitted).add(waiter);
       return;
     }
     Flow flow = getFlows(waiter).computeIfAbsent(waiter.request.stream(), stream -> new Flow());
@@ -103,7 +106,7 @@ final class FairQueue {
   void remove(Waiter waiter, long nowNs) {
     size--;
     if (waiter.innermostScope != null) {
-      admitted.remove(waiter);
+      (waiter.isProbe ? probes : admitted).remove(waiter);
       return;
     }
     SequencedMap<String, Flow> flows = getFlows(waiter);
@@ -155,6 +158,7 @@ final class FairQueue {
     return switch (trafficClass) {
       case DOUBT -> findFirst(doubts);
       case ADMITTED -> admitted.isEmpty() ? null : admitted.getFirst();
+      case PROBE -> probes.isEmpty() ? null : probes.getFirst();
       case RECENT -> {
         Waiter newest = findFirst(TrafficClass.SPARSE, nowNs);
         yield newest != null && isRecent(newest, nowNs) ? newest : null;

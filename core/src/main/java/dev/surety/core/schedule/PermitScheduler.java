@@ -252,6 +252,7 @@ final class PermitScheduler {
     if (scope.parent != null) {
       waiter.innermostScope = innermost;
       waiter.tokenGeneration = innermost.sumTokenGenerations(scope.parent);
+      waiter.isProbe = innermost.health.hasFault() || scope.health.hasFault();
       addWaiter(scope.parent, waiter, nowNs);
       return;
     }

@@ -29,6 +29,9 @@ final class Waiter extends IndexedHeap.Element implements PermitSource.Ticket {
   /** The sum of the token generations of those scopes when it took their tokens. */
   int tokenGeneration;
 
+  /** Whether one of those scopes had a fault then. */
+  boolean isProbe;
+
   private final PermitScheduler scheduler;
 
   Waiter(

@@ -316,6 +316,25 @@ class ProviderFaultTest extends SchedulingFixture {
     assertThat(calls.countCalls(EVIDENCE_KIND_THROTTLED)).isLessThan(20);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void probesOfManyAccountsLeaveMostOfTheLimitToTheOthers(int nodeCount) {
+    startCluster(nodeCount, createProvider(200));
+    var refusal = new Reply(EVIDENCE_KIND_MISCONFIGURED, 0.01);
+    lanes.provider = request -> request.account().isEmpty() ? APPLIED : refusal;
+    List<Lane> revoked = lanes.addBacklog(2_000, nodeCount);
+    revoked.forEach(lane -> lane.account = lane.stream);
+    time.runFor(15);
+    List<Lane> others = lanes.addArrivals(140, 30, nodeCount);
+
+    time.runFor(35);
+    assertThat(SimulatedLanes.getLatencyQuantile(others, 0.99)).isLessThan(5);
+    lanes.provider = request -> APPLIED;
+    time.runFor(20);
+
+    assertThat(revoked).allMatch(lane -> lane.remainingCount == 0);
+  }
+
   @Test
   void misconfiguredAccountGetsProbesUntilItIsRepaired() {
     startCluster(3, createProvider(200));
