@@ -9,11 +9,12 @@ import dev.surety.client.SuretyClient;
 import dev.surety.client.SuretyException;
 import dev.surety.client.Tail;
 import dev.surety.core.metadata.Groups;
-import dev.surety.node.http.LegacyCursors;
+import dev.surety.node.http.FeedCursors;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.MemberState;
 import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.OutcomeCursor;
 import dev.surety.protocol.SetMemberState;
 import java.io.IOException;
 import java.net.URI;
@@ -25,6 +26,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -122,14 +124,23 @@ class RecoveryHistoryTest {
     cluster.runScript("mkdir copy && cp -a a b c copy && rm -r a b c && cp -a copy/* .");
     cluster.startNodes("a", "b", "c");
     cluster.appendEvents("a", 12);
-    String cursor =
-        LegacyCursors.removeRecoveryId(
-            getMetadata("a").getConfiguration().getClusterId(),
-            readOutcomes("?outcome=fulfilled")
-                .body()
-                .replaceAll("(?s).*\"cursor\":\"([^\"]+)\".*", "$1"));
+    String query = createFeedQuery(OutcomeCursor.Builder::clearRecoveryId);
 
-    assertThat(readOutcomes("?outcome=fulfilled&cursor=" + cursor).statusCode()).isEqualTo(200);
+    assertThat(readOutcomes(query).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void isolatedNodeRefusesNoCursorOrNameThatItMayHaveMissed() throws Exception {
+    cluster.startCluster("a", "b", "c");
+    cluster.appendEvents("a", 12);
+    String query = createFeedQuery(cursor -> cursor.setRecoveryCount(1));
+    cluster.stopNode("b");
+    cluster.stopNode("c");
+    cluster.waitUntil("the lease has ended", () -> !cluster.getNode("a").metadata().isCopyRecent());
+
+    assertThat(
+            List.of(readOutcomes(query).statusCode(), readOutcomes("?provider=new").statusCode()))
+        .containsExactly(503, 503);
   }
 
   @Test
@@ -419,6 +430,13 @@ class RecoveryHistoryTest {
 
   private ClusterMetadata getMetadata(String id) {
     return cluster.getNode(id).metadata().getMetadata();
+  }
+
+  private String createFeedQuery(UnaryOperator<OutcomeCursor.Builder> edit) throws Exception {
+    String query = "?outcome=fulfilled";
+    String cursor = readOutcomes(query).body().replaceAll("(?s).*\"cursor\":\"([^\"]+)\".*", "$1");
+    String clusterId = getMetadata("a").getConfiguration().getClusterId();
+    return query + "&cursor=" + FeedCursors.editCursor(clusterId, cursor, edit);
   }
 
   private HttpResponse<String> readOutcomes(String query) throws Exception {

@@ -71,6 +71,9 @@ final class OutcomeFeed {
     partition = token.partition();
     cursor = Messages.parseMessage(OutcomeCursor.parser(), token.key().toByteArray()).toBuilder();
     cursor.clearCaughtUpCount(); // Those partitions can have new outcomes since.
+    if (cursor.getRecoveryCount() > recoveryCount) {
+      requireRecentMetadata("cursor");
+    }
     if (cursor.getRecoveryCount() != recoveryCount
         || cursor.getRecoveryId() != metadata.getConfiguration().getRecoveryId()) {
       throw createRecoveryConflict();
@@ -128,6 +131,14 @@ final class OutcomeFeed {
         api.pages().readPage(partition, request), response -> addItems(response.getOutcomes()));
   }
 
+  /** An isolated node may have missed the recovery or the name that {@code parameter} has. */
+  private void requireRecentMetadata(String parameter) {
+    if (!api.backend().metadata().isCopyRecent()) {
+      throw new ApiException(
+          503, parameter + ": this node has not heard from a majority, and cannot verify it");
+    }
+  }
+
   private static ApiException createRecoveryConflict() {
     return new ApiException(
         409,
@@ -177,6 +188,7 @@ final class OutcomeFeed {
   private String parseName(String parameter, List<String> names) {
     String name = exchange.getParameter(parameter);
     if (!name.isEmpty() && !names.contains(name)) {
+      requireRecentMetadata(parameter);
       throw Refusals.createUnexpected(parameter, "the name of a " + parameter, name);
     }
     return name;

@@ -221,7 +221,9 @@ public final class PartitionRouter implements RequestRouter {
       boolean retriable =
           code == ErrorCode.ERROR_CODE_NOT_LEADER
               || (code == ErrorCode.ERROR_CODE_UNAVAILABLE && !request.hasOperator());
-      mayBeStored |= code == ErrorCode.ERROR_CODE_UNAVAILABLE && request.hasAppend();
+      mayBeStored |=
+          code == ErrorCode.ERROR_CODE_UNAVAILABLE
+              && (request.hasAppend() || (request.hasBulk() && !request.getBulk().getDryRun()));
       if (mayBeStored && isTemporaryRefusal(response.getError())) {
         // The refusal would promise the client that nothing is stored.
         finishRequest(

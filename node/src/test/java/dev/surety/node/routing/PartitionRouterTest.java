@@ -7,6 +7,8 @@ import dev.surety.core.port.Clock;
 import dev.surety.core.query.Responses;
 import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.AppendResponse;
+import dev.surety.protocol.BulkAction;
+import dev.surety.protocol.BulkRequest;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.Event;
 import dev.surety.protocol.OperatorRequest;
@@ -104,6 +106,21 @@ class PartitionRouterTest {
     advanceTime(Duration.ofSeconds(1));
     second.answerAll();
     assertThat(result.getNow(null).getError().getCode()).isEqualTo(ErrorCode.ERROR_CODE_OVERLOADED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, ERROR_CODE_UNAVAILABLE", "true, ERROR_CODE_OVERLOADED"})
+  void answersOverloadedToARepeatedBulkPageOnlyForADryRun(
+      boolean isDryRun, ErrorCode expectedCode) {
+    var bulk =
+        BulkRequest.newBuilder().setAction(BulkAction.BULK_ACTION_CANCEL).setDryRun(isDryRun);
+    CompletableFuture<PartitionResponse> result =
+        local.router.routeRequest(0, PartitionRequest.newBuilder().setBulk(bulk).build());
+    leaderId = "second";
+    second.isOverloaded = true;
+    advanceTime(Duration.ofSeconds(1));
+    second.answerAll();
+    assertThat(result.getNow(null).getError().getCode()).isEqualTo(expectedCode);
   }
 
   @Test
