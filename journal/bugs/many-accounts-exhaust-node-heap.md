@@ -6,6 +6,6 @@
 - **Fix:** `SharedProviders` parses every message of 64 KiB or more that can contain a provider, and reuses the object of an equal encoding. It does so while parsing, because replicas that start together would otherwise each hold a copy for a moment.
   The script passes with one node and with three.
 - **Rejected fix:** Refusing such a change would not help a configuration that is already stored.
-- **Not changed:** Each partition still compares all accounts and rewrites its header for a change. The finder saw appends stall for 24 s after `set-account` on three busy cores, which was not run again.
+- **Not changed:** Each partition still compares all accounts and rewrites its header for a change, which [stalls appends](one-account-change-stalls-every-stream.md).
 - **Test:** `SharedProvidersTest`.
 - **Cost:** A SHA-256 of each provider of 1 KiB or more, and a pass over the fields of each large message. Not measured.
