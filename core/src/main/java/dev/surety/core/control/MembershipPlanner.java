@@ -70,6 +70,7 @@ final class MembershipPlanner {
 
   private static boolean isAhead(NodeStatus node, ClusterMetadata metadata) {
     return (node.hasRecoveringFromCount() && !node.getJoined())
+        || node.getRecoveryUnfinished()
         || node.getMetadataVersion() > metadata.getVersion();
   }
 

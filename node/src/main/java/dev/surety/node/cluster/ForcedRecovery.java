@@ -57,6 +57,7 @@ record ForcedRecovery(
 
   /** Takes the next step. Returns what the node waits for, or null once its replicas are open. */
   @Nullable String advanceRecovery() throws IOException {
+    health.setRecoveryUnfinished(true);
     if (!health.hasSurvivorDisk() && copy.get().getVersion() > 0) {
       health.setSurvivorDisk(readDisk());
     }
@@ -163,6 +164,7 @@ record ForcedRecovery(
 
   private void recordFinish(ClusterMetadata current) throws IOException {
     marker.recordFinish();
+    health.setRecoveryUnfinished(false);
     LOG.atWarn()
         .addKeyValue("recovery_count", current.getConfiguration().getRecoveryCount())
         .log("Forced recovery finished; every provider is paused until an operator resumes it");

@@ -40,6 +40,7 @@ final class NodeHealth implements StatusService {
   private volatile ControlStatus control = ControlStatus.getDefaultInstance();
   private volatile Map<String, String> sickReasons = Map.of();
   private volatile @Nullable SurvivorDisk survivorDisk;
+  private volatile boolean isRecoveryUnfinished;
   private volatile boolean joined;
   private volatile boolean stopping;
   private long sequenceNumber;
@@ -98,6 +99,10 @@ final class NodeHealth implements StatusService {
     survivorDisk = description;
   }
 
+  void setRecoveryUnfinished(boolean isUnfinished) {
+    isRecoveryUnfinished = isUnfinished;
+  }
+
   void markJoined() {
     joined = true;
   }
@@ -123,6 +128,7 @@ final class NodeHealth implements StatusService {
         constantFields.toBuilder()
             .setSequenceNumber(++sequenceNumber)
             .setJoined(joined)
+            .setRecoveryUnfinished(isRecoveryUnfinished)
             .setStopping(stopping)
             .setUnfinishedCallCount(countUnfinishedCalls.getAsLong())
             .setDiskFreeBytes(disk.getFreeBytes())
