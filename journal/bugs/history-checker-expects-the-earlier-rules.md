@@ -11,7 +11,8 @@
 Longer runs met two more intended rules. The copy now accepts a rerun's 409 if both versions that it names had a worker, and the cancellation of a resubmitted copy
 after a `fulfilled` note on its original. It excuses a stream that is parked at a newer type only if a lower version started after the higher one.
 
-It also accepts a stream that parks for a rebuild, if that stream has a rerun after a rollback, and expects `skip_rebuild` for its skip. No second reader has checked these two rules.
+It also accepts a stream that parks for a rebuild, if that stream has a rerun after a rollback, and expects `skip_rebuild` for its skip.
+A second reader (a model) found three rules too loose, and the copy has its stricter ones: `skip_undeclared` needs version 3 to have replaced version 2, each further park for a rebuild needs a new cause, and a rejected doubt needs an open earlier attempt.
 
 About a fifth of the runs left one obligation open: [a doubt whose resend was rejected](rejected-doubt-waits-without-evidence.md), at the provider that has only keys, which has to wait for 24 h.
 Excusing it in the checker would have turned off every check that needs a settled run. So `repro/history_load.py` resolves exactly these as `outcome_unknown` after the load, as the audit's recorder does.

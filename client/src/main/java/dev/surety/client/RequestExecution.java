@@ -234,15 +234,16 @@ final class RequestExecution<T> {
   }
 
   /**
-   * Uploads share the link, and the kernel keeps sending an abandoned one. So until the retry
-   * timeout, only a share of {@code intervalMs} counts while many bytes are in flight.
+   * Uploads share the link, and the kernel keeps sending an abandoned one. So only a share of
+   * {@code intervalMs} counts while many bytes are in flight, as long as that leaves time for a
+   * repeat.
    */
   private void extendUploadTimeouts(long intervalMs) {
     long byteCount = transport.getUnansweredBytes();
     if (byteCount > UPLOAD_BYTES_PER_TIMEOUT
         && request.body().bytes.length > 0
         && !request.isCommand()
-        && getElapsedMs() < retryTimeoutMs) {
+        && getElapsedMs() < retryTimeoutMs - 2 * timeoutMs) {
       long extensionMs = intervalMs - intervalMs * UPLOAD_BYTES_PER_TIMEOUT / byteCount;
       unanswered.forEach(attempt -> attempt.progressMs.addAndGet(extensionMs));
     }

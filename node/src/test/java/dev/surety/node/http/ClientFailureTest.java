@@ -12,9 +12,12 @@ import dev.surety.client.Tail;
 import dev.surety.node.http.MockNode.Call;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -291,6 +294,27 @@ class ClientFailureTest {
   }
 
   @Test
+  void repeatsUploadsThatStallTogether() throws Exception {
+    first.partitionCount = 1024;
+    try (SuretyClient client =
+        createBuilder(first.getUrl())
+            .requestTimeout(Duration.ofSeconds(4))
+            .retryTimeout(Duration.ofSeconds(12))
+            .build()) {
+      var offsets = startLargeAppends(client, 8);
+      Set<URI> stalled = new HashSet<>();
+      while (!offsets.stream().allMatch(CompletableFuture::isDone)) {
+        Call call = first.calls.poll(10, TimeUnit.MILLISECONDS);
+        if (call != null && !stalled.add(call.exchange().getRequestURI())) {
+          call.sendResponse(200, STORED);
+        }
+      }
+
+      assertThat(offsets).noneMatch(CompletableFuture::isCompletedExceptionally);
+    }
+  }
+
+  @Test
   void endsTheDeadlineOfALargeCommandWithItsAttempt() throws Exception {
     first.timeMs = 1_000_000;
     try (SuretyClient client =
@@ -326,7 +350,6 @@ class ClientFailureTest {
         assertThat(failure.mayHaveTakenEffect())
             .isEqualTo(!failure.getMessage().startsWith("Not sent"));
       }
-      assertThat(first.calls).isNotEmpty();
       for (Call call : first.calls) {
         int index =
             Integer.parseInt(

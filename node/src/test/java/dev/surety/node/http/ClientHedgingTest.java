@@ -145,6 +145,7 @@ class ClientHedgingTest {
         }
       }
       page.get();
+      maxGapNs = Math.max(maxGapNs, System.nanoTime() - writeNs);
 
       assumeTrue(maxGapNs < Duration.ofMillis(100).toNanos(), "the response had no pause");
       assertThat(second.calls).isEmpty();
