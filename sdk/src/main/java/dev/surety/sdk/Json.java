@@ -103,23 +103,40 @@ public final class Json {
       return requireValue(description, UNIQUE_KEY_READER.readValue(json, type), type);
     } catch (IOException e) {
       // Jackson itself repeats a key, for a type id that is also a property. The tree refuses only
-      // a repeated key with another value. Any other error occurs again below.
-      var unused = decodeTree(description, json);
-    }
-    try {
-      return requireValue(description, MAPPER.readValue(json, type), type);
-    } catch (IOException e) {
-      throw createMismatch(description, type, e);
+      // a repeated key with another value.
+      JsonNode tree = decodeTree(description, json);
+      if (!RepeatedKeyNode.occursIn(tree)) {
+        throw createMismatch(description, type, e);
+      }
+      return convertRepeatedKeys(description, json, tree, type);
     }
   }
 
   public static <T> T convert(String description, JsonNode tree, Class<T> type) {
     try {
-      T value =
-          RepeatedKeyNode.occursIn(tree)
-              ? MAPPER.readValue(RepeatedKeyNode.writeOriginal(tree), type)
-              : MAPPER.treeToValue(tree, type);
-      return requireValue(description, value, type);
+      return RepeatedKeyNode.occursIn(tree)
+          ? convertRepeatedKeys(description, RepeatedKeyNode.writeOriginal(tree), tree, type)
+          : requireValue(description, MAPPER.treeToValue(tree, type), type);
+    } catch (IOException e) {
+      throw createMismatch(description, type, e);
+    }
+  }
+
+  /** A property can need the second copy of its key, but a record that is complete refuses it. */
+  private static <T> T convertRepeatedKeys(
+      String description, byte[] json, JsonNode tree, Class<T> type) {
+    try {
+      return requireValue(description, MAPPER.readValue(json, type), type);
+    } catch (InvalidDefinitionException failure) {
+      try {
+        T value = requireValue(description, MAPPER.treeToValue(tree, type), type);
+        // This throws if another property has lost its value, and so differs from its type id.
+        var unused = encode(description, value);
+        return value;
+      } catch (JsonProcessingException e) {
+        failure.addSuppressed(e);
+        throw createMismatch(description, type, failure);
+      }
     } catch (IOException e) {
       throw createMismatch(description, type, e);
     }

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import com.fasterxml.jackson.databind.util.ClassUtil;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a missing primitive parameter of a constructor as 0 or false, if its JSON omits that. */
@@ -39,13 +40,24 @@ final class OptionalParameter extends DelegatingDeserializer {
     return ClassUtil.defaultValue(type);
   }
 
+  /** Jackson also describes a boxed type as its primitive, so the property's own type decides. */
   private static boolean isOptional(BeanProperty property) {
-    JsonInclude inclusion = property.getAnnotation(JsonInclude.class);
-    if (inclusion == null) {
-      inclusion = property.getContextAnnotation(JsonInclude.class);
+    if (!(property.getMember() instanceof AnnotatedParameter parameter)
+        || !property.getType().isPrimitive()) {
+      return false;
     }
-    return property.getMember() instanceof AnnotatedParameter
-        && inclusion != null
-        && inclusion.value() == JsonInclude.Include.NON_DEFAULT;
+    JsonInclude inclusion = property.getContextAnnotation(JsonInclude.class);
+    // Such a class omits the values that this constructor sets, which need not be 0.
+    if (isNonDefault(inclusion)
+        && Stream.of(parameter.getDeclaringClass().getDeclaredConstructors())
+            .anyMatch(constructor -> constructor.getParameterCount() == 0)) {
+      return false;
+    }
+    JsonInclude ownInclusion = property.getAnnotation(JsonInclude.class);
+    return isNonDefault(ownInclusion != null ? ownInclusion : inclusion);
+  }
+
+  private static boolean isNonDefault(@Nullable JsonInclude inclusion) {
+    return inclusion != null && inclusion.value() == JsonInclude.Include.NON_DEFAULT;
   }
 }

@@ -40,6 +40,24 @@ class ReadBackTest {
 
   record Total(long cents, @JsonInclude(JsonInclude.Include.NON_DEFAULT) int retryCount) {}
 
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  record Discount(Long cents, Integer count, Boolean isFinal, List<Long> amounts) {}
+
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  record Policy(int retryCount) {
+    Policy() {
+      this(3);
+    }
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type", visible = true)
+  @JsonSubTypes(@JsonSubTypes.Type(value = Cash.class, name = "cash"))
+  interface Tender {}
+
+  record Cash(String type) implements Tender {}
+
+  record SplitPayment(Tender first, Method second) {}
+
   sealed interface Shape {}
 
   record Circle(int radius) implements Shape {}
@@ -93,6 +111,31 @@ class ReadBackTest {
           .as(json)
           .isThrownBy(() -> Json.decode("data", json.getBytes(UTF_8), Total.class));
     }
+  }
+
+  @Test
+  void readsAnOmittedBoxedComponentAsNull() {
+    var discount = new Discount(null, null, null, null);
+    byte[] json = Json.encodeData("data", discount);
+    assertThat(Json.decode("data", json, Discount.class)).isEqualTo(discount);
+    assertThat(StateKey.of("discount", Discount.class).encodeValue(discount)).isEqualTo(json);
+  }
+
+  @Test
+  void doesNotReadAnOmittedDefaultOfAConstructorAsZero() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Json.decode("data", "{}".getBytes(UTF_8), Policy.class));
+  }
+
+  @Test
+  void readsARecordWhoseOnlyComponentIsItsVisibleTypeId() {
+    var cash = new Cash("cash");
+    byte[] json = Json.encodeData("data", cash);
+    assertThat(Json.convert("data", Json.decodeTree("data", json), Tender.class)).isEqualTo(cash);
+    assertThat(Json.decode("data", json, Tender.class)).isEqualTo(cash);
+    byte[] mixed = Json.encode("data", new SplitPayment(cash, new Card("card", "4242")));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Json.decode("data", mixed, SplitPayment.class));
   }
 
   @Test
