@@ -9,6 +9,9 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Replication | The scrub once found a divergent replica, after a hung disk, a snapshot install and power losses. That was on 0.2.0. [Twelve more runs and a search](bugs/scrub-found-a-divergent-replica.md) found no cause, and the harness was not ruled out |
 | Restore | Withholding varies: 42 of 620, 279 of 407, 26 of 701 and 69 of 850 restored obligations ended as `outcome_unknown`, before the rules for shared keys and unfulfilled outcomes added more |
 | Restore | An operator's resubmit or retry after the restore can repeat the work of a forgotten rerun. A rolling backup during a drain, with one lost copy, once left a partition that asked for a forced recovery |
+| Effects | A takeover during an expiry of a million obligations once delayed other providers' effects by 55 s. With an account for each project, a provider-wide 429 or hang seems to be handled only account by account |
+| Effects | By reading: a node also lists the failing accounts of its own last status, so its status can grow beyond 16 of them, up to 4,096. The conformance suite checks an abort of unfinished work only if the contract has a lookup |
+| Connectors | A handshake that outlasts the send lease of 5 s should be served by [the pool's spare connection](bugs/slow-handshake-prevents-every-send.md), but no real run has shown it |
 | SDK and client | One run of 70 kB appends was 37% slower than on 0.2.0, on a busy machine |
 
 ## Checks that a second reader found looser than they should be

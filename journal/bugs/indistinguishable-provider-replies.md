@@ -1,13 +1,16 @@
 # Provider replies that no system can tell apart
 
 Earlier reviews (by models) listed these three. In each, two histories give the same replies to every request, so one outcome has to serve both.
-docs/guarantees.md states each assumption.
+docs/guarantees.md states each assumption. A second reader (a model) objected that `outcome_unknown` is true in both histories of the first two, so they are open bugs, and not impossible to fix.
 
 ## A deleted Slack message is posted again
 
 A post gets no answer. In one history Slack dropped it. In the other Slack posted it, and somebody deleted it before the lookup. Slack's page on `message_deleted` says:
 "The original message will no longer return in history calls". So the first history needs a resend, the second forbids it, and every request gets the same reply in both. Never resending would turn each lost post into `outcome_unknown`.
 Only the Events API reports the deletion. It needs an inbound endpoint, and a missing event proves nothing.
+
+**Partial fix:** a contract without `lookup_lag`, which used to be refused, never resends (`VendorConnectorsTest.slackWithoutALookupLagDeclaresNoLookupThatCouldAllowAResend`).
+**Not fixed** with `lookup_lag`: its documented purpose is the resend, and without it every lost post needs an operator. `connectors__deleted_slack_message_is_posted_again` is expected to fail, and its control uses the other contract.
 
 One case does leave a trace, and is fixed: a deleted message with replies becomes a tombstone, which now keeps the doubt. A row of `VendorConnectorsTest.readsResponse` shows it.
 The subtype `tombstone` is from the changelog of slack-cleaner, not from Slack's reference.
@@ -17,6 +20,9 @@ The subtype `tombstone` is from the changelog of slack-cleaner, not from Slack's
 A provider without a lookup answers 202, and replays that under the key. It finishes the work in one history and drops it in the other. The outcome says that the provider
 observed the request exactly once, which is true in both. The only other true outcome is `outcome_unknown` for every request to such a receiver, each after a day of a blocked lane.
 A provider that would replay its final answer could be asked again, but nothing in its contract says so. Asking for any fixed time would not help either, since the work can be dropped just after it. It has to answer `"state":"pending"`.
+
+**Not fixed, and no change was tried.** Fulfilling a 202 only if a setting allows it would stop every existing webhook receiver that answers 202, which 0.2.0 documents as applied.
+The opposite setting would only give `outcome_unknown` for each request. `HttpConnectorTest.takesNoBareAcceptanceForAFinishedEffect` is expected to fail.
 
 The cases that can be told apart are fixed: a 202 is pending if the contract has `abort`, and unknown if it has a `state` that is no known success.
 `HttpConnectorTest.asksAProviderThatCanTellInsteadOfGuessing` shows the first.

@@ -220,6 +220,14 @@ class HttpConnectorTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A provider without a lookup or an abort is taken to have finished what it accepts",
+      withExceptions = AssertionError.class)
+  void takesNoBareAcceptanceForAFinishedEffect() {
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 202, ""))).isNotEqualTo("APPLIED");
+  }
+
+  @Test
   void ignoresAnAbsenceThatACacheReports() {
     assertThat(
             getKindName(

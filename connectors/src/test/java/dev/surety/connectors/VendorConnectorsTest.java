@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.surety.core.port.ProviderCall;
 import dev.surety.protocol.CallKind;
+import dev.surety.protocol.Contract;
 import dev.surety.protocol.Evidence;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -264,6 +265,15 @@ class VendorConnectorsTest {
     fixture.setPayload(quote("{'text':'" + "x".repeat(4_001) + "'}"));
 
     assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 500, ""))).isEqualTo("INVALID");
+  }
+
+  @Test
+  void slackWithoutALookupLagDeclaresNoLookupThatCouldAllowAResend() {
+    fixture.configure(
+        "connector: slack, url: '$URL', token: 'env:T', contract: {request_lifetime: 1m}");
+
+    assertThat(fixture.provider.getContract())
+        .isEqualTo(Contract.newBuilder().setRequestLifetimeMs(60_000).build());
   }
 
   @Test
