@@ -31,6 +31,16 @@ Only the application knows which it was, so no derivation of keys helps. An API 
 
 The [follow-up of a resent obligation](keyed-charge-after-forgotten-rejection-reuses-key.md) has the same form. There the safe policy is taken, because the request is still sent and only its outcome is `outcome_unknown`.
 
+## Safe policies that exist, but are not taken
+
+The README lists these three as open. They are choices, and no proofs that a fix is impossible.
+
+- **A lost event and a restored timer.** Withholding the output of every timer, outcome and emitted event that is recorded after the restore was tried. At least 19 test cases then failed, among them `timerThatIsDueSoonAfterTheRestoreIsSentUnderItsKey`:
+  no restore could send such work, even with a lookup and nothing lost. It would still leave an open obligation that a lost event had superseded. It was undone.
+- **Revoked tokens.** Refusing every token but the root's until an operator confirms them would be safe. It needs a new operation, and stops every client and worker after each restore. It was not tried.
+- **Images.** After a restart without any witness, a lookup before the first send of older work would find the effect at a provider that still reports it. It needs a signal from the disk check to each leader,
+  and a [failing lookup must not stall the sends](failing-lookups-block-resends.md) after each power loss. It was not tried.
+
 ## Why the safe policies do not help
 
 - **Clocks.** The only trace of a wrong clock is in the forgotten history. Doubting a distant timer needs a key window, which would have to open at the backup. So every timer that is due after that window would end as `outcome_unknown`.

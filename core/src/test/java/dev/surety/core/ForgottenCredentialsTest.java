@@ -9,6 +9,7 @@ import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.BulkAction;
 import dev.surety.protocol.BulkRequest;
 import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.Selector;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restored work is pinned to the secrets of the backup. */
 class ForgottenCredentialsTest {
@@ -107,6 +109,43 @@ class ForgottenCredentialsTest {
     restoreWithSecret(2);
 
     confirmSecret(BulkRequest.newBuilder().setAccount("other"));
+    resumeWork();
+
+    assertThat(fixture.getObligation("s", 1).hasOpen()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupOfTheFirstFeatureVersionNeedsAConfirmedSecret(boolean isConfirmed) {
+    fixture.configure(next -> next.setFeatureVersion(FeatureVersions.INITIAL));
+    fixture.clearStore();
+    fixture.restart();
+    fixture.append("s", createEvent("a", "t"));
+    fixture.partition.stopLeading();
+    fixture.credentialFingerprint = 2;
+    fixture.configure(next -> next.setRecoveryCount(1).setFeatureVersion(FeatureVersions.SECOND));
+    fixture.restart();
+    fixture.advanceTime(Duration.ofSeconds(2));
+
+    if (isConfirmed) {
+      confirmSecret(BulkRequest.newBuilder());
+      fixture.operate("s", OperatorRequest.newBuilder().setRepinOffset(1));
+    }
+    resumeWork();
+
+    assertThat(fixture.getObligation("s", 1).hasOpen()).isEqualTo(!isConfirmed);
+  }
+
+  @Test
+  @ExpectedToFail("The backup has no hash of the account's secret")
+  void workOfAnUnreadAccountIsNotSentWithAReplacedSecret() {
+    fixture.partition.stopLeading();
+    fixture.credentialFingerprint = 0;
+    fixture.clearStore();
+    fixture.restart();
+    fixture.append("s", createEvent("a", "t"));
+    restoreWithSecret(2);
+
     resumeWork();
 
     assertThat(fixture.getObligation("s", 1).hasOpen()).isTrue();

@@ -579,6 +579,21 @@ class ForgottenHistoryTest {
         .containsExactly(Cause.CAUSE_INVALID, Cause.CAUSE_NONE);
   }
 
+  /** The provider has the effect, which the history after the images caused. */
+  @Test
+  @ExpectedToFail("After a reboot, images are identical to disks that lost power")
+  void imagesThatStartWithoutTheRestoreOptionRepeatNoKeylessEffect() {
+    createFixture(LOOKUP_ONLY);
+    fixture.append("s", createEvent("a", "t"));
+    fixture.provider = call -> EvidenceKind.EVIDENCE_KIND_APPLIED;
+
+    fixture.restart();
+    fixture.grantPermits();
+    fixture.advanceTime(Duration.ofSeconds(15));
+
+    assertThat(listSentTargets()).isEmpty();
+  }
+
   @Test
   void resendNeedsNoLookup() {
     createChain(KEYS_AND_LOOKUP, SETTLED, "first");

@@ -251,6 +251,34 @@ class RecoveryHistoryTest {
   }
 
   @Test
+  @ExpectedToFail("The backup has no trace of the revocation")
+  void refusesATokenThatWasRevokedAfterTheBackup() throws Exception {
+    cluster.keepsApiPorts = true;
+    cluster.startNodes("a");
+    String url = "http://127.0.0.1:" + cluster.apiPorts.get("a");
+    try (SuretyClient root = SuretyClient.builder(url).token("test-token").build()) {
+      String secret =
+          root.getAdmin()
+              .createToken("revoked", List.of("append"), null, null)
+              .get("token")
+              .asText();
+      cluster.stopAll();
+      cluster.runScript("cp -a a copy");
+      cluster.startNodes("a");
+      root.getAdmin().revokeToken("revoked");
+      cluster.stopAll();
+
+      cluster.runScript("rm -r a && mv copy a");
+      cluster.startNodes("a");
+
+      try (SuretyClient holder = SuretyClient.builder(url).token(secret).build()) {
+        assertThatThrownBy(() -> holder.append("s", NewEvent.of("a", "t", 0)))
+            .isInstanceOf(SuretyException.class);
+      }
+    }
+  }
+
+  @Test
   void forcedRecoveryContinuesWithTheLogOfAReplacedNode() throws Exception {
     cluster.startCluster("a", "b", "c");
     cluster.appendEvents("a", 12);

@@ -35,6 +35,13 @@ public final class CredentialHistory {
     state.store.put(
         createKey(provider, account, state.getConfiguration().getRecoveryCount()),
         Int64Value.of(command.getFingerprint()));
+    int unhashedCount = state.getHeader().getUnhashedRecoveryCount();
+    if (state.getHeader().hasUnhashedRecoveryCount()
+        && getFingerprint(state, provider, account, unhashedCount) == 0) {
+      // A backup of feature version 1 does not show whether this secret is the one that it had.
+      state.store.put(
+          createKey(provider, account, unhashedCount), Int64Value.of(AMBIGUOUS_CREDENTIALS));
+    }
     replaceEarlierFingerprints(
         state, provider, account, command.getFingerprint(), AMBIGUOUS_CREDENTIALS);
     return CommandResult.APPLIED;
