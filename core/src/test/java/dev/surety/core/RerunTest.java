@@ -31,6 +31,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reruns that meet other reruns, skips, supersede keys and a processor's own follow-ups. */
 class RerunTest extends OperatorTestBase {
@@ -562,6 +563,35 @@ class RerunTest extends OperatorTestBase {
     deployVersion(3, "placed");
 
     assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("followed_up");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1L << 40})
+  void refusesAnEventForWhoseOutcomeAnotherProcessorSetATimerBeforeFeatureVersion2(long delayMs) {
+    startAtFirstFeatureVersion();
+    recordCompensatedObligation();
+    deployVersion(1, "placed");
+    fixture.configure(
+        next ->
+            next.addProcessors(
+                next.getProcessors(0).toBuilder()
+                    .setId("refunds")
+                    .clearEventTypes()
+                    .addEventTypes(OUTCOME_TYPE)));
+    code =
+        (event, output) -> {
+          if (event.getType().equals(OUTCOME_TYPE)) {
+            output
+                .addTimerChangesBuilder()
+                .setName("refund")
+                .setDueAtMs(fixture.getWallMs() + delayMs);
+          }
+        };
+    runAction(BULK_ACTION_CANCEL);
+    runWorker();
+    fixture.configure(next -> next.setFeatureVersion(FeatureVersions.SECOND));
+
+    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("predates_upgrade");
   }
 
   @Test

@@ -2,7 +2,9 @@ package dev.surety.core.state;
 
 import dev.surety.core.record.EventFilter;
 import dev.surety.core.record.RecordEvents;
+import dev.surety.protocol.ObligationSettled;
 import dev.surety.protocol.PendingTimer;
+import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.StreamRecord;
 
 /**
@@ -11,6 +13,8 @@ import dev.surety.protocol.StreamRecord;
  */
 public record UnmarkedIndirectOutputs(PartitionState state, StreamKeys keys, String processorId) {
   private static final int MAX_TIMER_COUNT = 256;
+  private static final StreamRecord ANY_OUTCOME =
+      StreamRecord.newBuilder().setObligationSettled(ObligationSettled.getDefaultInstance()).build();
 
   /** Whether {@code record} was committed before feature version 2. */
   public boolean predatesMarks(StreamRecord record) {
@@ -19,25 +23,37 @@ public record UnmarkedIndirectOutputs(PartitionState state, StreamKeys keys, Str
 
   public boolean isUnmarkedOutput(StreamRecord record) {
     if (record.hasTimerFired()) {
-      return record.getTimerFired().getProcessorId().equals(processorId)
+      return canTimerFollowEvent(record.getTimerFired().getProcessorId())
           && !record.getTimerFired().hasOrigin();
     }
     return record.getEvent().getSource().equals(RecordEvents.PROCESSOR_SOURCE)
         && predatesMarks(record)
         && state.getConfiguration().getProcessorsList().stream()
-            .anyMatch(
-                processor ->
-                    EventFilter.matches(processor, record)
-                        || EventFilter.matchesAnyPattern(
-                            state.getDeployment(processor.getId()).getFormerEventTypesList(),
-                            record));
+            .anyMatch(processor -> wasDeclared(processor, record));
   }
 
   /** Returns true also if the stream has more than {@code MAX_TIMER_COUNT} pending timers. */
   public boolean mayHavePendingTimer() {
+    return state.getConfiguration().getProcessorsList().stream()
+        .map(ProcessorDefinition::getId)
+        .anyMatch(ownerId -> canTimerFollowEvent(ownerId) && mayHavePendingTimer(ownerId));
+  }
+
+  /** Another processor can set a timer for the outcome of the event's obligation. */
+  private boolean canTimerFollowEvent(String ownerId) {
+    return ownerId.equals(processorId) || wasDeclared(state.getProcessor(ownerId), ANY_OUTCOME);
+  }
+
+  private boolean wasDeclared(ProcessorDefinition processor, StreamRecord record) {
+    return EventFilter.matches(processor, record)
+        || EventFilter.matchesAnyPattern(
+            state.getDeployment(processor.getId()).getFormerEventTypesList(), record);
+  }
+
+  private boolean mayHavePendingTimer(String ownerId) {
     var timers =
         state.scan(
-            keys.createKey(Table.TIMERS, processorId, ""),
+            keys.createKey(Table.TIMERS, ownerId, ""),
             null,
             MAX_TIMER_COUNT,
             PendingTimer.parser());
