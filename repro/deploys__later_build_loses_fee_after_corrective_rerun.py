@@ -3,7 +3,7 @@
 
 All builds have version 1 and one stateVersion. Build 2 counts usage twice, and build 3 adds a one-time fee to build 1.
 The operator rolls back from 2 to 1, requests a rerun, and later deploys 3, which has never run.
-Expected: the first usage under build 3 charges the fee, if need be after the operator has skipped a parked rebuild.
+Expected: the first usage under build 3 parks the stream, and charges the fee once the operator has skipped the rebuild.
 With --without-trigger, the operator requests no rerun.
 """
 import sys
@@ -49,8 +49,12 @@ with support.create_deployment() as deployment:
     replace_worker(worker, compile_processor(deployment, 1, ["usage"], COUNT_USAGE % 1 + CHARGE_FEE_ONCE))
     process_event("usage-4")
     failure = deployment.wait_until_processed(STREAM)["failure"] or {}
-    if HAS_TRIGGER and "Rolled-back code has rebuilt" in failure.get("error", ""):
+    is_parked = "Rolled-back code has rebuilt" in failure.get("error", "")
+    if HAS_TRIGGER and is_parked:
         run_cli(deployment, "processors", "skip-parked", "billing", "--stream", STREAM)
         deployment.wait_until_processed(STREAM)
     fee_count = len(deployment.read_data(STREAM, support.RECORDED))
-blackbox.finish(fee_count == 1, f"expected 1 fee; actual {fee_count}")
+blackbox.finish(
+    fee_count == 1 and is_parked == HAS_TRIGGER,
+    f"expected 1 fee and is_parked={HAS_TRIGGER}; actual {fee_count} and is_parked={is_parked}",
+)

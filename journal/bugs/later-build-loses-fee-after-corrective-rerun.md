@@ -12,6 +12,6 @@
   and `rolledBackCodeContinuesAStreamThatAwaitsADecision`.
 - **Changed tests:** `retryRebuildsOnceIfARerunHasDroppedAKey` and `RerunTest.higherVersionRebuildsOnceWhatRolledBackCodeHasRebuilt` now require the park, and the same rebuild after a retry. The simulation's operator retries
   such streams. So does `deploys__rerun_after_rollback_drops_newer_state`, which would otherwise pass on a parked stream.
-- **Changed script:** Without that exception its stream parks, so it now skips a parked rebuild. It still requires exactly one fee, which an unrequested rebuild loses.
+- **Changed script:** Without that exception its stream parks, so it now skips a parked rebuild. It requires that park, and still exactly one fee, which an unrequested rebuild loses.
 - **Cost:** Such streams wait for an operator, where 0.2.0 continued and could repeat an effect. That includes processors that never set `version`. One field of a failure.
   A commit with outputs names its build (9 bytes). Speed not measured.

@@ -22,6 +22,7 @@ import dev.surety.protocol.WorkerHello;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -518,6 +519,32 @@ class MixedCodeTest extends OperatorTestBase {
     processEvents("usage1");
 
     assertNextDeliveryIsRolledBack(deployWorker(new Worker(1, 0, 1, createEntries(1))));
+  }
+
+  @Test
+  void recognizesARollbackToAMissedBuildWhoseRecordArrivesLate() {
+    deployWorker(new Worker(1, 0, 9, createEntries(1)));
+    recordClusterBuilds(9);
+    deployWorker(new Worker(1, 0, 3, createEntries(2)));
+    processEvents("usage1");
+    recordClusterBuilds(1, 2, 3);
+
+    assertThat(fixture.partition.getState().getDeployment("main").getBuildsList())
+        .isSortedAccordingTo(Comparator.comparingInt(ProcessorBuild::getNumber))
+        .extracting(ProcessorBuild::getId)
+        .containsExactly(9L, 1L, 2L, 3L);
+    assertNextDeliveryIsRolledBack(deployWorker(new Worker(1, 0, 2, createEntries(1))));
+  }
+
+  @Test
+  void missedBuildStaysNewerThanAnOldOneThatTheConfigurationListsAgain() {
+    deployWorker(new Worker(1, 0, 1, createEntries(1)));
+    recordClusterBuilds(2);
+    recordClusterBuilds(3, 1);
+
+    assertThat(fixture.partition.getState().getDeployment("main").getBuildsList())
+        .extracting(ProcessorBuild::getId)
+        .containsExactly(1L, 2L, 3L);
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.surety.protocol.ProcessorBuild;
 import dev.surety.protocol.ProcessorDeployment;
 import dev.surety.protocol.RecordBuilds;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Numbers a processor's builds in the order in which a partition learns of them, from its leader's
@@ -16,6 +17,9 @@ import java.util.List;
 public final class Builds {
   /** Older builds move from the header to {@link Table#FORMER_BUILDS}. */
   private static final int MAX_BUILD_COUNT = 32;
+
+  /** Leaves numbers free for all builds of a configuration. */
+  private static final int NUMBER_STEP = 16;
 
   private Builds() {}
 
@@ -45,35 +49,77 @@ public final class Builds {
   }
 
   static CommandResult applyBuilds(PartitionState state, RecordBuilds command) {
-    addBuilds(state, command.getBuildsList());
+    for (ConnectedBuild build : command.getBuildsList()) {
+      if (getNumber(state, build) == 0) {
+        insertBuild(state, build, Integer.MAX_VALUE);
+      }
+    }
     return CommandResult.APPLIED;
   }
 
-  /** Numbers those of {@code connectedBuilds} that are new. */
-  static void addBuilds(PartitionState state, List<ConnectedBuild> connectedBuilds) {
-    if (connectedBuilds.isEmpty()) {
-      return;
+  /**
+   * Numbers the new builds of a configuration. A worker can reach the leader before that, so a
+   * missed build precedes the later ones in {@code recorded} that only their workers have reported.
+   * Other known builds keep their rank, since a configuration lists an old one again if it returns.
+   *
+   * @param previous the builds of the previous configuration
+   */
+  static void addRecordedBuilds(
+      PartitionState state, List<ConnectedBuild> previous, List<ConnectedBuild> recorded) {
+    for (int index = 0; index < recorded.size(); index++) {
+      ConnectedBuild build = recorded.get(index);
+      if (getNumber(state, build) == 0) {
+        int lastRecordedNumber = listNumbers(state, previous, build).max().orElse(0);
+        int successorNumber =
+            listNumbers(state, recorded.subList(index + 1, recorded.size()), build)
+                .filter(number -> number > lastRecordedNumber)
+                .min()
+                .orElse(Integer.MAX_VALUE);
+        insertBuild(state, build, successorNumber);
+      }
     }
+  }
+
+  /** Returns the numbers of those {@code builds} that have the processor of {@code build}. */
+  private static IntStream listNumbers(
+      PartitionState state, List<ConnectedBuild> builds, ConnectedBuild build) {
+    return builds.stream()
+        .filter(each -> each.getProcessorId().equals(build.getProcessorId()))
+        .mapToInt(each -> getNumber(state, each));
+  }
+
+  /** Appends {@code build} unless a number just below {@code successorNumber} is free. */
+  private static void insertBuild(PartitionState state, ConnectedBuild build, int successorNumber) {
+    String processorId = build.getProcessorId();
     Deployments.Builder deployments = state.getDeployments().toBuilder();
-    for (ConnectedBuild build : connectedBuilds) {
-      String processorId = build.getProcessorId();
-      ProcessorDeployment.Builder deployment =
-          deployments.getProcessorsBuilder(state.getProcessorIndex(processorId));
-      List<ProcessorBuild> builds = deployment.getBuildsList();
-      if (getNumber(state, builds, processorId, build.getVersion(), build.getBuildId()) == 0) {
-        deployment.addBuilds(
-            ProcessorBuild.newBuilder()
-                .setVersion(build.getVersion())
-                .setId(build.getBuildId())
-                .setNumber(builds.isEmpty() ? 1 : builds.getLast().getNumber() + 1));
-      }
-      if (deployment.getBuildsCount() > MAX_BUILD_COUNT) {
-        ProcessorBuild oldest = deployment.getBuilds(0);
-        state.store.put(createKey(processorId, oldest.getVersion(), oldest.getId()), oldest);
-        deployment.removeBuilds(0);
-      }
+    ProcessorDeployment.Builder deployment =
+        deployments.getProcessorsBuilder(state.getProcessorIndex(processorId));
+    List<ProcessorBuild> builds = deployment.getBuildsList();
+    int index = (int) builds.stream().filter(each -> each.getNumber() < successorNumber).count();
+    int number = index == 0 ? 1 : builds.get(index - 1).getNumber() + 1;
+    if (index == builds.size()
+        || number == successorNumber
+        || (index == 0 && builds.size() == MAX_BUILD_COUNT)) {
+      index = builds.size();
+      number = NUMBER_STEP + (builds.isEmpty() ? 0 : builds.getLast().getNumber());
+    }
+    deployment.addBuilds(
+        index,
+        ProcessorBuild.newBuilder()
+            .setVersion(build.getVersion())
+            .setId(build.getBuildId())
+            .setNumber(number));
+    if (deployment.getBuildsCount() > MAX_BUILD_COUNT) {
+      ProcessorBuild oldest = deployment.getBuilds(0);
+      state.store.put(createKey(processorId, oldest.getVersion(), oldest.getId()), oldest);
+      deployment.removeBuilds(0);
     }
     state.setHeader(state.getHeader().toBuilder().setDeployments(deployments).build());
+  }
+
+  private static int getNumber(PartitionState state, ConnectedBuild build) {
+    return getRevision(state, build.getProcessorId(), build.getVersion(), build.getBuildId())
+        .buildNumber();
   }
 
   private static int getNumber(

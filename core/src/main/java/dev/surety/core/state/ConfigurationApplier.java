@@ -58,7 +58,7 @@ final class ConfigurationApplier {
       ProviderVersions.storeVersion(state, provider, offered.getVersion());
     }
     state.setHeader(header.build());
-    Builds.addBuilds(state, offered.getBuildsList());
+    Builds.addRecordedBuilds(state, old.getBuildsList(), offered.getBuildsList());
     return CommandResult.APPLIED;
   }
 

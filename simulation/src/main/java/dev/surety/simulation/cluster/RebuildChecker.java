@@ -48,8 +48,10 @@ final class RebuildChecker {
     boolean isRebuildRequested;
   }
 
-  /** In the order in which the log first names them. */
+  /** The oldest first. */
   private final List<ConnectedBuild> builds = new ArrayList<>();
+
+  private List<ConnectedBuild> recordedBuilds = List.of();
 
   /** By stream. */
   private final Map<String, StateHistory> states = new HashMap<>();
@@ -69,8 +71,12 @@ final class RebuildChecker {
    * @param registrations those that preceded {@code command}
    */
   void checkCommand(Command command, List<ProcessorDefinition> registrations) {
-    builds.addAll(command.getConfigure().getBuildsList());
-    builds.addAll(command.getRecordBuilds().getBuildsList());
+    if (command.hasConfigure()) {
+      addRecordedBuilds(command.getConfigure().getBuildsList());
+    }
+    command.getRecordBuilds().getBuildsList().stream()
+        .filter(build -> !builds.contains(build))
+        .forEach(builds::add);
     StateHistory state = getHistory(command.getStream());
     if (isLedger(command.getCommit().getCondition().getProcessorId())) {
       checkCommit(state, command, registrations.getLast().getStateVersion());
@@ -88,6 +94,24 @@ final class RebuildChecker {
       state.droppedWriters.clear();
       counts.merge("deploy/skip_rebuild", 1L, Long::sum);
     }
+  }
+
+  /** A missed build precedes the later ones that the partition knew only from their workers. */
+  private void addRecordedBuilds(List<ConnectedBuild> recorded) {
+    for (ConnectedBuild build : recorded) {
+      if (!builds.contains(build)) {
+        int lastRecordedIndex = recordedBuilds.stream().mapToInt(builds::indexOf).max().orElse(-1);
+        int index =
+            recorded.stream()
+                .skip(recorded.indexOf(build))
+                .mapToInt(builds::indexOf)
+                .filter(each -> each > lastRecordedIndex)
+                .min()
+                .orElse(builds.size());
+        builds.add(index, build);
+      }
+    }
+    recordedBuilds = recorded;
   }
 
   private void checkCommit(StateHistory state, Command command, int stateVersion) {
