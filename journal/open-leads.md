@@ -13,6 +13,7 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Effects | By reading: a node also lists the failing accounts of its own last status, so its status can grow beyond 16 of them, up to 4,096. The conformance suite checks an abort of unfinished work only if the contract has a lookup |
 | Connectors | A handshake that outlasts the send lease of 5 s should be served by [the pool's spare connection](bugs/slow-handshake-prevents-every-send.md), but no real run has shown it |
 | SDK and client | One run of 70 kB appends was 37% slower than on 0.2.0, on a busy machine |
+| JSON | The refusal of a null under `@JsonSetter(nulls = SKIP)` advises `@JsonInclude(ALWAYS)`, which cannot help. A primitive record component with `@JsonIgnore` is stored but unreadable. A class without a usable constructor loses subtypes silently |
 
 ## Checks that a second reader found looser than they should be
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 
 /** Tells data that has lost its subtype from data whose class has chosen to be write-only. */
 final class TypeIds {
@@ -29,10 +30,13 @@ final class TypeIds {
       return false;
     }
     Class<?> owner = step.getFrom() instanceof Class<?> type ? type : step.getFrom().getClass();
+    String name =
+        Json.describeWrittenClass(owner).findProperties().stream()
+            .filter(property -> property.getName().equals(step.getFieldName()))
+            .map(BeanPropertyDefinition::getInternalName)
+            .findAny()
+            .orElse(step.getFieldName());
     return ValueFields.getFields(owner).stream()
-        .anyMatch(
-            field ->
-                field.hasCustomFormat()
-                    && ValueFields.isNameOf(step.getFieldName(), field.field()));
+        .anyMatch(field -> field.hasCustomFormat() && ValueFields.isNameOf(name, field.field()));
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import com.fasterxml.jackson.annotation.JsonBackReference;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonManagedReference;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
@@ -57,6 +58,9 @@ class ReadBackTest {
   record Cash(String type) implements Tender {}
 
   record SplitPayment(Tender first, Method second) {}
+
+  record Legend(
+      @JsonProperty("text") @JsonSerialize(using = ToStringSerializer.class) Shape shape) {}
 
   sealed interface Shape {}
 
@@ -146,6 +150,7 @@ class ReadBackTest {
         .withMessageContaining("@JsonTypeInfo");
     assertThat(Json.encodeData("data", List.<Shape>of(new Circle(1)))).isNotEmpty();
     assertThat(Json.encodeData("data", new Caption(new Circle(1)))).isNotEmpty();
+    assertThat(Json.encodeData("data", new Legend(new Circle(1)))).isNotEmpty();
   }
 
   @Test

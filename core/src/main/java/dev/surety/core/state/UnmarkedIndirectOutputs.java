@@ -14,7 +14,9 @@ import dev.surety.protocol.StreamRecord;
 public record UnmarkedIndirectOutputs(PartitionState state, StreamKeys keys, String processorId) {
   private static final int MAX_TIMER_COUNT = 256;
   private static final StreamRecord ANY_OUTCOME =
-      StreamRecord.newBuilder().setObligationSettled(ObligationSettled.getDefaultInstance()).build();
+      StreamRecord.newBuilder()
+          .setObligationSettled(ObligationSettled.getDefaultInstance())
+          .build();
 
   /** Whether {@code record} was committed before feature version 2. */
   public boolean predatesMarks(StreamRecord record) {
