@@ -152,6 +152,16 @@ class ForgottenCredentialsTest {
   }
 
   @Test
+  void obligationBehindTheHeadIsListedForARepinAfterTheResume() {
+    fixture.append("s", createEvent("a", "t"), createEvent("b", "t"));
+    restoreWithSecret(2);
+
+    resumeWork();
+
+    assertThat(fixture.getObligation("s", 3).getOutdatedSettings()).isTrue();
+  }
+
+  @Test
   void secretThatWasReplacedBeforeTheBackupNeedsNoRepin() {
     fixture.append("s", createEvent("a", "t"));
     fixture.credentialFingerprint = 2;

@@ -594,6 +594,25 @@ class ForgottenHistoryTest {
     assertThat(listSentTargets()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "EVIDENCE_KIND_APPLIED, 1, CAUSE_NONE",
+    "EVIDENCE_KIND_ABORTED, 1, CAUSE_DECLINED",
+    "EVIDENCE_KIND_ABORTED, 1900, CAUSE_OUTCOME_UNKNOWN"
+  })
+  void abortResolvesARestoredDoubtWithoutKeys(
+      EvidenceKind reply, int copyAgeSeconds, Cause expected) {
+    createFixture(Contract.newBuilder().setRequestLifetimeMs(1_000).setAbort(true).build());
+    fixture.changeProvider(provider -> provider.setDoubtTimeoutMs(3_600_000));
+    fixture.append("s", createEvent("a", "t"));
+    fixture.provider = call -> reply;
+
+    restoreAfter(Duration.ofSeconds(copyAgeSeconds));
+
+    assertThat(listSentTargets()).isEmpty();
+    assertThat(getCause("t")).isEqualTo(expected);
+  }
+
   @Test
   void resendNeedsNoLookup() {
     createChain(KEYS_AND_LOOKUP, SETTLED, "first");

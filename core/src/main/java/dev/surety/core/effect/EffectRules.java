@@ -183,7 +183,8 @@ public final class EffectRules {
         && mayHaveEffect(obligation)
         && (hasInconclusiveSend(obligation)
             || ((obligation.getKeyWindowClosed() || !contract.hasKeyRetentionMs())
-                && !ForgottenAttempts.hasOpenAttempt(obligation)));
+                && !ForgottenAttempts.hasOpenAttempt(obligation))
+            || ForgottenAttempts.isResolvableOnlyByAbort(obligation, contract));
   }
 
   /** A resend would get the same reply. */

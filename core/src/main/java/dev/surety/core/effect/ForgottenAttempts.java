@@ -187,6 +187,17 @@ public final class ForgottenAttempts {
         : now.earliestMs() >= lapsedAtMs;
   }
 
+  /**
+   * Whether a restored doubt has no key for a resend, while an abort can still reach what the
+   * forgotten history sent: its endpoint and key are certain, and it has any handle that it needs.
+   */
+  static boolean isResolvableOnlyByAbort(OpenObligation obligation, Contract contract) {
+    return !contract.hasKeyRetentionMs()
+        && !obligation.getKeyWindowClosed()
+        && !(contract.getPrepare() && obligation.getHandle().isEmpty())
+        && hasOpenAttempt(obligation);
+  }
+
   private static boolean isWithheld(OpenObligation obligation) {
     return (EffectRules.isWithdrawn(obligation)
             || obligation.getDeferredWithdrawalCause() != Cause.CAUSE_NONE)

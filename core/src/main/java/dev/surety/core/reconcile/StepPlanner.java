@@ -169,7 +169,9 @@ final class StepPlanner {
   }
 
   boolean awaitsRepin(OpenObligation obligation) {
-    return (isPaused(obligation) || ProviderSettings.hasLatestCallFailed(obligation))
+    return (isPaused(obligation)
+            || ProviderSettings.hasLatestCallFailed(obligation)
+            || ForgottenAttempts.isUnsentSinceRecovery(obligation))
         && context.areSettingsOutdated(
             obligation,
             state.getProvider(obligation),
