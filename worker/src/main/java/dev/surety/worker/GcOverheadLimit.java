@@ -90,7 +90,10 @@ final class GcOverheadLimit {
     return maxHeapBytes - usedBytes.getAsLong() < Math.max(MIN_FREE_BYTES, maxHeapBytes / 50);
   }
 
-  /** Loads the management classes at its first use, because they would slow down every start. */
+  /**
+   * Counts the serial collector's full collections, since a young one leaves the old generation's
+   * garbage. Loads the management classes at its first use, because they would slow every start.
+   */
   private static final class CollectionCounter implements LongSupplier {
     private GarbageCollectorMXBean @Nullable [] collectors;
 
@@ -98,7 +101,9 @@ final class GcOverheadLimit {
     public long getAsLong() {
       if (collectors == null) {
         collectors =
-            ManagementFactory.getGarbageCollectorMXBeans().toArray(new GarbageCollectorMXBean[0]);
+            ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .filter(collector -> collector.getName().equals("MarkSweepCompact"))
+                .toArray(GarbageCollectorMXBean[]::new);
       }
       long count = 0;
       for (GarbageCollectorMXBean collector : collectors) {
