@@ -18,9 +18,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -37,6 +38,7 @@ final class MetadataCopy implements AutoCloseable {
       "Each history can have acknowledged events that the other lacks, so delete no data. To continue with this history, stop every node, move the other history's directories away, and start this history's nodes with --restore. To join the other history, move this directory away and start with an empty directory";
 
   private static final Logger LOG = LoggerFactory.getLogger(MetadataCopy.class);
+  private static final long SPARE_RENEWAL_INTERVAL_SECONDS = 5;
 
   /** Decides whether the data directory may go on with newer metadata. */
   interface Check {
@@ -50,8 +52,9 @@ final class MetadataCopy implements AutoCloseable {
   private final Check check;
   private final FailureHandler failures;
   private final List<Consumer<ClusterMetadata>> listeners = new ArrayList<>();
-  private final ExecutorService publisher =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("metadata").daemon().factory());
+  private final ScheduledExecutorService publisher =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("metadata").daemon().factory());
   private final AtomicReference<ClusterMetadata> newest;
   private volatile ClusterMetadata published;
 
@@ -64,6 +67,12 @@ final class MetadataCopy implements AutoCloseable {
     published = readFile(file);
     MetadataRules.requireSupported(published);
     newest = new AtomicReference<>(published);
+    var _ =
+        publisher.scheduleWithFixedDelay(
+            this::renewSpareFiles,
+            SPARE_RENEWAL_INTERVAL_SECONDS,
+            SPARE_RENEWAL_INTERVAL_SECONDS,
+            TimeUnit.SECONDS);
   }
 
   ClusterMetadata get() {
@@ -162,6 +171,14 @@ final class MetadataCopy implements AutoCloseable {
   private static boolean containsMostVoters(Set<String> nodeIds, ClusterMetadata metadata) {
     List<String> voterIds = metadata.getMetadataGroup().getReplicaIdsList();
     return voterIds.stream().filter(nodeIds::contains).count() > voterIds.size() / 2;
+  }
+
+  private void renewSpareFiles() {
+    try {
+      storedCopy.renewSpareFiles();
+    } catch (IOException e) {
+      LOG.debug("Cannot renew the spare files of {}", file, e);
+    }
   }
 
   private synchronized void publishNewest() {

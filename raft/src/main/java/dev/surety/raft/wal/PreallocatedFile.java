@@ -1,6 +1,7 @@
 package dev.surety.raft.wal;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -34,8 +35,19 @@ public final class PreallocatedFile {
       }
       DurableFiles.writeChecksummedFile(file, body);
     }
+    allocateSpareFiles(body.length);
+  }
+
+  /** Replaces the spare files that a start has used, if there is space. Runs on the writer. */
+  public void renewSpareFiles() throws IOException {
+    if (!isStarting) {
+      allocateSpareFiles(Math.toIntExact(Files.size(file)));
+    }
+  }
+
+  private void allocateSpareFiles(int bodyBytes) throws IOException {
     for (Path spareFile : spareFiles) {
-      SpareFile.allocateFile(spareFile, body.length + SpareFile.BLOCK_BYTES);
+      SpareFile.allocateFile(spareFile, bodyBytes + SpareFile.BLOCK_BYTES);
     }
   }
 

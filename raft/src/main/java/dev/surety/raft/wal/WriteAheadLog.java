@@ -14,16 +14,19 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** The segment files that all groups of a node append to. Only the {@link LogWriter} writes. */
 final class WriteAheadLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WriteAheadLog.class);
   private static final int BUFFER_BYTES = 1 << 20;
+  private static final long SPARE_RETRY_INTERVAL_SECONDS = 5;
 
   private final Path directory;
   private final int segmentBytes;
@@ -40,6 +43,8 @@ final class WriteAheadLog implements AutoCloseable {
 
   /** The newest segment in which a read has found damage, or 0. */
   private final AtomicLong damagedSequence = new AtomicLong();
+
+  private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
   // Used only by the writer.
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
@@ -192,13 +197,27 @@ final class WriteAheadLog implements AutoCloseable {
     if (isPreallocated || (spare.isDone() && !spare.join())) {
       spare =
           CompletableFuture.supplyAsync(
-              this::createSpare,
+              this::createSpareWithRetries,
               task -> Thread.ofPlatform().daemon().name("raft-preallocate").start(task));
     }
   }
 
+  /** Returns false if the log is closed first. A retry leaves a segment's space to other writes. */
+  private boolean createSpareWithRetries() {
+    boolean isCreated = createSpare(Level.WARN);
+    while (!isCreated
+        && !closed
+            .copy()
+            .completeOnTimeout(false, SPARE_RETRY_INTERVAL_SECONDS, TimeUnit.SECONDS)
+            .join()) {
+      isCreated =
+          directory.toFile().getUsableSpace() >= 2L * segmentBytes && createSpare(Level.DEBUG);
+    }
+    return isCreated;
+  }
+
   /** Writes zeros, so that a later fdatasync of this file has no file metadata to commit. */
-  private boolean createSpare() {
+  private boolean createSpare(Level failureLevel) {
     byte[] zeros = new byte[Math.min(segmentBytes, BUFFER_BYTES / 4)];
     try (var file = new RandomAccessFile(directory.resolve("spare").toFile(), "rw")) {
       file.setLength(0);
@@ -209,7 +228,8 @@ final class WriteAheadLog implements AutoCloseable {
       }
       return true;
     } catch (IOException e) {
-      LOG.warn("Cannot preallocate a log segment in {}: {}", directory, e.toString());
+      LOG.atLevel(failureLevel)
+          .log("Cannot preallocate a log segment in {}: {}", directory, e.toString());
       return false;
     }
   }
@@ -304,6 +324,7 @@ final class WriteAheadLog implements AutoCloseable {
   @Override
   public void close() throws IOException {
     failure = new IOException("the log in " + directory + " is closed");
+    closed.complete(true);
     spare.join();
     channel.close();
     for (RandomAccessFile reader : readers.values()) {

@@ -53,6 +53,48 @@ class FullDiskStartTest {
     assertThat(Files.readAllBytes(backup)).containsOnly(0);
   }
 
+  @Test
+  void idleLogRetriesAFailedPreallocation() throws Exception {
+    Path spare = Files.createDirectories(directory.resolve("wal")).resolve("spare");
+    Files.createDirectory(spare);
+
+    try (var _ = new LogStore(directory, SEGMENT_BYTES)) {
+      // The preallocation has failed once its thread has ended, or waits for its retry.
+      while (isPreallocationRunning()) {
+        Thread.sleep(10);
+      }
+      Files.delete(spare);
+      while (spare.toFile().length() < SEGMENT_BYTES) {
+        Thread.sleep(10);
+      }
+    }
+
+    assertThat(spare).hasSize(SEGMENT_BYTES);
+  }
+
+  @Test
+  void usedSpareFileIsRenewedAfterTheStart() throws IOException {
+    Path file = directory.resolve("metadata");
+    new PreallocatedFile(file).writeBody(new byte[] {1});
+    refuseSpace(directory.resolve("metadata.tmp"));
+    var restarted = new PreallocatedFile(file);
+    restarted.writeBody(new byte[] {2});
+    restarted.finishStart();
+    assertThat(directory.resolve("metadata.spare-0")).doesNotExist();
+
+    restarted.renewSpareFiles();
+
+    assertThat(directory.resolve("metadata.spare-0")).isNotEmptyFile();
+  }
+
+  private static boolean isPreallocationRunning() {
+    return Thread.getAllStackTraces().keySet().stream()
+        .anyMatch(
+            thread ->
+                thread.getName().equals("raft-preallocate")
+                    && thread.getState() == Thread.State.RUNNABLE);
+  }
+
   private static void refuseSpace(Path file) throws IOException {
     Files.createSymbolicLink(file, Path.of("/dev/full"));
   }
