@@ -45,6 +45,34 @@ class ChunkedCommitTest {
   }
 
   @Test
+  void smallMergeDoesNotWaitForTheEndOfALargeOne() {
+    fixture.workerResponds = false;
+    fixture.append("s", createEvent("a", "t"));
+    var large =
+        encodeResult(createEntries(0, 100_000, "1"))
+            .setEpoch(fixture.deliveries.getLast().getEpoch());
+    fixture.append("other", createEvent("a", "t"));
+    var small = encodeResult(ENTRIES).setEpoch(fixture.deliveries.getLast().getEpoch());
+    fixture.partition.handleDeliveryResult(fixture, large.setProcessedCount(1).build());
+    applyCommit();
+    assertThat(getCheckpoint().hasUnmergedChanges()).isTrue();
+
+    fixture.partition.handleDeliveryResult(fixture, small.setProcessedCount(1).build());
+    fixture.advanceTime(Duration.ofMillis(100));
+    fixture.resumeCommits();
+
+    assertThat(
+            fixture.entries.stream()
+                .flatMap(entry -> entry.getCommandsList().stream())
+                .filter(Command::hasMergeState)
+                .map(Command::getStream))
+        .contains("other")
+        .endsWith("s");
+    assertThat(fixture.partition.getState().getProcessorState(KEYS, getCheckpoint()))
+        .hasSize(100_000);
+  }
+
+  @Test
   void storesTheSameAsCommitsWithoutChunks() {
     List<StateEntry> second = new ArrayList<>(createEntries(0, 3_000, ""));
     second.addAll(createEntries(9_000, 30_000, "{\"a\":1}"));

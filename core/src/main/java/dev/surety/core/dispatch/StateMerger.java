@@ -27,7 +27,10 @@ public final class StateMerger {
 
   private final LeaderContext context;
 
-  /** Only the first host has a command in flight, so other commands wait for one chunk at most. */
+  /**
+   * In round-robin order. Only the first has a command in flight, so other commands wait for one
+   * chunk at most.
+   */
   private final SequencedMap<Host.Id, List<Runnable>> callbacksByHost = new LinkedHashMap<>();
 
   StateMerger(LeaderContext context) {
@@ -104,13 +107,16 @@ public final class StateMerger {
   private void continueMerging(Host.Id id) {
     Checkpoint checkpoint =
         context.state().findCheckpoint(new StreamKeys(id.stream()), id.processorId());
-    List<Runnable> callbacks =
-        checkpoint != null && checkpoint.hasUnmergedChanges()
-            ? List.of()
-            : callbacksByHost.pollFirstEntry().getValue();
+    List<Runnable> callbacks = callbacksByHost.pollFirstEntry().getValue();
+    boolean isMerged = checkpoint == null || !checkpoint.hasUnmergedChanges();
+    if (!isMerged) {
+      callbacksByHost.putLast(id, callbacks);
+    }
     if (!callbacksByHost.isEmpty()) {
       submitMerge();
     }
-    callbacks.forEach(Runnable::run);
+    if (isMerged) {
+      callbacks.forEach(Runnable::run);
+    }
   }
 }
