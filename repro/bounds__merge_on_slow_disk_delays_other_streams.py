@@ -29,7 +29,9 @@ def process_events(stream: str, key_counts: list[int]) -> None:
 
 with support.create_deployment() as deployment:
     library = deployment.directory / "fault.so"
-    subprocess.run(["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", str(library)], input=FAULT_SOURCE.encode(), check=True)
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", str(library)], input=FAULT_SOURCE.encode(), check=True
+    )
     os.environ["LD_PRELOAD"] = str(library)
     deployment.write_providers({})
     deployment.nodes = [deployment.start_node("node-1", support.API_PORT, support.format_peers(1), "--partitions", "1")]

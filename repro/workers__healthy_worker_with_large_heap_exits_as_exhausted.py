@@ -74,4 +74,6 @@ with support.create_deployment() as deployment:
     print(*[line for line in lines if "Full" in line][-3:], *lines[-3:], worker.log_file.read_text()[-300:], sep="\n")
     actual = (worker.poll(), is_processed())
 
-support.blackbox.finish(actual == (None, True), f"(worker's exit code, processed): expected (None, True), actual {actual}")
+support.blackbox.finish(
+    actual == (None, True), f"(worker's exit code, processed): expected (None, True), actual {actual}"
+)

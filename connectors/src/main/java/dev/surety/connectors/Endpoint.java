@@ -74,7 +74,8 @@ record Endpoint(
       ProviderDefinition provider,
       String account,
       ConnectorRegistry registry,
-      Map<String, String> formerSecrets) {
+      Map<String, String> formerSecrets,
+      TimedFileReader reader) {
     Connector connector = registry.getConnector(provider.getConnector());
     Map<String, String> settings = new HashMap<>(provider.getSettingsMap());
     AccountDefinition accountDefinition = provider.getAccountsMap().get(account);
@@ -96,7 +97,7 @@ record Endpoint(
         String secret =
             formerSecrets.containsKey(setting.name())
                 ? formerSecrets.get(setting.name())
-                : Secrets.readSecret(setting.name(), value);
+                : Secrets.readSecret(setting.name(), value, reader);
         settings.put(setting.name(), secret);
         secrets.add(secret);
       }
@@ -107,7 +108,7 @@ record Endpoint(
         ContractMessages.fromMessage(provider.getContract()),
         Map.copyOf(settings),
         new Redactor(secrets),
-        createOrigin(url, settings),
+        createOrigin(url, settings, reader),
         url.getRawPath(),
         Secrets.computeFingerprint(selectCredentials(connector, settings)));
   }
@@ -147,7 +148,8 @@ record Endpoint(
             .anyMatch(setting -> setting.secret() && provider.containsSettings(setting.name()));
   }
 
-  private static Origin createOrigin(URI url, Map<String, String> settings) {
+  private static Origin createOrigin(
+      URI url, Map<String, String> settings, TimedFileReader reader) {
     boolean tls = url.getScheme().equalsIgnoreCase("https");
     int defaultPort = tls ? 443 : 80;
     String caFile = settings.get(CA_FILE.name());
@@ -155,7 +157,7 @@ record Endpoint(
         url.getHost(),
         url.getPort() < 0 ? defaultPort : url.getPort(),
         tls,
-        caFile == null ? "" : Secrets.readFile(CA_FILE.name(), Path.of(caFile)),
+        caFile == null ? "" : Secrets.readFile(CA_FILE.name(), Path.of(caFile), reader),
         Units.parseDurationMs(settings.getOrDefault(IDLE_TIMEOUT.name(), DEFAULT_IDLE_TIMEOUT)));
   }
 

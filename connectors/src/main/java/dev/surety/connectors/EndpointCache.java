@@ -4,6 +4,7 @@ import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.sdk.connector.Connector;
 import dev.surety.sdk.connector.InvalidSettingException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -15,6 +16,11 @@ import java.util.Map;
  */
 final class EndpointCache {
   private static final int MAX_RETAINED_COUNT = 1_024;
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(1);
+  private static final TimedFileReader CALL_READER = new TimedFileReader(READ_TIMEOUT);
+
+  /** Separate, so that the hung files of idle accounts do not count against those of calls. */
+  private static final TimedFileReader FINGERPRINT_READER = new TimedFileReader(READ_TIMEOUT);
 
   /** A retained secret is used only for the URL and the references that it was read for. */
   private record SecretsKey(long fingerprint, String url, Map<String, String> references) {}
@@ -53,9 +59,10 @@ final class EndpointCache {
     return resolveEndpoint(provider, account, formerSecrets);
   }
 
-  /** Caches nothing. Throws as {@link Endpoint#resolve} does. */
+  /** Thread-safe, and caches nothing. Throws as {@link Endpoint#resolve} does. */
   long readFingerprint(ProviderDefinition provider, String account) {
-    return Endpoint.resolve(provider, account, registry, Map.of()).credentialFingerprint();
+    return Endpoint.resolve(provider, account, registry, Map.of(), FINGERPRINT_READER)
+        .credentialFingerprint();
   }
 
   /** Makes the next call read its secrets again. */
@@ -65,7 +72,7 @@ final class EndpointCache {
 
   private Endpoint resolveEndpoint(
       ProviderDefinition provider, String account, Map<String, String> formerSecrets) {
-    Endpoint endpoint = Endpoint.resolve(provider, account, registry, formerSecrets);
+    Endpoint endpoint = Endpoint.resolve(provider, account, registry, formerSecrets, CALL_READER);
     secretsByFingerprint.putLast(
         createKey(provider, account, endpoint.connector(), endpoint.credentialFingerprint()),
         Endpoint.selectCredentials(endpoint.connector(), endpoint.settings()));

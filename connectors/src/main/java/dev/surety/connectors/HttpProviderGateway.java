@@ -28,7 +28,13 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +57,16 @@ public final class HttpProviderGateway implements ProviderGateway {
   private final ProviderDialer dialer;
   private final long evictionTimerId;
   private final Map<Endpoint.Origin, ConnectionPool> pools = new HashMap<>();
+
+  /** Its thread ends when it is idle, so it needs no shutdown. */
+  private final Executor fingerprintReader =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          10,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().name("fingerprint-reader").daemon().factory());
 
   private long nextCleanupWarningNs = Long.MIN_VALUE;
 
@@ -162,6 +178,15 @@ public final class HttpProviderGateway implements ProviderGateway {
     } catch (Throwable e) {
       return UNREADABLE_CREDENTIALS;
     }
+  }
+
+  @Override
+  public void startFingerprintRead(
+      ProviderDefinition provider, String account, LongConsumer onFingerprint) {
+    CompletableFuture.supplyAsync(
+            () -> readCredentialFingerprint(provider, account), fingerprintReader)
+        .thenAccept(
+            fingerprint -> context.runOnContext(ignored -> onFingerprint.accept(fingerprint)));
   }
 
   private Exchange buildExchange(ProviderCall providerCall, Endpoint endpoint) {

@@ -9,14 +9,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.SortedMap;
 import java.util.UUID;
 
 /** Resolves the references {@code env:NAME} and {@code file:PATH}. */
 final class Secrets {
   private static final long MAX_FILE_BYTES = 64 << 10;
-  private static final TimedFileReader READER = new TimedFileReader(Duration.ofSeconds(1));
 
   private Secrets() {}
 
@@ -41,12 +39,12 @@ final class Secrets {
   }
 
   /** Returns the value without a byte order mark and surrounding white space. */
-  static String readSecret(String name, String reference) {
+  static String readSecret(String name, String reference, TimedFileReader reader) {
     validateReference(reference);
     String value =
         reference.startsWith(ENVIRONMENT_PREFIX)
             ? System.getenv().getOrDefault(reference.substring(ENVIRONMENT_PREFIX.length()), "")
-            : readFile(name, Path.of(reference.substring(FILE_PREFIX.length())));
+            : readFile(name, Path.of(reference.substring(FILE_PREFIX.length())), reader);
     value = value.replace("\uFEFF", "").strip();
     if (value.isEmpty()) {
       throw new InvalidSettingException(name + ": " + reference + " is unset or empty");
@@ -55,8 +53,8 @@ final class Secrets {
   }
 
   /** Accepts only a small regular file, because an event loop waits for the result. */
-  static String readFile(String name, Path file) {
-    return READER.readFile(name, file, () -> readSmallFile(name, file));
+  static String readFile(String name, Path file, TimedFileReader reader) {
+    return reader.readFile(name, file, () -> readSmallFile(name, file));
   }
 
   private static String readSmallFile(String name, Path file) {

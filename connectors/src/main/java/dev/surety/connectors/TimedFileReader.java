@@ -3,6 +3,7 @@ package dev.surety.connectors;
 import dev.surety.sdk.connector.InvalidSettingException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -22,6 +23,9 @@ final class TimedFileReader {
   /** Bounds the threads that hang. With this many, every file counts as unreadable. */
   static final int MAX_OVERDUE_COUNT = 64;
 
+  /** With this many, every file of a directory counts as unreadable, so others remain readable. */
+  static final int MAX_OVERDUE_COUNT_PER_DIRECTORY = 8;
+
   /** Time is counted in polls, so that a pause of the process does not end a wait. */
   private static final int POLL_COUNT = 100;
 
@@ -40,7 +44,9 @@ final class TimedFileReader {
 
   /** Returns the result of {@code read}. Throws as it does, or {@link InvalidSettingException}. */
   String readFile(String name, Path file, Supplier<String> read) {
-    if (overdueFiles.contains(file) || overdueFiles.size() >= MAX_OVERDUE_COUNT) {
+    if (overdueFiles.contains(file)
+        || overdueFiles.size() >= MAX_OVERDUE_COUNT
+        || countOverdueSiblings(file) >= MAX_OVERDUE_COUNT_PER_DIRECTORY) {
       throw createTimeoutError(name, file);
     }
     CompletableFuture<String> content = CompletableFuture.supplyAsync(read, threads);
@@ -60,6 +66,12 @@ final class TimedFileReader {
     overdueFiles.add(file);
     content.whenComplete((text, error) -> overdueFiles.remove(file));
     throw createTimeoutError(name, file);
+  }
+
+  private long countOverdueSiblings(Path file) {
+    return overdueFiles.stream()
+        .filter(other -> Objects.equals(other.getParent(), file.getParent()))
+        .count();
   }
 
   private static InvalidSettingException createTimeoutError(String name, Path file) {

@@ -2,11 +2,13 @@ package dev.surety.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.surety.sdk.connector.InvalidSettingException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -35,13 +37,34 @@ class TimedFileReaderTest {
   void boundsTheThreadsThatHang() {
     var reader = new TimedFileReader(Duration.ofMillis(1));
     for (int index = 0; index < TimedFileReader.MAX_OVERDUE_COUNT; index++) {
-      Path file = FILE.resolve("account-" + index);
+      Path file = FILE.resolve("account-" + index).resolve("token");
       assertThatThrownBy(() -> reader.readFile("token", file, hungRead::join))
           .isInstanceOf(InvalidSettingException.class);
     }
 
     assertThatThrownBy(() -> reader.readFile("token", FILE, () -> "secret"))
         .isInstanceOf(InvalidSettingException.class);
+  }
+
+  @Test
+  void hungDirectoryDoesNotStopTheReadsOfAnother() {
+    var reader = new TimedFileReader(Duration.ofMillis(1));
+    for (int index = 0; index < TimedFileReader.MAX_OVERDUE_COUNT; index++) {
+      Path file = Path.of("/hung/account-" + index);
+      assertThatThrownBy(() -> reader.readFile("token", file, hungRead::join))
+          .isInstanceOf(InvalidSettingException.class);
+    }
+    var healthyRead = new CompletableFuture<String>();
+    Supplier<String> read =
+        () -> {
+          healthyRead.complete("started");
+          return "secret";
+        };
+
+    // The read can exceed the timeout of 1 ms, so only its start is asserted.
+    var unused = catchThrowable(() -> reader.readFile("token", FILE, read));
+
+    assertThat(healthyRead).succeedsWithin(Duration.ofSeconds(20));
   }
 
   @Test

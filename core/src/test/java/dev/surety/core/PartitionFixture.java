@@ -57,8 +57,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
@@ -107,6 +109,8 @@ final class PartitionFixture
 
   /** Identifies the secret that is behind every reference. */
   long credentialFingerprint = 1;
+
+  Executor fingerprintReadExecutor = Runnable::run;
 
   boolean peersReachable = true;
   boolean forwardingFails;
@@ -357,6 +361,13 @@ final class PartitionFixture
   @Override
   public long readCredentialFingerprint(ProviderDefinition definition, String account) {
     return definition.containsSettings("token") ? credentialFingerprint : 0;
+  }
+
+  @Override
+  public void startFingerprintRead(
+      ProviderDefinition definition, String account, LongConsumer onFingerprint) {
+    long fingerprint = readCredentialFingerprint(definition, account);
+    fingerprintReadExecutor.execute(() -> onFingerprint.accept(fingerprint));
   }
 
   @Override

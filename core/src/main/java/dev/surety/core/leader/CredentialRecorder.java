@@ -28,6 +28,8 @@ public final class CredentialRecorder {
   private final Deque<AccountId> unreadAccounts = new ArrayDeque<>();
   private long nextStepNs = Long.MIN_VALUE;
   private long configurationVersion;
+
+  /** The unfinished reads and commands. */
   private int pendingCount;
 
   public CredentialRecorder(LeaderContext context) {
@@ -48,7 +50,7 @@ public final class CredentialRecorder {
       state.getConfiguration().getProvidersList().forEach(this::enqueueAccounts);
     }
     for (int count = 0; count < ACCOUNTS_PER_STEP && !unreadAccounts.isEmpty(); count++) {
-      recordIfChanged(unreadAccounts.removeFirst());
+      startRead(unreadAccounts.removeFirst());
     }
   }
 
@@ -63,15 +65,26 @@ public final class CredentialRecorder {
         .forEach(account -> unreadAccounts.addLast(new AccountId(provider.getName(), account)));
   }
 
-  private void recordIfChanged(AccountId id) {
-    long fingerprint =
-        context
-            .ports()
-            .providers()
-            .readCredentialFingerprint(state.getCurrentProvider(id.provider()), id.account());
+  /** The callback reads no state, because the replica can be closed by then. */
+  private void startRead(AccountId id) {
+    long stored = CredentialHistory.getFingerprint(state, id.provider(), id.account());
+    pendingCount++;
+    context
+        .ports()
+        .providers()
+        .startFingerprintRead(
+            state.getCurrentProvider(id.provider()),
+            id.account(),
+            fingerprint -> {
+              pendingCount--;
+              recordIfChanged(id, stored, fingerprint);
+            });
+  }
+
+  private void recordIfChanged(AccountId id, long stored, long fingerprint) {
     if (fingerprint == 0
         || fingerprint == ProviderGateway.UNREADABLE_CREDENTIALS
-        || fingerprint == CredentialHistory.getFingerprint(state, id.provider(), id.account())) {
+        || fingerprint == stored) {
       return;
     }
     RecordCredentials.Builder command =

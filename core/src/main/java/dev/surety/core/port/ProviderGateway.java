@@ -3,6 +3,7 @@ package dev.surety.core.port;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.ProviderDefinition;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** Makes requests to providers. */
 public interface ProviderGateway {
@@ -28,5 +29,14 @@ public interface ProviderGateway {
    */
   default long readCredentialFingerprint(ProviderDefinition provider, String account) {
     return 0;
+  }
+
+  /**
+   * Like {@link #readCredentialFingerprint}, but waits for no file. Calls {@code onFingerprint}
+   * once, on the partition's thread, possibly before it returns.
+   */
+  default void startFingerprintRead(
+      ProviderDefinition provider, String account, LongConsumer onFingerprint) {
+    onFingerprint.accept(readCredentialFingerprint(provider, account));
   }
 }

@@ -44,6 +44,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** Every partition of the cluster as this node runs it, with or without a replica. Thread-safe. */
@@ -236,6 +237,15 @@ public final class LocalPartitions implements LocalLeaders {
       @Override
       public long readCredentialFingerprint(ProviderDefinition provider, String account) {
         return providers.readCredentialFingerprint(provider, account);
+      }
+
+      @Override
+      public void startFingerprintRead(
+          ProviderDefinition provider, String account, LongConsumer onFingerprint) {
+        providers.startFingerprintRead(
+            provider,
+            account,
+            fingerprint -> thread.execute(() -> onFingerprint.accept(fingerprint)));
       }
 
       @Override
