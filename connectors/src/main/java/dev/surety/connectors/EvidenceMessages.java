@@ -71,6 +71,7 @@ final class EvidenceMessages {
             .setMisconfigured(evidence.kind() == Kind.APPLIED_BUT_MISCONFIGURED)
             .setInconclusive(evidence.kind() == Kind.INCONCLUSIVE)
             .setReplayed(evidence.kind() == Kind.REFUSED && HttpStatuses.isReplayed(response))
+            .setAcknowledged(evidence.kind() == Kind.UNKNOWN && response.getStatus() / 100 == 2)
             .setScope(toMessage(evidence.scope()));
     if (message.getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED) {
       setResult(message, evidence.result(), response, body, redactor);

@@ -227,6 +227,15 @@ class HttpConnectorTest {
     assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 202, ""))).isNotEqualTo("APPLIED");
   }
 
+  @ParameterizedTest
+  @CsvSource({"200, true", "500, false"})
+  void marksAnUnknownReplyToASendAsAcknowledgedOnlyForASuccessStatus(int status, boolean expected) {
+    Evidence evidence = fixture.runCall(CALL_KIND_SEND, status, "{\"state\":\"queued\"}");
+
+    assertThat(getKindName(evidence)).isEqualTo("UNKNOWN");
+    assertThat(evidence.getAcknowledged()).isEqualTo(expected);
+  }
+
   @Test
   void ignoresAnAbsenceThatACacheReports() {
     assertThat(

@@ -150,8 +150,8 @@ class ReplyBodyTest {
           <b>Warning</b>: bad <script> tag<br />{"state":"rejected"}<!-- 1 --> | UNKNOWN
           <b>Notice</b>: array<int {"state":"rejected","message":"x>1"}<!-- 1 --> | UNKNOWN
           <b>Notice</b>: array<int {"state":"rejected"}> | UNKNOWN
-          <p>City: Austin, state: TX</p> | APPLIED
-          <style>p {top: 0}</style><p>Austin, state: TX</p> | APPLIED
+          <p>payment: 17, state: denied</p> | UNKNOWN
+          <response>id: 17, state: KO</response> | UNKNOWN
           <p>Order 7, state: Rejected</p> | UNKNOWN
           <p>Order 7, state: "bounced"</p> | UNKNOWN
           <p>Order 7, 'state': bounced</p> | UNKNOWN

@@ -10,6 +10,7 @@ import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.protocol.Contract;
+import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.OperatorRequest;
 import java.time.Duration;
@@ -23,6 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The fixture's key_retention is 60 s, and its doubt_timeout 120 s. */
 class EvidenceRetentionTest extends EffectTestBase {
   private static final Contract KEYS_AND_ABORT = KEYS.toBuilder().setAbort(true).build();
+  private static final Contract KEYLESS_ABORT =
+      Contract.newBuilder().setRequestLifetimeMs(10_000).setAbort(true).build();
 
   @ParameterizedTest
   @CsvSource({"100, false, 2", "125, false, 1", "100, true, 2", "125, true, 1"})
@@ -261,6 +264,38 @@ class EvidenceRetentionTest extends EffectTestBase {
 
     assertThat(getState("s")).isEqualTo(expectedState);
     assertThat(countCalls(CALL_KIND_SEND)).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"EVIDENCE_KIND_PENDING, false", "EVIDENCE_KIND_UNKNOWN, true"})
+  void abortsAKeylessJobThatWasAcceptedOnlyNearTheEndOfTheRetention(
+      EvidenceKind sendReply, boolean acknowledged) {
+    startPartition(KEYLESS_ABORT, sendReply, EVIDENCE_KIND_APPLIED);
+    fixture.replyTemplate = call -> Evidence.newBuilder().setAcknowledged(acknowledged).build();
+    recordObligation("s");
+    advanceSeconds(100);
+    assertThat(countCalls(CALL_KIND_ABORT)).isZero();
+
+    advanceSeconds(10);
+
+    assertThat(getState("s")).isEqualTo(FULFILLED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"EVIDENCE_KIND_APPLIED, fulfilled/none", "EVIDENCE_KIND_ABORTED, failed/declined"})
+  void abortsAKeylessObligationAfterARestore(EvidenceKind abortReply, String expectedState) {
+    startPartition(KEYLESS_ABORT, EVIDENCE_KIND_APPLIED, abortReply);
+    fixture.changeProvider(provider -> provider.setDoubtTimeoutMs(3_600_000));
+    fixture.permitsAvailable = false;
+    recordObligation("s");
+    fixture.configure(next -> next.setRecoveryCount(1));
+    fixture.restart();
+    fixture.grantPermits();
+
+    advanceSeconds(30);
+
+    assertThat(getState("s")).isEqualTo(expectedState);
+    assertThat(countCalls(CALL_KIND_SEND)).isZero();
   }
 
   private void cancelObligation() {

@@ -17,19 +17,10 @@ final class SuccessBodies {
   private static final Pattern STATE_FIELD =
       Pattern.compile("([\"']state[\"']|[{,]\\s*state)\\s*:");
 
-  /** Without an object around it, an unquoted name with an ordinary word is prose. */
-  private static final Pattern STATE_FIELD_IN_PROSE =
-      Pattern.compile(
-          "[\"']state[\"']\\s*:|,\\s*state\\s*:\\s*"
-              + "(?i:[\"'&]|pending|declined|aborted|absent|invalid|fail|reject|error)");
-
-  private static final Pattern OBJECT_START =
-      Pattern.compile("(?i)\\{|&(#0*123|#x0*7b|lbrace|lcub);");
-
   /** A page's scripts and attributes have states of their own. Its text can be the reply. */
   private static final Pattern SCRIPT_OR_START_TAG =
       Pattern.compile(
-          "(?is)<(script|style)\\b(?:[^<]++|<(?!/?\\1))*+</\\1"
+          "(?is)<script\\b(?:[^<]++|<(?!/?script))*+</script"
               + "|<[a-z](?:[^<>{\"']++|\"[^<>\"]*+\"|'[^<>']*+')*+>");
 
   /** These count even in a script or an attribute. */
@@ -65,9 +56,7 @@ final class SuccessBodies {
     }
     boolean isMarkup = body.startsWith("<") && body.endsWith(">");
     String text = isMarkup ? SCRIPT_OR_START_TAG.matcher(body).replaceAll("") : body;
-    boolean isProse = isMarkup && !OBJECT_START.matcher(text).find();
-    if ((isProse ? STATE_FIELD_IN_PROSE : STATE_FIELD).matcher(text).find()
-        || UNAPPLIED_STATE_FIELD.matcher(body).find()) {
+    if (STATE_FIELD.matcher(text).find() || UNAPPLIED_STATE_FIELD.matcher(body).find()) {
       return !isLenientSuccess(call, body);
     }
     // Some receivers label a word or an id as JSON. No continuation of that could have a state.

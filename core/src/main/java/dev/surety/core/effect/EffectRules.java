@@ -7,6 +7,7 @@ import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.Evidence;
+import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.Outcome;
 import dev.surety.protocol.OutcomeKind;
@@ -185,6 +186,15 @@ public final class EffectRules {
             || ((obligation.getKeyWindowClosed() || !contract.hasKeyRetentionMs())
                 && !ForgottenAttempts.hasOpenAttempt(obligation))
             || ForgottenAttempts.isResolvableOnlyByAbort(obligation, contract));
+  }
+
+  /** Whether the provider has taken a send, whose work can outlast request_lifetime. */
+  public static boolean hasAcknowledgedSend(OpenObligation obligation) {
+    return obligation.getHistory().getEvidenceList().stream()
+        .filter(reply -> reply.getCallKind() == CallKind.CALL_KIND_SEND)
+        .anyMatch(
+            reply ->
+                reply.getAcknowledged() || reply.getKind() == EvidenceKind.EVIDENCE_KIND_PENDING);
   }
 
   /** A resend would get the same reply. */

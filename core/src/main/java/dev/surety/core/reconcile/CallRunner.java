@@ -369,7 +369,7 @@ final class CallRunner {
       if (evidence.getResultAbridged()) {
         evidence.clearResultJson();
       }
-      evidence.clearResultAbridged().clearUnsendable();
+      evidence.clearResultAbridged().clearUnsendable().clearAcknowledged();
     }
     if (call.kind() == CallKind.CALL_KIND_PREPARE) {
       evidence

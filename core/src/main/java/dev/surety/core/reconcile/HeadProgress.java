@@ -257,11 +257,16 @@ final class HeadProgress {
         }
       }
       if (keyWindowClosed && !outdatedSettings) {
-        long retentionMs = EvidenceRetention.getRetentionMs(provider, CallKind.CALL_KIND_ABORT);
-        delayMs = Math.min(delayMs, (double) retentionMs / ABORT_RETENTION_DIVISOR);
+        delayMs = Math.min(delayMs, (double) getMaxAbortIntervalMs(provider));
       }
     }
     return lastReplyNs + (long) (delayMs * jitter * 1e6);
+  }
+
+  /** Returns the longest delay that cannot miss the last eighth of the abort's retention. */
+  static long getMaxAbortIntervalMs(ProviderDefinition provider) {
+    long retentionMs = EvidenceRetention.getRetentionMs(provider, CallKind.CALL_KIND_ABORT);
+    return Math.max(1, retentionMs / ABORT_RETENTION_DIVISOR);
   }
 
   private static long getMaxPollIntervalMs(OpenObligation obligation, long nowMs) {

@@ -135,6 +135,9 @@ final class StepPlanner {
     boolean verifiesSettings = false;
     if (step == Step.WAIT) {
       long delayMs = getIdleDelayMs(lane.getProgress(offset), obligation, nowMs);
+      if (EffectRules.needsAbortForProof(current, contract)) {
+        delayMs = Math.min(delayMs, HeadProgress.getMaxAbortIntervalMs(provider));
+      }
       dueNs = nowNs + MILLISECONDS.toNanos(delayMs);
     } else if (progress != null) {
       progress.applySettings(obligation);
@@ -218,8 +221,9 @@ final class StepPlanner {
         && !contract.hasKeyRetentionMs()
         && !isUrgent
         && !EffectRules.hasInconclusiveSend(obligation)
-        && !Attempts.haveLapsed(obligation, lapsedAttemptNumbers)) {
-      return step; // An abort now would end a request that is only slow.
+        && (EffectRules.hasAcknowledgedSend(obligation)
+            || !Attempts.haveLapsed(obligation, lapsedAttemptNumbers))) {
+      return step; // An abort now would end a running job, or a request that is only slow.
     }
     boolean prefersLookup =
         !abortCanProve || (needsAbort && progress.needsLookupBeforeAbort(isUrgent));

@@ -80,7 +80,7 @@ final class EffectApplier {
               ? "The request was aborted, because its reply was inconclusive"
               : contract.hasKeyRetentionMs()
                   ? "The request was aborted, because the key window closed without an answer"
-                  : "The request was aborted, because it got no answer";
+                  : "The request was aborted, because no other call could report its outcome";
       obligation = EffectRules.withdraw(obligation, Cause.CAUSE_DECLINED, message);
     }
     EvidenceRules.Transition transition =

@@ -260,10 +260,18 @@ final class SimulatedProvider {
         && timeline.getWallMs() >= operation.finishedAtMs + retentionMs;
   }
 
-  /** Also true if a step of the clocks can make the retention seem to end before the lapse. */
+  /**
+   * Also true if a step or a disagreement of the clocks can make the retention seem to end before
+   * the lapse.
+   */
   private boolean mayHaveLapsed(ProviderCall call) {
     Long sendNs = lastSendTimesNs.get(call.obligation().getIdempotencyKey());
     return sendNs == null
+        || cluster.nodes.stream()
+            .anyMatch(
+                node ->
+                    node.getProcess().clock.getTimeRange().getUncertaintyMs()
+                        >= call.provider().getDoubtTimeoutMs() / 2)
         || timeline.getNowNs() - sendNs >= contract.getRequestLifetimeMs() * Timeline.NS_PER_MS
         || 2 * cluster.scenario.maxClockOffsetMs() >= call.provider().getDoubtTimeoutMs() * 3 / 4;
   }
