@@ -6,4 +6,4 @@
 - **Fix:** `providers repin` first makes every partition replace the hashes of earlier recovery counts with the current one. A later change of the secret makes them ambiguous again.
 - **Rejected:** Letting the repin of one obligation confirm its account. It does not reach a partition that has only a backlog.
 - **Test:** `ForgottenCredentialsTest.confirmedSecretReachesTheBacklogUntilItIsReplaced` and `confirmationForAnotherAccountDoesNotReachTheBacklog`, and the script for the route and the command.
-- **Cost:** A command in feature version 2, and the route `confirm-secrets`. The node's audit log has the confirmation, but no stream does. A secret that no leader has read yet (16 accounts a second) needs another repin.
+- **Cost:** A command in feature version 2, and the route `confirm-secrets`. The node's audit log has the confirmation, but no stream does. The first version [confirmed a stale hash](repin-confirms-replaced-secret-and-charges-twice.md).

@@ -152,6 +152,20 @@ class CommandFailureTest {
   }
 
   @Test
+  void repinsWithATokenThatMayNotConfirmSecrets() {
+    createResponse = index -> "{\"obligations\":[]}";
+    node.createContext(
+        "/v1/providers/payments/confirm-secrets",
+        exchange -> {
+          exchange.sendResponseHeaders(403, -1);
+          exchange.close();
+        });
+
+    assertThat(runOnNode(createOutput(), "providers repin payments")).isZero();
+    assertThat(requestCount).hasValue(1);
+  }
+
+  @Test
   void finishesABulkActionWhoseReaderHasExited() {
     String items =
         IntStream.range(0, 1000)

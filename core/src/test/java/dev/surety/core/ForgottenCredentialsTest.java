@@ -161,6 +161,28 @@ class ForgottenCredentialsTest {
     assertThat(fixture.getObligation("s", 3).getOutdatedSettings()).isTrue();
   }
 
+  /** The leader's periodic read has seen a removed secret, or under version 1 none at all. */
+  @ParameterizedTest
+  @CsvSource({"2, 2", "1, 0"})
+  void confirmationReadsTheCurrentSecret(int backupFeatureVersion, long recordedFingerprint) {
+    fixture.configure(next -> next.setFeatureVersion(backupFeatureVersion));
+    fixture.clearStore();
+    fixture.workerResponds = false;
+    fixture.restart();
+    fixture.append("s", createEvent("a", "t"));
+    fixture.partition.stopLeading();
+    fixture.credentialFingerprint = recordedFingerprint;
+    fixture.configure(next -> next.setRecoveryCount(1).setFeatureVersion(FeatureVersions.SECOND));
+    fixture.restart();
+    fixture.advanceTime(Duration.ofMillis(100));
+
+    fixture.credentialFingerprint = 1;
+    confirmSecret(BulkRequest.newBuilder());
+    resumeWork();
+
+    assertThat(fixture.calls).extracting(ProviderCall::credentialFingerprint).containsExactly(1L);
+  }
+
   @Test
   void secretThatWasReplacedBeforeTheBackupNeedsNoRepin() {
     fixture.append("s", createEvent("a", "t"));

@@ -118,12 +118,15 @@ public final class ProvidersCommand {
         });
   }
 
-  /** After a 404, the open obligations of a removed account or of release 0.2.0 still count. */
+  /**
+   * A token with a stream prefix (403), a removed account or release 0.2.0 (404) can still repin
+   * open obligations.
+   */
   private static void confirmSecrets(SuretyClient client, PauseScope scope) {
     try {
       client.getAdmin().confirmSecrets(scope.provider, scope.account);
     } catch (SuretyException e) {
-      if (e.getStatus() != 404) {
+      if (e.getStatus() != 403 && e.getStatus() != 404) {
         throw e;
       }
     }

@@ -3,7 +3,9 @@ package dev.surety.core.query;
 import dev.surety.core.dispatch.Dispatcher;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.port.ProviderGateway;
 import dev.surety.core.state.CommandResult;
+import dev.surety.core.state.CredentialHistory;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
@@ -22,6 +24,7 @@ import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.ParkedEvent;
 import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.RequestRerun;
 import dev.surety.protocol.StreamRecord;
 import java.util.List;
@@ -86,16 +89,22 @@ final class BulkOperation {
     finishStep();
   }
 
+  /** Reads the secrets now, because a stored fingerprint can be that of a removed one. */
   private void confirmCredentials() {
-    String provider = request.getSelector().getProvider();
+    ProviderDefinition provider = state.findProvider(request.getSelector().getProvider());
     if (state.getFeatureVersion() < FeatureVersions.SECOND
         || state.getConfiguration().getRecoveryCount() == 0
-        || state.findProvider(provider) == null) {
+        || provider == null) {
       return;
     }
-    ConfirmCredentials.Builder command = ConfirmCredentials.newBuilder().setProvider(provider);
-    if (request.hasAccount()) {
-      command.setAccount(request.getAccount());
+    ConfirmCredentials.Builder command =
+        ConfirmCredentials.newBuilder().setProvider(provider.getName());
+    String account = request.hasAccount() ? request.getAccount() : null;
+    for (String owner : CredentialHistory.listSecretOwners(provider, account)) {
+      long fingerprint = context.ports().providers().readCredentialFingerprint(provider, owner);
+      if (fingerprint != 0 && fingerprint != ProviderGateway.UNREADABLE_CREDENTIALS) {
+        command.putFingerprints(owner, fingerprint);
+      }
     }
     submitCommand(Command.newBuilder().setConfirmCredentials(command), result -> {});
   }

@@ -10,9 +10,10 @@ import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.RecordCredentials;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fingerprint of each account's secrets, by recovery count. Those of earlier counts identify
@@ -30,39 +31,34 @@ public final class CredentialHistory {
   }
 
   static CommandResult applyCredentials(PartitionState state, RecordCredentials command) {
-    String provider = command.getProvider();
-    String account = command.getAccount();
-    state.store.put(
-        createKey(provider, account, state.getConfiguration().getRecoveryCount()),
-        Int64Value.of(command.getFingerprint()));
-    int unhashedCount = state.getHeader().getUnhashedRecoveryCount();
-    if (state.getHeader().hasUnhashedRecoveryCount()
-        && getFingerprint(state, provider, account, unhashedCount) == 0) {
-      // A backup of feature version 1 does not show whether this secret is the one that it had.
-      state.store.put(
-          createKey(provider, account, unhashedCount), Int64Value.of(AMBIGUOUS_CREDENTIALS));
-    }
-    replaceEarlierFingerprints(
-        state, provider, account, command.getFingerprint(), AMBIGUOUS_CREDENTIALS);
+    storeFingerprint(
+        state,
+        command.getProvider(),
+        command.getAccount(),
+        command.getFingerprint(),
+        AMBIGUOUS_CREDENTIALS);
     return CommandResult.APPLIED;
   }
 
   static CommandResult applyConfirmation(PartitionState state, ConfirmCredentials command) {
-    ProviderDefinition provider = state.getCurrentProvider(command.getProvider());
-    Set<String> accounts = new TreeSet<>();
-    if (command.hasAccount()) {
-      accounts.add(selectSecretOwner(provider, command.getAccount()));
-    } else {
-      accounts.add("");
-      accounts.addAll(provider.getAccountsMap().keySet());
-    }
-    for (String account : accounts) {
-      long fingerprint = getFingerprint(state, provider.getName(), account);
-      if (fingerprint != 0) {
-        replaceEarlierFingerprints(state, provider.getName(), account, fingerprint, fingerprint);
-      }
-    }
+    String provider = command.getProvider();
+    new TreeMap<>(command.getFingerprintsMap())
+        .forEach(
+            (account, fingerprint) ->
+                storeFingerprint(state, provider, account, fingerprint, fingerprint));
     return CommandResult.APPLIED;
+  }
+
+  /**
+   * Returns the names under which the secrets of {@code account}, or of all if null, are stored.
+   */
+  public static List<String> listSecretOwners(
+      ProviderDefinition provider, @Nullable String account) {
+    Stream<String> accounts =
+        account == null
+            ? Stream.concat(Stream.of(""), provider.getAccountsMap().keySet().stream())
+            : Stream.of(account);
+    return accounts.map(name -> selectSecretOwner(provider, name)).distinct().toList();
   }
 
   /**
@@ -94,12 +90,20 @@ public final class CredentialHistory {
         : obligation;
   }
 
-  /** Stores {@code replacement} for each earlier count whose fingerprint is not {@code current}. */
-  private static void replaceEarlierFingerprints(
+  /**
+   * Stores {@code current}, and {@code replacement} for each earlier count that had another secret.
+   * A backup of feature version 1 does not show its secret, which therefore counts as another.
+   */
+  private static void storeFingerprint(
       PartitionState state, String provider, String account, long current, long replacement) {
-    for (int count = 0; count < state.getConfiguration().getRecoveryCount(); count++) {
+    int recoveryCount = state.getConfiguration().getRecoveryCount();
+    state.store.put(createKey(provider, account, recoveryCount), Int64Value.of(current));
+    for (int count = 0; count < recoveryCount; count++) {
       long earlier = getFingerprint(state, provider, account, count);
-      if (earlier != 0 && earlier != current) {
+      boolean isUnhashed =
+          state.getHeader().hasUnhashedRecoveryCount()
+              && state.getHeader().getUnhashedRecoveryCount() == count;
+      if ((earlier != 0 || isUnhashed) && earlier != current) {
         state.store.put(createKey(provider, account, count), Int64Value.of(replacement));
       }
     }
