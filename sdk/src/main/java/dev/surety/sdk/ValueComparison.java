@@ -70,6 +70,9 @@ final class ValueComparison {
   private static final Difference NULL_WITH_DEFAULT =
       new Difference(
           "", "a null is read back as another value. Annotate it with @JsonInclude(ALWAYS)");
+  private static final Difference OMITTED_ZERO =
+      new Difference(
+          "", "0 or false is read back as null. Annotate it with @JsonInclude(NON_NULL)");
   private static final Difference NO_PROPERTY =
       new Difference(
           "",
@@ -267,6 +270,8 @@ final class ValueComparison {
       Difference difference = null;
       if (value != null && WrittenFields.forType(owner.getClass()).isUnlinked(field)) {
         difference = NO_PROPERTY;
+      } else if (ValueFields.isZero(value) && RequiredPrimitives.isOptional(field.field())) {
+        difference = OMITTED_ZERO;
       } else if (copy != null && Json.hasAdditionalContent(owner, ownerCopy)) {
         difference = NULL_WITH_DEFAULT;
       }

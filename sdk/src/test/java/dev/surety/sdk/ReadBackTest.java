@@ -126,6 +126,17 @@ class ReadBackTest {
   }
 
   @Test
+  void refusesABoxedZeroThatComesBackAsNull() {
+    for (var discount :
+        List.of(new Discount(0L, 1, true, null), new Discount(1L, 1, false, null))) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> Json.encodeData("data", discount))
+          .withMessageContaining("is read back as null");
+    }
+    assertThat(Json.encodeData("data", new Discount(1L, 1, true, List.of()))).isNotEmpty();
+  }
+
+  @Test
   void doesNotReadAnOmittedDefaultOfAConstructorAsZero() {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> Json.decode("data", "{}".getBytes(UTF_8), Policy.class));
