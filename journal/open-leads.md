@@ -16,14 +16,22 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Connectors | A handshake that outlasts the send lease of 5 s should be served by [the pool's spare connection](bugs/slow-handshake-prevents-every-send.md), but no real run has shown it |
 | SDK and client | One run of 70 kB appends was 37% slower than on 0.2.0, on a busy machine |
 | JSON | The refusal of a null under `@JsonSetter(nulls = SKIP)` advises `@JsonInclude(ALWAYS)`, which cannot help. A primitive record component with `@JsonIgnore` is stored but unreadable. A class without a usable constructor loses subtypes silently |
+| Shutdown | After SIGTERM, a peer dial can log stack traces at ERROR, because `PeerTransport.close` does not wait for it. Seen once in a chaos run; the node stopped normally, and 0.2.0 has the same code |
+| Restore | Five nodes can count one restore as two or three recoveries. Its one known effect, follow-ups that end as `outcome_unknown`, now follows any restore |
+| Bounds | By reading: a read of a state that is being merged delays the partition's other large reads. The spare log segment is reused without a check for hard links |
+| Test kit | It accepts event data that is nested deeper than a node allows |
 
 ## Checks that a second reader found looser than they should be
 
 | Check | Gap |
 |---|---|
+| `RebuildChecker` | It copies the product's rule for the order of builds, so it cannot find that rule wrong |
+| `RestoreChecker`, `BillingSimulationTest` | Almost any later billing step may be withheld, raced or not, and the floor counts any outcome. `FinalChecker` ignores billing timers |
+| `SimulatedProvider` | It never acknowledges a keyless job, and `canResolveDoubt` excuses a restored keyless abort. `isForgotten` lengthens retention by the clock error |
+| `history_check.py` | `--self-test` has no damaged record for the rules on parks, skips and rejected doubts |
 
 ## Fixes that no tester has tried to break
 
-- Every commit after `477b5a9d`: the fence's rule for replicas without state, the copy of an earlier recovery, discarded logs during a change of voters, custom serializers and iterators in sorted sets, and the repairs of the finds in `47bc605c`, `43f38435` and `477b5a9d`.
-- Only read: a skip of a rebuild, rolled-back definitions in the configuration, timers from before the upgrade, the ready queue without credit, declined large deliveries, the client's choice of nodes, the console, and a group that waits on a learner.
-- `RunFenceTest.fastClockOfAnEarlierProcessDoesNotEndOneThatRegainsAReplica` and `BacklogTest` changed, and the first has had no second reader.
+- The repairs of the last testers' finds, which are the commits after `e9bac1ab`, unless the journal file says otherwise.
+- Only read: discarded logs, the starvation rule, the token reloader, the fence for wrong clocks, the detection of a node that is cut from a provider, the deferral of doubts, full lane tables and the console.
+- Not tried: reruns during the merge of a large commit, more than 32 builds, and custom serializers in sorted sets.

@@ -80,6 +80,7 @@ def run_worker() -> None:
         while reader.readline().strip():
             pass
         processor = encode_field(1, b"mailer") + encode_field(2, 1) + encode_field(3, 1) + encode_field(4, 1)
+        processor += encode_field(5, b"work.requested")
         send_message(encode_field(1, encode_field(1, 1) + encode_field(2, b"script") + encode_field(3, processor)))
         while length := reader.read(4):
             deliveries = list_values(reader.read(int.from_bytes(length, "big")), 3)

@@ -58,6 +58,11 @@ class SimulationTest {
     assertThat(SimulatedCluster.runSeed(58465).counts()).isNotEmpty();
   }
 
+  @Test
+  void justifiesAnEarlyAbortWhileClocksDisagree() {
+    assertThat(SimulatedCluster.runSeed(50022).counts()).isNotEmpty();
+  }
+
   /** A park overtook a skip, and a version was registered again with another state version. */
   @ParameterizedTest
   @ValueSource(longs = {10962, 11982})

@@ -3,6 +3,7 @@ package dev.surety.node.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.surety.client.ClientBuilder;
 import dev.surety.client.NewEvent;
@@ -350,6 +351,8 @@ class ClientFailureTest {
         assertThat(failure.mayHaveTakenEffect())
             .isEqualTo(!failure.getMessage().startsWith("Not sent"));
       }
+      assertThat(failures).anyMatch(SuretyException::mayHaveTakenEffect);
+      assumeFalse(first.calls.isEmpty(), "the mock read a request before its timeout");
       for (Call call : first.calls) {
         int index =
             Integer.parseInt(

@@ -270,8 +270,12 @@ final class SimulatedProvider {
         || cluster.nodes.stream()
             .anyMatch(
                 node ->
-                    node.getProcess().clock.getTimeRange().getUncertaintyMs()
-                        >= call.provider().getDoubtTimeoutMs() / 2)
+                    node.getProcess().isAlive()
+                        && node.getProcess().clock.getTimeRange().getUncertaintyMs()
+                                + 2 * cluster.scenario.maxClockOffsetMs()
+                                + timeline.getWallMs()
+                                - call.recordedAtMs()
+                            >= call.provider().getDoubtTimeoutMs() * 3 / 4)
         || timeline.getNowNs() - sendNs >= contract.getRequestLifetimeMs() * Timeline.NS_PER_MS
         || 2 * cluster.scenario.maxClockOffsetMs() >= call.provider().getDoubtTimeoutMs() * 3 / 4;
   }
