@@ -113,6 +113,11 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
   private final EventLoopGroup eventLoops;
   private volatile @Nullable String lastAcceptError;
 
+  /** Guards {@code isClosed}, so that no dial uses {@code eventLoops} after their shutdown. */
+  private final Object closeLock = new Object();
+
+  private boolean isClosed;
+
   /** {@code blockingExecutor} resolves host names. Nothing is sent before {@link #start}. */
   public PeerTransport(
       RaftNodeOptions options, Executor blockingExecutor, ConnectionListener connectionListener)
@@ -189,6 +194,11 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
     }
     blockingExecutor.execute(
         () -> {
+InetSocketAddress resolvedAddress = resolveAddress(address, link.dialCount.getAndIncrement());
+synchronized (closeLock) {
+if (isClosed) {
+return;
+}
           ChannelFuture connecting =
               new Bootstrap()
                   .group(eventLoops)
@@ -196,7 +206,7 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
                       () -> Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel())
                   .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                   .handler(createInitializer(route))
-                  .connect(resolveAddress(address, link.dialCount.getAndIncrement()));
+                  .connect(resolvedAddress);
           connecting.addListener(
               result -> {
                 if (!result.isSuccess()) {
@@ -204,6 +214,7 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
                 }
               });
           runAfterConnectionEnds(connecting, () -> link.isDialing.set(false));
+}
         });
   }
 
@@ -500,6 +511,9 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
 
   @Override
   public void close() {
+    synchronized (closeLock) {
+      isClosed = true;
+    }
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 }
