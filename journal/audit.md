@@ -2,16 +2,20 @@
 
 The harness and its checker were written together with the system, so they can share its blind spots. [`audit/`](../audit/README.md) is a
 second recorder, two processors, six providers and a checker, written from the documents by seven models that wrote none of the system. They
-made runs 1 to 4, 5 to 7, 8 to 10, 11, 12, 13, and 14 to 16. The second and third reviewed and extended the earlier work, and the last four changed no check. Runs 1 to 11 were on separate machines, and runs 12 to 19 on one.
+made runs 1 to 4, 5 to 7, 8 to 10, 11, 12, 13, and 14 to 16. The second and third reviewed and extended the earlier work, and the last four changed no check. Runs 1 to 11 were on separate machines, and runs 12 to 24 on one.
 Runs 17 to 19 repeat 14 to 16 with the driver and the checker unchanged, but an author of the system started and read them.
 In all but run 12, a power loss really drops unsynced writes. The code was also read: see [replication and storage](audit-replication.md),
 [connectors, gateway and scheduler](audit-connectors.md), and [the maintainer's review](maintainer-review.md).
 
-**On the final product code, `52c2ca0`, no event or effect was lost, duplicated or reordered** in [runs 17 to 19](#runs-17-to-19-on-one-machine): 748,163 events and
+**The newest runs, [22 to 24](#runs-22-to-24-on-oversubscribed-cores) on `0e00ea89` of 0.3.0, all failed the checker**, on a machine with several times more runnable threads than cores.
+No event was lost, duplicated or reordered. But a starved mock without keys applied requests after its own `request_lifetime`, and 917 obligations had a duplicate or an unrecorded effect.
+That cause is proved for 907 of them. No fault of the product was shown, and **0.3.0 has no passing audit run**.
+
+**On `52c2ca0`, which used JRaft, no event or effect was lost, duplicated or reordered** in [runs 17 to 19](#runs-17-to-19-on-one-machine): 748,163 events and
 1,887,125 obligations, under partitions, power loss, rolling upgrades, membership changes and clock skew. 14 obligations needed an operator.
 Runs 17 and 18 passed the checker. **Run 19, with clock skew, failed it with 46 `early_expiry` objections.** Each has [evidence](#the-objections-of-run-16) that the TTL had elapsed,
 or that a leader's clock had passed the deadline. That fault is fixed, and [run 20](#run-20-clock-skew-with-confirmed-time) passed.
-**These runs were on one machine, with one kernel. The final code has not been audited on separate machines.**
+**These runs were on one machine, with one kernel. Neither commit has been audited on separate machines.**
 
 The last code audited on separate machines is `b49eb52`, which lacks the leader penalty, shared delivery messages, the variable token lease,
 the single large change buffer, pipelined attempts, frame checksums and TLS handshakes outside the event loops.
@@ -89,7 +93,7 @@ name in one of 1,000 installed values, a run of 30 s passed every other check, a
 
 ## Promises that the runs check
 
-The promises are those of the design, the README and `docs/`. Each check ran under all the faults of its run. **Only the column of runs 14 to 16 is of the final code, and only the last two are of
+The promises are those of the design, the README and `docs/`. Each check ran under all the faults of its run. **No column is of 0.3.0, and only the last two are of
 separate machines.** The last column sums runs 8 to 10, of which
 the first 92 s are of `10a2e81` alone. In runs 8 to 11, everything had settled 12, 8, 28 and 17 s after the load ended.
 
@@ -121,7 +125,7 @@ the first 92 s are of `10a2e81` alone. In runs 8 to 11, everything had settled 1
 
 ### What only earlier runs cover
 
-None of these ran on the final code. Their last runs, 8 to 11, were on separate machines:
+None of these ran on `52c2ca0` or later. Their last runs, 8 to 11, were on separate machines:
 
 - Separate kernels, disks and network interfaces, and skew of a kernel's own wall clock.
 - A destroyed machine with calls that must wait `max_sender_pause`.
@@ -208,6 +212,60 @@ Where a time is ambiguous, it takes the one that is worse for the product.
 
 As a control, the script got 6,484 obligations of the rehearsal that were fulfilled before their deadlines. It found no evidence for 6,428, so it would
 report about 99% of such obligations if they had expired instead. It has had no second reader.
+
+## Runs 22 to 24, on oversubscribed cores
+
+The three scenarios of [runs 14 to 16](#runs-14-to-16-on-one-machine) on `0e00ea89`, with one attempt each and the driver and the checker unchanged. Runs 22 and 23 upgrade from 0.2.0.
+A model that works on the system started and read them. The test suite, builds and chaos runs shared all 32 cores, at a load average of 51 to 289 with a median of about 170.
+
+| | Run 22, `faults` | Run 23, `membership` | Run 24, `clocks` |
+|---|---|---|---|
+| Violations | **1,258** | **49** | **2** |
+| `duplicate_effect` | 718 | 22 | 0 |
+| `effect_without_fulfillment` | 174 | 3 | 0 |
+| `wrong_result`; `reordered_effect` | 320; 41 | 15; 4 | 0; 0 |
+| `flood`; the most requests in 1 s, of 203 allowed | 5; 270 | 5; 219 | 2; 204 |
+| Events | 404,747 | 239,290 | 100,104 |
+| Obligations | 1,036,373 | 604,321 | 242,042 |
+| Doubts that the recorder resolved | 14 | 8 | 7 |
+| Errors in a log | None | The removed node's refusal to start | None |
+
+Every step of the schedules completed, and every obligation settled. The checks of streams, processors, timers, expiries, withdrawals, tokens and replicas had no violation.
+The recorder fell behind by up to 129,000 operations, so the faults met less than the scheduled load, and some started late.
+
+**The wrong effects were at `webhooks`, whose mock broke its contract.** It has no keys, and promises that no request takes effect after 5 s. It counts that time from its own read of the request,
+so it ignores the time that a request waits in the kernel, and it applies requests whose connection is already closed.
+
+- **Run 22.** The nodes were restarted from their disks, and the attempts of all 892 obligations were compared with the mock's log. Each has a send that ended by `call_timeout`.
+  The mock read a send of each from a closed connection, and applied the first effect 5.18 to 9.42 s after the node had recorded the timeout, so over 7 s after the write.
+  The node resent or expired each one at least 5,519 ms after that record. The contract requires 5,500.
+- **Run 23.** Its disks were deleted before the report was read, so only the mock's log remains. It read a send of each of the 25 obligations from a closed connection, and 15 of them at least 5 s after the first lookup.
+  The other 10 fit a shorter wait in the kernel followed by the mock's deliberate delay of up to 4.5 s, but **their cause is not proved**.
+- The reported examples of `wrong_result` and `reordered_effect` are all at `webhooks`. A second application explains both kinds, but they were not traced one by one.
+
+**Each `flood` followed a stall of the mocks**, of 130 to 560 ms by their own measurement, and usually hit several providers at once. In run 23, `payments` read 48 requests in the 400 ms of the stall, and 64 in the next 200 ms.
+The checker excuses a stall by assuming that a request is read within four ticks of the event loop. That is false under this load: one request of run 22 was dated over 5 s after its call had ended.
+The nodes' times of writing are not recorded, so **a real excess is not ruled out**. No window of 10 s exceeded its limit.
+
+### The chaos runs beside them
+
+`surety chaos --duration 120s` ran on the same commit, two at a time on 4 shared cores each. Vendor seeds 1 to 6 and mock seeds 1, 2, 4, 5, 6 and 8 passed.
+**Mock seeds 3, 7, 9 and 10 failed with `TOO_MANY_EXPIRED`**, and had no other violation. Recoveries took up to 107 s, so a run had only 1 to 6 node faults.
+
+| Seed | Expired outside an outage, of 5% allowed | Stalls of the mocks, s | All expiries of the Balsa half | Of those, without any send | Already overdue when recorded |
+|---|---|---|---|---|---|
+| 3 | 6.1% | 92 | 1,232 | 1,205 | 730 |
+| 7 | 6.0% | 96 | 1,170 | 1,130 | 500 |
+| 9 | 6.1% | 123 | 1,219 | 1,186 | 820 |
+| 10 | 6.5% | 117 | 1,357 | 1,352 | 936 |
+
+So the deadlines passed while events waited for a worker, or obligations for their turn. In seed 3, a restarted worker needed 3 s or more just to connect.
+As controls, seeds 3, 7 and 9 ran again at a load average of about 90, and also failed, with 6.3%, 5.5% and 5.3%. Beside the last, 0.2.0 failed seed 9 with 5.02%, by its own harness, which excuses more.
+Later, with shorter stalls of the mocks, seed 3 passed in a pair of simultaneous runs of one harness: 1.3% with this commit and 1.6% with the nodes and workers of 0.2.0.
+The longest recoveries were 49 and 43 s. So no regression shows, but the controls do not undo the failures.
+No run had idle cores.
+
+In seed 3, SIGTERM made a node [log stack traces](bugs/dial-after-close-logs-stack-traces.md). That is fixed.
 
 ## Run 21, clock skew
 

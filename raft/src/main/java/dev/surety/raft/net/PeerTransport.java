@@ -194,27 +194,29 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
     }
     blockingExecutor.execute(
         () -> {
-InetSocketAddress resolvedAddress = resolveAddress(address, link.dialCount.getAndIncrement());
-synchronized (closeLock) {
-if (isClosed) {
-return;
-}
-          ChannelFuture connecting =
-              new Bootstrap()
-                  .group(eventLoops)
-                  .channelFactory(
-                      () -> Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel())
-                  .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                  .handler(createInitializer(route))
-                  .connect(resolvedAddress);
-          connecting.addListener(
-              result -> {
-                if (!result.isSuccess()) {
-                  reportFailure(route, result.cause());
-                }
-              });
-          runAfterConnectionEnds(connecting, () -> link.isDialing.set(false));
-}
+          InetSocketAddress resolvedAddress =
+              resolveAddress(address, link.dialCount.getAndIncrement());
+          synchronized (closeLock) {
+            if (isClosed) {
+              return;
+            }
+            ChannelFuture connecting =
+                new Bootstrap()
+                    .group(eventLoops)
+                    .channelFactory(
+                        () ->
+                            Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel())
+                    .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                    .handler(createInitializer(route))
+                    .connect(resolvedAddress);
+            connecting.addListener(
+                result -> {
+                  if (!result.isSuccess()) {
+                    reportFailure(route, result.cause());
+                  }
+                });
+            runAfterConnectionEnds(connecting, () -> link.isDialing.set(false));
+          }
         });
   }
 
