@@ -7,17 +7,17 @@ state changes.
 
 **Cause.** 0.1.0 stored the first event that the processor got, and neither the offset nor the time of its registration.
 
-**Not fixed.** No automatic answer is right. A stream whose undeclared event came just before the registration is stored exactly like one where it came just after, and the two
-need opposite results. Starting later would leave events out on every stream created after the registration, and parking would stop all of those.
-docs/guarantees.md states the assumption.
+**No automatic answer is right.** A stream whose undeclared event came just before the registration is stored exactly like one where it came just after, and the two
+need opposite results. A second model confirmed that against the source of 0.1.0: no record, head, header or definition has a log index or the time of a registration.
+The bug first stayed open for that reason, until a third model showed that waiting is safe.
 
-A second model confirmed that against the source of 0.1.0: no record, head, header or definition has a log index or the time of a registration.
+**Fix.** From feature version 2, a rebuild parks at each declared event in the ambiguous range (`RegistrationBounds`). A skip says that the event preceded the registration, and a retry that it
+followed it. The checkpoint keeps both bounds, so the registration can fall inside the range, and no later rebuild asks about the same event. A rerun selects nothing below the lower bound.
 
-**Left to try, not implemented.** A third model showed that waiting is safe: park only the streams with a newly declared event in the ambiguous range, and let an operator who knows the deploy time decide. That would also park
-every stream that began with the new type after the registration, whose rebuild `DeployTest` now requires without a decision. A retry or skip would not suffice either, since the registration can fall inside the range.
+**Tests.** In `DeployTest`, `rebuildOmitsAnUndeclaredEventFromBeforeAnUnversionedRegistration`, `laterRebuildsKeepTheDecisionsOnAnUnversionedRegistration` and
+`onlyAVersionThatDeclaresAnUndecidedEventWaitsForTheDecision` were seen to fail without the fix. The first required an omission without a decision, which no rule can give, and now requires the wait and the skip.
+`rebuildsUnversionedCheckpointsWithNewTypes` now retries three streams, and expects the same offsets as before.
+`unversionedEntriesDoNotStoreWhetherAnUndeclaredEventPrecededTheRegistration` runs both executions, and finds every key and value of the two stores equal. No test uses real processes, or a rerun on such a stream.
 
-**Test.** `DeployTest.unversionedEntriesDoNotStoreWhetherAnUndeclaredEventPrecededTheRegistration` runs both executions, and finds every key and value of
-the two stores equal. It first compared only two heads, which left open whether records or the header could tell. The metadata of 0.1.0 has no time or offset of a registration either, and only a log that is not yet compacted has their order.
-`rebuildOmitsAnUndeclaredEventFromBeforeAnUnversionedRegistration` is expected to fail.
-
-**Cost.** None.
+**Cost.** Availability: every stream of 0.1.0 that has the added type before the processor's first event waits for an operator, even if it was created after the registration. One bulk retry releases them,
+but each event that preceded the registration takes a skip of its own. Two fields in the checkpoint. Speed not measured.

@@ -5,6 +5,7 @@ import static dev.surety.core.PartitionFixture.createEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.core.port.WorkerLink;
+import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
 import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.Checkpoint;
@@ -26,9 +27,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cases of a deploy that the test kit cannot produce. */
 class DeployTest {
@@ -207,6 +208,9 @@ class DeployTest {
             configuration.setProcessors(
                 1, LATEST.toBuilder().setVersion(1).setStateVersion(1).addEventTypes("discount")));
     fixture.advanceTime(Duration.ofSeconds(1));
+    decideRegistration("older", 2, /* precedesRegistration= */ false);
+    decideRegistration("untouched", 0, /* precedesRegistration= */ false);
+    decideRegistration("long", 0, /* precedesRegistration= */ false);
 
     assertThat(listDeliveredOffsets("older")).containsExactly(2L, 3L, 4L);
     assertThat(listDeliveredOffsets("idle")).isEmpty();
@@ -235,22 +239,84 @@ class DeployTest {
   }
 
   @Test
-  @ExpectedToFail("Release 0.1.0 did not store where a registration fell in a stream")
   void rebuildOmitsAnUndeclaredEventFromBeforeAnUnversionedRegistration() {
-    appendUnversioned("s", List.of("discount"));
-    registerUnversioned();
-    appendUnversioned("s", List.of("usage"));
-    commitUnversioned("s", 1);
-    fixture.configure(configuration -> configuration.addProcessors(LATEST));
-    fixture.restart();
+    upgradeWithStream(List.of("discount"), List.of("usage"));
 
-    fixture.configure(
-        configuration ->
-            configuration.setProcessors(
-                1, LATEST.toBuilder().setVersion(1).setStateVersion(1).addEventTypes("discount")));
-    fixture.advanceTime(Duration.ofSeconds(1));
+    rebuildLatest(1, "discount");
+    assertThat(listDeliveredOffsets("s")).isEmpty();
+    decideRegistration("s", 0, /* precedesRegistration= */ true);
 
     assertThat(listDeliveredOffsets("s")).containsExactly(1L);
+  }
+
+  @Test
+  void laterRebuildsKeepTheDecisionsOnAnUnversionedRegistration() {
+    upgradeWithStream(
+        List.of("refund", "discount", "discount"),
+        List.of("refund", "discount", "discount", "usage"));
+    rebuildLatest(1, "discount");
+    decideRegistration("s", 1, /* precedesRegistration= */ true);
+    fixture.restart();
+    fixture.advanceTime(Duration.ofSeconds(1));
+    decideRegistration("s", 2, /* precedesRegistration= */ true);
+    decideRegistration("s", 4, /* precedesRegistration= */ false);
+    assertThat(listDeliveredOffsets("s")).containsExactly(4L, 5L, 6L);
+
+    rebuildLatest(2, "discount");
+    assertThat(listDeliveredOffsets("s")).containsExactly(4L, 5L, 6L);
+
+    rebuildLatest(3, "discount", "refund");
+    decideRegistration("s", 3, /* precedesRegistration= */ false);
+    assertThat(listDeliveredOffsets("s")).containsExactly(3L, 4L, 5L, 6L);
+    assertThat(fixture.calls).isEmpty();
+  }
+
+  @Test
+  void onlyAVersionThatDeclaresAnUndecidedEventWaitsForTheDecision() {
+    upgradeWithStream(List.of("discount"), List.of("usage"));
+    rebuildLatest(1, "discount");
+
+    fixture.configure(
+        each -> each.setProcessors(1, each.getProcessors(1).toBuilder().setVersion(2)));
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(listDeliveredOffsets("s")).isEmpty();
+
+    rebuildLatest(3);
+    assertThat(listDeliveredOffsets("s")).containsExactly(1L);
+  }
+
+  /** The processor has processed the last of {@code laterTypes}, which is its first event. */
+  private void upgradeWithStream(List<String> earlierTypes, List<String> laterTypes) {
+    appendUnversioned("s", earlierTypes);
+    registerUnversioned();
+    appendUnversioned("s", laterTypes);
+    commitUnversioned("s", earlierTypes.size() + laterTypes.size() - 1);
+    fixture.processor = event -> List.of(PartitionFixture.createObligation("t").build());
+    fixture.configure(configuration -> configuration.addProcessors(LATEST));
+    fixture.restart();
+  }
+
+  private void rebuildLatest(int version, String... addedTypes) {
+    fixture.deliveries.clear();
+    var definition = LATEST.toBuilder().setVersion(version).setStateVersion(version);
+    definition.addAllEventTypes(List.of(addedTypes));
+    fixture.configure(each -> each.setProcessors(1, definition));
+    fixture.advanceTime(Duration.ofSeconds(1));
+  }
+
+  private void decideRegistration(String stream, long offset, boolean precedesRegistration) {
+    Checkpoint checkpoint =
+        Objects.requireNonNull(
+            fixture.partition.getState().findCheckpoint(new StreamKeys(stream), "latest"));
+    assertThat(checkpoint.getFailure().getError())
+        .contains("preceded the processor's registration");
+    assertThat(checkpoint.getFailure().getEventOffset()).isEqualTo(offset);
+
+    var event = ParkedEvent.newBuilder().setProcessorId("latest").setEventOffset(offset);
+    OperatorRequest.Builder request = OperatorRequest.newBuilder();
+    fixture.operate(
+        stream, precedesRegistration ? request.setSkip(event) : request.setRetry(event));
+    fixture.advanceTime(Duration.ofSeconds(1));
   }
 
   private void deployVersion(int version, String... types) {

@@ -4,6 +4,7 @@ import dev.surety.core.record.EventFilter;
 import dev.surety.core.record.RecordEvents;
 import dev.surety.core.state.IndirectOutputs;
 import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.RegistrationBounds;
 import dev.surety.core.state.ReplacedOutcomes;
 import dev.surety.core.state.RerunSelection;
 import dev.surety.core.state.StateWriters;
@@ -83,7 +84,7 @@ final class DeliveryReader {
 
   /**
    * Adds the next events to {@code delivery}. The range is empty only if the stream has to wait at
-   * its cursor for a rolled-back version.
+   * its cursor for a rolled-back version, or for a decision on its {@link RegistrationBounds}.
    */
   static Range readEvents(
       PartitionState state,
@@ -98,6 +99,7 @@ final class DeliveryReader {
       delivery.setRolledBack(true).setBuildNumber(revision.buildNumber());
     }
     long offset = checkpoint.getCursor();
+    long maxStartOffset = RegistrationBounds.getUpperBound(state, keys, checkpoint);
     long endOffset =
         Math.min(rerun.getEndOffset(), offset + Math.max(maxEventCount, MAX_RECORD_COUNT));
     List<UndeclaredEvent> undeclaredEvents = new ArrayList<>();
@@ -113,7 +115,10 @@ final class DeliveryReader {
           if (rerun.dependsOnCommit(record)) {
             return new Range(offset, undeclaredEvents);
           }
-          if (!rerun.isOmitted(offset, record)) {
+          if (offset >= checkpoint.getMinStartOffset() && !rerun.isOmitted(offset, record)) {
+            if (offset < maxStartOffset) {
+              return new Range(offset, undeclaredEvents);
+            }
             DeliveredEvent.Builder event =
                 createEvent(state, keys, offset, record).setRerun(rerun.requiresOutput(offset));
             if (TimerOrigins.isNewerTimer(state, record, revision)) {

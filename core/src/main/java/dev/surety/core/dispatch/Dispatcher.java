@@ -6,6 +6,7 @@ import dev.surety.core.port.WorkerLink;
 import dev.surety.core.state.Builds;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.RegistrationBounds;
 import dev.surety.core.state.StateWriters;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
@@ -497,7 +498,11 @@ public final class Dispatcher {
         DeliveryReader.readEvents(state, keys, checkpoint, revision, eventLimit, builder);
     CheckpointCondition condition = createCondition(checkpoint);
     if (range.endOffset() == cursor) {
-      submitPermanentFailure(host, checkpoint, slot, ROLLED_BACK_ERROR);
+      String error =
+          RegistrationBounds.isCursorUndecided(state, keys, checkpoint)
+              ? RegistrationBounds.UNDECIDED_EVENT_ERROR
+              : ROLLED_BACK_ERROR;
+      submitPermanentFailure(host, checkpoint, slot, error);
       return 1;
     }
     if (builder.getEventsCount() == 0) {

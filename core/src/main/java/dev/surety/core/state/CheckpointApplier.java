@@ -111,6 +111,10 @@ final class CheckpointApplier {
         && (!checkpoint.hasRebuildAtVersion() || stream.state.needsRebuild(checkpoint))) {
       return CommandResult.STALE;
     }
+    if (command.getError().equals(RegistrationBounds.UNDECIDED_EVENT_ERROR)
+        && !RegistrationBounds.isCursorUndecided(stream.state, stream.keys, checkpoint)) {
+      return CommandResult.STALE;
+    }
     ProcessorFailure previous = checkpoint.getFailure();
     boolean repeated =
         !previous.getAwaitsRebuildDecision()

@@ -236,6 +236,15 @@ final class OperatorApplier {
       } else {
         result.setRebuildRequired(true);
       }
+    } else if (checkpoint
+        .getFailure()
+        .getError()
+        .equals(RegistrationBounds.UNDECIDED_EVENT_ERROR)) {
+      if (skip) {
+        result.setMinStartOffset(offset + 1);
+      } else {
+        result.setMaxStartOffset(offset);
+      }
     } else if (skip) {
       result.addSkippedOffsets(offset);
       if (checkpoint.hasRerunVersion() && stream.state.isApplyingAtLeast(FeatureVersions.SECOND)) {

@@ -73,7 +73,7 @@ public final class RerunRules {
   public long getStartOffset() {
     Checkpoint checkpoint = stream.findCheckpoint(processorId);
     return checkpoint != null
-        ? checkpoint.getStartOffset()
+        ? Math.max(checkpoint.getStartOffset(), checkpoint.getMinStartOffset())
         : HeadUpdater.getOffsets(
                 stream.state.getHead(stream.keys), stream.state.getProcessorIndex(processorId))
             .getStartOffset();

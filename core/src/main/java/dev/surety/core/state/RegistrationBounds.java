@@ -1,0 +1,43 @@
+package dev.surety.core.state;
+
+import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.FeatureVersions;
+import dev.surety.protocol.ProcessorOffsets;
+
+/**
+ * Bounds the offset at which a LATEST processor was registered, which unversioned entries did not
+ * store. A rebuild parks at each declared event between the bounds, and an operator's decision
+ * narrows them.
+ */
+public final class RegistrationBounds {
+  /** Stored failures are recognized by this text, so it must not change. */
+  public static final String UNDECIDED_EVENT_ERROR =
+      "Release 0.1.0 did not store whether this event preceded the processor's registration. Skip"
+          + " it if it did. Otherwise retry, which includes it and all later events in the rebuild";
+
+  private RegistrationBounds() {}
+
+  /**
+   * Returns the first offset that is known to follow the registration, or 0 if none is in doubt.
+   */
+  public static long getUpperBound(PartitionState state, StreamKeys keys, Checkpoint checkpoint) {
+    if (checkpoint.getCursor() >= checkpoint.getRebuildUntilOffset()
+        || state.getFeatureVersion() < FeatureVersions.SECOND) {
+      return 0;
+    }
+    if (checkpoint.hasMaxStartOffset()) {
+      return checkpoint.getMaxStartOffset();
+    }
+    ProcessorOffsets offsets =
+        HeadUpdater.getOffsets(
+            state.getHead(keys), state.getProcessorIndex(checkpoint.getProcessorId()));
+    return offsets.getStartIsUpperBound() ? offsets.getStartOffset() : 0;
+  }
+
+  /** Whether the record at the cursor can be on either side of the registration. */
+  public static boolean isCursorUndecided(
+      PartitionState state, StreamKeys keys, Checkpoint checkpoint) {
+    return checkpoint.getCursor() >= checkpoint.getMinStartOffset()
+        && checkpoint.getCursor() < getUpperBound(state, keys, checkpoint);
+  }
+}
