@@ -5,6 +5,12 @@
 - **The order cannot be recovered.** In another execution, B was deployed before the restore and A is its successor, which removes a field. The backup and both workers' hellos are the same, and A must drop the field in one and keep it in the other.
   A hash of class files has no order, and reproducible builds have no time. Raising `version` with each release avoids it.
 - **The same gap** exists for a build that ran only before feature version 2, and for one that a partition missed together with 8 later ones.
-- **Left to try, not implemented:** after a restore or the upgrade, treat every first-seen build of an unchanged version as possibly older, and park where it would drop a stored field. Only a worker can tell that, so all of that
-  version's deliveries would need the checks of a rollback, and ordinary deploys that remove a field would park until `version` is raised. Timers and rebuilds need their own rule.
+- **Attempt, undone** ([patch](../experiments/unordered-builds.patch)): two builds of one version that a partition first sees after a recovery each count as possibly older than the other. Both keep unknown state fields,
+  both get the other's timers with the checks of a rollback, and a rebuild by one parks the other. It covered restores only, and neither the upgrade nor 8 missed builds.
+- **What passed:** the test below, three new ones in `MixedCodeTest`, the `Forgotten*Test` classes of `core`, `RerunTest`, the kit's `Rollback*Test` and `RerunSimulationTest`.
+- **What broke:** `SimulationTest`, with "needless park" at seed 387, which was not analyzed further. Its checker knows the order of builds. And the patch's `successiveBuildsOfALaterVersionNeedNoDecision`, which passes without a restore:
+  an hour after one, under a higher version, a rerun by one build parks the stream for its plain successor, although nothing was rolled back.
+- **Why it was undone:** The doubt never ends, because the forgotten history may have run any version. A build is a hash of all class files of a worker, so releasing one processor gives each other processor in that jar a new build of its version.
+  Programs that raise `version` with each release, which the bug spares, would therefore get such parks for ever after any restore or forced recovery. By the code, their reruns would also refuse every timer of an earlier build as `newer_timer`.
+- **Not tried:** ending the doubt by an operator's statement of the highest version that the lost history ran, which needs a new command. It would limit that cost to the versions up to that one.
 - **Test:** `MixedCodeTest.recognizesARollbackToABuildThatARestoreHasForgotten`, expected to fail. `keepsTheOrderOfTheBuildsInABackup` passes.
