@@ -6,3 +6,4 @@
 - **Fix:** Each event loop has a background thread for these reads. A leader starts no step before its last one has ended.
 - **Tests:** `CredentialRecorderTest` and `FingerprintReadTest`.
 - **Cost:** One thread for each event loop. Slow files lower the rate at which hashes are stored. Not measured.
+- **Follow-up:** The first version read each account's stored hash before its secret, also for accounts without one, and `DeployTest.deployOfTheSameDeclarationTouchesNoStream` failed. Results now wait for the leader's next turn.

@@ -1,5 +1,6 @@
 package dev.surety.sdk;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -12,8 +13,10 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.node.NullNode;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.lang.reflect.Type;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -200,6 +203,18 @@ public final class Json {
     return decodeOwnTree("field", encode("field", copy))
         .propertyStream()
         .anyMatch(member -> !written.hasNonNull(member.getKey()) && !isEmpty(member.getValue()));
+  }
+
+  /** Returns whether {@code field} has NON_DEFAULT, also by an accessor or a supertype. */
+  static boolean isOmittedIfDefault(Class<?> ownerClass, Field field) {
+    BeanDescription owner = describeWrittenClass(ownerClass);
+    JsonInclude.Value inclusion = owner.findPropertyInclusion(JsonInclude.Value.empty());
+    for (BeanPropertyDefinition property : owner.findProperties()) {
+      if (ValueFields.isNameOf(property.getInternalName(), field)) {
+        inclusion = inclusion.withOverrides(property.findInclusion());
+      }
+    }
+    return inclusion.getValueInclusion() == JsonInclude.Include.NON_DEFAULT;
   }
 
   private static boolean isEmpty(JsonNode tree) {

@@ -262,6 +262,13 @@ final class ValueComparison {
   private @Nullable Difference compareField(ValueField field, Object owner, Object ownerCopy) {
     Object value = field.readValue(owner);
     Object copy = field.readValue(ownerCopy);
+    if (dataCopier != null
+        && copy == null
+        && field.isExposed()
+        && ValueFields.isZero(value)
+        && Json.isOmittedIfDefault(owner.getClass(), field.field())) {
+      return prependPath(field.field().getName(), OMITTED_ZERO);
+    }
     // Other programs read data too, so its class may choose a format and omit empty properties.
     if (dataCopier != null && field.hasCustomFormat()) {
       return null;
@@ -270,8 +277,6 @@ final class ValueComparison {
       Difference difference = null;
       if (value != null && WrittenFields.forType(owner.getClass()).isUnlinked(field)) {
         difference = NO_PROPERTY;
-      } else if (ValueFields.isZero(value) && RequiredPrimitives.isOptional(field.field())) {
-        difference = OMITTED_ZERO;
       } else if (copy != null && Json.hasAdditionalContent(owner, ownerCopy)) {
         difference = NULL_WITH_DEFAULT;
       }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.fasterxml.jackson.annotation.JsonBackReference;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonManagedReference;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -123,6 +124,34 @@ class ReadBackTest {
     byte[] json = Json.encodeData("data", discount);
     assertThat(Json.decode("data", json, Discount.class)).isEqualTo(discount);
     assertThat(StateKey.of("discount", Discount.class).encodeValue(discount)).isEqualTo(json);
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  interface Compact {}
+
+  record InheritedLimit(Long cents) implements Compact {}
+
+  record AccessorLimit(Long cents) {
+    @Override
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    public Long cents() {
+      return cents;
+    }
+  }
+
+  record FormattedLimit(@JsonFormat(shape = JsonFormat.Shape.STRING) Long cents)
+      implements Compact {}
+
+  @Test
+  void refusesABoxedZeroThatASupertypeOrAnAccessorOmits() {
+    for (var limit :
+        List.of(new InheritedLimit(0L), new AccessorLimit(0L), new FormattedLimit(0L))) {
+      assertThatIllegalArgumentException()
+          .as(limit.toString())
+          .isThrownBy(() -> Json.encodeData("data", limit))
+          .withMessageContaining("is read back as null");
+    }
+    assertThat(Json.encodeData("data", new InheritedLimit(1L))).isNotEmpty();
   }
 
   @Test

@@ -23,9 +23,12 @@ public final class CredentialRecorder {
 
   private record AccountId(String provider, String account) {}
 
+  private record Reading(AccountId id, long fingerprint) {}
+
   private final LeaderContext context;
   private final PartitionState state;
   private final Deque<AccountId> unreadAccounts = new ArrayDeque<>();
+  private final Deque<Reading> readings = new ArrayDeque<>();
   private long nextStepNs = Long.MIN_VALUE;
   private long configurationVersion;
 
@@ -38,6 +41,13 @@ public final class CredentialRecorder {
   }
 
   public void recordCredentials(long nowNs) {
+    startReads(nowNs);
+    while (!readings.isEmpty()) {
+      recordIfChanged(readings.removeFirst());
+    }
+  }
+
+  private void startReads(long nowNs) {
     long version = state.getConfiguration().getVersion();
     if ((nowNs < nextStepNs && version == configurationVersion)
         || pendingCount > 0
@@ -67,7 +77,6 @@ public final class CredentialRecorder {
 
   /** The callback reads no state, because the replica can be closed by then. */
   private void startRead(AccountId id) {
-    long stored = CredentialHistory.getFingerprint(state, id.provider(), id.account());
     pendingCount++;
     context
         .ports()
@@ -75,16 +84,16 @@ public final class CredentialRecorder {
         .startFingerprintRead(
             state.getCurrentProvider(id.provider()),
             id.account(),
-            fingerprint -> {
-              pendingCount--;
-              recordIfChanged(id, stored, fingerprint);
-            });
+            fingerprint -> readings.add(new Reading(id, fingerprint)));
   }
 
-  private void recordIfChanged(AccountId id, long stored, long fingerprint) {
+  private void recordIfChanged(Reading reading) {
+    pendingCount--;
+    AccountId id = reading.id();
+    long fingerprint = reading.fingerprint();
     if (fingerprint == 0
         || fingerprint == ProviderGateway.UNREADABLE_CREDENTIALS
-        || fingerprint == stored) {
+        || fingerprint == CredentialHistory.getFingerprint(state, id.provider(), id.account())) {
       return;
     }
     RecordCredentials.Builder command =
