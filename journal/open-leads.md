@@ -17,9 +17,11 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Audit and chaos | [The long runs](audit.md#runs-22-to-24-on-oversubscribed-cores) failed on oversubscribed cores, and need a run on idle ones. A starved mock is the likely but unproved cause of 10 wrong effects and 12 floods. The audit's mocks cannot tell how long a request waited in the kernel |
 | SDK and client | One run of 70 kB appends was 37% slower than on 0.2.0, on a busy machine |
 | JSON | The refusal of a null under `@JsonSetter(nulls = SKIP)` advises `@JsonInclude(ALWAYS)`, which cannot help. A primitive record component with `@JsonIgnore` is stored but unreadable. A class without a usable constructor loses subtypes silently |
-| Shutdown | After SIGTERM, a peer dial can log stack traces at ERROR, because `PeerTransport.close` does not wait for it. Seen once in a chaos run; the node stopped normally, and 0.2.0 has the same code |
 | Restore | Five nodes can count one restore as two or three recoveries. Its one known effect, follow-ups that end as `outcome_unknown`, now follows any restore |
 | Bounds | By reading: a read of a state that is being merged delays the partition's other large reads. The spare log segment is reused without a check for hard links |
+| JSON | In direct calls of `Json`, an empty string or list, `new Date(0)` and the nil UUID come back as null under `NON_DEFAULT` |
+| CLI and client | By reading: a repin exits with 0 after a 403 for the confirmation. With a `requestTimeout` of half of `retryTimeout` or more, an upload gets no extension |
+| Launcher | A node always gets `-XX:+UseTransparentHugePages`, as in 0.2.0, which a JVM outside Linux may refuse |
 | Test kit | It accepts event data that is nested deeper than a node allows |
 
 ## Checks that a second reader found looser than they should be
