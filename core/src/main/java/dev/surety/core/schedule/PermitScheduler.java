@@ -252,7 +252,10 @@ final class PermitScheduler {
     if (scope.parent != null) {
       waiter.innermostScope = innermost;
       waiter.tokenGeneration = innermost.sumTokenGenerations(scope.parent);
-      waiter.isProbe = innermost.health.hasFault() || scope.health.hasFault();
+      // A target's probe must not hold a healthy account's slot while it waits for other probes.
+      waiter.isProbe =
+          scope.health.hasFault()
+              || (innermost.health.hasFault() && !scope.getLimit().hasConcurrency());
       addWaiter(scope.parent, waiter, nowNs);
       return;
     }

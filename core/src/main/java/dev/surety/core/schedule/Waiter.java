@@ -29,7 +29,7 @@ final class Waiter extends IndexedHeap.Element implements PermitSource.Ticket {
   /** The sum of the token generations of those scopes when it took their tokens. */
   int tokenGeneration;
 
-  /** Whether one of those scopes had a fault then. */
+  /** Whether it waits in the class of probes, because one of those scopes had a fault then. */
   boolean isProbe;
 
   private final PermitScheduler scheduler;

@@ -336,6 +336,32 @@ class ProviderFaultTest extends SchedulingFixture {
   }
 
   @Test
+  void probeOfATargetDoesNotBlockItsAccountBehindOtherProbes() {
+    startCluster(1, createProvider(40).setAccountLimit(createConcurrencyLimit(1)));
+    var refusal = new Reply(EVIDENCE_KIND_MISCONFIGURED, 0.01);
+    lanes.provider =
+        request ->
+            request.account().startsWith("revoked")
+                ? refusal
+                : request.target().equals("failing") ? SERVER_ERROR : APPLIED;
+    lanes.addLane(0, "failing").account = "tenant";
+    time.runFor(60);
+    lanes.addBacklog(400, 1).forEach(lane -> lane.account = "revoked-" + lane.stream);
+    time.runFor(30);
+    lanes.addBacklog(5_000, 1).forEach(lane -> lane.account = lane.stream);
+
+    List<Lane> healthy = new ArrayList<>();
+    for (int index = 0; index < 45; index++) {
+      healthy.add(lanes.addLane(0, "healthy-" + index));
+      healthy.getLast().account = "tenant";
+      time.runFor(1);
+    }
+    time.runFor(5);
+
+    assertThat(SimulatedLanes.getLatencyQuantile(healthy, 1)).isLessThan(5);
+  }
+
+  @Test
   void misconfiguredAccountGetsProbesUntilItIsRepaired() {
     startCluster(3, createProvider(200));
     var refusal = new Reply(EVIDENCE_KIND_MISCONFIGURED, 0.01);
