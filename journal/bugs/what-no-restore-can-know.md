@@ -8,7 +8,6 @@ different answers. `docs/guarantees.md` states them as assumptions.
 | Settings, a secret or a processor's version were changed and changed back, or the restore set them back | The request went to the other account | It was never sent | Never send restored work |
 | A clock erred by over 10 minutes | A timer that is due tomorrow has fired | It has not | Doubt every stored timer, however distant |
 | Disk images start without `--restore` after a reboot | The cluster ran on after the images, and sent | All machines lost power at that moment | Pause every provider after each power loss, and doubt all work |
-| A token was revoked after the backup | Its holder must be refused | Nothing was revoked, and clients must go on | Refuse every token after a restore |
 | A cancel or rerun followed the backup | The obligation must not be sent | It must be sent | Never send restored work |
 
 Each of those policies breaks a promise in the second run, which is the usual one. Where a trace does exist, it is used: a witness shows an image until the machine reboots, and
@@ -33,11 +32,10 @@ The [follow-up of a resent obligation](keyed-charge-after-forgotten-rejection-re
 
 ## Safe policies that exist, but are not taken
 
-The README lists these three as open. They are choices, and no proofs that a fix is impossible.
+The README lists these two as open. They are choices, and no proofs that a fix is impossible. For revoked tokens, the safe policy [is taken](restore-revives-revoked-token.md).
 
 - **A lost event and a restored timer.** Withholding the output of every timer, outcome and emitted event that is recorded after the restore was tried. At least 19 test cases then failed, among them `timerThatIsDueSoonAfterTheRestoreIsSentUnderItsKey`:
   no restore could send such work, even with a lookup and nothing lost. It would still leave an open obligation that a lost event had superseded. It was undone.
-- **Revoked tokens.** Refusing every token but the root's until an operator confirms them would be safe. It needs a new operation, and stops every client and worker after each restore. It was not tried.
 - **Images.** After a restart without any witness, a lookup before the first send of older work would find the effect at a provider that still reports it. It needs a signal from the disk check to each leader,
   and a [failing lookup must not stall the sends](failing-lookups-block-resends.md) after each power loss. It was not tried.
 

@@ -281,6 +281,11 @@ public final class AdminClient {
             .withoutRepeat());
   }
 
+  /** Makes a token from before a restore or forced recovery valid again. */
+  public JsonNode confirmToken(String name) {
+    return transport.fetchJson(Request.create("POST", "tokens", name, "confirm"));
+  }
+
   public JsonNode revokeToken(String name) {
     return transport.fetchJson(Request.create("DELETE", "tokens", name).withoutRepeat());
   }

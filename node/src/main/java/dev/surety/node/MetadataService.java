@@ -12,7 +12,10 @@ public interface MetadataService {
   /** Returns the local copy, which may be slightly behind. Its version is 0 until there is one. */
   ClusterMetadata getMetadata();
 
-  /** Whether the local copy has every change that is more than a few seconds old. */
+  /**
+   * Whether the local copy has every change that is more than a few seconds old, and any recovery
+   * that this start calls for.
+   */
   boolean isCopyRecent();
 
   /**

@@ -14,6 +14,7 @@ import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.MemberState;
 import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.NodeStatus;
 import dev.surety.protocol.OutcomeCursor;
 import dev.surety.protocol.SetMemberState;
 import java.io.IOException;
@@ -28,6 +29,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -251,30 +253,123 @@ class RecoveryHistoryTest {
   }
 
   @Test
-  @ExpectedToFail("The backup has no trace of the revocation")
   void refusesATokenThatWasRevokedAfterTheBackup() throws Exception {
     cluster.keepsApiPorts = true;
     cluster.startNodes("a");
-    String url = "http://127.0.0.1:" + cluster.apiPorts.get("a");
-    try (SuretyClient root = SuretyClient.builder(url).token("test-token").build()) {
-      String secret =
-          root.getAdmin()
-              .createToken("revoked", List.of("append"), null, null)
-              .get("token")
-              .asText();
+    try (SuretyClient root = createRootClient()) {
+      String revoked = createToken(root, "revoked");
+      String kept = createToken(root, "kept");
       cluster.stopAll();
       cluster.runScript("cp -a a copy");
       cluster.startNodes("a");
+      assertThat(appendWithToken(revoked).statusCode()).isEqualTo(200);
       root.getAdmin().revokeToken("revoked");
       cluster.stopAll();
 
       cluster.runScript("rm -r a && mv copy a");
       cluster.startNodes("a");
 
-      try (SuretyClient holder = SuretyClient.builder(url).token(secret).build()) {
-        assertThatThrownBy(() -> holder.append("s", NewEvent.of("a", "t", 0)))
-            .isInstanceOf(SuretyException.class);
+      assertUnconfirmed(revoked);
+      assertUnconfirmed(kept);
+      assertThat(sendWithToken(revoked, "/metrics", null).statusCode()).isEqualTo(503);
+      assertThat(root.getAdmin().listTokens().findValuesAsText("confirmed"))
+          .containsExactly("false", "false");
+      assertThat(appendWithToken(createToken(root, "new")).statusCode()).isEqualTo(200);
+      assertThatThrownBy(() -> root.getAdmin().confirmToken("unknown"))
+          .isInstanceOf(SuretyException.class)
+          .hasMessageContaining("no token is named");
+
+      root.getAdmin().confirmToken("kept");
+      assertThat(root.getAdmin().confirmToken("kept").get("confirmed").asBoolean()).isTrue();
+      cluster.stopAll();
+      cluster.startNodes("a");
+
+      assertThat(appendWithToken(kept).statusCode()).isEqualTo(200);
+      assertUnconfirmed(revoked);
+      root.getAdmin().revokeToken("revoked");
+      assertThat(appendWithToken(revoked).statusCode()).isEqualTo(401);
+    }
+  }
+
+  @Test
+  void refusesATokenWhileTheRestoreWaitsForANode() throws Exception {
+    cluster.keepsApiPorts = true;
+    cluster.startCluster("a", "b", "c");
+    try (SuretyClient root = createRootClient()) {
+      String secret = createToken(root, "restored");
+      cluster.stopAll();
+      cluster.runScript("for id in a b c; do cp -a $id copy && rm -r $id && mv copy $id; done");
+
+      cluster.startNode("a");
+      cluster.startNode("b");
+      cluster.waitUntil(
+          "a has the status of b",
+          () ->
+              cluster.getNode("a").status().collectStatuses().join().stream()
+                      .filter(NodeStatus::getReachable)
+                      .count()
+                  == 2);
+      // The lease follows the status by one task, so one request could precede it.
+      for (int index = 0; index < 20; index++) {
+        assertThat(sendWithToken(secret, "/v1/tokens", null).statusCode()).isEqualTo(503);
       }
+
+      cluster.startNodes("c");
+      assertUnconfirmed(secret);
+    }
+  }
+
+  @Test
+  void refusesATokenAfterAForcedRecoveryUntilItIsConfirmed() throws Exception {
+    cluster.keepsApiPorts = true;
+    cluster.startCluster("a", "b", "c");
+    try (SuretyClient root = createRootClient()) {
+      String secret = createToken(root, "recovered");
+      cluster.stopAll();
+
+      cluster.startNode("a", "--force-recovery=a");
+      cluster.waitUntilReady();
+
+      assertUnconfirmed(secret);
+      root.getAdmin().confirmToken("recovered");
+      assertThat(appendWithToken(secret).statusCode()).isEqualTo(200);
+    }
+  }
+
+  private SuretyClient createRootClient() {
+    return SuretyClient.builder("http://127.0.0.1:" + cluster.apiPorts.get("a"))
+        .token("test-token")
+        .build();
+  }
+
+  private static String createToken(SuretyClient root, String name) {
+    return root.getAdmin().createToken(name, List.of("admin"), null, null).get("token").asText();
+  }
+
+  private void assertUnconfirmed(String secret) throws Exception {
+    HttpResponse<String> response = appendWithToken(secret);
+    assertThat(response.statusCode()).isEqualTo(503);
+    assertThat(response.body()).contains("surety tokens confirm");
+  }
+
+  private HttpResponse<String> appendWithToken(String secret) throws Exception {
+    return sendWithToken(
+        secret, "/v1/streams/s/events", "{\"id\":\"a\",\"type\":\"t\",\"data\":0}");
+  }
+
+  /** Sends a GET to node a, or a POST if {@code body} is not null. */
+  private HttpResponse<String> sendWithToken(String secret, String path, @Nullable String body)
+      throws Exception {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + cluster.apiPorts.get("a") + path))
+            .header("Authorization", "Bearer " + secret);
+    if (body != null) {
+      request
+          .header("Content-Type", "application/json")
+          .POST(HttpRequest.BodyPublishers.ofString(body));
+    }
+    try (var client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
     }
   }
 

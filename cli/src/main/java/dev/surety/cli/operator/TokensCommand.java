@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** Manages tokens. A new secret is the only thing on standard output, so it can be redirected. */
-@Command(name = "tokens", description = "Create, list, rotate or revoke tokens.")
+@Command(name = "tokens", description = "Create, list, rotate, confirm or revoke tokens.")
 public final class TokensCommand {
   @Spec private CommandSpec command;
 
@@ -89,6 +89,22 @@ public final class TokensCommand {
         });
   }
 
+  @Command(
+      name = "confirm",
+      description = "Accept tokens again after a restore or forced recovery.")
+  void confirmTokens(
+      @Mixin Connection connection,
+      @Parameters(paramLabel = "NAME", arity = "1..*") List<String> names)
+      throws IOException {
+    connection.runCommand(
+        (client, output) -> {
+          for (String name : names) {
+            client.getAdmin().confirmToken(name);
+            output.printNotice("Confirmed token " + name);
+          }
+        });
+  }
+
   private static void printSecret(Output output, JsonNode token) {
     output.printResult(token, () -> output.printLine(token.path("token").asText()));
   }
@@ -101,7 +117,8 @@ public final class TokensCommand {
             createColumn("SCOPES", "scopes"),
             createColumn("STREAM PREFIX", "stream_prefix"),
             createColumn("CREATED", "created_at"),
-            createColumn("EXPIRES", "expires_at")),
+            createColumn("EXPIRES", "expires_at"),
+            createColumn("CONFIRMED", "confirmed")),
         "No scoped tokens");
   }
 }

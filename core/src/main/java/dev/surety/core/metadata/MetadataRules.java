@@ -116,6 +116,7 @@ public final class MetadataRules {
       case ROTATE_TOKEN ->
           TokenRules.rotateToken(next, command.getRotateToken(), command.getFeatureVersion());
       case REVOKE_TOKEN_ID -> TokenRules.revokeToken(next, command.getRevokeTokenId());
+      case CONFIRM_TOKEN_ID -> TokenRules.confirmToken(next, command.getConfirmTokenId());
       case ANNOUNCE_MEMBER -> MemberRules.announceMember(next, command.getAnnounceMember());
       case SET_MEMBER_STATE -> MemberRules.setState(next, command.getSetMemberState());
       case REMOVE_MEMBER_ID -> MemberRules.removeMember(next, command.getRemoveMemberId());

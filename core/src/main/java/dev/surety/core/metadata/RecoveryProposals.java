@@ -78,6 +78,7 @@ public final class RecoveryProposals {
         .setRecoveryCount(usedCount);
     raiseFeatureVersion(
         next, command.getFeatureVersionsMap(), recovery.getPlacedGroupsMap().keySet());
+    TokenRules.markUnconfirmed(next);
     command.setNewestMetadata(next);
   }
 
@@ -137,6 +138,7 @@ public final class RecoveryProposals {
           .setFeatureVersion(
               Math.max(FeatureVersions.SECOND, base.getConfiguration().getFeatureVersion()));
     }
+    TokenRules.markUnconfirmed(next);
     command.setNewestMetadata(next);
   }
 

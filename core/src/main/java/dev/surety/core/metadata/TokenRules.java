@@ -67,6 +67,21 @@ final class TokenRules {
     }
   }
 
+  /**
+   * A recovery may have lost the revocation or rotation of any token. Before feature version 2, no
+   * command could confirm a token, and nodes of the previous release would accept it anyway.
+   */
+  static void markUnconfirmed(ClusterMetadata.Builder state) {
+    if (FeatureVersions.getCommitted(state.getConfiguration()) >= FeatureVersions.SECOND) {
+      state.getTokensBuilderList().forEach(token -> token.setUnconfirmed(true));
+    }
+  }
+
+  static void confirmToken(ClusterMetadata.Builder state, String id) {
+    int index = MetadataRules.requireIndex(state.getTokensList(), TokenRecord::getId, id, "token");
+    state.getTokensBuilder(index).clearUnconfirmed();
+  }
+
   /** An unknown id is accepted, because the command may be a repetition. */
   static void revokeToken(ClusterMetadata.Builder state, String id) {
     int index = MetadataRules.findIndex(state.getTokensList(), TokenRecord::getId, id);

@@ -14,6 +14,7 @@ import dev.surety.protocol.RecordRecovery;
 import dev.surety.protocol.RecordRestore;
 import dev.surety.protocol.SetProviderPaused;
 import dev.surety.protocol.SurvivorDisk;
+import dev.surety.protocol.TokenRecord;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -142,6 +143,28 @@ class RecoveryProposalsTest {
         .getPaused();
   }
 
+  @Test
+  void eachRestoreRequiresOneConfirmationOfAToken() {
+    ClusterMetadata restored = restore(addToken(createCluster(2, 2)), createRestore(1));
+    assertThat(restored.getTokens(0).getUnconfirmed()).isTrue();
+
+    ClusterMetadata confirmed =
+        applyCommand(restored, MetadataCommand.newBuilder().setConfirmTokenId("t"));
+
+    assertThat(restore(confirmed, createRestore(1)).getTokens(0).getUnconfirmed()).isFalse();
+    assertThat(restore(confirmed, createRestore(2)).getTokens(0).getUnconfirmed()).isTrue();
+  }
+
+  @Test
+  void restoreMarksTokensOnlyIfEveryNodeCanConfirmThem() {
+    ClusterMetadata backup = addToken(createCluster(1, 1));
+    RecordRestore.Builder command = createRestore(1).putFeatureVersions("a", 2);
+
+    assertThat(restore(backup, command).getTokens(0).getUnconfirmed()).isFalse();
+    assertThat(restore(backup, command.putFeatureVersions("b", 2)).getTokens(0).getUnconfirmed())
+        .isTrue();
+  }
+
   private ClusterMetadata createCluster(int firstVersion, int secondVersion) {
     var cluster =
         CreateCluster.newBuilder()
@@ -152,6 +175,11 @@ class RecoveryProposalsTest {
     return applyCommand(
         ClusterMetadata.getDefaultInstance(),
         MetadataCommand.newBuilder().setCreateCluster(cluster));
+  }
+
+  private ClusterMetadata addToken(ClusterMetadata state) {
+    return applyCommand(
+        state, MetadataCommand.newBuilder().setCreateToken(TokenRecord.newBuilder().setId("t")));
   }
 
   private ClusterMetadata restore(ClusterMetadata state, RecordRestore.Builder command) {

@@ -29,12 +29,19 @@ public final class Authenticator {
     this.wallClockMs = wallClockMs;
   }
 
+  /** The caller must refuse a result that is {@link Principal#unconfirmed}. */
   public @Nullable Principal findPrincipal(String token) {
     return findByDigest(Secrets.computeDigest(token));
   }
 
-  public boolean isValid(Principal principal) {
-    return findByDigest(principal.secretDigest()) != null;
+  /** Returns the current state of {@code principal}, or null if it is revoked or has expired. */
+  public @Nullable Principal refreshPrincipal(Principal principal) {
+    return findByDigest(principal.secretDigest());
+  }
+
+  private boolean isValid(Principal principal) {
+    Principal current = refreshPrincipal(principal);
+    return current != null && !current.unconfirmed();
   }
 
   public synchronized void setRootTokens(List<String> tokens) {
@@ -103,7 +110,15 @@ public final class Authenticator {
     Set<TokenScope> rootScopes = Set.of(TokenScope.TOKEN_SCOPE_ADMIN);
     for (String token : rootTokens) {
       ByteString digest = Secrets.computeDigest(token);
-      index.put(digest, new Principal(Principal.ROOT_NAME, rootScopes, "", digest, Long.MAX_VALUE));
+      index.put(
+          digest,
+          new Principal(
+              Principal.ROOT_NAME,
+              rootScopes,
+              "",
+              digest,
+              Long.MAX_VALUE,
+              /* unconfirmed= */ false));
     }
     principals = index;
     terminateInvalidSessions();
@@ -115,7 +130,13 @@ public final class Authenticator {
       Set<TokenScope> scopes = Set.copyOf(token.getScopesList());
       index.put(
           digest,
-          new Principal(token.getName(), scopes, token.getStreamPrefix(), digest, expiresAtMs));
+          new Principal(
+              token.getName(),
+              scopes,
+              token.getStreamPrefix(),
+              digest,
+              expiresAtMs,
+              token.getUnconfirmed()));
     }
   }
 }

@@ -9,13 +9,15 @@ import java.util.Set;
  *
  * @param name the token's name, which is recorded as the operator of an action
  * @param streamPrefix empty if the token is valid for every stream
+ * @param unconfirmed whether the token predates a recovery, and no operator has confirmed it since
  */
 public record Principal(
     String name,
     Set<TokenScope> scopes,
     String streamPrefix,
     ByteString secretDigest,
-    long expiresAtMs) {
+    long expiresAtMs,
+    boolean unconfirmed) {
   /** The name of the tokens in the token file. */
   public static final String ROOT_NAME = "root";
 

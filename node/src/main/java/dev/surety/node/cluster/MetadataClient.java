@@ -10,6 +10,7 @@ import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.MetadataResponse;
+import dev.surety.protocol.ReplicaStatus;
 import dev.surety.raft.PeerNetwork;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,7 @@ final class MetadataClient implements MetadataService {
   private final MetadataCopy copy;
   private final ReplicaSet replicas;
   private final int startRecoveryCount;
+  private volatile boolean hasSeenPartitionLeader;
 
   MetadataClient(PeerNetwork network, ClusterView view, MetadataCopy copy, ReplicaSet replicas) {
     this.network = network;
@@ -50,7 +52,25 @@ final class MetadataClient implements MetadataService {
 
   @Override
   public boolean isCopyRecent() {
-    return view.metadataLease.isValid(copy.get(), System.nanoTime());
+    return isRecoveryRuledOut() && view.metadataLease.isValid(copy.get(), System.nanoTime());
+  }
+
+  /**
+   * Whether the copy lacks no recovery that this start calls for. Restored nodes confirm each
+   * other's leases, but no partition elects a leader until the recovery is recorded.
+   */
+  private boolean isRecoveryRuledOut() {
+    if (!hasSeenPartitionLeader) {
+      int recoveryCount = copy.get().getConfiguration().getRecoveryCount();
+      if (view.listReachable().stream()
+          .filter(
+              node -> MetadataRules.getRecoveryCount(node.getMetadataVersion()) == recoveryCount)
+          .flatMap(node -> node.getReplicasList().stream())
+          .anyMatch(ReplicaStatus::getLeading)) {
+        hasSeenPartitionLeader = true;
+      }
+    }
+    return hasSeenPartitionLeader;
   }
 
   @Override

@@ -98,14 +98,13 @@ final class Exchange {
     if (!getPrincipal().isRoot()) {
       if (!api.backend().metadata().isCopyRecent()) {
         throw new ApiException(
-            503, "This node has not heard from a majority, and cannot verify the token");
+            503,
+            "This node is starting or has not heard from a majority, and cannot verify the token");
       }
       // The listener may not have seen the copy yet.
       api.authenticator().updateScopedTokens(api.backend().metadata().getMetadata());
     }
-    if (!api.authenticator().isValid(getPrincipal())) {
-      throw Router.createTokenRefusal();
-    }
+    Router.requireUsable(api.authenticator().refreshPrincipal(getPrincipal()));
   }
 
   /** The metrics count a request with several results by the highest {@code status}. */

@@ -153,18 +153,27 @@ final class Router implements RequestHandler {
     }
     Principal principal =
         api.authenticator().findPrincipal(header.substring(BEARER.length()).strip());
-    if (principal != null) {
-      return principal;
-    }
     // A 401 is final for a client, so it is not given while this node may lack the token's record.
-    if (header.contains("surety_") && api.backend().status().getNotReadyReason() != null) {
+    if (principal == null
+        && header.contains("surety_")
+        && api.backend().status().getNotReadyReason() != null) {
       throw new ApiException(503, "This node is not ready, and cannot verify the token yet");
     }
-    throw createTokenRefusal();
+    return requireUsable(principal);
   }
 
-  static ApiException createTokenRefusal() {
-    return new ApiException(401, "authorization: the token is unknown, revoked or expired");
+  /** An unconfirmed token gets 503, so that its clients and workers retry until it is confirmed. */
+  static Principal requireUsable(@Nullable Principal principal) {
+    if (principal == null) {
+      throw new ApiException(401, "authorization: the token is unknown, revoked or expired");
+    }
+    if (principal.unconfirmed()) {
+      throw new ApiException(
+          503,
+          "authorization: token \"%s\" predates a restore or forced recovery, and waits for \"surety tokens confirm\""
+              .formatted(principal.name()));
+    }
+    return principal;
   }
 
   private static void authorizeRequest(Route route, Exchange exchange) {

@@ -14,9 +14,10 @@ import dev.surety.protocol.TokenScope;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 
-/** Creates, lists, rotates and revokes scoped tokens. A token's name is also its id. */
+/** Creates, lists, rotates, confirms and revokes scoped tokens. A token's name is also its id. */
 final class TokenRoutes {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@-]{0,127}");
   private static final long MAX_DURATION_SECONDS = Duration.ofDays(3650).toSeconds();
@@ -39,6 +40,7 @@ final class TokenRoutes {
         Route.get("/v1/tokens", Access.ADMIN, this::listTokens),
         Route.post("/v1/tokens", Access.ADMIN, this::createToken),
         Route.post("/v1/tokens/{name}/rotate", Access.ADMIN, this::rotateToken),
+        Route.post("/v1/tokens/{name}/confirm", Access.ADMIN, this::confirmToken),
         Route.delete("/v1/tokens/{name}", Access.ADMIN, this::revokeToken));
   }
 
@@ -124,13 +126,33 @@ final class TokenRoutes {
     exchange.whenComplete(
         api.readCurrentMetadata(),
         metadata -> {
-          if (metadata.getTokensList().stream().noneMatch(token -> token.getId().equals(name))) {
-            throw new ApiException(404, "name: no token is named " + Refusals.quoteValue(name));
-          }
+          requireToken(metadata, name);
           exchange.sendJson(
               api.submitCommand(exchange, MetadataCommand.newBuilder().setRevokeTokenId(name)),
               TokenRoutes::writeTokens);
         });
+  }
+
+  private void confirmToken(Exchange exchange) {
+    String name = getName(exchange);
+    // Only a cluster with feature version 2, which the command needs, has unconfirmed tokens.
+    exchange.whenComplete(
+        api.readCurrentMetadata(),
+        metadata ->
+            exchange.sendJson(
+                requireToken(metadata, name).getUnconfirmed()
+                    ? api.submitCommand(
+                        exchange, MetadataCommand.newBuilder().setConfirmTokenId(name))
+                    : CompletableFuture.completedFuture(metadata),
+                (json, result) -> writeToken(json, requireToken(result, name))));
+  }
+
+  private static TokenRecord requireToken(ClusterMetadata metadata, String name) {
+    return metadata.getTokensList().stream()
+        .filter(token -> token.getId().equals(name))
+        .findAny()
+        .orElseThrow(
+            () -> new ApiException(404, "name: no token is named " + Refusals.quoteValue(name)));
   }
 
   private static String getName(Exchange exchange) {
@@ -170,5 +192,6 @@ final class TokenRoutes {
     Json.writeTime(json, "created_at", token.getCreatedAtMs());
     Json.writeTime(json, "expires_at", token.getExpiresAtMs());
     Json.writeTime(json, "previous_secret_expires_at", token.getPreviousExpiresAtMs());
+    json.writeBooleanField("confirmed", !token.getUnconfirmed());
   }
 }

@@ -410,6 +410,7 @@ components:
         created_at: {$ref: "#/components/schemas/Time"}
         expires_at: {$ref: "#/components/schemas/Time"}
         previous_secret_expires_at: {$ref: "#/components/schemas/Time"}
+        confirmed: {type: boolean, description: False from a restore or forced recovery until its confirmation. Its requests then get 503}
         token: {type: string, description: The secret. Only a creation and a rotation return it}
 paths:
   /v1/appends:
@@ -855,6 +856,13 @@ paths:
       x-scope: admin
       requestBody: {content: {application/json: {schema: {type: object, properties: {grace_seconds: {type: integer, minimum: 0, default: 3600}}}}}}
       responses: *tokenResponses
+  /v1/tokens/{name}/confirm:
+    parameters: *name
+    post:
+      operationId: confirmToken
+      summary: Accept a token again after a restore or forced recovery
+      x-scope: admin
+      responses: {"200": {description: The token, content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}}, default: *problem}
   /v1/worker:
     get:
       operationId: connectWorker
