@@ -21,8 +21,19 @@ A provider without a lookup answers 202, and replays that under the key. It fini
 observed the request exactly once, which is true in both. The only other true outcome is `outcome_unknown` for every request to such a receiver, each after a day of a blocked lane.
 A provider that would replay its final answer could be asked again, but nothing in its contract says so. Asking for any fixed time would not help either, since the work can be dropped just after it. It has to answer `"state":"pending"`.
 
-**Not fixed, and no change was tried.** Fulfilling a 202 only if a setting allows it would stop every existing webhook receiver that answers 202, which 0.2.0 documents as applied.
-The opposite setting would only give `outcome_unknown` for each request. `HttpConnectorTest.takesNoBareAcceptanceForAFinishedEffect` is expected to fail.
+**A fix was built, and undone.** It made every 202 without a final `state` pending, unless the new setting `accepted_is_applied: true` kept the old rule.
+`HttpConnectorTest.takesNoBareAcceptanceForAFinishedEffect` then passed, and the row `SEND, 202, , APPLIED` of `readsTheDocumentedResponses` failed. A real node ran three obligations in one lane of each mock provider, for 30 s:
+
+| Provider | 0.2.0 | With the fix |
+|---|---|---|
+| Has keys, answers 202, and replays `declined` after 1 s | 3 `fulfilled`, wrongly | 3 `declined`, after 15 sends |
+| Has keys, and always answers 202, like a webhook receiver | 3 `fulfilled`, after 3 sends | No outcome. The first was sent 10 times, and the others never |
+| Has no keys, and always answers 202 | 3 `fulfilled` | 3 `outcome_unknown` |
+| Has keys, always answers 202, and has the setting | `providers apply` refuses the key | 3 `fulfilled`, after 3 sends |
+
+So a fix is possible, and only the first provider gains from it. The next two follow the manual of 0.2.0, and would stop working until they got the setting, which 0.2.0 does not accept ahead of the upgrade.
+With the setting they have this bug again, and without it no success is ever recorded, so they gain nothing either way. The first provider gets its true outcome today by answering `"state":"pending"`.
+The opposite default would break nobody, but would leave the bug as it is, and was not built. The test is still expected to fail.
 
 The cases that can be told apart are fixed: a 202 is pending if the contract has `abort`, and unknown if it has a `state` that is no known success.
 `HttpConnectorTest.asksAProviderThatCanTellInsteadOfGuessing` shows the first.
