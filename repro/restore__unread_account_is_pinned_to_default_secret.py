@@ -3,7 +3,7 @@
 
 1. A provider has a default token, and 1,000 accounts with tokens of their own. Leaders read 16 accounts a second.
 2. The backup, taken in the first minute, has unsent charges for 10 of the accounts.
-3. The backup is restored, and the provider is resumed. No secret or setting has ever changed.
+3. The backup is restored, and the provider is repinned and resumed. No secret or setting has ever changed.
 
 Expected: each charge is fulfilled. With --without-trigger, the provider has no default token.
 """
@@ -59,6 +59,8 @@ with create_cluster() as cluster:
     cluster.restore_nodes([1])
     start_node()
     require_precondition(cluster.get_recovery_count() > 0, "the restore is detected")
+    repin = cluster.run_command("providers", "repin", "payments")
+    require_precondition(repin.returncode == 0, f"the repin succeeds: {repin.stderr}")
     cluster.resume_provider("payments")
     wait_until(lambda: len(read_records(support.SETTLED)) == len(USED_ACCOUNTS), 20)
     outcomes = [data["outcome"] for data in read_records(support.SETTLED)]

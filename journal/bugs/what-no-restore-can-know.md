@@ -36,8 +36,7 @@ The README lists these two as open. They are choices, and no proofs that a fix i
 
 - **A lost event and a restored timer.** Withholding the output of every timer, outcome and emitted event that is recorded after the restore was tried. At least 19 test cases then failed, among them `timerThatIsDueSoonAfterTheRestoreIsSentUnderItsKey`:
   no restore could send such work, even with a lookup and nothing lost. It would still leave an open obligation that a lost event had superseded. It was undone.
-- **Images.** After a restart without any witness, a lookup before the first send of older work would find the effect at a provider that still reports it. It needs a signal from the disk check to each leader,
-  and a [failing lookup must not stall the sends](failing-lookups-block-resends.md) after each power loss. It was not tried.
+- **Images.** A lookup before the first send of older work [was tried, and undone](images-without-restore-repeat-keyless-effects.md).
 
 ## Why the safe policies do not help
 

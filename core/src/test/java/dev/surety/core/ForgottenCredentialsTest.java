@@ -8,6 +8,8 @@ import dev.surety.core.port.ProviderCall;
 import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.BulkAction;
 import dev.surety.protocol.BulkRequest;
+import dev.surety.protocol.CallKind;
+import dev.surety.protocol.Contract;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.OperatorRequest;
@@ -20,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restored work is pinned to the secrets of the backup. */
 class ForgottenCredentialsTest {
@@ -136,19 +137,73 @@ class ForgottenCredentialsTest {
     assertThat(fixture.getObligation("s", 1).hasOpen()).isEqualTo(!isConfirmed);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, true, 1", "true, false, 1", "false, false, 1", "true, true, 2"})
+  void workOfAnUnreadAccountIsNotSentWithAReplacedSecret(
+      boolean isProcessed, boolean isReadBeforeResume, int restoreCount) {
+    fixture.workerResponds = isProcessed;
+    appendForUnreadAccount();
+    if (isReadBeforeResume) {
+      fixture.fingerprintReadExecutor = Runnable::run;
+    }
+    for (int count = 0; count < restoreCount; count++) {
+      restoreWithSecret(2);
+    }
+
+    resumeWork();
+    assertThat(fixture.calls).extracting(ProviderCall::credentialFingerprint).doesNotContain(2L);
+    assertThat(fixture.getObligation("s", 1).getOutdatedSettings()).isTrue();
+
+    assertThat(fixture.operate("s", OperatorRequest.newBuilder().setRepinOffset(1)).hasError())
+        .isFalse();
+    fixture.advanceTime(Duration.ofSeconds(10));
+    assertThat(fixture.getObligation("s", 1).hasOpen()).isFalse();
+  }
+
   @Test
-  @ExpectedToFail("The backup has no hash of the account's secret")
-  void workOfAnUnreadAccountIsNotSentWithAReplacedSecret() {
-    fixture.partition.stopLeading();
-    fixture.credentialFingerprint = 0;
-    fixture.clearStore();
-    fixture.restart();
-    fixture.append("s", createEvent("a", "t"));
+  void absenceUnderAReplacedSecretAllowsNoSendForAnUnreadAccount() {
+    fixture.changeProvider(
+        provider ->
+            provider.setContract(
+                Contract.newBuilder().setLookupLagMs(0).setRequestLifetimeMs(1_000)));
+    fixture.provider =
+        call ->
+            call.credentialFingerprint() == 0 || call.credentialFingerprint() == 2
+                ? EvidenceKind.EVIDENCE_KIND_ABSENT
+                : EvidenceKind.EVIDENCE_KIND_MISCONFIGURED;
+    appendForUnreadAccount();
     restoreWithSecret(2);
 
     resumeWork();
+    fixture.advanceTime(Duration.ofMinutes(1));
 
-    assertThat(fixture.getObligation("s", 1).hasOpen()).isTrue();
+    assertThat(fixture.calls)
+        .extracting(ProviderCall::kind)
+        .containsOnly(CallKind.CALL_KIND_LOOKUP);
+    assertThat(fixture.getObligation("s", 1).getOutdatedSettings()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void confirmedSecretOfAnUnreadAccountIsUsed(boolean isProcessed) {
+    fixture.workerResponds = isProcessed;
+    appendForUnreadAccount();
+    restoreWithSecret(2);
+
+    confirmSecret(BulkRequest.newBuilder());
+    resumeWork();
+
+    assertThat(fixture.calls).extracting(ProviderCall::credentialFingerprint).containsExactly(2L);
+  }
+
+  @Test
+  void accountWithoutAPinnedSecretNeedsNoRepin() {
+    appendForUnreadAccount();
+    restoreWithSecret(0);
+
+    resumeWork();
+
+    assertThat(fixture.getObligation("s", 1).hasOpen()).isFalse();
   }
 
   @Test
@@ -213,9 +268,10 @@ class ForgottenCredentialsTest {
     fixture.restart();
     restoreWithSecret(2);
 
+    confirmSecret(BulkRequest.newBuilder().setAccount(""));
     resumeWork();
 
-    assertThat(fixture.getObligation("s", 1).hasOpen()).isEqualTo(!hasSettings);
+    assertThat(fixture.getObligation("s", 1).hasOpen()).isEqualTo(hasSettings);
   }
 
   @Test
@@ -235,6 +291,15 @@ class ForgottenCredentialsTest {
     fixture.advanceTime(Duration.ofSeconds(10));
 
     assertThat(fixture.entryCount).isEqualTo(entryCount);
+  }
+
+  /** Starts with an empty store, and no periodic read of a secret finishes. */
+  private void appendForUnreadAccount() {
+    fixture.partition.stopLeading();
+    fixture.fingerprintReadExecutor = read -> {};
+    fixture.clearStore();
+    fixture.restart();
+    fixture.append("s", createEvent("a", "t"));
   }
 
   private void restoreWithSecret(long fingerprint) {

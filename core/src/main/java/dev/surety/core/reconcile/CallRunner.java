@@ -17,6 +17,7 @@ import dev.surety.core.port.ProviderGateway;
 import dev.surety.core.port.RefusalLog;
 import dev.surety.core.record.AbridgedResults;
 import dev.surety.core.state.CommandResult;
+import dev.surety.core.state.CredentialHistory;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Attempt;
@@ -33,6 +34,7 @@ import dev.surety.protocol.ObligationId;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.RecordCredentials;
 import dev.surety.protocol.RecordEvidence;
 import dev.surety.protocol.RecordProgress;
 import dev.surety.protocol.RefusalScope;
@@ -135,6 +137,13 @@ final class CallRunner {
       lanes.markLane(lane);
       return;
     }
+    if (command.hasOffset()) {
+      OpenObligation head =
+          state.getOpenObligation(new StreamKeys(lane.id.stream()), command.getOffset());
+      if (recordMissingFingerprint(lane, head, fingerprint, permit)) {
+        return;
+      }
+    }
     command
         .setCredentialFingerprint(fingerprint)
         .setProviderVersion(context.getFingerprintVersion(lane.id.provider()));
@@ -172,9 +181,14 @@ final class CallRunner {
     ProviderDefinition current = state.getCurrentProvider(lane.id.provider());
     long triedVersion = decision.verifiesSettings() ? current.getVersion() : 0;
     long fingerprint =
-        EffectRules.isPinned(obligation) && !decision.verifiesSettings()
+        EffectRules.isPinned(obligation)
+                && !decision.verifiesSettings()
+                && !CredentialHistory.lacksFingerprint(state, obligation)
             ? EffectRules.getPinnedFingerprint(obligation)
             : context.getCurrentFingerprint(obligation);
+    if (recordMissingFingerprint(lane, obligation, fingerprint, permit)) {
+      return;
+    }
     if (kind == CallKind.CALL_KIND_SEND) {
       fingerprint = ProviderGateway.UNREADABLE_CREDENTIALS;
     }
@@ -213,6 +227,34 @@ final class CallRunner {
       permit.cancel(); // The record is unreadable. The provider's budget outlives this replica.
       throw e;
     }
+  }
+
+  /**
+   * Replaces a call that would use a secret that no leader has recorded, for a forgotten attempt.
+   * Returns whether it did, in which case {@code permit} is cancelled.
+   */
+  private boolean recordMissingFingerprint(
+      Lane lane, OpenObligation obligation, long fingerprint, Permit permit) {
+    if (fingerprint == 0
+        || fingerprint == ProviderGateway.UNREADABLE_CREDENTIALS
+        || !CredentialHistory.lacksFingerprint(state, obligation)) {
+      return false;
+    }
+    permit.cancel();
+    String owner =
+        CredentialHistory.selectSecretOwner(state.getProvider(obligation), obligation.getAccount());
+    RecordCredentials.Builder command =
+        RecordCredentials.newBuilder()
+            .setProvider(obligation.getProvider())
+            .setAccount(owner)
+            .setFingerprint(fingerprint);
+    lane.pendingCount++;
+    context
+        .batcher()
+        .submit(
+            Command.newBuilder().setRecordCredentials(command),
+            result -> lanes.finishOperation(lane));
+    return true;
   }
 
   /** Returns false if a later command of the same entry has closed the attempt. */

@@ -47,9 +47,6 @@ final class ConfigurationApplier {
     if (old.getFeatureVersion() < FeatureVersions.SECOND
         && configuration.getFeatureVersion() >= FeatureVersions.SECOND) {
       header.setSecondVersionAtMs(nowMs);
-      if (offered.getRecoveryCount() > old.getRecoveryCount()) {
-        header.setUnhashedRecoveryCount(old.getRecoveryCount());
-      }
       if (old.getRecoveryCount() > 0 && !header.hasRecoveredProcessors()) {
         header.setRecoveredProcessors(ForgottenVersions.recordEarlierRecoveries(state.getHeader()));
       }

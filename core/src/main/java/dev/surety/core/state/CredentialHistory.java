@@ -6,6 +6,7 @@ import dev.surety.core.effect.ForgottenAttempts;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.ConfirmCredentials;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.RecordCredentials;
@@ -28,6 +29,18 @@ public final class CredentialHistory {
   /** Returns the fingerprint that is stored for the current recovery count, or 0. */
   public static long getFingerprint(PartitionState state, String provider, String account) {
     return getFingerprint(state, provider, account, state.getConfiguration().getRecoveryCount());
+  }
+
+  /**
+   * Whether {@code obligation} has a forgotten attempt that is pinned to no secret. Storing a
+   * fingerprint for its {@link #selectSecretOwner owner} pins it.
+   */
+  public static boolean lacksFingerprint(PartitionState state, OpenObligation obligation) {
+    return state.getConfiguration().getRecoveryCount() > 0
+        && state.getFeatureVersion() >= FeatureVersions.SECOND
+        && obligation.getSettingsVersion() == 0
+        && EffectRules.getPinnedFingerprint(obligation) == 0
+        && ForgottenAttempts.hasOpenAttempt(obligation);
   }
 
   static CommandResult applyCredentials(PartitionState state, RecordCredentials command) {
@@ -67,7 +80,8 @@ public final class CredentialHistory {
    */
   static long getForgottenFingerprint(PartitionState state, OpenObligation stored) {
     long pinned = EffectRules.getPinnedFingerprint(stored);
-    List<Long> recorded = listEarlierFingerprints(state, stored, stored.getRecoveryCount());
+    int firstCount = lacksFingerprint(state, stored) ? 0 : stored.getRecoveryCount();
+    List<Long> recorded = listEarlierFingerprints(state, stored, firstCount);
     if (recorded.contains(AMBIGUOUS_CREDENTIALS)) {
       return AMBIGUOUS_CREDENTIALS;
     }
@@ -75,10 +89,16 @@ public final class CredentialHistory {
   }
 
   /**
-   * A leader can read another secret after {@code obligation} was pinned to that of the backup. An
-   * obligation that was repinned, or sent since the recovery, keeps its secret.
+   * A leader can read a first or another secret after {@code obligation} has accounted for the
+   * recovery. An obligation that was repinned, or sent since the recovery, keeps its secret.
    */
   static OpenObligation pinIfAmbiguous(PartitionState state, OpenObligation obligation) {
+    if (lacksFingerprint(state, obligation)) {
+      List<Long> recorded = listEarlierFingerprints(state, obligation, 0);
+      return recorded.isEmpty()
+          ? obligation
+          : obligation.toBuilder().setCredentialFingerprint(recorded.getLast()).build();
+    }
     if (state.getConfiguration().getRecoveryCount() == 0
         || obligation.getSettingsVersion() != 0
         || !ForgottenAttempts.isUnsentSinceRecovery(obligation)) {
@@ -92,18 +112,18 @@ public final class CredentialHistory {
 
   /**
    * Stores {@code current}, and {@code replacement} for each earlier count that had another secret.
-   * A backup of feature version 1 does not show its secret, which therefore counts as another.
+   * If no earlier count has a fingerprint, the backup's unknown secret counts as another.
    */
   private static void storeFingerprint(
       PartitionState state, String provider, String account, long current, long replacement) {
     int recoveryCount = state.getConfiguration().getRecoveryCount();
     state.store.put(createKey(provider, account, recoveryCount), Int64Value.of(current));
+    boolean hasEarlier = false;
     for (int count = 0; count < recoveryCount; count++) {
       long earlier = getFingerprint(state, provider, account, count);
-      boolean isUnhashed =
-          state.getHeader().hasUnhashedRecoveryCount()
-              && state.getHeader().getUnhashedRecoveryCount() == count;
-      if ((earlier != 0 || isUnhashed) && earlier != current) {
+      hasEarlier |= earlier != 0;
+      boolean isUnknown = !hasEarlier && count == recoveryCount - 1;
+      if (isUnknown || (earlier != 0 && earlier != current)) {
         state.store.put(createKey(provider, account, count), Int64Value.of(replacement));
       }
     }
@@ -120,7 +140,7 @@ public final class CredentialHistory {
   }
 
   /** An account without settings uses the provider's secrets, which have the empty name. */
-  private static String selectSecretOwner(ProviderDefinition provider, String account) {
+  public static String selectSecretOwner(ProviderDefinition provider, String account) {
     AccountDefinition definition = provider.getAccountsMap().get(account);
     return definition != null && definition.getSettingsCount() > 0 ? account : "";
   }
