@@ -7,7 +7,7 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Area | Suspicion |
 |---|---|
 | Replication | The scrub once found a divergent replica, after a hung disk, a snapshot install and power losses. That was on 0.2.0. [Twelve more runs and a search](bugs/scrub-found-a-divergent-replica.md) found no cause, and the harness was not ruled out |
-| Restore | In a cluster that was ever restored, `providers repin` reads all secrets of the provider on the event loop of each partition, which slow files would block. It skips an unreadable secret without an error, so that backlog waits |
+| Restore | After a restore, `providers repin` skips an unreadable secret without an error, so that backlog waits |
 | Restore | Withholding varies: 42 of 620, 279 of 407, 26 of 701 and 69 of 850 restored obligations ended as `outcome_unknown`, before the rules for shared keys and unfulfilled outcomes added more |
 | Restore | An operator's resubmit or retry after the restore can repeat the work of a forgotten rerun. A rolling backup during a drain, with one lost copy, once left a partition that asked for a forced recovery |
 | Effects | A takeover during an expiry of a million obligations once delayed other providers' effects by 55 s. With an account for each project, a provider-wide 429 or hang seems to be handled only account by account |

@@ -111,6 +111,7 @@ final class PartitionFixture
   long credentialFingerprint = 1;
 
   Executor fingerprintReadExecutor = Runnable::run;
+  int fingerprintReadCount;
 
   boolean peersReachable = true;
   boolean forwardingFails;
@@ -360,6 +361,7 @@ final class PartitionFixture
 
   @Override
   public long readCredentialFingerprint(ProviderDefinition definition, String account) {
+    fingerprintReadCount++;
     return definition.containsSettings("token") ? credentialFingerprint : 0;
   }
 
