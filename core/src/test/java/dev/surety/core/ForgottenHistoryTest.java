@@ -511,7 +511,9 @@ class ForgottenHistoryTest {
 
   /** The two partitions are the forgotten history and the restored one, at a single provider. */
   @Test
-  @ExpectedToFail("The restored data has no trace of a lost event")
+  @ExpectedToFail(
+      value = "The restored data has no trace of a lost event",
+      withExceptions = AssertionError.class)
   void timerDoesNotRepeatTheEffectOfALostEventThatCancelledIt() {
     Set<String> sentKeys = new HashSet<>();
     for (boolean isRestored : List.of(false, true)) {
@@ -533,7 +535,9 @@ class ForgottenHistoryTest {
 
   /** The two partitions are the forgotten history and the restored one, at a single provider. */
   @Test
-  @ExpectedToFail("The copy has another key than its original")
+  @ExpectedToFail(
+      value = "The copy has another key than its original",
+      withExceptions = AssertionError.class)
   void restoredOriginalDoesNotRepeatTheEffectOfAForgottenResubmit() {
     Set<String> appliedKeys = new HashSet<>();
     for (boolean isRestored : List.of(false, true)) {
@@ -581,7 +585,9 @@ class ForgottenHistoryTest {
 
   /** The provider has the effect, which the history after the images caused. */
   @Test
-  @ExpectedToFail("After a reboot, images are identical to disks that lost power")
+  @ExpectedToFail(
+      value = "After a reboot, images are identical to disks that lost power",
+      withExceptions = AssertionError.class)
   void imagesThatStartWithoutTheRestoreOptionRepeatNoKeylessEffect() {
     createFixture(LOOKUP_ONLY);
     fixture.append("s", createEvent("a", "t"));

@@ -558,7 +558,9 @@ class MixedCodeTest extends OperatorTestBase {
   }
 
   @Test
-  @ExpectedToFail("See journal/bugs/restore-forgets-the-order-of-builds.md")
+  @ExpectedToFail(
+      value = "See journal/bugs/restore-forgets-the-order-of-builds.md",
+      withExceptions = AssertionError.class)
   void recognizesARollbackToABuildThatARestoreHasForgotten() {
     Worker first = deployWorker(new Worker(1, 0, 1, createEntries(1)));
     Worker second = deployWorker(new Worker(1, 0, 2, createEntries(2)));
@@ -571,7 +573,9 @@ class MixedCodeTest extends OperatorTestBase {
   }
 
   @Test
-  @ExpectedToFail("See journal/bugs/rebuild-of-idle-streams-delays-new-events.md")
+  @ExpectedToFail(
+      value = "See journal/bugs/rebuild-of-idle-streams-delays-new-events.md",
+      withExceptions = AssertionError.class)
   void newStreamDoesNotWaitForTheRebuildsOfMostIdleStreams() {
     int idleStreamCount = 2000;
     Worker first = deployWorker(new Worker(1, 0, 1, createCounter(1)));
