@@ -7,9 +7,9 @@ Runs 17 to 19 repeat 14 to 16 with the driver and the checker unchanged, but an 
 In all but run 12, a power loss really drops unsynced writes. The code was also read: see [replication and storage](audit-replication.md),
 [connectors, gateway and scheduler](audit-connectors.md), and [the maintainer's review](maintainer-review.md).
 
-**The newest runs, [22 to 24](#runs-22-to-24-on-oversubscribed-cores) on `0e00ea89` of 0.3.0, all failed the checker**, on a machine with several times more runnable threads than cores.
+**[Runs 22 to 24](#runs-22-to-24-on-oversubscribed-cores) on `0e00ea89` of 0.3.0, all failed the checker**, on a machine with several times more runnable threads than cores.
 No event was lost, duplicated or reordered. But a starved mock without keys applied requests after its own `request_lifetime`, and 917 obligations had a duplicate or an unrecorded effect.
-That cause is proved for 907 of them. No fault of the product was shown, and **0.3.0 has no passing audit run**.
+That cause is proved for 907 of them. No fault of the product was shown. [A control of `membership`](#controls-with-a-higher-priority), whose processes had priority, passed.
 
 **On `52c2ca0`, which used JRaft, no event or effect was lost, duplicated or reordered** in [runs 17 to 19](#runs-17-to-19-on-one-machine): 748,163 events and
 1,887,125 obligations, under partitions, power loss, rolling upgrades, membership changes and clock skew. 14 obligations needed an operator.
@@ -265,7 +265,16 @@ Later, with shorter stalls of the mocks, seed 3 passed in a pair of simultaneous
 The longest recoveries were 49 and 43 s. So no regression shows, but the controls do not undo the failures.
 No run had idle cores.
 
-In seed 3, SIGTERM made a node [log stack traces](bugs/dial-after-close-logs-stack-traces.md). That is fixed.
+### Controls with a higher priority
+
+These ran once each on the same busy machine, in a scheduling group with a higher priority, so that the mocks were not starved. They test the explanation above, and do not undo the failures.
+
+| Run | Commit | Violations |
+|---|---|---|
+| `membership`: 241,542 requested events and 608,907 obligations, 12 of them resolved by the recorder | `06f9d577` | 0 |
+| Chaos seeds 3, 7, 9 and 10 | `1c6fea9e` | 0 |
+
+In the first run of chaos seed 3, SIGTERM made a node [log stack traces](bugs/dial-after-close-logs-stack-traces.md). That is fixed.
 
 ## Run 21, clock skew
 

@@ -14,7 +14,7 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Effects | By reading: a node also lists the failing accounts of its own last status, so its status can grow beyond 16 of them, up to 4,096. The conformance suite checks an abort of unfinished work only if the contract has a lookup |
 | Effects | By reading: during the upgrade, nodes of 0.2.0 may refuse a Slack contract without `lookup_lag` |
 | Connectors | A handshake that outlasts the send lease of 5 s should be served by [the pool's spare connection](bugs/slow-handshake-prevents-every-send.md), but no real run has shown it |
-| Audit and chaos | [The long runs](audit.md#runs-22-to-24-on-oversubscribed-cores) failed on oversubscribed cores, and need a run on idle ones. A starved mock is the likely but unproved cause of 10 wrong effects and 12 floods. The audit's mocks cannot tell how long a request waited in the kernel |
+| Audit and chaos | [The long runs](audit.md#runs-22-to-24-on-oversubscribed-cores) failed on oversubscribed cores. `membership` and the four chaos seeds then passed with a higher priority, and `faults` and `clocks` need such a run. A starved mock is the likely but unproved cause of 10 wrong effects and 12 floods. The audit's mocks cannot tell how long a request waited in the kernel |
 | SDK and client | One run of 70 kB appends was 37% slower than on 0.2.0, on a busy machine |
 | JSON | The refusal of a null under `@JsonSetter(nulls = SKIP)` advises `@JsonInclude(ALWAYS)`, which cannot help. A primitive record component with `@JsonIgnore` is stored but unreadable. A class without a usable constructor loses subtypes silently |
 | Restore | Five nodes can count one restore as two or three recoveries. Its one known effect, follow-ups that end as `outcome_unknown`, now follows any restore |
@@ -31,10 +31,11 @@ Model testers named these. None is reproduced on real processes unless it says s
 | `RebuildChecker` | It copies the product's rule for the order of builds, so it cannot find that rule wrong |
 | `RestoreChecker`, `BillingSimulationTest` | Almost any later billing step may be withheld, raced or not, and the floor counts any outcome. `FinalChecker` ignores billing timers |
 | `SimulatedProvider` | It never acknowledges a keyless job, and `canResolveDoubt` excuses a restored keyless abort. `isForgotten` lengthens retention by the clock error |
+| `restore__unread_account_is_pinned_to_default_secret` | It now repins, so only `ForgottenCredentialsTest` shows its bug. That change, and those of `DeployTest` and `RecoveryHistoryTest` for the fixes of `LATEST` and of revoked tokens, have had no second reader |
 | `history_check.py` | `--self-test` has no damaged record for the rules on parks, skips and rejected doubts |
 
 ## Fixes that no tester has tried to break
 
-- The repairs of the last testers' finds, which are the commits after `e9bac1ab`, unless the journal file says otherwise.
+- The repairs of the last testers' finds, which are the commits after `e9bac1ab`, unless the journal file says otherwise. They include the confirmation of tokens after a restore, the wait for a secret without a hash, and the parks of a `LATEST` processor from 0.1.0.
 - Only read: discarded logs, the starvation rule, the token reloader, the fence for wrong clocks, the detection of a node that is cut from a provider, the deferral of doubts, full lane tables and the console.
 - Not tried: reruns during the merge of a large commit, more than 32 builds, and custom serializers in sorted sets.

@@ -210,7 +210,8 @@ public final class Json {
     BeanDescription owner = describeWrittenClass(ownerClass);
     JsonInclude.Value inclusion = owner.findPropertyInclusion(JsonInclude.Value.empty());
     for (BeanPropertyDefinition property : owner.findProperties()) {
-      if (ValueFields.isNameOf(property.getInternalName(), field)) {
+      if (property.getAccessor() != null
+          && ValueFields.isNameOf(property.getInternalName(), field)) {
         inclusion = inclusion.withOverrides(property.findInclusion());
       }
     }
