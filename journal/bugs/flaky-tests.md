@@ -73,3 +73,14 @@ stalls of 2 to 4 s:
 ## A rollback test that skipped its deploy
 `DeclarationChangeIT.codeGetsTheTypesThatItDeclares` failed once, after 4.1 s, because no worker had logged that version 2 was registered. A rollback takes 5 s, so
 version 2 never was: the readiness check can count the workers that were just killed, and the test had then killed their successors at once. It now waits for the registration.
+
+## Four failures at a load average of 200
+
+One CI run shared its 32 cores with other clusters, and four tests failed. All have passed on idle cores before and since, which proves nothing about the causes.
+
+| Test | Failure | Cause | Change |
+|---|---|---|---|
+| `DiskCopyIT.copiesOfAllNodesRepeatNoEffect` | The mocks logged sends to `payments`, `reviews`, `reviews`, `payments` and `chat`, and one each was expected | The test was wrong. The only send to `chat` came last, and it precedes the start of the copies. So both repeats precede it too, and a resend under a key is allowed | It now requires no send at all from the copies, and exactly one effect at each provider |
+| `HarnessIT.demoFindsNoViolation` | `TOO_MANY_EXPIRED` | [The demo's limit on expiries](#what-can-still-fail) depends on speed | None. A looser limit was rejected before |
+| `SenderPauseIT.causesNoDuplicate`, with keys | No other node sent the effect | Not proved. A takeover that outlasts the key window of 8 s must not resend | None |
+| `StartupCacheIT` | The cache was not built within the timeout | Not proved. Its training run competes for the cores | None |

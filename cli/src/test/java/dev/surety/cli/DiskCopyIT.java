@@ -74,6 +74,8 @@ class DiskCopyIT {
     assertThat(getRecoveryCount()).isZero();
     assertThat(resumeAndReadOutcomes()).containsOnly("fulfilled");
     stopNodes();
+    // A send that times out may be repeated under its key until here, but not by the copies.
+    long logPosition = cluster.getMocks().getProviders().readLog(0, _ -> {});
 
     Waits.sleep(KEY_RETENTION.minusNanos(System.nanoTime() - requestedNs));
     // The other two copies overwrite the old files.
@@ -93,18 +95,12 @@ class DiskCopyIT {
         .isTrue();
     assertThat(resumeAndReadOutcomes()).containsExactly("fulfilled", "fulfilled", "failed");
 
-    List<String> sentProviders = new ArrayList<>();
-    cluster
-        .getMocks()
-        .getProviders()
-        .readLog(
-            0,
-            entry -> {
-              if (entry.call() == ProviderLogEntry.Call.SEND) {
-                sentProviders.add(entry.provider());
-              }
-            });
-    assertThat(sentProviders).containsExactlyInAnyOrderElementsOf(PROVIDERS);
+    assertThat(readProviderLog(logPosition))
+        .noneMatch(entry -> entry.call() == ProviderLogEntry.Call.SEND);
+    assertThat(readProviderLog(0))
+        .filteredOn(ProviderLogEntry::isEffect)
+        .extracting(ProviderLogEntry::provider)
+        .containsExactlyInAnyOrderElementsOf(PROVIDERS);
     requestEffect("new", StandardMocks.REVIEWS);
     assertThat(waitForOutcome("new")).isEqualTo("fulfilled");
   }
@@ -130,6 +126,12 @@ class DiskCopyIT {
     cluster.getNodes().get(2).start();
     cluster.waitUntilReady();
     assertThat(getRecoveryCount()).isZero();
+  }
+
+  private List<ProviderLogEntry> readProviderLog(long position) throws IOException {
+    List<ProviderLogEntry> entries = new ArrayList<>();
+    cluster.getMocks().getProviders().readLog(position, entries::add);
+    return entries;
   }
 
   private void stopNodes() {
