@@ -12,5 +12,12 @@
   an hour after one, under a higher version, a rerun by one build parks the stream for its plain successor, although nothing was rolled back.
 - **Why it was undone:** The doubt never ends, because the forgotten history may have run any version. A build is a hash of all class files of a worker, so releasing one processor gives each other processor in that jar a new build of its version.
   Programs that raise `version` with each release, which the bug spares, would therefore get such parks for ever after any restore or forced recovery. By the code, their reruns would also refuse every timer of an earlier build as `newer_timer`.
-- **Not tried:** ending the doubt by an operator's statement of the highest version that the lost history ran, which needs a new command. It would limit that cost to the versions up to that one.
-- **Test:** `MixedCodeTest.recognizesARollbackToABuildThatARestoreHasForgotten`, expected to fail. `keepsTheOrderOfTheBuildsInABackup` passes.
+- **Second attempt, undone** ([patch](../experiments/keep-fields-after-a-recovery.patch)): after a recovery, every build keeps the unknown state fields of every other build of its version. It changed no replicated rule, timer or rebuild,
+  and a higher `version` ended each wait. The test below passed, and in the test kit the forgotten build kept the fee's flag.
+- **What that broke,** with the kit's `recovery_count` at 1: a field can be kept only in an object that is updated. If the object may have been replaced, keeping and dropping are both guesses, so the event fails.
+  That parked an ordinary deploy which removes a field, and also unchanged code in a new jar which writes one key with two classes. `newBuildRemovesAStateField` and `rollbackDropsAFieldThatAnEarlierBuildHasRemoved` failed too.
+  All of it would last for the life of the cluster. Dropping the field instead of failing would lose it whenever a text changes, as now.
+- **Rejected without building it:** ending the doubt by a command. The command has to mean that no forgotten build will return. `providers resume` and the confirmation of tokens are needed within minutes of a restore, so they
+  would cover only a rollback in those minutes. A new command would leave the parks above as the default until somebody runs it, and the bug afterwards.
+- **What an operator can do:** give the order again, by [connecting the builds oldest first](../../docs/operations.md#backup-and-restore) while the processor is paused. That is no fix.
+- **Test:** `MixedCodeTest.recognizesARollbackToABuildThatARestoreHasForgotten`, expected to fail. `keepsTheOrderOfTheBuildsInABackup` and `ordersForgottenBuildsThatConnectWhileTheProcessorIsPaused` pass.

@@ -558,6 +558,18 @@ class MixedCodeTest extends OperatorTestBase {
   }
 
   @Test
+  void ordersForgottenBuildsThatConnectWhileTheProcessorIsPaused() {
+    recordRestore();
+    changeConfiguration(next -> next.addPausedProcessorIds("main"));
+    Worker first = deployWorker(new Worker(1, 0, 1, createEntries(1)));
+    deployWorker(new Worker(1, 0, 2, createEntries(2)));
+    changeConfiguration(ClusterConfiguration.Builder::clearPausedProcessorIds);
+    processEvents("usage1");
+
+    assertNextDeliveryIsRolledBack(deployWorker(first));
+  }
+
+  @Test
   @ExpectedToFail(
       value = "See journal/bugs/restore-forgets-the-order-of-builds.md",
       withExceptions = AssertionError.class)
