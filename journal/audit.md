@@ -9,7 +9,7 @@ In all but run 12, a power loss really drops unsynced writes. The code was also 
 
 **[Runs 22 to 24](#runs-22-to-24-on-oversubscribed-cores) on `0e00ea89` of 0.3.0, all failed the checker**, on a machine with several times more runnable threads than cores.
 No event was lost, duplicated or reordered. But a starved mock without keys applied requests after its own `request_lifetime`, and 917 obligations had a duplicate or an unrecorded effect.
-That cause is proved for 907 of them. No fault of the product was shown. [A control of `membership`](#controls-with-a-higher-priority), whose processes had priority, passed.
+That cause is proved for 907 of them. No fault of the product was shown. [Controls of all three scenarios](#controls-with-a-higher-priority), whose processes had priority, passed.
 
 **On `52c2ca0`, which used JRaft, no event or effect was lost, duplicated or reordered** in [runs 17 to 19](#runs-17-to-19-on-one-machine): 748,163 events and
 1,887,125 obligations, under partitions, power loss, rolling upgrades, membership changes and clock skew. 14 obligations needed an operator.
@@ -272,6 +272,8 @@ These ran once each on the same busy machine, in a scheduling group with a highe
 | Run | Commit | Violations |
 |---|---|---|
 | `membership`: 241,542 requested events and 608,907 obligations, 12 of them resolved by the recorder | `06f9d577` | 0 |
+| `faults`: 407,615 requested events and 1,040,723 obligations, 20 of them resolved by the recorder | `1c6fea9e` | 0 |
+| `clocks`: 102,021 requested events and 245,773 obligations, 8 of them resolved by the recorder | `e79078cb` | 0 |
 | Chaos seeds 3, 7, 9 and 10 | `1c6fea9e` | 0 |
 
 In the first run of chaos seed 3, SIGTERM made a node [log stack traces](bugs/dial-after-close-logs-stack-traces.md). That is fixed.
