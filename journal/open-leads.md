@@ -12,7 +12,6 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Restore | An operator's resubmit or retry after the restore can repeat the work of a forgotten rerun. A rolling backup during a drain, with one lost copy, once left a partition that asked for a forced recovery |
 | Effects | A takeover during an expiry of a million obligations once delayed other providers' effects by 55 s. With an account for each project, a provider-wide 429 or hang seems to be handled only account by account |
 | Effects | By reading: a node also lists the failing accounts of its own last status, so its status can grow beyond 16 of them, up to 4,096. The conformance suite checks an abort of unfinished work only if the contract has a lookup |
-| Effects | By reading: during the upgrade, nodes of 0.2.0 may refuse a Slack contract without `lookup_lag` |
 | Connectors | A handshake that outlasts the send lease of 5 s should be served by [the pool's spare connection](bugs/slow-handshake-prevents-every-send.md), but no real run has shown it |
 | Audit and chaos | [The long runs](audit.md#runs-22-to-24-on-oversubscribed-cores) failed on oversubscribed cores. All three scenarios and the four chaos seeds then passed with a higher priority. A starved mock is the likely but unproved cause of 10 wrong effects and 12 floods. The audit's mocks cannot tell how long a request waited in the kernel |
 | SDK and client | One run of 70 kB appends was 37% slower than on 0.2.0, on a busy machine |

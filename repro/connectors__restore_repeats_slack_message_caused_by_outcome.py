@@ -7,7 +7,7 @@ A processor posts a message once an order's sandbox is fulfilled. max_clock_skew
 2. It runs on, and the message is posted. Colleagues then write 20 messages, which is more than one page of 15.
 3. The backup is restored 8 s later, and the providers are resumed.
 
-Expected: the channel has the message once.
+Expected: the channel has the message once, and the lookup reads back to it.
 Without the trigger, the processor records the message together with the sandbox.
 """
 import sys
@@ -32,7 +32,17 @@ public class OrderProcessor implements Processor {
     "sandboxes" if mocks.HAS_TRIGGER else ""
 )
 slack = mocks.SlackMock(page_size=15)
-server = mocks.MockServer(slack.create_response, support.PROVIDER_PORT + 1)
+history_pages = []
+
+
+def create_response(request):
+    response = slack.create_response(request)
+    if request.method == "GET":
+        history_pages.append(str(response))
+    return response
+
+
+server = mocks.MockServer(create_response, support.PROVIDER_PORT + 1)
 
 
 def start_node() -> None:
@@ -87,4 +97,5 @@ with create_cluster() as cluster:
     require_precondition(cluster.get_recovery_count() > 0, "the restore is detected")
     outcomes = settle_obligations()
 keys = [message["metadata"]["event_payload"]["key"] for message in slack.messages if "metadata" in message]
-mocks.finish_check(1, len(keys), f"messages, under {len(set(keys))} key; outcomes {outcomes}")
+is_found = any(keys[0] in page for page in history_pages)
+mocks.finish_check((1, True), (len(keys), is_found), f"messages, and whether a lookup saw one; outcomes {outcomes}")

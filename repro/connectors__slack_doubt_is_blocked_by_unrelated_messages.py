@@ -6,8 +6,9 @@
 - second_page: the text "Deploy finished" was posted with its key. The other bot writes 15 messages, one of them with the
   same text, so the posted message is on the second page of the history (15 messages a page).
 
-Expected: each obligation is fulfilled within 30 s, with one message. docs/connectors.md keeps a doubt only for a message
-"with the same words", and the history holds the key of the third. Without the trigger, the other bot writes no message.
+Expected: each obligation settles within 30 s. docs/connectors.md keeps a doubt only for a message "with the same words",
+and the history holds the key of the third. By default the first two end as outcome_unknown without a message. With
+`messages_never_deleted`, each is fulfilled with one message. Without the trigger, the other bot writes no message.
 """
 import sys
 
@@ -20,7 +21,7 @@ CASES = {
     "substring": ("Deploy 1 ok", ["Deployment 42 failed after 10 s: webhook error"]),
     "second_page": ("Deploy finished", ["Deploy finished"] + ["Build passed"] * 14),
 }
-channels = {case: mocks.SlackMock(page_size=15) for case in CASES}
+channels = {}
 failed_cases = set()
 
 
@@ -36,32 +37,42 @@ def create_response(request):
     return mocks.encode_json(503, {"ok": False, "error": "service_unavailable"})
 
 
-server = mocks.MockServer(create_response)
-with support.create_deployment() as deployment:
-    mocks.start_node_and_worker(
-        deployment,
-        {
-            case: mocks.create_vendor_provider(
-                deployment,
-                "slack",
-                f"{server.url}/{case}/api",
-                call_timeout="2s",
-                contract={"request_lifetime": "3s", "lookup_lag": "1s"},
+def run_cases(**settings):
+    """Returns the outcomes and the number of posted messages of each case."""
+    channels.update({case: mocks.SlackMock(page_size=15) for case in CASES})
+    failed_cases.clear()
+    with support.create_deployment() as deployment:
+        mocks.start_node_and_worker(
+            deployment,
+            {
+                case: mocks.create_vendor_provider(
+                    deployment,
+                    "slack",
+                    f"{server.url}/{case}/api",
+                    call_timeout="2s",
+                    contract={"request_lifetime": "3s", "lookup_lag": "1s"},
+                    **settings,
+                )
+                for case in CASES
+            },
+        )
+        for case, (text, _) in CASES.items():
+            mocks.request_effect(deployment, case, case, "C0123ABCD", {"text": text})
+        support.wait_until(lambda: all(deployment.read_data(case, support.SETTLED) for case in CASES), 30)
+        return {
+            case: (
+                mocks.describe_outcomes(deployment.read_data(case, support.SETTLED)),
+                sum("metadata" in message for message in channels[case].messages),
             )
             for case in CASES
-        },
-    )
-    for case, (text, _) in CASES.items():
-        mocks.request_effect(deployment, case, case, "C0123ABCD", {"text": text})
-    support.wait_until(lambda: all(deployment.read_data(case, support.SETTLED) for case in CASES), 30)
-    actual = {
-        case: (
-            mocks.describe_outcomes(deployment.read_data(case, support.SETTLED)),
-            sum("metadata" in message for message in channels[case].messages),
-        )
-        for case in CASES
-    }
-    waiting_reasons = [
-        item["waiting_reason"] for case in CASES for item in mocks.list_open_obligations(deployment, case)
-    ]
-mocks.finish_check({case: (["fulfilled"], 1) for case in CASES}, actual, f"waiting_reasons={waiting_reasons}")
+        }
+
+
+server = mocks.MockServer(create_response)
+FULFILLED, UNKNOWN = (["fulfilled"], 1), (["failed/outcome_unknown"], 0)
+expected = {"emoji": UNKNOWN, "substring": UNKNOWN, "second_page": FULFILLED}
+actual = run_cases()
+if actual != expected:
+    mocks.finish_check(expected, actual, "by default")
+actual = run_cases(messages_never_deleted=True)
+mocks.finish_check({case: FULFILLED for case in CASES}, actual, "with messages_never_deleted")

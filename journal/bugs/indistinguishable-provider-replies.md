@@ -1,7 +1,7 @@
 # Provider replies that no system can tell apart
 
 Earlier reviews (by models) listed these three. In each, two histories give the same replies to every request, so one outcome has to serve both.
-docs/guarantees.md states each assumption. A second reader (a model) objected that `outcome_unknown` is true in both histories of the first two, so they are open bugs, and not impossible to fix.
+docs/guarantees.md states each assumption. A second reader (a model) objected that `outcome_unknown` is true in both histories of the first two, so they are bugs, and not impossible to fix.
 
 ## A deleted Slack message is posted again
 
@@ -9,8 +9,7 @@ A post gets no answer. In one history Slack dropped it. In the other Slack poste
 "The original message will no longer return in history calls". So the first history needs a resend, the second forbids it, and every request gets the same reply in both. Never resending would turn each lost post into `outcome_unknown`.
 Only the Events API reports the deletion. It needs an inbound endpoint, and a missing event proves nothing.
 
-**Partial fix:** a contract without `lookup_lag`, which used to be refused, never resends (`VendorConnectorsTest.slackWithoutALookupLagDeclaresNoLookupThatCouldAllowAResend`).
-**Not fixed** with `lookup_lag`: its documented purpose is the resend, and without it every lost post needs an operator. `connectors__deleted_slack_message_is_posted_again` is expected to fail, and its control uses the other contract.
+**Fixed** by [never resending by default](deleted-slack-message-is-posted-again.md).
 
 One case does leave a trace, and is fixed: a deleted message with replies becomes a tombstone, which now keeps the doubt. A row of `VendorConnectorsTest.readsResponse` shows it.
 The subtype `tombstone` is from the changelog of slack-cleaner, not from Slack's reference.

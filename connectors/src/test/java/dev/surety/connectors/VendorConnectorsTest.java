@@ -12,7 +12,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.surety.core.port.ProviderCall;
 import dev.surety.protocol.CallKind;
-import dev.surety.protocol.Contract;
 import dev.surety.protocol.Evidence;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -267,13 +266,32 @@ class VendorConnectorsTest {
     assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 500, ""))).isEqualTo("INVALID");
   }
 
-  @Test
-  void slackWithoutALookupLagDeclaresNoLookupThatCouldAllowAResend() {
-    fixture.configure(
-        "connector: slack, url: '$URL', token: 'env:T', contract: {request_lifetime: 1m}");
+  /** The empty value stands for a definition without the setting, such as one from 0.2.0. */
+  @ParameterizedTest
+  @CsvSource({"'', UNTRACEABLE", "false, UNTRACEABLE", "yes, UNTRACEABLE", "true, ABSENT"})
+  void slackProvesAbsenceOnlyIfMessagesAreNeverDeleted(String value, String expectedKind)
+      throws IOException {
+    configure("slack");
+    var provider = fixture.provider.toBuilder().removeSettings("messages_never_deleted");
+    if (!value.isEmpty()) {
+      provider.putSettings("messages_never_deleted", value);
+    }
+    fixture.provider = provider.build();
 
-    assertThat(fixture.provider.getContract())
-        .isEqualTo(Contract.newBuilder().setRequestLifetimeMs(60_000).build());
+    for (String messages : List.of("[]", "[{'ts':'1.1','text':'older'}]")) {
+      String page = quote("{'ok':true,'messages':" + messages + "}");
+      assertThat(getKindName(fixture.runCall(CALL_KIND_LOOKUP, 200, page))).isEqualTo(expectedKind);
+    }
+  }
+
+  @Test
+  void slackPostsNothingWithAnInvalidDeletionSetting() throws IOException {
+    configure("slack");
+    fixture.provider =
+        fixture.provider.toBuilder().putSettings("messages_never_deleted", "yes").build();
+
+    assertThat(fixture.runCall(CALL_KIND_SEND).getMessage())
+        .isEqualTo("messages_never_deleted: expected true or false, actual \"yes\"");
   }
 
   @Test
@@ -710,7 +728,7 @@ class VendorConnectorsTest {
     Map<String, String> extras =
         Map.of(
             "slack",
-            timing,
+            timing + ", messages_never_deleted: true",
             "github",
             timing,
             "kubernetes",

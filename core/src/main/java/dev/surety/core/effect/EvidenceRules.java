@@ -122,8 +122,8 @@ public final class EvidenceRules {
               ? new Transition(answered, createRejection(Cause.CAUSE_DECLINED, evidence))
               : keepOpen(obligation);
       case EVIDENCE_KIND_UNTRACEABLE ->
-          // Without keys, another open attempt could still take effect after the outcome.
-          declineCounts && contract.hasKeyRetentionMs()
+          // Without keys, an attempt that has not lapsed could take effect after the outcome.
+          declineCounts && (contract.hasKeyRetentionMs() || followsLapse(obligation, evidence))
               ? new Transition(answered, createRejection(Cause.CAUSE_OUTCOME_UNKNOWN, evidence))
               : keepOpen(answered);
       case EVIDENCE_KIND_ABORTED ->
@@ -263,6 +263,13 @@ public final class EvidenceRules {
       result = updateAttempt(result, number, attempt -> attempt.setOpen(false));
     }
     return result;
+  }
+
+  /** Whether {@code evidence} answers a lookup that began after every open attempt had lapsed. */
+  private static boolean followsLapse(OpenObligation obligation, Evidence evidence) {
+    return evidence.getLapsedAttemptNumbersCount() > 0
+        && EffectRules.mayHaveEffect(obligation)
+        && Attempts.haveLapsed(obligation, evidence.getLapsedAttemptNumbersList());
   }
 
   private static OpenObligation markAccepted(OpenObligation obligation, Evidence evidence) {

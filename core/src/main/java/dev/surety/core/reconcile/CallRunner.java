@@ -427,6 +427,10 @@ final class CallRunner {
       evidence.addAllLapsedAttemptNumbers(
           LookupPages.finishPage(
               progress, call.obligation(), call.provider().getContract(), reply));
+      if (reply.getKind() == EvidenceKind.EVIDENCE_KIND_UNTRACEABLE
+          && state.getFeatureVersion() < FeatureVersions.SECOND) {
+        evidence.clearLapsedAttemptNumbers(); // Earlier releases would keep the doubt open.
+      }
     }
     if (call.triedVersion() == 0) {
       evidence.setOutdatedSettings(

@@ -46,7 +46,7 @@ final class LookupPages {
   }
 
   /**
-   * Returns the attempts that {@code reply} proves to have had no effect.
+   * Returns the attempts that had lapsed before the lookup, if {@code reply} shows no effect.
    *
    * @param obligation the state before the page was requested
    */
@@ -68,6 +68,7 @@ final class LookupPages {
       progress.lookup = null;
     }
     return reply.getKind() == EvidenceKind.EVIDENCE_KIND_ABSENT
+            || reply.getKind() == EvidenceKind.EVIDENCE_KIND_UNTRACEABLE
         ? lookup.getLapsedAttemptNumbersList()
         : List.of();
   }

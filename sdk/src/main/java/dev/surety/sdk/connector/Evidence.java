@@ -82,9 +82,9 @@ public record Evidence(
   }
 
   /**
-   * The provider accepted the key and has finished with it, but no call can ever show whether it
-   * took effect. The obligation fails as outcome_unknown at once, which releases its lane. Needs a
-   * contract with key retention.
+   * The provider has finished with the key, but no call can ever show whether it took effect. The
+   * obligation fails as outcome_unknown at once, which releases its lane. Without key retention,
+   * only a lookup that began after every open attempt had lapsed counts.
    */
   public static Evidence untraceable(String message) {
     return create(Kind.UNTRACEABLE, message, "");
