@@ -9,5 +9,7 @@
   It then has the effect under the new key, and no trace of the old one. With keys alone, the restored cluster has the same data and replies as if the original had never been sent, and in that run it must send it.
 - **Rejected without code:** Looking up the copy's key before each restored send. It needs a lookup that proves absence, and a rejected copy can be resubmitted in turn without a trace, so no finite number of lookups is enough.
   A [lookup before each resend](failing-lookups-block-resends.md) has also stalled restored work. Barring the old key before the resubmit needs `abort`.
-- **Remedy:** The restore's checklist says to cancel what was resubmitted since the backup.
-- **Test:** `ForgottenHistoryTest.restoredOriginalDoesNotRepeatTheEffectOfAForgottenResubmit`, expected to fail.
+- **The same with a rerun:** An event that is unprocessed in the backup fails, is skipped, and is rerun by the same version. After the restore it runs under its first key. If nothing had followed the backup, the data would be the same and the event would have to run.
+  So it is with an event that is parked in the backup, and retried after the restore. Its output could be withheld, but the checkpoint would need a mark of the retry, and the unprocessed event would remain. That was not built. The output of another version is withheld.
+- **Remedy:** The restore's checklist says to cancel what was resubmitted or rerun since the backup.
+- **Tests:** `ForgottenHistoryTest.restoredOriginalDoesNotRepeatTheEffectOfAForgottenResubmit` and `ForgottenRerunTest.retryByTheSameVersionDoesNotRepeatTheEffectOfAForgottenRerun`, expected to fail.

@@ -66,6 +66,24 @@ final class ForgottenRecords {
         : stream.createRecord();
   }
 
+  /**
+   * Returns {@code original} as the source of its resubmitted copy. If its absence is proved, a
+   * forgotten rerun may have done its work under another key, so the copy's key is ambiguous.
+   */
+  static StreamRecord markIfReplaceable(StreamWriter stream, StreamRecord original) {
+    if (!mayBeRepeated(stream, original)
+        || !Findings.isAbsenceProven(stream, original.getObligationRecorded())) {
+      return original;
+    }
+    ForgottenTime time = original.getForgottenTime();
+    return original.toBuilder()
+        .setForgottenTime(
+            time.toBuilder()
+                .setEarliestMs(ForgottenAttempts.getEarliestTimeMs(original))
+                .setAmbiguityDepth(Math.max(1, time.getAmbiguityDepth())))
+        .build();
+  }
+
   /** No reply proves anything about an obligation with an ambiguous key, so none is requested. */
   static void withholdIfAmbiguous(StreamWriter stream, long offset, StreamRecord source) {
     int depth = source.getForgottenTime().getAmbiguityDepth();

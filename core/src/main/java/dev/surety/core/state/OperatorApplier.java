@@ -208,7 +208,12 @@ final class OperatorApplier {
 
     long newOffset =
         ObligationWriter.recordObligation(
-            stream, copy, stream.nowMs, mayRepeatCopy ? record : stream.createRecord().build());
+            stream,
+            copy,
+            stream.nowMs,
+            mayRepeatCopy
+                ? ForgottenRecords.markIfReplaceable(stream, record)
+                : stream.createRecord().build());
     stream.replaceRecord(
         offset,
         record.toBuilder()

@@ -119,7 +119,9 @@ final class RestoreChecker {
         && settled.getObligationOffset() >= firstOffset) {
       var recorded = records.get((int) settled.getObligationOffset()).getObligationRecorded();
       PromiseChecker.require(
-          mayHaveOtherKey(stream, recorded) || mayFollowOtherRecords(recorded),
+          recorded.hasResubmittedFromOffset()
+              ? mayHaveBeenRerun(records, recorded)
+              : mayHaveOtherKey(stream, recorded) || mayFollowOtherRecords(recorded),
           "needless withholding",
           recorded);
       withheldKeys.add(recorded.getIdempotencyKey());
@@ -183,6 +185,24 @@ final class RestoreChecker {
     return restoredEventIds.contains(work.orderId())
         && !work.detail().equals(SimulatedBilling.FIRST_STEP)
         && !(work.plan() == Plan.REPORT && work.detail().equals("Fulfilled"));
+  }
+
+  /** Whether the original of {@code copy} descends from a restored order, and was proved absent. */
+  private boolean mayHaveBeenRerun(List<StreamRecord> records, ObligationRecorded copy) {
+    StreamRecord source = records.get((int) copy.getSourceOffset());
+    while (source.hasObligationSettled()) {
+      var recorded = records.get((int) source.getObligationSettled().getObligationOffset());
+      source = records.get((int) recorded.getObligationRecorded().getSourceOffset());
+    }
+    long offset = copy.getResubmittedFromOffset();
+    return restoredEventIds.contains(source.getEvent().getId())
+        && records.stream()
+            .anyMatch(
+                record ->
+                    record.getObligationNote().getObligationOffset() == offset
+                        || (record.getObligationSettled().getObligationOffset() == offset
+                            && record.getObligationSettled().getOutcome().getCause()
+                                != Cause.CAUSE_OUTCOME_UNKNOWN));
   }
 
   /**

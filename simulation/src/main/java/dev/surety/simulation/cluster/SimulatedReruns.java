@@ -3,6 +3,8 @@ package dev.surety.simulation.cluster;
 import com.google.protobuf.ByteString;
 import dev.surety.protocol.BulkAction;
 import dev.surety.protocol.BulkRequest;
+import dev.surety.protocol.Cause;
+import dev.surety.protocol.ObligationSettled;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.Selector;
@@ -64,12 +66,17 @@ record SimulatedReruns(SimulatedCluster cluster, SimulatedClients clients) {
         });
   }
 
+  /** Only an unknown outcome makes the operator look for the effect of a forgotten rerun. */
+  private boolean isFoundAtProvider(ObligationSettled settled) {
+    return settled.getOutcome().getCause() == Cause.CAUSE_OUTCOME_UNKNOWN
+        && cluster.checker.reruns.isReplaced(settled.getIdempotencyKey());
+  }
+
   private void resubmitObligations(String stream) {
     for (StreamRecord record : cluster.checker.getRecords(stream)) {
       if (record.hasObligationSettled()
           && cluster.timeline.drawChance(0.3)
-          && !cluster.checker.reruns.isReplaced(
-              record.getObligationSettled().getIdempotencyKey())) {
+          && !isFoundAtProvider(record.getObligationSettled())) {
         clients.sendRequest(
             PartitionRequest.newBuilder()
                 .setStream(stream)

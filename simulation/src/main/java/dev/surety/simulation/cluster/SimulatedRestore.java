@@ -92,6 +92,8 @@ final class SimulatedRestore {
       OpenObligation open = state.findOpenObligation(keys, offset);
       if (open != null
           && !EffectRules.isWithdrawn(open)
+          // Without an abort, accepted work is only polled, and its cancellation is too late.
+          && (!open.getAccepted() || state.canCancel(open))
           && cluster.checker.reruns.isReplaced(
               records.get(offset).getObligationRecorded().getIdempotencyKey())) {
         isDone = false;

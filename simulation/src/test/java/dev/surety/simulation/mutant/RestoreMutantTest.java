@@ -50,6 +50,13 @@ class RestoreMutantTest extends MutantTest {
             "true",
             Detector.simulate("needless withholding")),
         new Mutant(
+            "RESUBMIT_IGNORES_A_FORGOTTEN_RERUN",
+            "core.state.ForgottenRecords",
+            "!Findings.isAbsenceProven(stream, original.getObligationRecorded())",
+            "true",
+            Detector.runTest(
+                "core.ForgottenRerunTest#resubmitDoesNotRepeatTheEffectOfAForgottenRerun")),
+        new Mutant(
             "EACH_RESTORED_DOUBT_IS_WATCHED_IN_TURN",
             RULES,
             "next.setDoubtWatchedMs(settled.getDoubtWatchedMs());",
