@@ -29,6 +29,13 @@ final class SpareFile {
         && Files.getAttribute(file, "unix:nlink").equals(1);
   }
 
+  /** Unlinks {@code file} if a copy made of hard links shares it, and may have put it to use. */
+  static void deleteIfShared(Path file) throws IOException {
+    if (Files.isRegularFile(file) && !isUsable(file, 0)) {
+      Files.delete(file);
+    }
+  }
+
   /** Replaces the content of {@code file}, and releases no block before that. */
   static void overwriteFile(Path file, byte[] content) throws IOException {
     try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {

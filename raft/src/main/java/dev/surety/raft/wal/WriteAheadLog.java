@@ -79,6 +79,8 @@ final class WriteAheadLog implements AutoCloseable {
         sequence--) {
       openReader(sequence);
     }
+    SpareFile.deleteIfShared(directory.resolve("spare"));
+    SpareFile.deleteIfShared(directory.resolve("new"));
     // On a full disk, the last run's spare file has the only space. Its content has other salts.
     if (directory.resolve("spare").toFile().length() > 0
         && !FullDisk.tryWrite(

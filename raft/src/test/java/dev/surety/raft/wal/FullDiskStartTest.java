@@ -10,6 +10,8 @@ import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A link to /dev/full stands for a new file that gets no space. */
 @Timeout(60)
@@ -51,6 +53,20 @@ class FullDiskStartTest {
     }
 
     assertThat(Files.readAllBytes(backup)).containsOnly(0);
+  }
+
+  /** The other directory of a hard-link copy may have made the shared file one of its segments. */
+  @ParameterizedTest
+  @ValueSource(strings = {"spare", "new"})
+  void logWritesNoUnusedSegmentThatABackupShares(String name) throws IOException {
+    new LogStore(directory, SEGMENT_BYTES).close();
+    byte[] content = {1, 2, 3};
+    Path unused = Files.write(directory.resolve("wal").resolve(name), content);
+    Path backup = Files.createLink(directory.resolve("backup"), unused);
+
+    new LogStore(directory, SEGMENT_BYTES).close();
+
+    assertThat(backup).hasBinaryContent(content);
   }
 
   @Test
