@@ -9,15 +9,13 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Replication | The scrub once found a divergent replica, after a hung disk, a snapshot install and power losses. That was on 0.2.0. [Twelve more runs and a search](bugs/scrub-found-a-divergent-replica.md) found no cause, and the harness was not ruled out |
 | Restore | After a restore, `providers repin` skips an unreadable secret without an error, so that backlog waits |
 | Restore | Withholding varies: 42 of 620, 279 of 407, 26 of 701 and 69 of 850 restored obligations ended as `outcome_unknown`, before the rules for shared keys and unfulfilled outcomes added more |
-| Restore | An operator's resubmit or retry after the restore can repeat the work of a forgotten rerun. A rolling backup during a drain, with one lost copy, once left a partition that asked for a forced recovery |
 | Effects | A takeover during an expiry of a million obligations once delayed other providers' effects by 55 s. With an account for each project, a provider-wide 429 or hang seems to be handled only account by account |
 | Effects | By reading: a node also lists the failing accounts of its own last status, so its status can grow beyond 16 of them, up to 4,096. The conformance suite checks an abort of unfinished work only if the contract has a lookup |
 | Connectors | A handshake that outlasts the send lease of 5 s should be served by [the pool's spare connection](bugs/slow-handshake-prevents-every-send.md), but no real run has shown it |
 | Audit and chaos | [The long runs](audit.md#runs-22-to-24-on-oversubscribed-cores) failed on oversubscribed cores. All three scenarios and the four chaos seeds then passed with a higher priority. A starved mock is the likely but unproved cause of 10 wrong effects and 12 floods. The audit's mocks cannot tell how long a request waited in the kernel |
 | SDK and client | One run of 70 kB appends was 37% slower than on 0.2.0, on a busy machine |
 | JSON | The refusal of a null under `@JsonSetter(nulls = SKIP)` advises `@JsonInclude(ALWAYS)`, which cannot help. A primitive record component with `@JsonIgnore` is stored but unreadable. A class without a usable constructor loses subtypes silently |
-| Restore | Five nodes can count one restore as two or three recoveries. Its one known effect, follow-ups that end as `outcome_unknown`, now follows any restore |
-| Bounds | By reading: a read of a state that is being merged delays the partition's other large reads. The spare log segment is reused without a check for hard links |
+| Bounds | By reading: a read of a state that is being merged delays the partition's other large reads |
 | JSON | In direct calls of `Json`, an empty string or list, `new Date(0)` and the nil UUID come back as null under `NON_DEFAULT` |
 | CLI and client | By reading: a repin exits with 0 after a 403 for the confirmation. With a `requestTimeout` of half of `retryTimeout` or more, an upload gets no extension |
 | Launcher | A node always gets `-XX:+UseTransparentHugePages`, as in 0.2.0, which a JVM outside Linux may refuse |

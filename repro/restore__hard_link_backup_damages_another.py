@@ -52,4 +52,6 @@ with create_cluster() as cluster:
     is_ready = start_node("--restore")
     event_count = sum(map(len, cluster.read_event_ids(STREAM_COUNT))) if is_ready else 0
     readiness = cluster.get_readiness(1)
-scenario.finish_check(event_count == STREAM_COUNT, f"events: expected {STREAM_COUNT}, actual {event_count}; {readiness}", {})
+scenario.finish_check(
+    event_count == STREAM_COUNT, f"events: expected {STREAM_COUNT}, actual {event_count}; {readiness}", {}
+)

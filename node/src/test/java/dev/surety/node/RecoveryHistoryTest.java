@@ -313,6 +313,7 @@ class RecoveryHistoryTest {
       for (int index = 0; index < 20; index++) {
         assertThat(sendWithToken(secret, "/v1/tokens", null).statusCode()).isEqualTo(503);
       }
+      assertThat(sendWithToken("test-token", "/v1/tokens", null).statusCode()).isEqualTo(200);
 
       cluster.startNodes("c");
       assertUnconfirmed(secret);
@@ -435,6 +436,40 @@ class RecoveryHistoryTest {
 
   @Test
   void restoresABackupWhoseCopiesPrecedeAndFollowAMove() throws Exception {
+    installCopiesAroundAMove();
+
+    cluster.startNodes("c", "d", "a", "b");
+
+    cluster.checkEvents("a");
+    cluster.appendEvents("d", 12);
+  }
+
+  @Test
+  void forcedRecoveryKeepsTheOnlyReplicaOfABackupAroundAMove() throws Exception {
+    installCopiesAroundAMove();
+    cluster.runScript("rm -r b");
+    for (String id : List.of("a", "b", "c", "d")) {
+      cluster.startNode(id);
+    }
+    cluster.waitUntil(
+        "a asks for a forced recovery",
+        () ->
+            String.valueOf(cluster.getNode("a").status().getNotReadyReason())
+                .contains("the data of b, c is missing or damaged"));
+    cluster.stopAll();
+
+    cluster.runScript("rm -r b d");
+    cluster.startNode("a", "--force-recovery=a,c");
+    cluster.startNode("c", "--force-recovery=a,c");
+    cluster.waitUntilReady();
+    cluster.startNodes("b", "d");
+
+    cluster.checkEvents("a");
+    cluster.appendEvents("d", 12);
+  }
+
+  /** The copies of a and b precede the move of every replica from c to d, and that of c follows. */
+  private void installCopiesAroundAMove() throws Exception {
     cluster.startCluster("a", "b", "c");
     cluster.appendEvents("a", 12);
     cluster.stopAll();
@@ -448,12 +483,7 @@ class RecoveryHistoryTest {
             cluster.listAppliedIndexes("c").isEmpty()
                 && !cluster.getNode("c").status().getLocalStatus().hasMetadataReplica());
     cluster.stopAll();
-
     cluster.runScript("cp -a c copy && rm -r a b c d && mv copy/* .");
-    cluster.startNodes("c", "d", "a", "b");
-
-    cluster.checkEvents("a");
-    cluster.appendEvents("d", 12);
   }
 
   @Test
