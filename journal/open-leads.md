@@ -25,7 +25,6 @@ Model testers named these. None is reproduced on real processes unless it says s
 
 | Check | Gap |
 |---|---|
-| `RebuildChecker` | It copies the product's rule for the order of builds, so it cannot find that rule wrong |
 | `RestoreChecker`, `BillingSimulationTest` | Almost any later billing step may be withheld, raced or not, and the floor counts any outcome. `FinalChecker` ignores billing timers |
 | `SimulatedProvider` | It never acknowledges a keyless job, and `canResolveDoubt` excuses a restored keyless abort. `isForgotten` lengthens retention by the clock error |
 | `restore__unread_account_is_pinned_to_default_secret` | It now repins, so only `ForgottenCredentialsTest` shows its bug. That change, and those of `DeployTest` and `RecoveryHistoryTest` for the fixes of `LATEST` and of revoked tokens, have had no second reader |

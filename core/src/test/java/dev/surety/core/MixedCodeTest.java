@@ -36,7 +36,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Several versions or builds of one processor take turns at a stream. */
 class MixedCodeTest extends OperatorTestBase {
-  /** Stores the same entries for each event. */
+  /** Stores the same entries for each event. Its build id is also its start time. */
   private final class Worker implements WorkerLink {
     final Deque<Delivery> deliveries = new ArrayDeque<>();
     final List<Long> replayedOffsets = new ArrayList<>();
@@ -46,7 +46,6 @@ class MixedCodeTest extends OperatorTestBase {
     boolean fails;
     boolean silent;
     boolean recordsObligations;
-    long startedAtMs;
 
     Worker(int version, int stateVersion, long buildId, List<StateEntry> entries) {
       this.buildId = buildId;
@@ -63,7 +62,7 @@ class MixedCodeTest extends OperatorTestBase {
       return WorkerHello.newBuilder()
           .setWorkerId("worker-" + buildId)
           .setSupportsRerun(true)
-          .setStartedAtMs(startedAtMs)
+          .setStartedAtMs(buildId)
           .addProcessors(definition)
           .putBuildIds("main", buildId)
           .build();
@@ -318,9 +317,7 @@ class MixedCodeTest extends OperatorTestBase {
     fixture.restart();
     fixture.partition.removeWorker(fixture);
     for (long buildId : connectsInOrder ? List.of(1L, 2L) : List.of(2L, 1L)) {
-      var worker = new Worker(1, 0, buildId, List.of());
-      worker.startedAtMs = buildId;
-      connectWorker(worker);
+      connectWorker(new Worker(1, 0, buildId, List.of()));
     }
 
     fixture.configure(next -> next.setFeatureVersion(FeatureVersions.SECOND));
@@ -536,6 +533,41 @@ class MixedCodeTest extends OperatorTestBase {
     assertNextDeliveryIsRolledBack(deployWorker(new Worker(1, 0, 2, createEntries(1))));
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, true", "3, false"})
+  void ordersAMissedBuildAndAnUnrecordedOneByTheStartOfTheirWorkers(
+      long missedId, boolean isRollback) {
+    deployWorker(new Worker(1, 0, 2, createEntries(2)));
+    processEvents("usage1");
+    recordClusterBuilds(missedId);
+
+    Worker missed = deployWorker(new Worker(1, 0, missedId, createEntries(1)));
+    appendEvents("usage2");
+    fixture.advanceTime(Duration.ofSeconds(1));
+
+    assertThat(missed.deliveries.getFirst().getRolledBack()).isEqualTo(isRollback);
+  }
+
+  @Test
+  void missedBuildStaysNewerThanAnEarlierOneWhoseRecordFollowsIt() {
+    deployWorker(new Worker(1, 0, 1, createEntries(1)));
+    recordClusterBuilds(2, 1);
+
+    assertThat(fixture.partition.getState().getDeployment("main").getBuildsList())
+        .extracting(ProcessorBuild::getId)
+        .containsExactly(1L, 2L);
+  }
+
+  @Test
+  void recordedOrderOutweighsTheClocksOfWorkers() {
+    deployWorker(new Worker(1, 0, 9, createEntries(1)));
+    recordClusterBuilds(9, 2, 1);
+
+    assertThat(fixture.partition.getState().getDeployment("main").getBuildsList())
+        .extracting(ProcessorBuild::getId)
+        .containsExactly(9L, 2L, 1L);
+  }
+
   @Test
   void missedBuildStaysNewerThanAnOldOneThatTheConfigurationListsAgain() {
     deployWorker(new Worker(1, 0, 1, createEntries(1)));
@@ -621,7 +653,11 @@ class MixedCodeTest extends OperatorTestBase {
     changeConfiguration(
         next -> {
           for (long buildId : buildIds) {
-            next.addBuildsBuilder().setProcessorId("main").setVersion(1).setBuildId(buildId);
+            next.addBuildsBuilder()
+                .setProcessorId("main")
+                .setVersion(1)
+                .setBuildId(buildId)
+                .setStartedAtMs(buildId);
           }
           return next;
         });

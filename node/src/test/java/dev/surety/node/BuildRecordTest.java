@@ -53,6 +53,8 @@ class BuildRecordTest {
       cluster.waitUntil("build 10 is recorded", () -> listBuildIds(node).contains(10L));
 
       assertThat(listBuildIds(node)).containsExactly(3L, 4L, 5L, 6L, 7L, 8L, 9L, 10L);
+      assertThat(node.metadata().getMetadata().getConfiguration().getBuildsList())
+          .allMatch(build -> build.getStartedAtMs() == build.getBuildId());
     }
   }
 

@@ -70,6 +70,13 @@ class SimulationTest {
     assertThat(SimulatedCluster.runSeed(seed).counts()).isNotEmpty();
   }
 
+  /** A missed build's record preceded that of a later build, or followed that of an earlier one. */
+  @ParameterizedTest
+  @ValueSource(longs = {510, 1413, 2337})
+  void ordersBuildsAsTheyWereDeployed(long seed) {
+    assertThat(SimulatedCluster.runSeed(seed).counts()).isNotEmpty();
+  }
+
   @Test
   void repeatsASeedExactly() {
     for (long seed = 0; seed < 10; seed++) {

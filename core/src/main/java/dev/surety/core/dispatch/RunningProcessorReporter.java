@@ -1,16 +1,16 @@
 package dev.surety.core.dispatch;
 
 import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.state.Builds;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.ConnectedBuild;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.RecordBuilds;
 import dev.surety.protocol.SetRunningProcessors;
-import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
 /**
  * Commits which processors have a worker at this leader. A record that is appended while a
@@ -59,23 +59,22 @@ final class RunningProcessorReporter {
     if (context.state().getFeatureVersion() < FeatureVersions.SECOND) {
       return;
     }
-    Set<ConnectedBuild> builds = new LinkedHashSet<>();
-    for (WorkerSlot slot :
-        slots.stream()
-            .filter(each -> !each.buildReported)
-            .sorted(Comparator.comparingLong(each -> each.worker.getHello().getStartedAtMs()))
-            .toList()) {
+    Map<ConnectedBuild, Long> startTimesMs = new LinkedHashMap<>();
+    for (WorkerSlot slot : slots.stream().filter(each -> !each.buildReported).toList()) {
       if (slot.buildId != 0 && slot.getRevision(context.state()).buildNumber() == 0) {
-        builds.add(
+        startTimesMs.merge(
             ConnectedBuild.newBuilder()
                 .setProcessorId(slot.processor.getId())
                 .setVersion(slot.processor.getVersion())
                 .setBuildId(slot.buildId)
-                .build());
+                .build(),
+            slot.worker.getHello().getStartedAtMs(),
+            Math::min);
       }
       slot.buildReported = true;
     }
-    if (!builds.isEmpty()) {
+    if (!startTimesMs.isEmpty()) {
+      List<ConnectedBuild> builds = Builds.sortByStartTime(startTimesMs);
       context
           .batcher()
           .submit(

@@ -98,14 +98,18 @@ final class ProcessorRules {
   private static void recordBuild(
       ClusterConfiguration.Builder configuration, ConnectedBuild build) {
     String id = build.getProcessorId();
-    if (configuration.getBuildsList().contains(build)
-        || configuration.getProcessorsList().stream().noneMatch(each -> each.getId().equals(id))) {
-      return;
-    }
     List<ConnectedBuild> earlierBuilds =
         configuration.getBuildsList().stream()
             .filter(each -> each.getProcessorId().equals(id))
             .toList();
+    if (earlierBuilds.stream()
+            .anyMatch(
+                each ->
+                    each.getVersion() == build.getVersion()
+                        && each.getBuildId() == build.getBuildId())
+        || configuration.getProcessorsList().stream().noneMatch(each -> each.getId().equals(id))) {
+      return;
+    }
     if (earlierBuilds.size() >= MAX_BUILD_COUNT) {
       configuration.removeBuilds(configuration.getBuildsList().indexOf(earlierBuilds.getFirst()));
     }

@@ -8,7 +8,8 @@ import dev.surety.protocol.ProcessorBuild;
 import dev.surety.protocol.ProcessorDeployment;
 import dev.surety.protocol.RecordBuilds;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Numbers a processor's builds in the order in which a partition learns of them, from its leader's
@@ -48,6 +49,14 @@ public final class Builds {
                             && build.getNumber() > revision.buildNumber()));
   }
 
+  /** Returns the keys of {@code startTimesMs} with those times set, the earliest first. */
+  public static List<ConnectedBuild> sortByStartTime(Map<ConnectedBuild, Long> startTimesMs) {
+    return startTimesMs.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
+        .map(entry -> entry.getKey().toBuilder().setStartedAtMs(entry.getValue()).build())
+        .toList();
+  }
+
   static CommandResult applyBuilds(PartitionState state, RecordBuilds command) {
     for (ConnectedBuild build : command.getBuildsList()) {
       if (getNumber(state, build) == 0) {
@@ -59,8 +68,9 @@ public final class Builds {
 
   /**
    * Numbers the new builds of a configuration. A worker can reach the leader before that, so a
-   * missed build precedes the later ones in {@code recorded} that only their workers have reported.
-   * Other known builds keep their rank, since a configuration lists an old one again if it returns.
+   * missed build precedes those of its version that have started later and that only their workers
+   * have reported. The order of {@code recorded} cannot show these: it may still lack one, and it
+   * lists an old build again if that returns.
    *
    * @param previous the builds of the previous configuration
    */
@@ -69,23 +79,24 @@ public final class Builds {
     for (int index = 0; index < recorded.size(); index++) {
       ConnectedBuild build = recorded.get(index);
       if (getNumber(state, build) == 0) {
-        int lastRecordedNumber = listNumbers(state, previous, build).max().orElse(0);
+        int lastRecordedNumber =
+            Stream.concat(previous.stream(), recorded.subList(0, index).stream())
+                .filter(each -> each.getProcessorId().equals(build.getProcessorId()))
+                .filter(each -> each.getVersion() == build.getVersion())
+                .mapToInt(each -> getNumber(state, each))
+                .max()
+                .orElse(0);
         int successorNumber =
-            listNumbers(state, recorded.subList(index + 1, recorded.size()), build)
+            state.getDeployment(build.getProcessorId()).getBuildsList().stream()
+                .filter(each -> each.getVersion() == build.getVersion())
+                .filter(each -> each.getStartedAtMs() > build.getStartedAtMs())
+                .mapToInt(ProcessorBuild::getNumber)
                 .filter(number -> number > lastRecordedNumber)
                 .min()
                 .orElse(Integer.MAX_VALUE);
         insertBuild(state, build, successorNumber);
       }
     }
-  }
-
-  /** Returns the numbers of those {@code builds} that have the processor of {@code build}. */
-  private static IntStream listNumbers(
-      PartitionState state, List<ConnectedBuild> builds, ConnectedBuild build) {
-    return builds.stream()
-        .filter(each -> each.getProcessorId().equals(build.getProcessorId()))
-        .mapToInt(each -> getNumber(state, each));
   }
 
   /** Appends {@code build} unless a number just below {@code successorNumber} is free. */
@@ -108,7 +119,8 @@ public final class Builds {
         ProcessorBuild.newBuilder()
             .setVersion(build.getVersion())
             .setId(build.getBuildId())
-            .setNumber(number));
+            .setNumber(number)
+            .setStartedAtMs(build.getStartedAtMs()));
     if (deployment.getBuildsCount() > MAX_BUILD_COUNT) {
       ProcessorBuild oldest = deployment.getBuilds(0);
       state.store.put(createKey(processorId, oldest.getVersion(), oldest.getId()), oldest);

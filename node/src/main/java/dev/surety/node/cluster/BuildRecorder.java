@@ -1,13 +1,12 @@
 package dev.surety.node.cluster;
 
 import dev.surety.core.metadata.RegistrationPolicy;
+import dev.surety.core.state.Builds;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ConnectedBuild;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.WorkerHello;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -50,18 +49,15 @@ final class BuildRecorder {
         || FeatureVersions.getCommitted(configuration) < FeatureVersions.SECOND) {
       return;
     }
-    List<ConnectedBuild> builds =
-        Map.copyOf(startTimesMs).entrySet().stream()
-            .sorted(Comparator.comparingLong(Map.Entry::getValue))
-            .map(Map.Entry::getKey)
-            .toList();
+    Map<ConnectedBuild, Long> submitted = Map.copyOf(startTimesMs);
     submission =
         metadata
-            .submitUnlessApplied(RegistrationPolicy.createBuildRecord(builds))
+            .submitUnlessApplied(
+                RegistrationPolicy.createBuildRecord(Builds.sortByStartTime(submitted)))
             .thenAccept(
                 response -> {
                   if (response.hasMetadata()) {
-                    builds.forEach(startTimesMs::remove);
+                    submitted.keySet().forEach(startTimesMs::remove);
                   }
                 });
   }

@@ -78,13 +78,15 @@ final class DeployChecker {
     final RebuildChecker rebuilds;
     boolean running;
 
-    PartitionHistory(Map<String, Long> counts) {
-      rebuilds = new RebuildChecker(counts);
+    PartitionHistory(RebuildChecker rebuilds) {
+      this.rebuilds = rebuilds;
     }
   }
 
   /** What the runs have exercised. */
   final Map<String, Long> counts = new TreeMap<>();
+
+  final BuildOrderChecker builds = new BuildOrderChecker();
 
   private final Map<Integer, PartitionHistory> partitions = new HashMap<>();
   private final List<String> violations = new ArrayList<>();
@@ -107,6 +109,7 @@ final class DeployChecker {
   /** The restored logs are then recorded again. */
   void clearHistory() {
     partitions.clear();
+    builds.clearHistory();
   }
 
   boolean isRunningEverywhere() {
@@ -314,6 +317,8 @@ final class DeployChecker {
   }
 
   private PartitionHistory getHistory(int partition) {
-    return partitions.computeIfAbsent(partition, index -> new PartitionHistory(counts));
+    return partitions.computeIfAbsent(
+        partition,
+        index -> new PartitionHistory(new RebuildChecker(builds.getOrderedBuilds(index), counts)));
   }
 }

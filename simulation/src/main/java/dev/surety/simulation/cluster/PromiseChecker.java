@@ -161,6 +161,7 @@ final class PromiseChecker {
                 deploys.recordBacklog(stream, machine.getState());
               }
             });
+    deploys.builds.checkBatch(partition, batch, machine.getState());
     deploys.recordResults(partition, batch, results);
     return changedStreams;
   }

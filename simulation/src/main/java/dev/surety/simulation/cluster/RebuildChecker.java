@@ -4,9 +4,8 @@ import static dev.surety.simulation.cluster.PromiseChecker.require;
 
 import dev.surety.protocol.Command;
 import dev.surety.protocol.Commit;
-import dev.surety.protocol.ConnectedBuild;
 import dev.surety.protocol.ProcessorDefinition;
-import java.util.ArrayList;
+import dev.surety.simulation.cluster.BuildOrderChecker.Build;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -48,17 +47,16 @@ final class RebuildChecker {
     boolean isRebuildRequested;
   }
 
-  /** The oldest first. */
-  private final List<ConnectedBuild> builds = new ArrayList<>();
-
-  private List<ConnectedBuild> recordedBuilds = List.of();
+  /** The oldest first. {@link BuildOrderChecker} updates and checks it. */
+  private final List<Build> builds;
 
   /** By stream. */
   private final Map<String, StateHistory> states = new HashMap<>();
 
   private final Map<String, Long> counts;
 
-  RebuildChecker(Map<String, Long> counts) {
+  RebuildChecker(List<Build> builds, Map<String, Long> counts) {
+    this.builds = builds;
     this.counts = counts;
   }
 
@@ -71,12 +69,6 @@ final class RebuildChecker {
    * @param registrations those that preceded {@code command}
    */
   void checkCommand(Command command, List<ProcessorDefinition> registrations) {
-    if (command.hasConfigure()) {
-      addRecordedBuilds(command.getConfigure().getBuildsList());
-    }
-    command.getRecordBuilds().getBuildsList().stream()
-        .filter(build -> !builds.contains(build))
-        .forEach(builds::add);
     StateHistory state = getHistory(command.getStream());
     if (isLedger(command.getCommit().getCondition().getProcessorId())) {
       checkCommit(state, command, registrations.getLast().getStateVersion());
@@ -94,24 +86,6 @@ final class RebuildChecker {
       state.droppedWriters.clear();
       counts.merge("deploy/skip_rebuild", 1L, Long::sum);
     }
-  }
-
-  /** A missed build precedes the later ones that the partition knew only from their workers. */
-  private void addRecordedBuilds(List<ConnectedBuild> recorded) {
-    for (ConnectedBuild build : recorded) {
-      if (!builds.contains(build)) {
-        int lastRecordedIndex = recordedBuilds.stream().mapToInt(builds::indexOf).max().orElse(-1);
-        int index =
-            recorded.stream()
-                .skip(recorded.indexOf(build))
-                .mapToInt(builds::indexOf)
-                .filter(each -> each > lastRecordedIndex)
-                .min()
-                .orElse(builds.size());
-        builds.add(index, build);
-      }
-    }
-    recordedBuilds = recorded;
   }
 
   private void checkCommit(StateHistory state, Command command, int stateVersion) {
@@ -174,14 +148,8 @@ final class RebuildChecker {
   }
 
   private int getBuildIndex(Code code) {
-    int index =
-        builds.indexOf(
-            ConnectedBuild.newBuilder()
-                .setProcessorId(LedgerRelease.ID)
-                .setVersion(code.version())
-                .setBuildId(code.buildId())
-                .build());
-    require(index >= 0, "commit precedes the record of its build", code);
+    int index = builds.indexOf(new Build(code.version(), code.buildId()));
+    require(index >= 0, "build has no number", code);
     return index;
   }
 

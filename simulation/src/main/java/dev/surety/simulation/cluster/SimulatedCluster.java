@@ -159,6 +159,7 @@ public final class SimulatedCluster {
             .getConfiguration();
     if (!next.equals(configuration)) {
       publishConfiguration(next.toBuilder());
+      checker.deploys.builds.recordConfiguration(configuration);
     }
   }
 

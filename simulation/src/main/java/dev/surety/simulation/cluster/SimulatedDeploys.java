@@ -143,7 +143,9 @@ final class SimulatedDeploys {
             .setProcessorId(definition.getId())
             .setVersion(definition.getVersion())
             .setBuildId(timeline.random.nextInt(1, MAX_BUILD_ID + 1))
+            .setStartedAtMs(timeline.getWallMs())
             .build();
+    cluster.checker.deploys.builds.recordDeploy(build);
     timeline.schedule(timeline.drawNs(2_000), () -> cluster.recordBuild(build));
     return build.getBuildId();
   }

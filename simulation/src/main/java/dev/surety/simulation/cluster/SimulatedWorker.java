@@ -24,7 +24,10 @@ final class SimulatedWorker {
     this.cluster = cluster;
     timeline = cluster.timeline;
     runner = new HostRunner(processors, new StateCache(timeline.drawChance(0.3) ? 4096 : 1 << 20));
-    hello = runner.createHello("worker-" + timeline.random.nextLong());
+    hello =
+        runner.createHello("worker-" + timeline.random.nextLong()).toBuilder()
+            .setStartedAtMs(timeline.getWallMs())
+            .build();
     timeline.repeatWhile(() -> alive, 1_000, this::connectToNodes);
   }
 

@@ -94,6 +94,18 @@ class DeployMutantTest extends MutantTest {
             "false",
             Detector.simulate("continues without its state")),
         new Mutant(
+            "MISSED_BUILD_IS_ALWAYS_THE_NEWEST",
+            "core.state.Builds",
+            "each.getStartedAtMs() > build.getStartedAtMs()",
+            "false",
+            Detector.simulate("older build counts as newer")),
+        new Mutant(
+            "MISSED_BUILD_PRECEDES_EVERY_UNRECORDED_ONE",
+            "core.state.Builds",
+            "each.getStartedAtMs() > build.getStartedAtMs()",
+            "true",
+            Detector.simulate("older build counts as newer")),
+        new Mutant(
             "REPLACED_VERSION_CONTINUES_A_REBUILT_STATE",
             "core.state.DeploymentRules",
             "recordReplacedDefinition(deployment, previous);",
