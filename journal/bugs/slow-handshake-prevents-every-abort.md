@@ -1,7 +1,9 @@
-# A slow handshake prevents every abort (open)
+# A slow handshake prevented every abort
 
 - **Found by:** the tester of the effects' fixes (a model), with `connectors__slow_handshake_prevents_every_abort`. 0.2.0 sends such a provider nothing.
-- **How it shows:** Every handshake takes over half of `call_timeout`. A cancelled job gets lookups but no abort, and runs on.
-- **Cause:** An abort that ends as `not_sent` counts as unanswered, so a lookup follows and takes [the late connection](slow-handshake-prevents-every-send.md). The next abort again has none.
-- **No fix was tried.** Repeating an unsent abort would end this. But after a long outage the first call must be a lookup, because a late abort can bar a key whose effect the provider has forgotten.
-- **Test:** `SlowHandshakeTest`, which is expected to fail, and passes if the first abort has a connection. That is chance on real processes, so the script sometimes passes, and is not in `open-bugs.txt`.
+- **How it showed:** Every handshake takes over half of `call_timeout`. A cancelled job got lookups but no abort, and ran on.
+- **Cause:** An abort that ended as `not_sent` counted as unanswered, so a lookup followed and took [the late connection](slow-handshake-prevents-every-send.md). The next abort again had none. In the other phase, the lookups were lost.
+- **Fix:** An unsent call that follows a sent one leaves the order of aborts and lookups unchanged, so it is repeated once.
+- **Rejected:** Repeating every unsent abort. The first call after a long outage would then always be an abort, which can bar a key whose effect the provider has forgotten. Now the calls of an outage alternate as before.
+- **Test:** `SlowHandshakeTest`, with both phases, for accepted and for doubtful work. The script uses the real pool, where the phase is chance, so it also passes at times without the fix.
+- **Cost:** The other kind of call comes one backoff later. Not measured.

@@ -544,7 +544,13 @@ final class CallRunner {
         call.kind() == CallKind.CALL_KIND_LOOKUP
             && kind != EvidenceKind.EVIDENCE_KIND_NOT_SENT
             && !LookupPages.hasNextPage(evidence);
-    progress.finishedLookupStartNs = finishesLookup ? progress.lastLookupStartNs : Long.MIN_VALUE;
+    boolean abort = call.kind() == CallKind.CALL_KIND_ABORT;
+    // A connection that opens too late serves the next call, so that must be of the same kind.
+    boolean repeatsCall = kind == EvidenceKind.EVIDENCE_KIND_NOT_SENT && progress.lastCallWasSent;
+    progress.lastCallWasSent = kind != EvidenceKind.EVIDENCE_KIND_NOT_SENT;
+    if (!(abort && repeatsCall)) {
+      progress.finishedLookupStartNs = finishesLookup ? progress.lastLookupStartNs : Long.MIN_VALUE;
+    }
     if (LookupPages.hasNextPage(evidence)) {
       if (progress.lookup != null && EffectRules.isInDoubt(before)) {
         var command =
@@ -560,13 +566,14 @@ final class CallRunner {
     if (ProviderSettings.isFailure(evidence)) {
       progress.triedSettingsVersion = 0;
     }
-    boolean abort = call.kind() == CallKind.CALL_KIND_ABORT;
-    progress.abortTried |= abort;
-    progress.lastCallWasAbort = abort;
-    if (after.getAccepted()) {
-      progress.lookedUp = !abort || kind == EvidenceKind.EVIDENCE_KIND_PENDING;
-    } else if (kind == EvidenceKind.EVIDENCE_KIND_ABSENT) {
-      progress.lookedUp = true;
+    if (!repeatsCall) {
+      progress.abortTried |= abort;
+      progress.lastCallWasAbort = abort;
+      if (after.getAccepted()) {
+        progress.lookedUp = !abort || kind == EvidenceKind.EVIDENCE_KIND_PENDING;
+      } else if (kind == EvidenceKind.EVIDENCE_KIND_ABSENT) {
+        progress.lookedUp = true;
+      }
     }
     boolean madeProgress =
         (kind == EvidenceKind.EVIDENCE_KIND_PREPARED && !after.equals(before))

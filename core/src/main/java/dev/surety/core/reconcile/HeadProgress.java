@@ -64,6 +64,9 @@ final class HeadProgress {
 
   boolean lastCallWasAbort;
 
+  /** The last call was written to a connection. */
+  boolean lastCallWasSent;
+
   /**
    * When the last call with the pinned settings started, if it was a lookup that was sent and has
    * no further page.
