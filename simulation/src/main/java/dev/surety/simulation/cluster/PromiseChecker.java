@@ -50,6 +50,11 @@ final class PromiseChecker {
     /** The provider answers every poll from the end of the faults until it has finished. */
     boolean pendingForLong;
 
+    /** The log has a reply that acknowledges a send, and no abort was written before that. */
+    boolean isKnownJob;
+
+    boolean abortWritten;
+
     /** The process that received each proof of the effect. */
     final List<NodeProcess> witnesses = new ArrayList<>();
 
@@ -118,6 +123,9 @@ final class PromiseChecker {
       if (evidence.getEvidence().getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED) {
         getTracked(new ObligationId(command.getStream(), evidence.getOffset()))
             .committedProofCount++;
+      } else if (evidence.getEvidence().getKind() == EvidenceKind.EVIDENCE_KIND_PENDING) {
+        Tracked tracked = getTracked(new ObligationId(command.getStream(), evidence.getOffset()));
+        tracked.isKnownJob |= !tracked.abortWritten;
       }
     }
     for (String stream : applyBatch(partition, batch)) {
@@ -236,6 +244,7 @@ final class PromiseChecker {
   /** Each send needs an attempt of its own that is already committed. */
   void checkRequest(ProviderCall call) {
     Tracked tracked = getTracked(call.id());
+    tracked.abortWritten |= call.kind() == CallKind.CALL_KIND_ABORT;
     if (call.kind() == CallKind.CALL_KIND_SEND) {
       time.checkSend(call);
       restores.checkSend(call, time);
@@ -288,6 +297,11 @@ final class PromiseChecker {
           }
         });
     return ids;
+  }
+
+  /** Whether the cluster knew before its first abort that the provider had taken the work. */
+  boolean abortsKnownJob(ProviderCall call) {
+    return getTrackedByKey(call).isKnownJob;
   }
 
   void recordRejection(ProviderCall call) {
@@ -417,8 +431,7 @@ final class PromiseChecker {
     Contract contract = getContract(settled);
     boolean mayLackHandle = hasAssumedAttempt(settled) && contract.getPrepare();
     return contract.hasKeyRetentionMs()
-        || (contract.getAbort() && !hasAssumedAttempt(settled))
-        || (Contracts.canProveAbsenceByLookup(contract) && !mayLackHandle);
+        || ((contract.getAbort() || Contracts.canProveAbsenceByLookup(contract)) && !mayLackHandle);
   }
 
   private Tracked getTracked(ObligationId id) {

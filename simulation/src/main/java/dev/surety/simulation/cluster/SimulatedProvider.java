@@ -143,6 +143,14 @@ final class SimulatedProvider {
         && call.obligation().getIdempotencyKey().hashCode() % 4 == 0;
   }
 
+  /** Such work is acknowledged, and can outlast request_lifetime. Only an abort reports its end. */
+  private boolean runsKeylessJob(ProviderCall call) {
+    return contract.getAbort()
+        && !contract.hasKeyRetentionMs()
+        && !cluster.restoresCopies
+        && call.obligation().getIdempotencyKey().hashCode() % 8 == 0;
+  }
+
   private EvidenceKind handleOperation(
       ProviderCall call, Operation operation, Evidence.Builder reply) {
     return switch (call.kind()) {
@@ -179,7 +187,7 @@ final class SimulatedProvider {
     operation.prunedAtMs = nowMs + contract.getKeyRetentionMs();
     operation.visibleAtMs = nowMs + contract.getLookupLagMs();
     operation.errorCached = contract.getCachesErrors() && cluster.drawFault(0.1);
-    if (contract.hasLookupLagMs() && timeline.drawChance(0.2)) {
+    if (contract.hasLookupLagMs() ? timeline.drawChance(0.2) : runsKeylessJob(call)) {
       operation.state = EvidenceKind.EVIDENCE_KIND_PENDING;
       timeline.schedule(
           drawPendingNs(call),
@@ -200,7 +208,8 @@ final class SimulatedProvider {
       return contract.getKeyRetentionMs() * 3 / 4 * Timeline.NS_PER_MS;
     }
     long doubtTimeoutMs = call.provider().getDoubtTimeoutMs();
-    if (!cluster.scenario.resolvable()
+    if (contract.hasLookupLagMs()
+        && !cluster.scenario.resolvable()
         && cluster.scenario.faultDurationMs() < doubtTimeoutMs
         && cluster.drawFault(0.2)) {
       cluster.checker.recordLongPending(call);
@@ -246,7 +255,7 @@ final class SimulatedProvider {
 
   /**
    * Whether the retention of docs/guarantees.md has ended for the effect of {@code operation}. If
-   * the scenario's clocks step back by more than that assumes, it is longer by the difference.
+   * the clocks have made larger steps than that assumes, it is longer by the difference.
    */
   private boolean isForgotten(ProviderCall call, Operation operation) {
     boolean dependsOnKey =
@@ -255,29 +264,36 @@ final class SimulatedProvider {
     long retentionMs =
         dependsOnKey ? contract.getKeyRetentionMs() : call.provider().getDoubtTimeoutMs();
     long assumedStepMs = retentionMs / (dependsOnKey ? 4 : 8);
-    retentionMs += Math.max(0, 2 * cluster.scenario.maxClockOffsetMs() - assumedStepMs);
+    retentionMs += Math.max(0, cluster.checker.time.getMaxStepMs() - assumedStepMs);
     return operation.state == EvidenceKind.EVIDENCE_KIND_APPLIED
         && timeline.getWallMs() >= operation.finishedAtMs + retentionMs;
   }
 
-  /**
-   * Also true if a step or a disagreement of the clocks can make the retention seem to end before
-   * the lapse.
-   */
+  /** Whether a keyless doubt may be aborted, which would end a slow request or a running job. */
   private boolean mayHaveLapsed(ProviderCall call) {
     Long sendNs = lastSendTimesNs.get(call.obligation().getIdempotencyKey());
-    return sendNs == null
-        || cluster.nodes.stream()
-            .anyMatch(
-                node ->
-                    node.getProcess().isAlive()
-                        && node.getProcess().clock.getTimeRange().getUncertaintyMs()
-                                + 2 * cluster.scenario.maxClockOffsetMs()
-                                + timeline.getWallMs()
-                                - call.recordedAtMs()
-                            >= call.provider().getDoubtTimeoutMs() * 3 / 4)
-        || timeline.getNowNs() - sendNs >= contract.getRequestLifetimeMs() * Timeline.NS_PER_MS
-        || 2 * cluster.scenario.maxClockOffsetMs() >= call.provider().getDoubtTimeoutMs() * 3 / 4;
+    if (sendNs == null) {
+      return true;
+    }
+    long ageMs = (timeline.getNowNs() - sendNs) / Timeline.NS_PER_MS;
+    return (ageMs >= contract.getRequestLifetimeMs() && !cluster.checker.abortsKnownJob(call))
+        || mayRetentionEnd(call, ageMs);
+  }
+
+  /**
+   * Whether a send of this age can seem to be in the last eighth of the retention, less its margin
+   * of another eighth, by the steps that a majority of the clocks has made or by their disagreement.
+   */
+  private boolean mayRetentionEnd(ProviderCall call, long ageMs) {
+    long uncertaintyMs =
+        cluster.nodes.stream()
+            .map(SimulatedNode::getProcess)
+            .filter(NodeProcess::isAlive)
+            .mapToLong(process -> process.clock.getTimeRange().getUncertaintyMs())
+            .max()
+            .orElse(0);
+    return ageMs + uncertaintyMs + cluster.checker.time.getMaxStepMs()
+        >= call.provider().getDoubtTimeoutMs() * 3 / 4;
   }
 
   private EvidenceKind handleAbort(ProviderCall call, Operation operation) {

@@ -14,14 +14,23 @@ final class TimeChecker {
 
   private final Timeline timeline;
   private long majorityErrorMs;
+
+  /** Outlasts the correction of the clocks. */
+  private long maxMajorityErrorMs;
   private boolean corrected;
 
   TimeChecker(Timeline timeline) {
     this.timeline = timeline;
   }
 
+  /** Returns the largest step that a majority of the clocks can have made. */
+  long getMaxStepMs() {
+    return 2 * maxMajorityErrorMs;
+  }
+
   void allowMajorityError(long errorMs) {
     majorityErrorMs = Math.max(majorityErrorMs, errorMs);
+    maxMajorityErrorMs = Math.max(maxMajorityErrorMs, errorMs);
   }
 
   /** From now on, no earlier error may remain in any date. */

@@ -64,6 +64,12 @@ class EffectMutantTest extends MutantTest {
             "false",
             Detector.simulate("unjustified outcome")),
         new Mutant(
+            "ABORT_ACKNOWLEDGED_JOB",
+            "core.reconcile.StepPlanner",
+            "EffectRules.hasAcknowledgedSend(obligation)",
+            "false",
+            Detector.simulate("unjustified outcome")),
+        new Mutant(
             "TRUST_EARLY_LOOKUP",
             "core.reconcile.LapseClock",
             "long lapseNs = stopNs + waitNs;",
