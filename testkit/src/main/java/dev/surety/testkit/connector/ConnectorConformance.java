@@ -103,9 +103,9 @@ public final class ConnectorConformance {
     }
     if (contract.lookupLag().isPresent() && subject.setSettlementSuspended(false)) {
       checks.put("slow_settlement", this::checkSlowSettlement);
-      if (contract.abort()) {
-        checks.put("abort_before_settlement", this::checkAbortBeforeSettlement);
-      }
+    }
+    if (contract.abort() && subject.setSettlementSuspended(false)) {
+      checks.put("abort_before_settlement", this::checkAbortBeforeSettlement);
     }
     // This check comes last, because its effect can make other lookups ambiguous.
     if (contract.lookupLag().isPresent() && subject.setDroppingMarkers(false)) {

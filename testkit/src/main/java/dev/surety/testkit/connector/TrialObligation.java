@@ -128,7 +128,7 @@ final class TrialObligation {
     if (!isUnsettled(first)) {
       return first;
     }
-    if (contract.lookupLag().isEmpty()) {
+    if (contract.lookupLag().isEmpty() && !withAbort) {
       throw new AssertionError(first.kind() + " requires a contract with lookup_lag");
     }
     Evidence evidence;
