@@ -9,9 +9,7 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Replication | The scrub once found a divergent replica, after a hung disk, a snapshot install and power losses. That was on 0.2.0. [Twelve more runs and a search](bugs/scrub-found-a-divergent-replica.md) found no cause, and the harness was not ruled out |
 | Restore | After a restore, `providers repin` skips an unreadable secret without an error, so that backlog waits |
 | Restore | Withholding varies: 42 of 620, 279 of 407, 26 of 701 and 69 of 850 restored obligations ended as `outcome_unknown`, before the rules for shared keys and unfulfilled outcomes added more |
-| Effects | A takeover during an expiry of a million obligations once delayed other providers' effects by 55 s. With an account for each project, a provider-wide 429 or hang seems to be handled only account by account |
-| Effects | By reading: a node also lists the failing accounts of its own last status, so its status can grow beyond 16 of them, up to 4,096. The conformance suite checks an abort of unfinished work only if the contract has a lookup |
-| Connectors | A handshake that outlasts the send lease of 5 s should be served by [the pool's spare connection](bugs/slow-handshake-prevents-every-send.md), but no real run has shown it |
+| Effects | A takeover during an expiry of a million obligations once delayed other providers' effects by 55 s |
 | Audit and chaos | [The long runs](audit.md#runs-22-to-24-on-oversubscribed-cores) failed on oversubscribed cores. All three scenarios and the four chaos seeds then passed with a higher priority. A starved mock is the likely but unproved cause of 10 wrong effects and 12 floods. The audit's mocks cannot tell how long a request waited in the kernel |
 | SDK and client | One run of 70 kB appends was 37% slower than on 0.2.0, on a busy machine |
 | JSON | The refusal of a null under `@JsonSetter(nulls = SKIP)` advises `@JsonInclude(ALWAYS)`, which cannot help. A primitive record component with `@JsonIgnore` is stored but unreadable. A class without a usable constructor loses subtypes silently |
@@ -26,7 +24,6 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Check | Gap |
 |---|---|
 | `RestoreChecker`, `BillingSimulationTest` | Almost any later billing step may be withheld, raced or not, and the floor counts any outcome. `FinalChecker` ignores billing timers |
-| `SimulatedProvider` | It never acknowledges a keyless job, and `canResolveDoubt` excuses a restored keyless abort. `isForgotten` lengthens retention by the clock error |
 | `restore__unread_account_is_pinned_to_default_secret` | It now repins, so only `ForgottenCredentialsTest` shows its bug. That change, and those of `DeployTest` and `RecoveryHistoryTest` for the fixes of `LATEST` and of revoked tokens, have had no second reader |
 | `history_check.py` | `--self-test` has no damaged record for the rules on parks, skips and rejected doubts |
 

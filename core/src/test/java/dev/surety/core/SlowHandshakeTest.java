@@ -90,6 +90,7 @@ class SlowHandshakeTest extends EffectTestBase {
     advanceSeconds(40);
 
     assertThat(countCalls(CALL_KIND_ABORT)).isGreaterThan(3);
-    assertThat(countCalls(CALL_KIND_LOOKUP)).isGreaterThanOrEqualTo(countCalls(CALL_KIND_ABORT) - 2);
+    assertThat(countCalls(CALL_KIND_LOOKUP))
+        .isGreaterThanOrEqualTo(countCalls(CALL_KIND_ABORT) - 2);
   }
 }

@@ -11,10 +11,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 
@@ -28,6 +30,10 @@ final class CallTracker {
   private static final int RECENT_SUCCESS_COUNT = 5;
   private static final int MAX_ENTRY_COUNT = 4096;
   private static final int MAX_LISTED_ACCOUNT_COUNT = 16;
+
+  /** A listed failing account is requested again by every node, so their number would only grow. */
+  private static final int MAX_FAILING_ACCOUNT_COUNT = 256;
+
   private static final long MIN_LISTED_AGE_NS = 250 * Timing.MILLISECOND_NS;
 
   /** Longer than the longest time for which the controller keeps all calls from a node. */
@@ -114,13 +120,22 @@ final class CallTracker {
         clearFailures(entry.getKey(), history);
       }
     }
+    Set<AccountKey> requestedKeys = new LinkedHashSet<>();
+    requestedIds.forEach(
+        id -> requestedKeys.add(new AccountKey(id.getProvider(), id.getAccount())));
+    Stream<AccountKey> newestKeys =
+        failingAccounts.reversed().entrySet().stream()
+            .filter(entry -> nowNs - entry.getValue().failingSinceNs >= MIN_LISTED_AGE_NS)
+            .map(Map.Entry::getKey)
+            .limit(MAX_LISTED_ACCOUNT_COUNT);
+    Stream<AccountKey> failingKeys =
+        Stream.concat(
+                newestKeys,
+                failingAccounts.reversed().keySet().stream().filter(requestedKeys::contains))
+            .distinct()
+            .limit(MAX_FAILING_ACCOUNT_COUNT);
     return Stream.concat(
-            failingAccounts.reversed().entrySet().stream()
-                .filter(entry -> nowNs - entry.getValue().failingSinceNs >= MIN_LISTED_AGE_NS)
-                .map(Map.Entry::getKey)
-                .limit(MAX_LISTED_ACCOUNT_COUNT),
-            requestedIds.stream().map(id -> new AccountKey(id.getProvider(), id.getAccount())))
-        .distinct()
+            failingKeys, requestedKeys.stream().filter(key -> !failingAccounts.containsKey(key)))
         .filter(histories::containsKey)
         .map(key -> describeCalls(key, Objects.requireNonNull(histories.get(key)), nowNs))
         .toList();

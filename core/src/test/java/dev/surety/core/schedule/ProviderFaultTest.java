@@ -336,6 +336,23 @@ class ProviderFaultTest extends SchedulingFixture {
   }
 
   @Test
+  void throttlingOfEveryAccountKeepsTheLimitAndEachRetryAfter() {
+    startCluster(3, createProvider(200));
+    Evidence.Builder evidence = Evidence.newBuilder().setKind(EVIDENCE_KIND_THROTTLED);
+    var refusal = new Reply(evidence.setRetryAfterMs(10_000).build(), 0.01);
+    lanes.provider = request -> refusal;
+    List<Lane> backlog = lanes.addBacklog(1_000, 3);
+    backlog.forEach(lane -> lane.account = lane.stream);
+
+    assertThat(runFor(10).countCalls()).isEqualTo(1_000);
+    lanes.provider = request -> APPLIED;
+    time.runFor(20);
+
+    assertThat(backlog).allMatch(lane -> lane.remainingCount == 0);
+    assertThat(lanes.log.getPeakCount(1)).isLessThanOrEqualTo(200);
+  }
+
+  @Test
   void probeOfATargetDoesNotBlockItsAccountBehindOtherProbes() {
     startCluster(1, createProvider(40).setAccountLimit(createConcurrencyLimit(1)));
     var refusal = new Reply(EVIDENCE_KIND_MISCONFIGURED, 0.01);

@@ -282,7 +282,8 @@ final class SimulatedProvider {
 
   /**
    * Whether a send of this age can seem to be in the last eighth of the retention, less its margin
-   * of another eighth, by the steps that a majority of the clocks has made or by their disagreement.
+   * of another eighth, by the steps that a majority of the clocks has made or by their
+   * disagreement.
    */
   private boolean mayRetentionEnd(ProviderCall call, long ageMs) {
     long uncertaintyMs =

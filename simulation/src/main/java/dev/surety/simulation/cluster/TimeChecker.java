@@ -17,6 +17,7 @@ final class TimeChecker {
 
   /** Outlasts the correction of the clocks. */
   private long maxMajorityErrorMs;
+
   private boolean corrected;
 
   TimeChecker(Timeline timeline) {
