@@ -7,7 +7,6 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Area | Suspicion |
 |---|---|
 | Replication | The scrub once found a divergent replica, after a hung disk, a snapshot install and power losses. That was on 0.2.0. [Twelve more runs and a search](bugs/scrub-found-a-divergent-replica.md) found no cause, and the harness was not ruled out |
-| Restore | After a restore, `providers repin` skips an unreadable secret without an error, so that backlog waits |
 | Restore | Withholding varies: 42 of 620, 279 of 407, 26 of 701 and 69 of 850 restored obligations ended as `outcome_unknown`, before the rules for shared keys and unfulfilled outcomes added more |
 | Effects | A takeover during an expiry of a million obligations once delayed other providers' effects by 55 s |
 | Audit and chaos | [The long runs](audit.md#runs-22-to-24-on-oversubscribed-cores) failed on oversubscribed cores. All three scenarios and the four chaos seeds then passed with a higher priority. A starved mock is the likely but unproved cause of 10 wrong effects and 12 floods. The audit's mocks cannot tell how long a request waited in the kernel |
@@ -15,7 +14,7 @@ Model testers named these. None is reproduced on real processes unless it says s
 | JSON | The refusal of a null under `@JsonSetter(nulls = SKIP)` advises `@JsonInclude(ALWAYS)`, which cannot help. A primitive record component with `@JsonIgnore` is stored but unreadable. A class without a usable constructor loses subtypes silently |
 | Bounds | By reading: a read of a state that is being merged delays the partition's other large reads |
 | JSON | In direct calls of `Json`, an empty string or list, `new Date(0)` and the nil UUID come back as null under `NON_DEFAULT` |
-| CLI and client | By reading: a repin exits with 0 after a 403 for the confirmation. With a `requestTimeout` of half of `retryTimeout` or more, an upload gets no extension |
+| CLI and client | By reading: with a `requestTimeout` of half of `retryTimeout` or more, an upload gets no extension |
 | Launcher | A node always gets `-XX:+UseTransparentHugePages`, as in 0.2.0, which a JVM outside Linux may refuse |
 | Test kit | It accepts event data that is nested deeper than a node allows |
 
@@ -24,7 +23,7 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Check | Gap |
 |---|---|
 | `RestoreChecker`, `BillingSimulationTest` | Almost any later billing step may be withheld, raced or not, and the floor counts any outcome. `FinalChecker` ignores billing timers |
-| `restore__unread_account_is_pinned_to_default_secret` | It now repins, so only `ForgottenCredentialsTest` shows its bug. That change, and those of `DeployTest` and `RecoveryHistoryTest` for the fixes of `LATEST` and of revoked tokens, have had no second reader |
+| `DeployTest`, `RecoveryHistoryTest` | Their changes for the fixes of `LATEST` and of revoked tokens have had no second reader |
 | `history_check.py` | `--self-test` has no damaged record for the rules on parks, skips and rejected doubts |
 
 ## Fixes that no tester has tried to break

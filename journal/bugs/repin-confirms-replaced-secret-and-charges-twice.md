@@ -5,4 +5,4 @@
 - **Cause:** The confirmation copied the hashes that the leader had last stored. It reads only 16 accounts a second. The wrong guess was that a stale hash could only cause a wait, but a node retains replaced secrets.
 - **Fix:** The leader reads the secrets for the request, and the command has their hashes.
 - **Test:** `ForgottenCredentialsTest.confirmationReadsTheCurrentSecret`.
-- **Cost:** In a cluster that was ever restored, each `providers repin` makes every partition read all of the provider's secrets on its own thread. Not measured.
+- **Cost:** In a cluster that was ever restored, each `providers repin` makes every partition read all of the provider's secrets, [in pages](repin-of-many-accounts-stalls-every-stream.md).

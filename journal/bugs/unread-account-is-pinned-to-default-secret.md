@@ -5,4 +5,4 @@
 - **Cause:** Without a stored hash, `CredentialHistory` used that of the provider's default secrets, also for an account with settings of its own.
 - **Fix:** The default hash applies only to an account without settings.
 - **Test:** `ForgottenCredentialsTest.accountWithoutAHashIsPinnedToTheDefaultSecretOnlyIfItHasNoSettings`.
-- **Cost:** An unread account was then not pinned at all. Its work [now waits for a repin](unread-account-is-sent-with-replaced-secret.md), which the script runs.
+- **Cost:** An unread account was then not pinned at all. Its work [now waits for a repin](unread-account-is-sent-with-replaced-secret.md), which the script runs after it has checked that a copy of the default token releases nothing.

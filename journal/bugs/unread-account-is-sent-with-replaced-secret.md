@@ -7,5 +7,5 @@
   A leader that is about to call for an unpinned forgotten attempt first commits the hash that it has read, so the periodic read need not have reached the account. An account without a pinned secret is not affected.
 - **Test:** `ForgottenCredentialsTest.workOfAnUnreadAccountIsNotSentWithAReplacedSecret`, which was expected to fail, and the three tests after it.
 - **Adapted:** `restore__unread_account_is_pinned_to_default_secret` and `accountWithoutAHashIsPinnedToTheDefaultSecretOnlyIfItHasNoSettings` expected such work to be sent without a repin, which is this bug.
-  The script now repins, so it no longer detects its own bug. The test does: confirming the default secret must release only an account without settings.
+  Both now give such an account the default secret, which must not release its work. They fail if the default hash is used for it. The test also fails if an account without settings gets no pin.
 - **Cost:** Such work waits for a repin even if nothing has changed. So does work that is left from a restore under 0.2.0, after the upgrade. Speed not measured.

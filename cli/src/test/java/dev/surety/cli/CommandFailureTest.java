@@ -25,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The exit code says what a command did, also if its output or its input is bad. */
@@ -151,9 +152,19 @@ class CommandFailureTest {
     assertThat(requestCount).hasValue(4);
   }
 
-  @Test
-  void repinsWithATokenThatMayNotConfirmSecrets() {
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 1"})
+  void repinsWithATokenThatMayNotConfirmSecrets(int recoveryCount, int expectedExitCode) {
     createResponse = index -> "{\"obligations\":[]}";
+    node.createContext(
+        "/v1/cluster/leaders",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          exchange
+              .getResponseBody()
+              .write("{\"recovery_count\":%d}".formatted(recoveryCount).getBytes(UTF_8));
+          exchange.close();
+        });
     node.createContext(
         "/v1/providers/payments/confirm-secrets",
         exchange -> {
@@ -161,8 +172,23 @@ class CommandFailureTest {
           exchange.close();
         });
 
-    assertThat(runOnNode(createOutput(), "providers repin payments")).isZero();
+    assertThat(runOnNode(createOutput(), "providers repin payments")).isEqualTo(expectedExitCode);
     assertThat(requestCount).hasValue(1);
+  }
+
+  @Test
+  void repinFinishesAndThenFailsIfASecretIsUnreadable() {
+    List<String> responses =
+        List.of(
+            "{\"unreadable_accounts\":[\"acme\"],\"next_page_token\":\"a\"}",
+            "{\"unreadable_accounts\":[\"\"],\"next_page_token\":null}",
+            "{\"obligations\":[{\"obligation_id\":\"open\",\"outdated_settings\":true}]}",
+            "{\"obligation_id\":\"open\"}");
+    createResponse = responses::get;
+
+    assertThat(runOnNode(createOutput(), "providers repin payments")).isOne();
+    assertThat(errors.toString()).contains("the secrets of the provider, account \"acme\"");
+    assertThat(requestCount).hasValue(4);
   }
 
   @Test

@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -183,23 +185,40 @@ public final class AdminClient {
 
   /** A null {@code account} means the whole provider. */
   public JsonNode setProviderPaused(String provider, @Nullable String account, boolean paused) {
-    return postProviderAction(provider, account, paused ? "pause" : "resume");
+    return transport.fetchJson(
+        createProviderAction(provider, account, paused ? "pause" : "resume"));
   }
 
   /**
    * Lets work that restored events and timers will record use the current secrets. Unless they
    * select the same account as before the restore, an effect can be repeated. A null {@code
    * account} means all.
+   *
+   * @return the accounts that are not confirmed, because a leader cannot read their secrets. The
+   *     empty name stands for the provider's own secrets
    */
-  public JsonNode confirmSecrets(String provider, @Nullable String account) {
-    return postProviderAction(provider, account, "confirm-secrets");
+  public List<String> confirmSecrets(String provider, @Nullable String account) {
+    Request request = createProviderAction(provider, account, "confirm-secrets");
+    Set<String> unreadable = new TreeSet<>();
+    String pageToken = null;
+    do {
+      JsonNode page;
+      try {
+        page = transport.fetchJson(request.withQuery("page_token", pageToken));
+      } catch (SuretyException e) {
+        throw pageToken == null ? e : e.asPartialFailure();
+      }
+      page.path("unreadable_accounts").forEach(name -> unreadable.add(name.asText()));
+      pageToken = page.path("next_page_token").textValue();
+    } while (pageToken != null);
+    return List.copyOf(unreadable);
   }
 
-  private JsonNode postProviderAction(String provider, @Nullable String account, String action) {
-    return transport.fetchJson(
-        account == null
-            ? Request.create("POST", "providers", provider, action)
-            : Request.create("POST", "providers", provider, "accounts", account, action));
+  private static Request createProviderAction(
+      String provider, @Nullable String account, String action) {
+    return account == null
+        ? Request.create("POST", "providers", provider, action)
+        : Request.create("POST", "providers", provider, "accounts", account, action);
   }
 
   /**
@@ -241,6 +260,12 @@ public final class AdminClient {
 
   public JsonNode getCluster() {
     return transport.fetchJson(Request.create("GET", "cluster"));
+  }
+
+  /** Whether the cluster has had a restore or a forced recovery. Any token may ask. */
+  public boolean hasRecovered() {
+    JsonNode leaders = transport.fetchJson(Request.create("GET", "cluster", "leaders"));
+    return leaders.path("recovery_count").asInt() > 0;
   }
 
   /** Starts to move the member's replicas to other members. */

@@ -26,6 +26,7 @@ final class EndpointCache {
   private record SecretsKey(long fingerprint, String url, Map<String, String> references) {}
 
   private final ConnectorRegistry registry;
+  private final TimedFileReader fingerprintReader;
   private final IdentityHashMap<ProviderDefinition, Map<String, Endpoint>> endpointsByAccount =
       new IdentityHashMap<>();
 
@@ -34,7 +35,12 @@ final class EndpointCache {
       new LinkedHashMap<>();
 
   EndpointCache(ConnectorRegistry registry) {
+    this(registry, FINGERPRINT_READER);
+  }
+
+  EndpointCache(ConnectorRegistry registry, TimedFileReader fingerprintReader) {
     this.registry = registry;
+    this.fingerprintReader = fingerprintReader;
   }
 
   /**
@@ -59,9 +65,18 @@ final class EndpointCache {
     return resolveEndpoint(provider, account, formerSecrets);
   }
 
-  /** Thread-safe, and caches nothing. Throws as {@link Endpoint#resolve} does. */
+  /**
+   * Thread-safe, and caches nothing. Throws as {@link Endpoint#resolve} does, but returns 0 for the
+   * empty account of a provider that leaves a required setting to its accounts.
+   */
   long readFingerprint(ProviderDefinition provider, String account) {
-    return Endpoint.resolve(provider, account, registry, Map.of(), FINGERPRINT_READER)
+    if (account.isEmpty()
+        && Endpoint.listSettings(registry.getConnector(provider.getConnector())).stream()
+            .anyMatch(
+                setting -> setting.required() && !provider.containsSettings(setting.name()))) {
+      return 0;
+    }
+    return Endpoint.resolve(provider, account, registry, Map.of(), fingerprintReader)
         .credentialFingerprint();
   }
 

@@ -57,17 +57,8 @@ public final class HttpProviderGateway implements ProviderGateway {
   private final ProviderDialer dialer;
   private final long evictionTimerId;
   private final Map<Endpoint.Origin, ConnectionPool> pools = new HashMap<>();
-
-  /** Its thread ends when it is idle, so it needs no shutdown. */
-  private final Executor fingerprintReader =
-      new ThreadPoolExecutor(
-          0,
-          1,
-          10,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          Thread.ofPlatform().name("fingerprint-reader").daemon().factory());
-
+  private final Executor fingerprintReader = createReader("fingerprint-reader");
+  private final Executor confirmationReader = createReader("confirmation-reader");
   private long nextCleanupWarningNs = Long.MIN_VALUE;
 
   public HttpProviderGateway(Context context, ConnectorRegistry registry, Clock clock) {
@@ -183,10 +174,31 @@ public final class HttpProviderGateway implements ProviderGateway {
   @Override
   public void startFingerprintRead(
       ProviderDefinition provider, String account, LongConsumer onFingerprint) {
-    CompletableFuture.supplyAsync(
-            () -> readCredentialFingerprint(provider, account), fingerprintReader)
+    startRead(fingerprintReader, provider, account, onFingerprint);
+  }
+
+  @Override
+  public void startConfirmationRead(
+      ProviderDefinition provider, String account, LongConsumer onFingerprint) {
+    startRead(confirmationReader, provider, account, onFingerprint);
+  }
+
+  private void startRead(
+      Executor reader, ProviderDefinition provider, String account, LongConsumer onFingerprint) {
+    CompletableFuture.supplyAsync(() -> readCredentialFingerprint(provider, account), reader)
         .thenAccept(
             fingerprint -> context.runOnContext(ignored -> onFingerprint.accept(fingerprint)));
+  }
+
+  /** Its thread ends when it is idle, so it needs no shutdown. */
+  private static Executor createReader(String threadName) {
+    return new ThreadPoolExecutor(
+        0,
+        1,
+        10,
+        TimeUnit.SECONDS,
+        new LinkedBlockingQueue<>(),
+        Thread.ofPlatform().name(threadName).daemon().factory());
   }
 
   private Exchange buildExchange(ProviderCall providerCall, Endpoint endpoint) {

@@ -1,11 +1,15 @@
 package dev.surety.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.surety.core.port.ProviderGateway;
+import dev.surety.protocol.ProviderDefinition;
 import dev.surety.sdk.connector.Call;
 import dev.surety.sdk.connector.Connector;
 import dev.surety.sdk.connector.Contract;
 import dev.surety.sdk.connector.Exchange;
+import dev.surety.sdk.connector.InvalidSettingException;
 import dev.surety.sdk.connector.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,6 +41,53 @@ class FingerprintReadTest {
       } finally {
         readEnd.complete(true);
       }
+    }
+  }
+
+  @Test
+  void confirmationIsNotQueuedBehindAPeriodicRead(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("token"), "secret");
+    try (var fixture = new GatewayFixture(ConnectorRegistry.of(new SlowConnector()))) {
+      fixture.configure(
+          "connector: slow, url: '$URL', contract: {key_retention: 1h}, token: 'file:%s'"
+              .formatted(file));
+      readEnd = new CompletableFuture<>();
+      try {
+        var unused = fixture.startFingerprintRead(() -> {});
+
+        assertThat(fixture.startConfirmationRead("unlisted"))
+            .succeedsWithin(Duration.ofSeconds(20))
+            .isEqualTo(ProviderGateway.UNREADABLE_CREDENTIALS);
+      } finally {
+        readEnd.complete(true);
+      }
+    }
+  }
+
+  @Test
+  void hungReadsOfIdleAccountsDoNotStopTheReadsOfCalls(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("token"), "secret");
+    ProviderDefinition provider =
+        ProviderDefinition.newBuilder()
+            .setConnector("slow")
+            .putSettings("url", "http://127.0.0.1:1")
+            .putSettings("token", "file:" + file)
+            .build();
+    var reader = new TimedFileReader(Duration.ofMillis(1));
+    var endpoints = new EndpointCache(ConnectorRegistry.of(new SlowConnector()), reader);
+    var hungRead = new CompletableFuture<String>();
+    try {
+      for (int index = 0; index < TimedFileReader.MAX_OVERDUE_COUNT; index++) {
+        Path hungFile = Path.of("/hung-" + index, "token");
+        assertThatThrownBy(() -> reader.readFile("token", hungFile, hungRead::join))
+            .isInstanceOf(InvalidSettingException.class);
+      }
+
+      assertThatThrownBy(() -> endpoints.readFingerprint(provider, ""))
+          .isInstanceOf(InvalidSettingException.class);
+      assertThat(endpoints.getEndpoint(provider, "", 0).credentialFingerprint()).isPositive();
+    } finally {
+      hungRead.complete("late");
     }
   }
 

@@ -5,6 +5,7 @@ import static dev.surety.core.PartitionFixture.createEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.core.port.ProviderCall;
+import dev.surety.core.state.CredentialHistory;
 import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.BulkAction;
 import dev.surety.protocol.BulkRequest;
@@ -14,9 +15,12 @@ import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.Selector;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,7 +92,7 @@ class ForgottenCredentialsTest {
       restoreWithSecret(2);
     }
 
-    confirmSecret(BulkRequest.newBuilder());
+    confirmSecret(null);
     replaceSecret(laterFingerprint);
     resumeWork();
 
@@ -109,7 +113,7 @@ class ForgottenCredentialsTest {
     fixture.append("s", createEvent("a", "t"));
     restoreWithSecret(2);
 
-    confirmSecret(BulkRequest.newBuilder().setAccount("other"));
+    confirmSecret("other");
     resumeWork();
 
     assertThat(fixture.getObligation("s", 1).hasOpen()).isTrue();
@@ -129,7 +133,7 @@ class ForgottenCredentialsTest {
     fixture.advanceTime(Duration.ofSeconds(2));
 
     if (isConfirmed) {
-      confirmSecret(BulkRequest.newBuilder());
+      confirmSecret(null);
       fixture.operate("s", OperatorRequest.newBuilder().setRepinOffset(1));
     }
     resumeWork();
@@ -190,7 +194,7 @@ class ForgottenCredentialsTest {
     appendForUnreadAccount();
     restoreWithSecret(2);
 
-    confirmSecret(BulkRequest.newBuilder());
+    confirmSecret(null);
     resumeWork();
 
     assertThat(fixture.calls).extracting(ProviderCall::credentialFingerprint).containsExactly(2L);
@@ -232,7 +236,7 @@ class ForgottenCredentialsTest {
     fixture.advanceTime(Duration.ofMillis(100));
 
     fixture.credentialFingerprint = 1;
-    confirmSecret(BulkRequest.newBuilder());
+    confirmSecret(null);
     resumeWork();
 
     assertThat(fixture.calls).extracting(ProviderCall::credentialFingerprint).containsExactly(1L);
@@ -252,8 +256,15 @@ class ForgottenCredentialsTest {
 
   /** No hash is stored for the account, because its fingerprint is 0 until the restore. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void accountWithoutAHashIsPinnedToTheDefaultSecretOnlyIfItHasNoSettings(boolean hasSettings) {
+  @CsvSource({
+    "false, 1, false, false",
+    "false, 2, false, true",
+    "false, 2, true, false",
+    "true, 1, false, true",
+    "true, 2, true, true"
+  })
+  void accountWithoutAHashIsPinnedToTheDefaultSecretOnlyIfItHasNoSettings(
+      boolean hasSettings, long fingerprint, boolean isDefaultConfirmed, boolean expectedOpen) {
     fixture.workerResponds = false;
     fixture.processor =
         event -> List.of(PartitionFixture.createObligation("t").setAccount("tenant").build());
@@ -266,12 +277,16 @@ class ForgottenCredentialsTest {
     fixture.changeProvider(provider -> provider.putAccounts("tenant", account.build()));
     fixture.credentialFingerprint = 0;
     fixture.restart();
-    restoreWithSecret(2);
+    // A periodic read would store a hash for the account.
+    fixture.fingerprintReadExecutor = read -> {};
+    restoreWithSecret(fingerprint);
 
-    confirmSecret(BulkRequest.newBuilder().setAccount(""));
+    if (isDefaultConfirmed) {
+      confirmSecret("");
+    }
     resumeWork();
 
-    assertThat(fixture.getObligation("s", 1).hasOpen()).isEqualTo(hasSettings);
+    assertThat(fixture.getObligation("s", 1).hasOpen()).isEqualTo(expectedOpen);
   }
 
   @Test
@@ -315,12 +330,18 @@ class ForgottenCredentialsTest {
     fixture.advanceTime(Duration.ofSeconds(2));
   }
 
-  private void confirmSecret(BulkRequest.Builder request) {
-    String provider = fixture.partition.getState().getConfiguration().getProviders(0).getName();
-    request
-        .setAction(BulkAction.BULK_ACTION_CONFIRM_CREDENTIALS)
-        .setSelector(Selector.newBuilder().setProvider(provider));
+  /** A null {@code account} means all. */
+  private void confirmSecret(@Nullable String account) {
+    ProviderDefinition provider = fixture.partition.getState().getConfiguration().getProviders(0);
+    BulkRequest.Builder request =
+        BulkRequest.newBuilder()
+            .setAction(BulkAction.BULK_ACTION_CONFIRM_CREDENTIALS)
+            .setSelector(Selector.newBuilder().setProvider(provider.getName()))
+            .addAllSecretOwners(CredentialHistory.listSecretOwners(provider, account));
+    Executor periodicExecutor = fixture.fingerprintReadExecutor;
+    fixture.fingerprintReadExecutor = Runnable::run;
     assertThat(fixture.send(PartitionRequest.newBuilder().setBulk(request)).hasError()).isFalse();
+    fixture.fingerprintReadExecutor = periodicExecutor;
   }
 
   private void resumeWork() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import com.google.protobuf.ByteString;
+import dev.surety.connectors.ConnectorRegistry;
 import dev.surety.core.port.Clock;
 import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.Event;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,6 +30,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 
 /** Real nodes in this JVM, which take a snapshot every few events, and what they acknowledged. */
@@ -38,6 +41,9 @@ final class TestCluster implements AutoCloseable {
 
   /** Applies to each node that starts later. */
   long snapshotBytesPerSecond = 100L << 20;
+
+  /** Replaces the built-in connectors of each node that starts later. */
+  @Nullable ConnectorRegistry connectors;
 
   /** A restarted node listens on the port that it had. */
   boolean keepsApiPorts;
@@ -112,7 +118,7 @@ final class TestCluster implements AutoCloseable {
             parsed.cluster(),
             parsed.createRaftOptions().andThen(raft -> raft.withSnapshots(snapshots)),
             parsed.api(),
-            parsed.connectors(),
+            Objects.requireNonNullElse(connectors, parsed.connectors()),
             parsed.eventLoopCount(),
             parsed.storageMemoryBytes());
     nodes.put(

@@ -1,6 +1,7 @@
 package dev.surety.cli.operator;
 
 import static dev.surety.cli.operator.Output.createColumn;
+import static dev.surety.protocol.TerminalText.neutralizeText;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.cli.operator.Converters.TextConverter;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -48,6 +50,8 @@ public final class ProvidersCommand {
         description = "Only this account.")
     private @Nullable String account;
   }
+
+  private static final int MAX_PRINTED_ACCOUNT_COUNT = 10;
 
   private static final List<Column<JsonNode>> DEFINITION_COLUMNS =
       List.of(
@@ -102,7 +106,7 @@ public final class ProvidersCommand {
   void repinObligations(@Mixin Connection connection, @Mixin PauseScope scope) throws IOException {
     connection.runCommand(
         (client, output) -> {
-          confirmSecrets(client, scope);
+          Optional<String> failure = confirmSecrets(client, scope);
           output.printTable(
               client
                   .listObligations(null, ObligationStatus.Filter.OPEN, scope.provider)
@@ -115,21 +119,43 @@ public final class ProvidersCommand {
                   .iterator(),
               List.of(createColumn("REPINNED", "obligation_id"), createColumn("STREAM", "stream")),
               "No obligation waits with outdated settings");
+          if (failure.isPresent()) {
+            throw new IOException(
+                neutralizeText("the backlog of a restore is not confirmed: " + failure.get()));
+          }
         });
   }
 
   /**
-   * A token with a stream prefix (403), a removed account or release 0.2.0 (404) can still repin
-   * open obligations.
+   * Returns why a restore's backlog is not confirmed. Open obligations can be repinned all the
+   * same, also with a token that has a stream prefix (403), and for a removed account or on release
+   * 0.2.0 (404).
    */
-  private static void confirmSecrets(SuretyClient client, PauseScope scope) {
+  private static Optional<String> confirmSecrets(SuretyClient client, PauseScope scope) {
     try {
-      client.getAdmin().confirmSecrets(scope.provider, scope.account);
+      List<String> unreadable = client.getAdmin().confirmSecrets(scope.provider, scope.account);
+      return unreadable.isEmpty() ? Optional.empty() : Optional.of(describeUnreadable(unreadable));
     } catch (SuretyException e) {
       if (e.getStatus() != 403 && e.getStatus() != 404) {
         throw e;
       }
+      return e.getStatus() == 403 && client.getAdmin().hasRecovered()
+          ? Optional.of(Connection.describeFailure(e))
+          : Optional.empty();
     }
+  }
+
+  private static String describeUnreadable(List<String> accounts) {
+    return accounts.stream()
+        .limit(MAX_PRINTED_ACCOUNT_COUNT)
+        .map(account -> account.isEmpty() ? "the provider" : "account \"" + account + '"')
+        .collect(
+            Collectors.joining(
+                ", ",
+                "a node cannot read the secrets of ",
+                accounts.size() > MAX_PRINTED_ACCOUNT_COUNT
+                    ? " and " + (accounts.size() - MAX_PRINTED_ACCOUNT_COUNT) + " more"
+                    : ""));
   }
 
   /** A node of release 0.2.0 reports only the reason. */

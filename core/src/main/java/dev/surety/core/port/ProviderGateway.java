@@ -39,4 +39,10 @@ public interface ProviderGateway {
       ProviderDefinition provider, String account, LongConsumer onFingerprint) {
     onFingerprint.accept(readCredentialFingerprint(provider, account));
   }
+
+  /** Like {@link #startFingerprintRead}, but is not queued behind the reads of that method. */
+  default void startConfirmationRead(
+      ProviderDefinition provider, String account, LongConsumer onFingerprint) {
+    startFingerprintRead(provider, account, onFingerprint);
+  }
 }

@@ -3,9 +3,7 @@ package dev.surety.core.query;
 import dev.surety.core.dispatch.Dispatcher;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.leader.LeaderContext;
-import dev.surety.core.port.ProviderGateway;
 import dev.surety.core.state.CommandResult;
-import dev.surety.core.state.CredentialHistory;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
@@ -16,7 +14,6 @@ import dev.surety.protocol.BulkPage;
 import dev.surety.protocol.BulkRequest;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Command;
-import dev.surety.protocol.ConfirmCredentials;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.OffsetValue;
@@ -47,7 +44,7 @@ final class BulkOperation {
   private final BulkPage.Builder page = BulkPage.newBuilder();
   private final int limit;
 
-  /** The commands without a result, and the scan itself. */
+  /** The commands without a result, the unfinished reads of secrets, and the scan itself. */
   private int pendingCount = 1;
 
   private boolean answered;
@@ -89,24 +86,25 @@ final class BulkOperation {
     finishStep();
   }
 
-  /** Reads the secrets now, because a stored fingerprint can be that of a removed one. */
   private void confirmCredentials() {
     ProviderDefinition provider = state.findProvider(request.getSelector().getProvider());
     if (state.getFeatureVersion() < FeatureVersions.SECOND
         || state.getConfiguration().getRecoveryCount() == 0
-        || provider == null) {
+        || provider == null
+        || request.getSecretOwnersCount() == 0) {
       return;
     }
-    ConfirmCredentials.Builder command =
-        ConfirmCredentials.newBuilder().setProvider(provider.getName());
-    String account = request.hasAccount() ? request.getAccount() : null;
-    for (String owner : CredentialHistory.listSecretOwners(provider, account)) {
-      long fingerprint = context.ports().providers().readCredentialFingerprint(provider, owner);
-      if (fingerprint != 0 && fingerprint != ProviderGateway.UNREADABLE_CREDENTIALS) {
-        command.putFingerprints(owner, fingerprint);
-      }
-    }
-    submitCommand(Command.newBuilder().setConfirmCredentials(command), result -> {});
+    pendingCount++;
+    new CredentialConfirmation(
+            context,
+            provider,
+            request.getSecretOwnersList(),
+            page,
+            command -> {
+              submitCommand(command, result -> {});
+              finishStep();
+            })
+        .startReads();
   }
 
   private void rerunEvents(StreamKeys scope) {

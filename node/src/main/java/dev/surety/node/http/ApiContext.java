@@ -8,6 +8,7 @@ import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ResourceBudget;
 import io.netty.handler.codec.http.HttpRequest;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -56,26 +57,26 @@ record ApiContext(
     return auditCompletion(exchange, change.thenApply(ApiContext::requireMetadata));
   }
 
-  /** Completes with {@code metadata} once every partition has answered without an error. */
-  CompletableFuture<ClusterMetadata> requestAllPartitions(
+  /** Completes once every partition has answered without an error. */
+  CompletableFuture<List<PartitionResponse>> requestAllPartitions(
       ClusterMetadata metadata, PartitionRequest request) {
-    return CompletableFuture.allOf(
-            IntStream.range(0, metadata.getPartitionsCount())
-                .mapToObj(partition -> backend.router().routeRequest(partition, request))
-                .map(response -> response.thenApply(ApiContext::checkResponse))
-                .toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> metadata);
+    List<CompletableFuture<PartitionResponse>> responses =
+        IntStream.range(0, metadata.getPartitionsCount())
+            .mapToObj(partition -> backend.router().routeRequest(partition, request))
+            .map(response -> response.thenApply(ApiContext::checkResponse))
+            .toList();
+    return CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> responses.stream().map(CompletableFuture::join).toList());
   }
 
-  CompletableFuture<ClusterMetadata> auditCompletion(
-      Exchange exchange, CompletableFuture<ClusterMetadata> change) {
+  <T> CompletableFuture<T> auditCompletion(Exchange exchange, CompletableFuture<T> change) {
     HttpRequest request = exchange.getRequest();
     String operator = exchange.getPrincipal().name();
     return change.thenApply(
-        metadata -> {
+        result -> {
           AUDIT.info(
               "Operator {}: {} {}", operator, request.method(), Router.getPath(request.uri()));
-          return metadata;
+          return result;
         });
   }
 

@@ -86,6 +86,7 @@ final class ClusterRoutes {
     exchange.sendJson(
         json -> {
           json.writeStringField("node_id", backend.nodeId());
+          json.writeNumberField("recovery_count", metadata.getConfiguration().getRecoveryCount());
           json.writeObjectFieldStart("urls");
           for (Member member : metadata.getMembersList()) {
             Json.writeText(json, member.getId(), member.getUrl());

@@ -214,6 +214,6 @@ final class ProcessorRoutes {
                 BulkRequest.newBuilder()
                     .setConfigurationVersion(metadata.getConfiguration().getVersion()))
             .build();
-    return api.requestAllPartitions(metadata, barrier);
+    return api.requestAllPartitions(metadata, barrier).thenApply(_ -> metadata);
   }
 }

@@ -8,17 +8,13 @@ import dev.surety.core.schedule.ProviderStatus;
 import dev.surety.node.http.Route.Access;
 import dev.surety.node.http.event.Refusals;
 import dev.surety.protocol.AccountDefinition;
-import dev.surety.protocol.BulkAction;
-import dev.surety.protocol.BulkRequest;
 import dev.surety.protocol.CallLimit;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.MetadataResponse;
-import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.ProviderDefinition;
-import dev.surety.protocol.Selector;
 import dev.surety.protocol.SetProviderAccount;
 import dev.surety.protocol.SetProviderLimits;
 import dev.surety.protocol.SetProviderPaused;
@@ -49,7 +45,7 @@ final class ProviderRoutes {
         Route.post(PATH + "/resume", Access.ADMIN, exchange -> setPaused(exchange, false)),
         Route.post(ACCOUNT_PATH + "/pause", Access.ADMIN, exchange -> setPaused(exchange, true)),
         Route.post(ACCOUNT_PATH + "/resume", Access.ADMIN, exchange -> setPaused(exchange, false)),
-        Route.post(PATH + "/confirm-secrets", Access.ADMIN, this::confirmSecrets),
+        Route.post(PATH + "/confirm-secrets", Access.ADMIN, this::confirmSecrets, "page_token"),
         Route.post(ACCOUNT_PATH + "/confirm-secrets", Access.ADMIN, this::confirmSecrets),
         Route.put(ACCOUNT_PATH, Access.ADMIN, this::setAccount),
         Route.delete(
@@ -176,30 +172,9 @@ final class ProviderRoutes {
   private void confirmSecrets(Exchange exchange) {
     exchange.whenComplete(
         api.readCurrentMetadata(),
-        metadata -> {
-          ProviderDefinition provider = getProvider(exchange, metadata);
-          BulkRequest.Builder confirmation =
-              BulkRequest.newBuilder()
-                  .setAction(BulkAction.BULK_ACTION_CONFIRM_CREDENTIALS)
-                  .setSelector(Selector.newBuilder().setProvider(provider.getName()))
-                  .setConfigurationVersion(metadata.getConfiguration().getVersion());
-          String account = exchange.getParameter("account");
-          if (!account.isEmpty()) {
-            // A misspelled account must not confirm the provider's default secrets.
-            if (provider.getAccountsCount() > 0 && !provider.containsAccounts(account)) {
-              throw new ApiException(
-                  404, "account: " + Refusals.quoteValue(account) + " is not configured");
-            }
-            confirmation.setAccount(account);
-          }
-          PartitionRequest request =
-              PartitionRequest.newBuilder()
-                  .setDeadlineMs(exchange.getDeadlineMs())
-                  .setBulk(confirmation)
-                  .build();
-          sendProvider(
-              exchange, api.auditCompletion(exchange, api.requestAllPartitions(metadata, request)));
-        });
+        metadata ->
+            new SecretConfirmation(api, exchange, metadata, getProvider(exchange, metadata))
+                .confirmPage());
   }
 
   private void setLimits(Exchange exchange) {

@@ -249,6 +249,15 @@ public final class LocalPartitions implements LocalLeaders {
       }
 
       @Override
+      public void startConfirmationRead(
+          ProviderDefinition provider, String account, LongConsumer onFingerprint) {
+        providers.startConfirmationRead(
+            provider,
+            account,
+            fingerprint -> thread.execute(() -> onFingerprint.accept(fingerprint)));
+      }
+
+      @Override
       public void startCall(ProviderCall call, Consumer<Evidence> onEvidence) {
         openCallCount.increment();
         providers.startCall(

@@ -40,6 +40,16 @@ components:
                     obligation_id: {type: [string, "null"]}
                     refusal: {enum: [too_late, already_withdrawn, changed, open, fulfilled, unproven, superseded, followed_up, replaced, already_rerun, newer_timer, predates_upgrade, predates_restore, null]}
               next_page_token: {type: [string, "null"]}
+    ConfirmationPage:
+      description: One page of accounts is confirmed. Repeat the request with next_page_token until that is null
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [unreadable_accounts, next_page_token]
+            properties:
+              unreadable_accounts: {type: array, items: {type: string}, description: Not confirmed because a leader cannot read their secrets. The empty name stands for the provider's own}
+              next_page_token: {type: [string, "null"]}
     Obligation: {description: The obligation, content: {application/json: {schema: {$ref: "#/components/schemas/Obligation"}}}}
     ObligationPage:
       description: One page, which may be short or empty before the end
@@ -750,10 +760,15 @@ paths:
     post: {operationId: pauseAccount, summary: Stop the calls of one account, x-scope: admin, responses: *providerResponses}
   /v1/providers/{provider}/confirm-secrets:
     parameters: [*provider]
-    post: {operationId: confirmProviderSecrets, summary: Let the backlog of a restore use the current secrets, x-scope: admin, responses: *providerResponses}
+    post:
+      operationId: confirmProviderSecrets
+      summary: Let the backlog of a restore use the current secrets
+      x-scope: admin
+      parameters: [{$ref: "#/components/parameters/page_token"}]
+      responses: &confirmationResponses {"200": {$ref: "#/components/responses/ConfirmationPage"}, default: *problem}
   /v1/providers/{provider}/accounts/{account}/confirm-secrets:
     parameters: *account
-    post: {operationId: confirmAccountSecrets, summary: Let the backlog of a restore use the current secrets of one account, x-scope: admin, responses: *providerResponses}
+    post: {operationId: confirmAccountSecrets, summary: Let the backlog of a restore use the current secrets of one account, x-scope: admin, responses: *confirmationResponses}
   /v1/providers/{provider}/accounts/{account}/resume:
     parameters: *account
     post: {operationId: resumeAccount, summary: End an account's pause, x-scope: admin, responses: *providerResponses}
@@ -805,6 +820,7 @@ paths:
                 type: object
                 required: [urls, leaders]
                 properties:
+                  recovery_count: {type: integer}
                   node_id: {type: string}
                   urls: {type: object, additionalProperties: {type: [string, "null"]}}
                   leaders: {type: array, items: {type: [string, "null"]}}
