@@ -132,13 +132,15 @@ public final class ProcessorTestKit {
 
   /** Appends an event, unless the stream has one with {@code id}, and returns its offset. */
   public long append(String stream, String id, String type, Object data) {
+    byte[] json = Json.encodeData("data", data);
+    DataDepth.checkDepth(json);
     AppendRequest request =
         AppendRequest.newBuilder()
             .addEvents(
                 dev.surety.protocol.Event.newBuilder()
                     .setId(id)
                     .setType(type)
-                    .setData(ByteString.copyFrom(Json.encodeData("data", data))))
+                    .setData(ByteString.copyFrom(json)))
             .build();
     InputValidator.validateAppend(stream, request);
     usedIds.add(id);

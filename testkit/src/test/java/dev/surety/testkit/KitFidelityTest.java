@@ -1,5 +1,7 @@
 package dev.surety.testkit;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.sdk.Event;
@@ -65,5 +67,18 @@ class KitFidelityTest {
     kit.append("s", "event-1", "count", 1);
 
     assertThat(kit.append("s", "count", 1)).isEqualTo(1);
+  }
+
+  @Test
+  void refusesDataThatIsNestedDeeperThanANodeAllows() {
+    Object data = 1;
+    for (int depth = 0; depth < 256; depth++) {
+      data = List.of(data);
+    }
+    List<Object> tooDeep = List.of(data);
+
+    assertThatThrownBy(() -> kit.append("s", "count", tooDeep))
+        .hasMessage("data: the limit is 256 levels of nesting");
+    assertThat(kit.append("s", "count", data)).isZero();
   }
 }
