@@ -243,10 +243,18 @@ final class RequestExecution<T> {
     if (byteCount > UPLOAD_BYTES_PER_TIMEOUT
         && request.body().bytes.length > 0
         && !request.isCommand()
-        && getElapsedMs() < retryTimeoutMs - 2 * timeoutMs) {
+        && getElapsedMs() < getExtensionEndMs(timeoutMs, retryTimeoutMs)) {
       long extensionMs = intervalMs - intervalMs * UPLOAD_BYTES_PER_TIMEOUT / byteCount;
       unanswered.forEach(attempt -> attempt.progressMs.addAndGet(extensionMs));
     }
+  }
+
+  /**
+   * An attempt expires within {@code timeoutMs} of its last extension. Its repeat only has to start
+   * within {@code retryTimeoutMs}, so a quarter of that is enough of a reserve.
+   */
+  static long getExtensionEndMs(long timeoutMs, long retryTimeoutMs) {
+    return retryTimeoutMs - timeoutMs - Math.min(timeoutMs, retryTimeoutMs / 4);
   }
 
   private void hedgeRequest() throws InterruptedException {
