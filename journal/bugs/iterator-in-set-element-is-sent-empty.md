@@ -6,4 +6,4 @@
 - **Cause:** [The sort key](set-element-with-private-lazy-list-parks-stream.md) consumed the iterator.
 - **Fix:** A set whose element is about to write an `Iterator` is not sorted.
 - **Test:** `SetOrderTest.doesNotConsumeAnIterator`, seen to fail without the fix: both iterators were written as `[]`. The script failed without it too.
-- **Cost:** A custom serializer or an `Iterable` that can run only once still runs twice in a sorted set.
+- **Cost:** A custom serializer that can run only once still ran twice, until [a general rule](sorting-a-set-consumes-its-elements.md) replaced this one.

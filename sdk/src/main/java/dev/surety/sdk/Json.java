@@ -1,6 +1,5 @@
 package dev.surety.sdk;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -13,10 +12,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
-import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.node.NullNode;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.lang.reflect.Type;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -54,14 +51,14 @@ public final class Json {
 
   /** Encodes a value that is not read back, such as a payload: only its Jackson properties. */
   public static byte[] encode(String description, @Nullable Object value) {
-    byte[] json = writeValue(description, PAYLOAD_WRITER, value);
+    byte[] json = SortPass.writeSorted(() -> writeValue(description, PAYLOAD_WRITER, value));
     checkSyntax(description, json);
     return json;
   }
 
   /** Encodes the data of an event or timer, and checks that its own class reads it back equal. */
   public static byte[] encodeData(String description, @Nullable Object value) {
-    byte[] json = writeValue(description, DATA_WRITER, value);
+    byte[] json = SortPass.writeSorted(() -> writeValue(description, DATA_WRITER, value));
     checkSyntax(description, json, MAPPER.getFactory());
     ValueComparison.checkData(description, value, object -> copyValue(description, object));
     return json;
@@ -205,17 +202,13 @@ public final class Json {
         .anyMatch(member -> !written.hasNonNull(member.getKey()) && !isEmpty(member.getValue()));
   }
 
-  /** Returns whether {@code field} has NON_DEFAULT, also by an accessor or a supertype. */
-  static boolean isOmittedIfDefault(Class<?> ownerClass, Field field) {
-    BeanDescription owner = describeWrittenClass(ownerClass);
-    JsonInclude.Value inclusion = owner.findPropertyInclusion(JsonInclude.Value.empty());
-    for (BeanPropertyDefinition property : owner.findProperties()) {
-      if (property.getAccessor() != null
-          && ValueFields.isNameOf(property.getInternalName(), field)) {
-        inclusion = inclusion.withOverrides(property.findInclusion());
-      }
+  /** Returns whether the JSON of {@code value} is null, or an empty string, array or object. */
+  static boolean isWrittenEmpty(@Nullable Object value) {
+    try {
+      return isEmpty(decodeOwnTree("field", writeValue("field", PAYLOAD_WRITER, value)));
+    } catch (IllegalArgumentException needsSerializerOfProperty) {
+      return false;
     }
-    return inclusion.getValueInclusion() == JsonInclude.Include.NON_DEFAULT;
   }
 
   private static boolean isEmpty(JsonNode tree) {
@@ -237,8 +230,11 @@ public final class Json {
     } catch (IOException e) {
       if (e instanceof InvalidDefinitionException failure && TypeIds.isMissing(failure)) {
         throw new IllegalArgumentException(
-            "%s%s: would be changed by its conversion to JSON: it has no type id. Declare its exact type, or annotate %s with @JsonTypeInfo"
-                .formatted(description, formatField(e), failure.getType().getRawClass().getName()),
+            "%s%s: would be changed by its conversion to JSON: %s"
+                .formatted(
+                    description,
+                    formatField(e),
+                    TypeIds.describeMissingId(failure.getType().getRawClass())),
             e);
       }
       return null;

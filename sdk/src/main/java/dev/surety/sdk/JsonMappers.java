@@ -89,6 +89,8 @@ final class JsonMappers {
         .addModule(new Jdk8Module())
         .addModule(
             new SimpleModule("exact-input").setDeserializerModifier(new ExactDeserializers()))
+        .addModule(
+            new SimpleModule("omitted-parameters").setDeserializerModifier(new OmittedParameters()))
         .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
         .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
         .disable(DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)

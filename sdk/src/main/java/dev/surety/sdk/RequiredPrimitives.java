@@ -2,6 +2,7 @@ package dev.surety.sdk;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
@@ -14,6 +15,7 @@ import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import com.fasterxml.jackson.databind.introspect.ObjectIdInfo;
 import dev.surety.sdk.ValueFields.ValueField;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -48,6 +50,7 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
       if (property != null
           && property.getType().isPrimitive()
           && isRequired(bean, definition)
+          && !isId(bean, definition.getName())
           && isStored(valueClass, definition)) {
         if (definition.couldSerialize()) {
           definition.getAccessor().fixAccess(false);
@@ -97,9 +100,7 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
   /** Jackson also takes a method such as {@code settle(long)} for a property's setter. */
   private boolean isStored(Class<?> valueClass, BeanPropertyDefinition property) {
     if (isState) {
-      return Json.describeWrittenClass(valueClass).findProperties().stream()
-          .anyMatch(
-              written -> written.couldSerialize() && written.getName().equals(property.getName()));
+      return WrittenProperties.hasProperty(valueClass, property.getName());
     }
     return property.couldSerialize()
         || !property.hasSetter()
@@ -109,7 +110,14 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
             .anyMatch(field -> ValueFields.isNameOf(property.getInternalName(), field.field()));
   }
 
-  private static boolean isRequired(BeanDescription bean, BeanPropertyDefinition property) {
+  /** Jackson reads an object id or a type id itself, and not through its property. */
+  private static boolean isId(BeanDescription bean, String name) {
+    ObjectIdInfo objectId = bean.getObjectIdInfo();
+    return TypeIds.isTypeId(bean.getClassInfo(), name)
+        || (objectId != null && objectId.getPropertyName().hasSimpleName(name));
+  }
+
+  private boolean isRequired(BeanDescription bean, BeanPropertyDefinition property) {
     JsonInclude.Value inclusion = bean.findPropertyInclusion(JsonInclude.Value.empty());
     if (property.couldSerialize()) {
       inclusion = inclusion.withOverrides(property.findInclusion());
@@ -119,7 +127,8 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
               JsonInclude.Value.from(property.getSetter().getAnnotation(JsonInclude.class)));
     }
     return !property.hasConstructorParameter()
-        && inclusion.getValueInclusion() != JsonInclude.Include.NON_DEFAULT;
+        && inclusion.getValueInclusion() != JsonInclude.Include.NON_DEFAULT
+        && !(isState && inclusion.getValueInclusion() == JsonInclude.Include.CUSTOM);
   }
 
   /**
@@ -205,6 +214,9 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context)
         throws IOException {
+      if (!readsProperties(parser)) {
+        return _delegatee.deserialize(parser, context);
+      }
       Object outer = context.getAttribute(Missing.class);
       var missing = new Missing(new ArrayList<>(required));
       context.setAttribute(Missing.class, missing);
@@ -220,6 +232,18 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
         }
       }
       return bean;
+    }
+
+    /**
+     * A scalar is an object id or a creator's argument, and a delegate's value sets no property.
+     */
+    private boolean readsProperties(JsonParser parser) {
+      JsonToken token = parser.currentToken();
+      return (token == null || !token.isScalarValue())
+          && ExactDeserializers.unwrapDeserializer(_delegatee) instanceof BeanDeserializerBase bean
+          && !bean.getValueInstantiator().canCreateUsingDelegate()
+          && !(token == JsonToken.START_ARRAY
+              && bean.getValueInstantiator().canCreateUsingArrayDelegate());
     }
   }
 }

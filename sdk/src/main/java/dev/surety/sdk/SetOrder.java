@@ -60,7 +60,10 @@ final class SetOrder extends BeanSerializerModifier {
   private static Collection<?> sortElements(
       Collection<?> set, JsonSerializer<Collection<?>> serializer, SerializerProvider provider)
       throws IOException {
-    if (set.size() < 2 || SortKeys.isComputingKey(provider) || hasStableOrder(set)) {
+    if (set.size() < 2
+        || SortKeys.isComputingKey(provider)
+        || hasStableOrder(set)
+        || !SortPass.reportUnorderedSet()) {
       return set;
     }
     var keys = new SortKeys(serializer, provider.getConfig());

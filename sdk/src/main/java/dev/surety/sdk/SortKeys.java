@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HexFormat;
-import java.util.Iterator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,9 +43,8 @@ final class SortKeys {
   }
 
   /**
-   * Returns null if the element has an object id, with which it can reach the whole document, or an
-   * iterator, which can be written only once. Constants get the order of an EnumSet, which an
-   * unmodifiable view does not declare.
+   * Returns null if the element has an object id, with which it can reach the whole document.
+   * Constants get the order of an EnumSet, which an unmodifiable view does not declare.
    */
   @SuppressWarnings("EnumOrdinal")
   @Nullable String computeKey(@Nullable Object element) throws IOException {
@@ -83,14 +81,6 @@ final class SortKeys {
   private final class KeyGenerator extends JsonGeneratorDelegate {
     KeyGenerator(JsonGenerator json) {
       super(json.setCodec(Json.getMapper()), /* delegateCopyMethods= */ false);
-    }
-
-    @Override
-    public void writeStartArray(@Nullable Object source) throws IOException {
-      if (source instanceof Iterator) {
-        throw provider.abandonKey();
-      }
-      super.writeStartArray(source);
     }
 
     @Override

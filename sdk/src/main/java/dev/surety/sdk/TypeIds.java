@@ -1,9 +1,11 @@
 package dev.surety.sdk;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
+import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 
 /** Tells data that has lost its subtype from data whose class has chosen to be write-only. */
@@ -23,6 +25,17 @@ final class TypeIds {
         && !WrittenFields.forType(type.getRawClass()).choosesFormat()
         && !type.getRawClass().isAnnotationPresent(JsonSerialize.class)
         && failure.getPath().stream().noneMatch(TypeIds::hasCustomFormat);
+  }
+
+  /** Returns whether {@code element} makes the property {@code name} a type id. */
+  static boolean isTypeId(Annotated element, String name) {
+    JsonTypeInfo typeInfo = element.getAnnotation(JsonTypeInfo.class);
+    return typeInfo != null && typeInfo.property().equals(name);
+  }
+
+  static String describeMissingId(Class<?> declaredType) {
+    return "it has no type id. Declare its exact type, or annotate %s with @JsonTypeInfo"
+        .formatted(declaredType.getName());
   }
 
   private static boolean hasCustomFormat(JsonMappingException.Reference step) {

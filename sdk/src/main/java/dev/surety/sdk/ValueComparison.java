@@ -2,6 +2,7 @@ package dev.surety.sdk;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.sdk.ValueFields.ValueField;
+import dev.surety.sdk.WrittenProperties.Property;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URL;
@@ -69,10 +70,16 @@ final class ValueComparison {
       new Difference("", "it is read back with another size");
   private static final Difference NULL_WITH_DEFAULT =
       new Difference(
-          "", "a null is read back as another value. Annotate it with @JsonInclude(ALWAYS)");
-  private static final Difference OMITTED_ZERO =
+          "",
+          "a null is read back as another value. It needs @JsonInclude(ALWAYS), and no @JsonSetter(nulls = SKIP)");
+  private static final Difference OMITTED_WITH_DEFAULT =
       new Difference(
-          "", "0 or false is read back as null. Annotate it with @JsonInclude(NON_NULL)");
+          "",
+          "it is omitted, and read back as another value. Annotate it with @JsonInclude(ALWAYS)");
+  private static final Difference LOST_VALUE =
+      new Difference(
+          "",
+          "it is read back as null. It needs a setter, constructor parameter or builder method of its name, and @JsonInclude must not omit it");
   private static final Difference NO_PROPERTY =
       new Difference(
           "",
@@ -83,6 +90,11 @@ final class ValueComparison {
 
   /** The objects that are being compared, to end the cycles of back references. */
   private @Nullable Set<Object> ancestors;
+
+  /** The field whose value is being compared, and the class of the object that has it. */
+  private @Nullable ValueField enclosingField;
+
+  private @Nullable Class<?> enclosingClass;
 
   private ValueComparison(@Nullable Function<Object, @Nullable Object> dataCopier) {
     this.dataCopier = dataCopier;
@@ -171,11 +183,19 @@ final class ValueComparison {
         difference =
             prependPath(
                 field.field().getName(),
-                isWritten ? compareUntyped(fieldValue, copier) : NO_PROPERTY);
+                isWritten ? checkWrittenField(value, field, copier) : NO_PROPERTY);
       }
     }
     getAncestors().remove(value);
     return difference;
+  }
+
+  private @Nullable Difference checkWrittenField(
+      Object owner, ValueField field, Function<Object, @Nullable Object> copier) {
+    Class<?> declaredType = DeclaredTypes.findTypeWithoutId(owner, field);
+    return declaredType == null
+        ? compareUntyped(field.readValue(owner), copier)
+        : new Difference("", TypeIds.describeMissingId(declaredType));
   }
 
   private boolean holdsNothing(@Nullable Object value) {
@@ -262,30 +282,56 @@ final class ValueComparison {
   private @Nullable Difference compareField(ValueField field, Object owner, Object ownerCopy) {
     Object value = field.readValue(owner);
     Object copy = field.readValue(ownerCopy);
-    if (dataCopier != null
-        && copy == null
-        && field.isExposed()
-        && ValueFields.isZero(value)
-        && Json.isOmittedIfDefault(owner.getClass(), field.field())) {
-      return prependPath(field.field().getName(), OMITTED_ZERO);
-    }
     // Other programs read data too, so its class may choose a format and omit empty properties.
-    if (dataCopier != null && field.hasCustomFormat()) {
-      return null;
+    if (dataCopier != null
+        && (field.hasCustomFormat() || (field.isExposed() && (value == null || copy == null)))) {
+      return prependPath(field.field().getName(), findOmission(field, owner, ownerCopy));
     }
-    if (dataCopier != null && field.isExposed() && (value == null || copy == null)) {
-      Difference difference = null;
-      if (value != null && WrittenFields.forType(owner.getClass()).isUnlinked(field)) {
-        difference = NO_PROPERTY;
-      } else if (copy != null && Json.hasAdditionalContent(owner, ownerCopy)) {
-        difference = NULL_WITH_DEFAULT;
-      }
-      return prependPath(field.field().getName(), difference);
-    }
+    Class<?> outerClass = enclosingClass;
+    ValueField outerField = enclosingField;
+    enclosingClass = owner.getClass();
+    enclosingField = field;
     Difference difference = compareValues(value, copy);
+    enclosingClass = outerClass;
+    enclosingField = outerField;
     return prependPath(
         field.field().getName(),
         difference == null || field.isExposed() ? difference : NO_PROPERTY);
+  }
+
+  /** Finds a field of data that is read back as null, or as its initial value. */
+  private @Nullable Difference findOmission(ValueField field, Object owner, Object ownerCopy) {
+    Object value = field.readValue(owner);
+    Object copy = field.readValue(ownerCopy);
+    if (field.isReadOnly() || (value == null && copy == null)) {
+      return null;
+    }
+    if (copy == null) {
+      if (!field.hasCustomFormat() && WrittenFields.forType(owner.getClass()).isUnlinked(field)) {
+        return NO_PROPERTY;
+      }
+      Property property = WrittenProperties.findProperty(owner.getClass(), field);
+      return property != null && !isIgnoredByOwner(property) && property.isLost(owner, ownerCopy)
+          ? LOST_VALUE
+          : null;
+    }
+    boolean mayBeOmitted = "".equals(value) || holdsNothing(value);
+    if (!mayBeOmitted
+        || copy.equals(value)
+        || (field.hasCustomFormat()
+            && WrittenProperties.findProperty(owner.getClass(), field) == null)
+        || !Json.hasAdditionalContent(owner, ownerCopy)) {
+      return null;
+    }
+    return value == null ? NULL_WITH_DEFAULT : OMITTED_WITH_DEFAULT;
+  }
+
+  private boolean isIgnoredByOwner(Property property) {
+    Property enclosing =
+        enclosingClass == null || enclosingField == null
+            ? null
+            : WrittenProperties.findProperty(enclosingClass, enclosingField);
+    return enclosing != null && enclosing.ignoresProperty(property);
   }
 
   private @Nullable Difference compareSequences(Collection<?> elements, Collection<?> copies) {
@@ -342,7 +388,7 @@ final class ValueComparison {
   }
 
   /** Returns null if {@code value} is no container, or is a map or an array of primitives. */
-  private static @Nullable Collection<?> findElements(Object value) {
+  static @Nullable Collection<?> findElements(Object value) {
     if (value instanceof Collection<?> collection) {
       return collection;
     }

@@ -1,13 +1,10 @@
 package dev.surety.sdk;
 
-import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonIgnoreType;
 import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import com.fasterxml.jackson.annotation.JsonRawValue;
-import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -87,8 +84,7 @@ final class ValueFields extends ClassValue<List<ValueFields.ValueField>> {
       }
       boolean isExposed =
           Modifier.isPublic(field.getModifiers()) || field.isAnnotationPresent(JsonProperty.class);
-      List<Annotation> annotations = new ArrayList<>(classAnnotations);
-      Collections.addAll(annotations, field.getAnnotations());
+      List<Annotation> annotations = new ArrayList<>(List.of(field.getAnnotations()));
       boolean hasAccessor = false;
       for (Method method : methods) {
         if (isAccessor(method, field.getName())) {
@@ -102,9 +98,13 @@ final class ValueFields extends ClassValue<List<ValueFields.ValueField>> {
       boolean isIgnored = field.getType().isAnnotationPresent(JsonIgnoreType.class);
       boolean hasCustomFormat = false;
       boolean isReadOnly = false;
+      for (Annotation annotation : classAnnotations) {
+        isIgnored |= ignoresField(annotation, field.getName());
+        hasCustomFormat |= FormatAnnotations.formatsClass(annotation, type);
+      }
       for (Annotation annotation : annotations) {
         isIgnored |= ignoresField(annotation, field.getName());
-        hasCustomFormat |= choosesFormat(annotation);
+        hasCustomFormat |= FormatAnnotations.formatsField(annotation, field);
         isReadOnly |=
             annotation instanceof JsonProperty property
                 && property.access() == JsonProperty.Access.READ_ONLY;
@@ -164,13 +164,5 @@ final class ValueFields extends ClassValue<List<ValueFields.ValueField>> {
         .anyMatch(
             name ->
                 name.equals(fieldName) || name.replaceAll("[-_.]", "").equalsIgnoreCase(fieldName));
-  }
-
-  private static boolean choosesFormat(Annotation annotation) {
-    return annotation instanceof JsonFormat
-        || annotation instanceof JsonSerialize
-        || annotation instanceof JsonRawValue
-        || (annotation instanceof JsonProperty property
-            && property.access() != JsonProperty.Access.AUTO);
   }
 }

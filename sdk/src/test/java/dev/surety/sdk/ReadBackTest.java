@@ -167,8 +167,7 @@ class ReadBackTest {
 
   @Test
   void doesNotReadAnOmittedDefaultOfAConstructorAsZero() {
-    assertThatIllegalArgumentException()
-        .isThrownBy(() -> Json.decode("data", "{}".getBytes(UTF_8), Policy.class));
+    assertThat(Json.decode("data", "{}".getBytes(UTF_8), Policy.class)).isEqualTo(new Policy(3));
   }
 
   @Test

@@ -16,7 +16,9 @@ import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.math.BigInteger;
 import java.net.URI;
 import java.time.DayOfWeek;
@@ -149,7 +151,8 @@ class SetOrderTest {
       nested = Set.of(nested, depth);
     }
     Json.encode("payload", nested);
-    assertThat(writeCount).hasValueLessThanOrEqualTo(13);
+    // One sort key for each of the 12 sets, and the unsorted and the sorted document.
+    assertThat(writeCount).hasValue(12 + 2);
   }
 
   @Test
@@ -254,6 +257,50 @@ class SetOrderTest {
   void doesNotConsumeAnIterator() {
     var cursors = Set.of(new Cursor(List.of("a").iterator()), new Cursor(List.of("b").iterator()));
     assertThat(Json.encode("payload", cursors)).asString(UTF_8).contains("[\"a\"]", "[\"b\"]");
+  }
+
+  record Attachment(@JsonSerialize(using = ContentSerializer.class) InputStream content) {}
+
+  static final class ContentSerializer extends JsonSerializer<InputStream> {
+    @Override
+    public void serialize(InputStream content, JsonGenerator json, SerializerProvider provider)
+        throws IOException {
+      json.writeString(new String(content.readAllBytes(), UTF_8));
+    }
+  }
+
+  @Test
+  void keepsContentThatASerializerCanReadOnlyOnce() {
+    var attachments =
+        Set.of(
+            new Attachment(new ByteArrayInputStream("first".getBytes(UTF_8))),
+            new Attachment(new ByteArrayInputStream("second".getBytes(UTF_8))));
+    assertThat(Json.encode("payload", attachments)).asString(UTF_8).contains("first", "second");
+  }
+
+  record Export(Stream<String> rows) {}
+
+  @Test
+  void writesElementsWithAStream() {
+    var exports = Set.of(new Export(Stream.of("a")), new Export(Stream.of("b")));
+    assertThat(Json.encode("payload", exports)).asString(UTF_8).contains("[\"a\"]", "[\"b\"]");
+  }
+
+  record Bucket(
+      String prefix, @JsonSerialize(contentUsing = PathSerializer.class) Set<String> keys) {}
+
+  static final class PathSerializer extends JsonSerializer<String> {
+    @Override
+    public void serialize(String key, JsonGenerator json, SerializerProvider provider)
+        throws IOException {
+      var bucket = (Bucket) json.getOutputContext().getParent().getCurrentValue();
+      json.writeString(bucket.prefix() + key);
+    }
+  }
+
+  @Test
+  void writesElementsWhoseSerializerReadsTheEnclosingObject() {
+    assertThat(encodeData(new Bucket("x/", Set.of("a", "b")))).contains("'x/a'", "'x/b'");
   }
 
   @Test

@@ -1,8 +1,7 @@
 package dev.surety.testkit;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.surety.sdk.Event;
 import dev.surety.sdk.Obligation;
@@ -12,6 +11,7 @@ import dev.surety.sdk.ProcessorSpec;
 import dev.surety.sdk.StartPosition;
 import dev.surety.sdk.connector.Contract;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The kit gives the results that its manual states. */

@@ -1,0 +1,104 @@
+package dev.surety.sdk;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonIncludeProperties;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import dev.surety.sdk.ValueFields.ValueField;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The properties that a class's serializer writes. A class with its own format has none. */
+final class WrittenProperties {
+  /** A type id reaches its property only if it is visible. The copy's class then stands for it. */
+  record Property(String name, String internalName, AnnotatedMember accessor, boolean isTypeId) {
+    /** Returns whether the accessor has content in {@code owner} that it lacks in the copy. */
+    boolean isLost(Object owner, Object ownerCopy) {
+      Object value = accessor.getValue(owner);
+      if (isTypeId || value == null || Json.isWrittenEmpty(value)) {
+        return false;
+      }
+      try {
+        // A getter can compute its field lazily, or supply a default.
+        Object copy = accessor.getValue(ownerCopy);
+        return ValueComparison.isLosslessScalar(value.getClass())
+            ? !value.equals(copy)
+            : Json.isWrittenEmpty(copy);
+      } catch (IllegalArgumentException getterFailure) {
+        return true;
+      }
+    }
+
+    /** Returns whether this property's annotations drop {@code nested} from its values. */
+    boolean ignoresProperty(Property nested) {
+      JsonIgnoreProperties ignored = accessor.getAnnotation(JsonIgnoreProperties.class);
+      JsonIncludeProperties included = accessor.getAnnotation(JsonIncludeProperties.class);
+      return TypeIds.isTypeId(accessor, nested.name)
+          || (ignored != null && List.of(ignored.value()).contains(nested.name))
+          || (included != null && !List.of(included.value()).contains(nested.name));
+    }
+  }
+
+  private static final ClassValue<List<Property>> PROPERTIES =
+      new ClassValue<>() {
+        @Override
+        protected List<Property> computeValue(Class<?> type) {
+          List<Property> properties = new ArrayList<>();
+          Set<String> names = findWrittenNames(type);
+          BeanDescription bean = Json.describeWrittenClass(type);
+          for (BeanPropertyDefinition each : bean.findProperties()) {
+            if (each.couldSerialize() && (names == null || names.contains(each.getName()))) {
+              each.getAccessor().fixAccess(false);
+              properties.add(
+                  new Property(
+                      each.getName(),
+                      each.getInternalName(),
+                      each.getAccessor(),
+                      TypeIds.isTypeId(bean.getClassInfo(), each.getName())));
+            }
+          }
+          return List.copyOf(properties);
+        }
+      };
+
+  private WrittenProperties() {}
+
+  static boolean hasProperty(Class<?> type, String name) {
+    return PROPERTIES.get(type).stream().anyMatch(property -> property.name.equals(name));
+  }
+
+  static @Nullable Property findProperty(Class<?> type, ValueField field) {
+    List<Property> properties = PROPERTIES.get(type);
+    return properties.stream()
+        .filter(property -> property.internalName.equals(field.field().getName()))
+        .findFirst()
+        .or(
+            () ->
+                properties.stream()
+                    .filter(property -> ValueFields.isNameOf(property.internalName, field.field()))
+                    .findFirst())
+        .orElse(null);
+  }
+
+  /**
+   * Returns null if the class has no valid serializer for data. It may still have one for state.
+   */
+  private static @Nullable Set<String> findWrittenNames(Class<?> type) {
+    try {
+      Set<String> names = new HashSet<>();
+      Json.getMapper()
+          .getSerializerProviderInstance()
+          .findValueSerializer(type)
+          .properties()
+          .forEachRemaining(writer -> names.add(writer.getName()));
+      return names;
+    } catch (JsonMappingException e) {
+      return null;
+    }
+  }
+}
