@@ -7,3 +7,15 @@
 - **Second fix:** The checker trusted the product's `ambiguity_depth`. It now derives from the registered versions which obligations may be withheld, in every scenario, and the mutant `BACKLOG_OF_THE_SAME_VERSION_IS_WITHHELD` fails it. A third of the restore seeds change declarations, with the deploy model rebuilt from the restored logs. Their first failures were the harness's: it expected a connected worker while every node was stopped.
 - **Test:** `SimulationTest`, `RerunSimulationTest`, `ForgottenHistoryTest.absenceProvesNothingAfterAForgottenCleanupOrWithinTheClockError`.
 - **Cost:** Feature version 2.
+
+## Billing
+
+A second reader (a model) found that any later billing step could be withheld, that nothing counted billing's timers, and that the test's floor counted any outcome.
+
+| Check | Now | Mutant that passed the 60 seeds of `BillingSimulationTest` before |
+|---|---|---|
+| `RestoreChecker`, `RaceChecker` | A withheld step follows an unfulfilled outcome, or a record from after the restore that raced. Only a timer from after the restore whose call read state may share a key | `STEP_WITHOUT_A_RACE_IS_WITHHELD` |
+| `BillingChecker.checkSteps` | Each order ends with the timer and the obligations of its plan | `TIMER_THAT_IS_SET_AGAIN_LEAVES_NO_RECORD`, when limited to billing's timers |
+| `BillingSimulationTest` | Over 70 first and 60 later steps in doubt are fulfilled. The seeds had 117 and 98 | None |
+
+The stricter checks found no bug in 960 billing seeds.

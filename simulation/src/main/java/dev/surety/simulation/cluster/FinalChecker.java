@@ -48,6 +48,10 @@ final class FinalChecker {
   void checkStream(String stream, boolean rebuilt) {
     List<StreamRecord> records = checker.getRecords(stream);
     checker.deploys.checkStream(stream, checker.getState(stream));
+    if (cluster.getConfiguration().getProcessorsList().stream()
+        .anyMatch(processor -> processor.getId().equals(SimulatedBilling.ID))) {
+      BillingChecker.checkSteps(records);
+    }
     Set<String> eventIds = new HashSet<>();
     long nonceSum = 0;
     long missingTimerCount = 0;

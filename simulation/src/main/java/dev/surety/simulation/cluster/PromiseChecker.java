@@ -119,6 +119,9 @@ final class PromiseChecker {
     StateMachine machine = machines.get(partition);
     for (var command : batch.getCommandsList()) {
       restores.recordConfiguration(partition, command.getConfigure());
+      if (command.hasCommit()) {
+        restores.races.recordBacklogs(command.getStream(), machine.getState());
+      }
       var evidence = command.getRecordEvidence();
       if (evidence.getEvidence().getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED) {
         getTracked(new ObligationId(command.getStream(), evidence.getOffset()))
@@ -135,7 +138,8 @@ final class PromiseChecker {
       while (records.size() < machine.getState().getHead(keys).getNextOffset()) {
         StreamRecord record = machine.getState().getRecord(keys, records.size());
         restores.recordRecord(records, record);
-        restores.checkWithholding(stream, records, firstOffset, record.getObligationSettled());
+        restores.checkWithholding(
+            stream, machine.getState(), records, firstOffset, record.getObligationSettled());
         checkRecord(new ObligationId(stream, records.size()), record);
         deploys.checkRecord(stream, records.size(), record);
         reruns.checkRecord(records, record);
@@ -215,7 +219,7 @@ final class PromiseChecker {
     reruns.forgetRecords(records.subList((int) endOffset, records.size()));
     restores.forgetRecords(records.subList((int) endOffset, records.size()));
     records.subList((int) endOffset, records.size()).clear();
-    restores.keepRecords(records);
+    restores.keepRecords(stream, records);
     for (int offset = 0; offset < endOffset; offset++) {
       StreamRecord record = records.get(offset);
       if (record.hasObligationRecorded()) {

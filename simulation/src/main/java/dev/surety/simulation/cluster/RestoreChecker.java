@@ -2,6 +2,7 @@ package dev.surety.simulation.cluster;
 
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.port.ProviderCall;
+import dev.surety.core.state.PartitionState;
 import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.ClusterConfiguration;
@@ -38,7 +39,10 @@ final class RestoreChecker {
 
   private final Set<String> withheldKeys = new HashSet<>();
 
-  private final Set<String> restoredEventIds = new HashSet<>();
+  /** By the id of each restored event, the lowest end offset that a restore has left its stream. */
+  private final Map<String, Integer> restoredEndOffsets = new HashMap<>();
+
+  final RaceChecker races = new RaceChecker();
 
   /** The keys of the obligations of restored events that have settled after the restore. */
   private final Set<String> uncertainOutcomeKeys = new HashSet<>();
@@ -114,14 +118,19 @@ final class RestoreChecker {
    * @param firstOffset of the records that this entry has appended
    */
   void checkWithholding(
-      String stream, List<StreamRecord> records, int firstOffset, ObligationSettled settled) {
+      String stream,
+      PartitionState state,
+      List<StreamRecord> records,
+      int firstOffset,
+      ObligationSettled settled) {
     if (settled.getOutcome().getCause() == Cause.CAUSE_OUTCOME_UNKNOWN
         && settled.getObligationOffset() >= firstOffset) {
       var recorded = records.get((int) settled.getObligationOffset()).getObligationRecorded();
       PromiseChecker.require(
           recorded.hasResubmittedFromOffset()
               ? mayHaveBeenRerun(records, recorded)
-              : mayHaveOtherKey(stream, recorded) || mayFollowOtherRecords(recorded),
+              : mayHaveOtherKey(stream, recorded)
+                  || mayFollowOtherRecords(stream, state, records, settled.getObligationOffset()),
           "needless withholding",
           recorded);
       withheldKeys.add(recorded.getIdempotencyKey());
@@ -133,7 +142,7 @@ final class RestoreChecker {
     if (record.hasObligationSettled()) {
       ObligationSettled settled = record.getObligationSettled();
       var recorded = records.get((int) settled.getObligationOffset()).getObligationRecorded();
-      if (restoredEventIds.contains(
+      if (restoredEndOffsets.containsKey(
           records.get((int) recorded.getSourceOffset()).getEvent().getId())) {
         uncertainOutcomeKeys.add(settled.getIdempotencyKey());
       }
@@ -141,16 +150,21 @@ final class RestoreChecker {
       ObligationRecorded recorded = record.getObligationRecorded();
       StreamRecord source = records.get((int) recorded.getSourceOffset());
       if (uncertainOutcomeKeys.contains(source.getObligationSettled().getIdempotencyKey())
-          || (source.hasTimerFired() && mayFollowOtherRecords(recorded))) {
+          || (source.hasTimerFired()
+              && hasSourceAfterRestore(recorded)
+              && parseWork(recorded).plan() != Plan.SUPERSEDE)) {
         sharedKeys.add(recorded.getIdempotencyKey());
       }
     }
   }
 
-  void keepRecords(List<StreamRecord> records) {
+  void keepRecords(String stream, List<StreamRecord> records) {
+    races.recordRestore(stream, records.size());
     records.stream()
         .filter(StreamRecord::hasEvent)
-        .forEach(record -> restoredEventIds.add(record.getEvent().getId()));
+        .forEach(
+            record ->
+                restoredEndOffsets.merge(record.getEvent().getId(), records.size(), Math::min));
   }
 
   /**
@@ -174,17 +188,33 @@ final class RestoreChecker {
   }
 
   /**
-   * Whether {@code recorded} is a later step of {@link SimulatedBilling} for a restored order. Of
-   * those, only the report of a fulfilled outcome depends on no order of records and on no rerun.
+   * Whether the obligation at {@code offset} is a later step of {@link SimulatedBilling} for a
+   * restored order, whose source is an unfulfilled outcome or has raced. A report depends on no
+   * order of records.
    */
-  private boolean mayFollowOtherRecords(ObligationRecorded recorded) {
-    if (!recorded.getProcessorId().equals(SimulatedBilling.ID)) {
+  private boolean mayFollowOtherRecords(
+      String stream, PartitionState state, List<StreamRecord> records, long offset) {
+    ObligationRecorded recorded = records.get((int) offset).getObligationRecorded();
+    if (!recorded.getProcessorId().equals(SimulatedBilling.ID)
+        || !restoredEndOffsets.containsKey(parseWork(recorded).orderId())) {
       return false;
     }
-    Work work = Work.parseTag(recorded.getRequest().getTag());
-    return restoredEventIds.contains(work.orderId())
-        && !work.detail().equals(SimulatedBilling.FIRST_STEP)
-        && !(work.plan() == Plan.REPORT && work.detail().equals("Fulfilled"));
+    StreamRecord source = records.get((int) recorded.getSourceOffset());
+    return source.getObligationSettled().getOutcome().getCause() != Cause.CAUSE_NONE
+        || (hasSourceAfterRestore(recorded)
+            && parseWork(recorded).plan() != Plan.REPORT
+            && races.hasRace(stream, state, offset));
+  }
+
+  /** Whether a restore lies between a billing order and the source of its later step. */
+  private boolean hasSourceAfterRestore(ObligationRecorded recorded) {
+    return recorded.getProcessorId().equals(SimulatedBilling.ID)
+        && recorded.getSourceOffset()
+            >= restoredEndOffsets.getOrDefault(parseWork(recorded).orderId(), Integer.MAX_VALUE);
+  }
+
+  private static Work parseWork(ObligationRecorded recorded) {
+    return Work.parseTag(recorded.getRequest().getTag());
   }
 
   /** Whether the original of {@code copy} descends from a restored order, and was proved absent. */
@@ -195,7 +225,7 @@ final class RestoreChecker {
       source = records.get((int) recorded.getObligationRecorded().getSourceOffset());
     }
     long offset = copy.getResubmittedFromOffset();
-    return restoredEventIds.contains(source.getEvent().getId())
+    return restoredEndOffsets.containsKey(source.getEvent().getId())
         && records.stream()
             .anyMatch(
                 record ->

@@ -63,6 +63,14 @@ final class SimulatedBilling {
         SimulatedBilling::processEvent);
   }
 
+  static SplittableRandom createRandom(String orderId) {
+    return new SplittableRandom(orderId.hashCode());
+  }
+
+  static Plan drawPlan(SplittableRandom random) {
+    return Plan.values()[random.nextInt(Plan.values().length)];
+  }
+
   private static void processEvent(Event event, ProcessorContext context) {
     if (event.type().equals(SimulatedProcessors.ORDER_TYPE)) {
       startWork(event, context);
@@ -79,9 +87,8 @@ final class SimulatedBilling {
 
   private static void startWork(Event event, ProcessorContext context) {
     context.set(ORDER_COUNT, context.get(ORDER_COUNT).orElse(0L) + 1);
-    var random = new SplittableRandom(event.id().hashCode());
-    var work =
-        new Work(Plan.values()[random.nextInt(Plan.values().length)], event.id(), FIRST_STEP);
+    SplittableRandom random = createRandom(event.id());
+    var work = new Work(drawPlan(random), event.id(), FIRST_STEP);
     if (work.plan() != Plan.COUNT) {
       context.recordObligation(createObligation(work, FIRST_STEP));
     }

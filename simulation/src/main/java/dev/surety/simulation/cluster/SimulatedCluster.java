@@ -387,6 +387,7 @@ public final class SimulatedCluster {
         if (record.hasForgottenTime()
             && record.getObligationSettled().getProcessorId().equals(SimulatedBilling.ID)) {
           counts.merge("restore/billing_outcome", 1L, Long::sum);
+          counts.merge(BillingChecker.getCountName(record.getObligationSettled()), 1L, Long::sum);
         }
         if (record.hasEmitOrigin()
             && record.getEvent().getType().equals(LedgerRelease.RECEIPT_TYPE)) {

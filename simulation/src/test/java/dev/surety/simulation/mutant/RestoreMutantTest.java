@@ -50,6 +50,18 @@ class RestoreMutantTest extends MutantTest {
             "true",
             Detector.simulate("needless withholding")),
         new Mutant(
+            "STEP_WITHOUT_A_RACE_IS_WITHHELD",
+            "core.state.ForgottenOrder",
+            "return hasPendingWork(processor, offset, source)",
+            "return true",
+            Detector.simulateBilling("needless withholding")),
+        new Mutant(
+            "TIMER_THAT_IS_SET_AGAIN_LEAVES_NO_RECORD",
+            "core.state.TimerApplier",
+            "stream.appendRecord(createFiredRecord(",
+            "if (!timer.hasForgottenTime()) stream.appendRecord(createFiredRecord(",
+            Detector.simulateBilling("billing timer count")),
+        new Mutant(
             "RESUBMIT_IGNORES_A_FORGOTTEN_RERUN",
             "core.state.ForgottenRecords",
             "!Findings.isAbsenceProven(stream, original.getObligationRecorded())",

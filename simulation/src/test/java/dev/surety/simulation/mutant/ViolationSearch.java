@@ -34,6 +34,12 @@ public final class ViolationSearch {
     return searchSeeds(SimulatedCluster::runSeed, violationPattern);
   }
 
+  public static boolean simulateBillingSeeds(String violationPattern) {
+    return searchSeeds(
+        index -> SimulatedCluster.runSeed(SimulatedCluster.FIRST_BILLING_SEED + index),
+        violationPattern);
+  }
+
   public static boolean simulateConsensus(String violationPattern) {
     return searchSeeds(ConsensusSimulation::runSeed, violationPattern);
   }
