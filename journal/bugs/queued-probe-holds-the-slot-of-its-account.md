@@ -5,4 +5,4 @@
 - **Cause:** The target's probe held the account's slot while it waited behind all other probes of the provider, which have a quantum of 1.
 - **Fix:** A probe that holds a slot of a healthy account waits for the provider's permit among the admitted lanes. Within its account it stays in the class of probes.
 - **Test:** `ProviderFaultTest.probeOfATargetDoesNotBlockItsAccountBehindOtherProbes`
-- **Cost:** With a `concurrency` for each account, the probes of failing targets in very many healthy accounts can take as much of the provider's limit as in 0.2.0. Not measured.
+- **Cost:** With a `concurrency` for each account, the probes of failing targets in very many healthy accounts can take as much of the provider's limit as in 0.2.0: [40% in one run](target-probes-take-the-rate-limit.md).

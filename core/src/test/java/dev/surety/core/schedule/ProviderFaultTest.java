@@ -14,6 +14,7 @@ import dev.surety.core.schedule.SimulatedLanes.Lane;
 import dev.surety.core.schedule.SimulatedLanes.Reply;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.RefusalScope;
 import dev.surety.protocol.WaitReason;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProviderFaultTest extends SchedulingFixture {
   private static final Reply APPLIED = new Reply(EVIDENCE_KIND_APPLIED, 0.05);
@@ -350,6 +352,73 @@ class ProviderFaultTest extends SchedulingFixture {
 
     assertThat(backlog).allMatch(lane -> lane.remainingCount == 0);
     assertThat(lanes.log.getPeakCount(1)).isLessThanOrEqualTo(200);
+  }
+
+  @Test
+  void probesOfManyTargetsLeaveMostOfTheLimitToTheOthers() {
+    assertThat(measureLatencyBesideFailingTargets(createProvider(50))).isLessThan(5);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A probe that holds a slot of its account precedes all sends",
+      withExceptions = AssertionError.class)
+  void probesOfManyTargetsLeaveMostOfTheLimitWithAnAccountConcurrency() {
+    var provider = createProvider(50).setAccountLimit(createConcurrencyLimit(10));
+
+    assertThat(measureLatencyBesideFailingTargets(provider)).isLessThan(5);
+  }
+
+  /** Returns the p99 of 35 healthy effects a second, while a target fails in 350 accounts. */
+  private double measureLatencyBesideFailingTargets(ProviderDefinition.Builder provider) {
+    startCluster(1, provider);
+    lanes.provider = request -> request.target().equals("failing") ? SERVER_ERROR : APPLIED;
+    for (int index = 0; index < 350; index++) {
+      Lane lane = lanes.addLane(0, "tenant-" + index);
+      lane.account = lane.stream;
+      lane.target = "failing";
+      addHealthyLanes("warm-up-" + index, 10, 10);
+    }
+    List<Lane> healthy = addHealthyLanes("healthy", 60 * 35, 35);
+    time.runFor(60);
+    return SimulatedLanes.getLatencyQuantile(healthy, 0.99);
+  }
+
+  private List<Lane> addHealthyLanes(String prefix, int laneCount, int lanesPerSecond) {
+    List<Lane> added = new ArrayList<>();
+    for (int index = 0; index < laneCount; index++) {
+      added.add(lanes.addLane(0, prefix + '-' + index));
+      added.getLast().account = "healthy-" + index % 20;
+      time.runFor(1.0 / lanesPerSecond);
+    }
+    return added;
+  }
+
+  @Test
+  void queuedProbesOfTwoNodesDoNotBlockTheirAccount() {
+    startCluster(2, createProvider(40).setAccountLimit(createConcurrencyLimit(2)));
+    var refusal = new Reply(EVIDENCE_KIND_MISCONFIGURED, 0.01);
+    lanes.provider =
+        request ->
+            request.account().startsWith("revoked")
+                ? refusal
+                : request.target().startsWith("failing") ? SERVER_ERROR : APPLIED;
+    lanes.addLane(0, "failing-0").account = "tenant";
+    lanes.addLane(1, "failing-1").account = "tenant";
+    time.runFor(60);
+    lanes.addBacklog(400, 2).forEach(lane -> lane.account = "revoked-" + lane.stream);
+    time.runFor(30);
+    lanes.addBacklog(5_000, 2).forEach(lane -> lane.account = lane.stream);
+
+    List<Lane> healthy = new ArrayList<>();
+    for (int index = 0; index < 45; index++) {
+      healthy.add(lanes.addLane(0, "healthy-" + index));
+      healthy.getLast().account = "tenant";
+      time.runFor(1);
+    }
+    time.runFor(5);
+
+    assertThat(SimulatedLanes.getLatencyQuantile(healthy, 1)).isLessThan(5);
   }
 
   @Test
