@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * of order or twice.
  */
 public final class EvidenceRules {
-  private static final int MAX_LISTED_COUNT = 16;
+  static final int MAX_LISTED_COUNT = 16;
   private static final int MAX_LISTED_MESSAGE_LENGTH = 256;
 
   /** The replies to a send that close its attempt. */

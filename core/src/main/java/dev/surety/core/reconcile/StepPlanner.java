@@ -6,6 +6,7 @@ import dev.surety.core.effect.Attempts;
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.ForgottenAttempts;
+import dev.surety.core.effect.PendingReplies;
 import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.effect.Step;
 import dev.surety.core.leader.LeaderContext;
@@ -110,13 +111,17 @@ final class StepPlanner {
             && progress != null
             && canLookupProveAbsence(obligation, contract)
             && progress.retention.isEffectRetained(context, provider, CallKind.CALL_KIND_LOOKUP);
+    // The lane's next effect must not overtake a running job.
+    boolean jobMayRun = PendingReplies.mayStillRun(current, provider.getDoubtTimeoutMs(), nowMs);
     if (watched
+        && !jobMayRun
         && !callDelayed
         && !lookupCanProve
         && EffectRules.decideStep(current, provider, now, lapsed, lookedUp) == Step.GIVE_UP) {
       step = Step.GIVE_UP;
     }
     if (state.getFeatureVersion() >= FeatureVersions.SECOND
+        && !jobMayRun
         && (EffectRules.isDoubtFinal(current, contract, lapsed)
             || ForgottenAttempts.isWithheldForGood(current, contract, now, lapsed))) {
       step = Step.GIVE_UP;

@@ -4,6 +4,7 @@ import dev.surety.core.effect.Attempts;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.EvidenceRules;
 import dev.surety.core.effect.ForgottenAttempts;
+import dev.surety.core.effect.PendingReplies;
 import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.effect.Step;
 import dev.surety.protocol.CallKind;
@@ -92,6 +93,9 @@ final class EffectApplier {
     OpenObligation result = transition.obligation();
     if (result.getAcceptanceInDoubt() && !obligation.getAcceptanceInDoubt()) {
       result = Attempts.startDoubt(result.toBuilder(), stream.nowMs).build();
+    }
+    if (stream.state.isApplyingAtLeast(FeatureVersions.SECOND)) {
+      result = PendingReplies.retainLastReply(result);
     }
     result =
         result.toBuilder()

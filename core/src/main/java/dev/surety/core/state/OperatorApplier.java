@@ -2,6 +2,7 @@ package dev.surety.core.state;
 
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
+import dev.surety.core.effect.PendingReplies;
 import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.port.ProviderGateway;
 import dev.surety.protocol.Attempt;
@@ -283,7 +284,8 @@ final class OperatorApplier {
 
   private boolean isPending(OpenObligation obligation) {
     if (stream.state.isApplyingAtLeast(FeatureVersions.SECOND)) {
-      return obligation.getAccepted() && !obligation.getAcceptanceInDoubt();
+      return (obligation.getAccepted() && !obligation.getAcceptanceInDoubt())
+          || PendingReplies.hasPendingReply(obligation);
     }
     List<Evidence> evidence = obligation.getHistory().getEvidenceList();
     return obligation.getAccepted()

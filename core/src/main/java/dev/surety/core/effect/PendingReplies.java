@@ -1,0 +1,54 @@
+package dev.surety.core.effect;
+
+import dev.surety.protocol.CallKind;
+import dev.surety.protocol.Evidence;
+import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.OpenObligation;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+
+/**
+ * Work that a provider without a lookup has reported as pending. Such an obligation is not
+ * accepted, so only its listed evidence shows that the work can outlast every attempt.
+ */
+public final class PendingReplies {
+  private PendingReplies() {}
+
+  public static boolean hasPendingReply(OpenObligation obligation) {
+    return findLastIndex(obligation).isPresent();
+  }
+
+  /** Whether the last pending reply is less than {@code doubtTimeoutMs} old. */
+  public static boolean mayStillRun(OpenObligation obligation, long doubtTimeoutMs, long nowMs) {
+    return findLastIndex(obligation).stream()
+        .anyMatch(
+            index ->
+                nowMs - obligation.getHistory().getEvidence(index).getTimeMs() < doubtTimeoutMs);
+  }
+
+  /** Shortens a full list of evidence whose next entry would evict the last pending reply. */
+  public static OpenObligation retainLastReply(OpenObligation obligation) {
+    if (obligation.getHistory().getEvidenceCount() < EvidenceRules.MAX_LISTED_COUNT
+        || !findLastIndex(obligation).equals(OptionalInt.of(0))) {
+      return obligation;
+    }
+    return obligation.toBuilder()
+        .setHistory(obligation.getHistory().toBuilder().removeEvidence(1))
+        .build();
+  }
+
+  private static OptionalInt findLastIndex(OpenObligation obligation) {
+    if (obligation.getAccepted()) {
+      return OptionalInt.empty();
+    }
+    List<Evidence> replies = obligation.getHistory().getEvidenceList();
+    return IntStream.range(0, replies.size()).filter(index -> isPending(replies.get(index))).max();
+  }
+
+  private static boolean isPending(Evidence reply) {
+    return reply.getKind() == EvidenceKind.EVIDENCE_KIND_PENDING
+        && reply.getCallKind() != CallKind.CALL_KIND_PREPARE
+        && !reply.getInconclusive();
+  }
+}
