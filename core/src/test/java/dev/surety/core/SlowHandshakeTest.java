@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.OperatorRequest;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each handshake ends too late for its own call, and leaves a connection for the next one. */
 class SlowHandshakeTest extends EffectTestBase {
+  private final List<Long> abortTimesMs = new ArrayList<>();
   private boolean hasConnection;
 
   @Test
@@ -41,6 +43,30 @@ class SlowHandshakeTest extends EffectTestBase {
     advanceSeconds(40);
 
     assertThat(getState("s")).isEqualTo("expired/cancelled");
+  }
+
+  @Test
+  void repeatsAnUnsentAbortBeforeItsConnectionExpires() {
+    startPartition(
+        KEYS_AND_LOOKUP.toBuilder().setAbort(true).build(),
+        EVIDENCE_KIND_PENDING,
+        EVIDENCE_KIND_PENDING);
+    recordObligation("s");
+    advanceSeconds(20);
+    fixture.provider =
+        call -> {
+          if (call.kind() != CALL_KIND_ABORT) {
+            return EVIDENCE_KIND_PENDING;
+          }
+          abortTimesMs.add(fixture.getWallMs());
+          return abortTimesMs.size() == 1 ? EVIDENCE_KIND_NOT_SENT : EVIDENCE_KIND_ABORTED;
+        };
+
+    fixture.operate("s", OperatorRequest.newBuilder().setCancelOffset(1));
+    advanceSeconds(40);
+
+    assertThat(abortTimesMs).hasSize(2);
+    assertThat(abortTimesMs.getLast() - abortTimesMs.getFirst()).isLessThan(1_500);
   }
 
   /** In each row, only one kind of call gets an answer that settles the obligation. */

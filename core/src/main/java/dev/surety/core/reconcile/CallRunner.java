@@ -581,6 +581,8 @@ final class CallRunner {
             || EffectRules.isWithdrawn(after) != EffectRules.isWithdrawn(before);
     progress.recordReply(
         kind, madeProgress, context.getMonotonicNs(), context.ports().random().nextDouble());
+    // The late connection can expire during a backoff.
+    progress.retryRequested |= repeatsCall && (abort || progress.lastCallWasAbort);
     // Without a backoff of its own, that lookup does not delay the next abort.
     progress.retryRequested |= progress.needsLookupAfterAbort(after, call.provider().getContract());
     progress.retryRequested |=
