@@ -8,11 +8,15 @@ import dev.surety.core.port.WorkerLink;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
 import dev.surety.protocol.AppendRequest;
+import dev.surety.protocol.BulkAction;
+import dev.surety.protocol.BulkPage;
+import dev.surety.protocol.BulkRequest;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.CheckpointCondition;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.Commit;
+import dev.surety.protocol.DeliveredEvent;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.GetStreamRequest;
@@ -285,6 +289,37 @@ class DeployTest {
     assertThat(listDeliveredOffsets("s")).containsExactly(1L);
   }
 
+  @Test
+  void rerunRefusesAnUndecidedEventUntilTheDecision() {
+    upgradeWithStream(List.of("discount", "usage", "discount"), List.of("discount", "usage"));
+    fixture.workerSupportsRerun = true;
+    addLatestType("discount");
+    String[] expectedItems = {"2 may_precede_registration", "3 may_precede_registration", "4 "};
+
+    assertThat(rerunLatest()).containsExactly(expectedItems);
+    // The first rerun's rebuild has lowered the start offset, and is parked.
+    assertThat(rerunLatest()).containsExactly(expectedItems);
+    decideRegistration("s", 2, /* precedesRegistration= */ true);
+    decideRegistration("s", 3, /* precedesRegistration= */ false);
+    assertThat(listRerunOffsets()).containsExactly(4L);
+
+    assertThat(rerunLatest()).containsExactly("3 ", "4 already_rerun");
+    assertThat(listRerunOffsets()).containsExactly(4L, 3L);
+  }
+
+  @Test
+  void rerunListsTheUndecidedEventsOfAStreamWithoutACheckpoint() {
+    appendUnversioned("s", List.of("discount", "usage"));
+    registerUnversioned();
+    appendUnversioned("s", List.of("discount"));
+    appendUnversioned("s", Collections.nCopies(9_000, "other"));
+    fixture.configure(configuration -> configuration.addProcessors(LATEST));
+    fixture.restart();
+    addLatestType("discount");
+
+    assertThat(rerunLatest()).containsExactly("2 may_precede_registration");
+  }
+
   /** The processor has processed the last of {@code laterTypes}, which is its first event. */
   private void upgradeWithStream(List<String> earlierTypes, List<String> laterTypes) {
     appendUnversioned("s", earlierTypes);
@@ -302,6 +337,35 @@ class DeployTest {
     definition.addAllEventTypes(List.of(addedTypes));
     fixture.configure(each -> each.setProcessors(1, definition));
     fixture.advanceTime(Duration.ofSeconds(1));
+  }
+
+  private void addLatestType(String type) {
+    fixture.configure(
+        each -> each.setProcessors(1, LATEST.toBuilder().setVersion(1).addEventTypes(type)));
+    fixture.advanceTime(Duration.ofSeconds(1));
+  }
+
+  /** Returns the offset and the refusal of each item. */
+  private List<String> rerunLatest() {
+    BulkRequest.Builder request =
+        BulkRequest.newBuilder().setAction(BulkAction.BULK_ACTION_RERUN).setLimit(500);
+    request.getSelectorBuilder().setProcessorId("latest");
+    List<String> items = new ArrayList<>();
+    do {
+      BulkPage page = fixture.send(PartitionRequest.newBuilder().setBulk(request)).getBulk();
+      page.getItemsList().forEach(item -> items.add(item.getOffset() + " " + item.getRefusal()));
+      request.setPageToken(page.getNextPageToken());
+    } while (!request.getPageToken().isEmpty());
+    fixture.advanceTime(Duration.ofSeconds(1));
+    return items;
+  }
+
+  private List<Long> listRerunOffsets() {
+    return fixture.deliveries.stream()
+        .flatMap(delivery -> delivery.getEventsList().stream())
+        .filter(DeliveredEvent::getRerun)
+        .map(DeliveredEvent::getOffset)
+        .toList();
   }
 
   private void decideRegistration(String stream, long offset, boolean precedesRegistration) {

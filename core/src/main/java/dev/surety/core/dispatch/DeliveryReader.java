@@ -65,15 +65,13 @@ final class DeliveryReader {
     if (!state.isStartUpperBound(keys, checkpoint.getProcessorId())) {
       return true;
     }
-    ProcessorDefinition processor =
-        state.getDeployment(checkpoint.getProcessorId()).getUnversionedDefinition();
     long readBytes = 0;
     for (int count = 0; host.startSearchOffset > 0; count++) {
       if (count == MAX_RECORD_COUNT || readBytes >= MAX_READ_BYTES) {
         return false;
       }
       StreamRecord record = state.getRecord(keys, host.startSearchOffset - 1);
-      if (EventFilter.matches(processor, record)) {
+      if (RegistrationBounds.precedesRegistration(state, checkpoint.getProcessorId(), record)) {
         break;
       }
       readBytes += record.getSerializedSize();

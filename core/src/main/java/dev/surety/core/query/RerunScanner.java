@@ -3,6 +3,7 @@ package dev.surety.core.query;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.surety.core.record.EventFilter;
 import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.RegistrationBounds;
 import dev.surety.core.state.RerunRules;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
@@ -12,6 +13,7 @@ import dev.surety.core.store.Key;
 import dev.surety.protocol.BulkItem;
 import dev.surety.protocol.BulkPage;
 import dev.surety.protocol.BulkRequest;
+import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.RequestRerun;
@@ -120,6 +122,15 @@ final class RerunScanner {
   /** Returns whether the scan has reached the stream's end. */
   private boolean scanStream(StreamKeys keys) {
     var rules = new RerunRules(state, keys.getStream(), processor.getId());
+    Checkpoint checkpoint = state.findCheckpoint(keys, processor.getId());
+    long maxStartOffset =
+        RegistrationBounds.getUpperBound(state, keys, processor.getId(), checkpoint);
+    long minStartOffset = checkpoint == null ? 0 : checkpoint.getMinStartOffset();
+    if (maxStartOffset == 0) {
+      position.setEventOffset(Math.max(position.getEventOffset(), rules.getStartOffset()));
+    } else if (!searchStartOffset(keys, rules.getStartOffset(), minStartOffset)) {
+      return false;
+    }
     long endOffset = rules.getEndOffset();
     long nextOffset = state.getHead(keys).getNextOffset();
     if (!position.getHasMarks()) {
@@ -132,7 +143,7 @@ final class RerunScanner {
             .setProcessorVersion(processor.getVersion());
     var unmarkedOutputs = new UnmarkedIndirectOutputs(state, keys, processor.getId());
     List<BulkItem.Builder> items = new ArrayList<>();
-    long offset = Math.max(position.getEventOffset(), rules.getStartOffset());
+    long offset = position.getEventOffset();
     for (; offset < endOffset && !isPageFull(); offset++) {
       StreamRecord record = readRecord(keys, offset);
       if (record.getImported()
@@ -156,6 +167,9 @@ final class RerunScanner {
       if (refusal == null && predatesMarks && offset < position.getUnmarkedOutputOffset()) {
         refusal = new RerunRules.Refusal("predates_upgrade", -1);
       }
+      if (refusal == null && offset < maxStartOffset) {
+        refusal = new RerunRules.Refusal("may_precede_registration", -1);
+      }
       if (refusal == null) {
         rerun.addEvents(event);
         items.add(item);
@@ -173,6 +187,25 @@ final class RerunScanner {
       submitter.submitRerun(keys.getStream(), rerun, items);
     }
     return offset >= endOffset;
+  }
+
+  /**
+   * Searches backwards from {@code startOffset} for the lower bound of the processor's
+   * registration, and moves {@code event_offset} there. Returns false if the page is full before
+   * that is known.
+   */
+  private boolean searchStartOffset(StreamKeys keys, long startOffset, long minStartOffset) {
+    long offset = position.hasStartSearchOffset() ? position.getStartSearchOffset() : startOffset;
+    while (offset > minStartOffset
+        && !RegistrationBounds.precedesRegistration(
+            state, processor.getId(), readRecord(keys, offset - 1))) {
+      position.setStartSearchOffset(--offset);
+      if (isPageFull()) {
+        return false;
+      }
+    }
+    position.setStartSearchOffset(0).setEventOffset(Math.max(position.getEventOffset(), offset));
+    return true;
   }
 
   /**

@@ -1,13 +1,16 @@
 package dev.surety.core.state;
 
+import dev.surety.core.record.EventFilter;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.ProcessorOffsets;
+import dev.surety.protocol.StreamRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the offset at which a LATEST processor was registered, which unversioned entries did not
  * store. A rebuild parks at each declared event between the bounds, and an operator's decision
- * narrows them.
+ * narrows them. A rerun refuses such an event.
  */
 public final class RegistrationBounds {
   /** Stored failures are recognized by this text, so it must not change. */
@@ -21,17 +24,29 @@ public final class RegistrationBounds {
    * Returns the first offset that is known to follow the registration, or 0 if none is in doubt.
    */
   public static long getUpperBound(PartitionState state, StreamKeys keys, Checkpoint checkpoint) {
-    if (checkpoint.getCursor() >= checkpoint.getRebuildUntilOffset()
-        || state.getFeatureVersion() < FeatureVersions.SECOND) {
+    return checkpoint.getCursor() >= checkpoint.getRebuildUntilOffset()
+        ? 0
+        : getUpperBound(state, keys, checkpoint.getProcessorId(), checkpoint);
+  }
+
+  /** Like the other overload, but also outside a rebuild and without a checkpoint. */
+  public static long getUpperBound(
+      PartitionState state, StreamKeys keys, String processorId, @Nullable Checkpoint checkpoint) {
+    if (state.getFeatureVersion() < FeatureVersions.SECOND) {
       return 0;
     }
-    if (checkpoint.hasMaxStartOffset()) {
+    if (checkpoint != null && checkpoint.hasMaxStartOffset()) {
       return checkpoint.getMaxStartOffset();
     }
     ProcessorOffsets offsets =
-        HeadUpdater.getOffsets(
-            state.getHead(keys), state.getProcessorIndex(checkpoint.getProcessorId()));
+        HeadUpdater.getOffsets(state.getHead(keys), state.getProcessorIndex(processorId));
     return offsets.getStartIsUpperBound() ? offsets.getStartOffset() : 0;
+  }
+
+  /** Whether {@code record}, which is below the upper bound, was withheld despite its type. */
+  public static boolean precedesRegistration(
+      PartitionState state, String processorId, StreamRecord record) {
+    return EventFilter.matches(state.getDeployment(processorId).getUnversionedDefinition(), record);
   }
 
   /** Whether the record at the cursor can be on either side of the registration. */

@@ -38,7 +38,7 @@ components:
                     stream: {type: string}
                     offset: {type: integer}
                     obligation_id: {type: [string, "null"]}
-                    refusal: {enum: [too_late, already_withdrawn, changed, open, fulfilled, unproven, superseded, followed_up, replaced, already_rerun, newer_timer, predates_upgrade, predates_restore, null]}
+                    refusal: {enum: [too_late, already_withdrawn, changed, open, fulfilled, unproven, superseded, followed_up, replaced, already_rerun, newer_timer, predates_upgrade, predates_restore, may_precede_registration, null]}
               next_page_token: {type: [string, "null"]}
     ConfirmationPage:
       description: One page of accounts is confirmed. Repeat the request with next_page_token until that is null
