@@ -18,7 +18,9 @@ from support import require_precondition, wait_until
 
 NEW_LAUNCHER, OLD_LAUNCHER = blackbox.LAUNCHER, os.environ.get("PREVIOUS_LAUNCHER")
 require_precondition(OLD_LAUNCHER, "PREVIOUS_LAUNCHER is set")
-CHARGE = 'if (event.type().equals("invoice")) context.recordObligation(Obligation.of("payments", "customer", event.id()));'
+CHARGE = (
+    'if (event.type().equals("invoice")) context.recordObligation(Obligation.of("payments", "customer", event.id()));'
+)
 EVENTS = {"a": ["invoice"], "b": ["invoice", "order", "invoice"]}
 
 with support.create_deployment() as deployment:
@@ -52,4 +54,6 @@ with support.create_deployment() as deployment:
     require_precondition(wait_until(lambda: "b-2" not in list_missing(), 30), "the rerun charges the last invoice")
     wait_until(lambda: not list_missing(), 5)
     missing = list_missing()
-blackbox.finish(not missing, f"expected no invoice without a charge or refusal; actual {missing}; the rerun printed {totals}")
+blackbox.finish(
+    not missing, f"expected no invoice without a charge or refusal; actual {missing}; the rerun printed {totals}"
+)

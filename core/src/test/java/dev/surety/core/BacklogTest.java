@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Many lanes that wait, for a permit or for their not_before time. */
 class BacklogTest {
@@ -62,6 +63,23 @@ class BacklogTest {
     recordOneLane("due");
 
     assertThat(fixture.calls).extracting(call -> call.id().stream()).containsExactly("due");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "See journal/bugs/takeover-finds-due-obligations-behind-a-backlog.md",
+      withExceptions = AssertionError.class)
+  void newLeaderSendsDueObligationsBeforeItHasReadABacklog() {
+    recordLanes(100_000, 1, fixture.getWallMs() + Duration.ofDays(30).toMillis());
+    fixture.permitsAvailable = false;
+    int dueCount = 16;
+    IntStream.range(0, dueCount).forEach(index -> recordOneLane("due-" + index));
+
+    fixture.permitsAvailable = true;
+    fixture.restart();
+    fixture.advanceTime(Duration.ofSeconds(1));
+
+    assertThat(fixture.calls).hasSize(dueCount);
   }
 
   @Test
