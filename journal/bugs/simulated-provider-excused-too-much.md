@@ -9,4 +9,4 @@ A second reader (a model) found these four gaps. Closing them found no bug in th
 | `canResolveDoubt` excused each restored doubt under a keyless abort | Only if it may lack its handle |
 | `isForgotten` lengthened the retention by the largest step that the scenario allows | By the largest that its clocks can have made so far, less the step that the guarantees assume. The rest has to stay, since larger steps are outside the promise |
 
-No random draw was added for other keys, so the pinned seeds with a restore, such as 50022, keep their jobs. Seeds 0 to 9,999 pass.
+No random draw was added for other keys, so the pinned seeds with a restore, such as 50022, keep their jobs. Seeds 0 to 12,999 pass.

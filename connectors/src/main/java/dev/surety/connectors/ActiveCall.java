@@ -56,6 +56,7 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
   private long writeStartNs;
   private boolean readingPaused;
   private boolean responseStarted;
+  private boolean hasSuccessStatus;
   private boolean finished;
 
   ActiveCall(
@@ -163,6 +164,7 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
   @Override
   public void onResponse(HttpResponse response) {
     responseStarted = true;
+    hasSuccessStatus = response.status().code() / 100 == 2;
     if (requestWritten != null && requestWritten.isSuccess()) {
       lease.release();
     }
@@ -284,6 +286,7 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
 
   private Evidence createUnknown(String message) {
     return EvidenceMessages.createEvidence(EVIDENCE_KIND_UNKNOWN, message, endpoint.redactor())
+        .setAcknowledged(hasSuccessStatus)
         .build();
   }
 
@@ -309,6 +312,7 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
                   connection != null ? EVIDENCE_KIND_UNKNOWN : EVIDENCE_KIND_NOT_SENT,
                   endpoint + ": " + message,
                   endpoint.redactor())
+              .setAcknowledged(hasSuccessStatus)
               .build());
     }
   }

@@ -240,6 +240,22 @@ class HttpProviderGatewayTest {
     assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 200, "{}"))).isEqualTo("APPLIED");
   }
 
+  @ParameterizedTest
+  @CsvSource({"200, true", "202, true", "503, false"})
+  void successStatusAcknowledgesASendWhoseBodyIsLost(int status, boolean expected) {
+    String response = "HTTP/1.1 " + status + " X\r\nContent-Length: 99\r\n\r\n{";
+    fixture.server.addAction(
+        socket -> {
+          socket.getOutputStream().write(response.getBytes(UTF_8));
+          socket.close();
+        });
+
+    Evidence evidence = fixture.runCall(CALL_KIND_SEND);
+
+    assertThat(getKindName(evidence)).isEqualTo("UNKNOWN");
+    assertThat(evidence.getAcknowledged()).isEqualTo(expected);
+  }
+
   @Test
   void cutsOffABodyThatTricklesForever() throws InterruptedException {
     fixture.runCall(CALL_KIND_SEND, 200, "{}");
