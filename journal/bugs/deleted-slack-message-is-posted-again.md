@@ -16,4 +16,4 @@
   - `connectors__restore_repeats_slack_message_caused_by_outcome` also checks that the lookup reads back to the message, since a short scan no longer causes a second post.
 - **Upgrade trial:** Three nodes of 0.2.0 with an open doubt were killed and upgraded one by one. The doubt ended as `outcome_unknown` after one post. A provider with the setting, applied through the first upgraded node, fulfilled 12 of 12 posts in the mixed cluster.
 - **Cost:** By default, each post that is really lost needs an operator or a processor that handles `outcome_unknown`. That includes one whose node is killed between the attempt's commit and the write, and after a restore each restored post that was never sent.
-  0.2.0 refuses the new key in a configuration file, and its nodes resend until they are upgraded. Speed was not measured.
+  0.2.0 refuses the new key in a configuration file, and its nodes resend until they are upgraded. At an upgraded leader, [the lane waits for the end of the upgrade](lost-slack-post-blocks-its-channel.md). Speed was not measured.

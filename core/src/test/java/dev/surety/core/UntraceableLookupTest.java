@@ -12,6 +12,7 @@ import dev.surety.protocol.OperatorRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A keyless provider whose effects can be deleted. Attempts lapse after 15 s. */
 class UntraceableLookupTest extends EffectTestBase {
@@ -46,12 +47,7 @@ class UntraceableLookupTest extends EffectTestBase {
 
   @Test
   void keepsTheDoubtUntilEveryReplicaHasTheRule() {
-    startPartition(LOOKUP, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_UNTRACEABLE);
-    fixture.configure(next -> next.setFeatureVersion(FeatureVersions.INITIAL));
-    fixture.clearStore();
-    fixture.restart();
-    recordObligation("s");
-    advanceSeconds(40);
+    loseSendBeforeUpgrade();
     assertThat(getState("s")).isEqualTo("in_doubt");
 
     fixture.configure(next -> next.setFeatureVersion(FeatureVersions.SECOND));
@@ -59,5 +55,33 @@ class UntraceableLookupTest extends EffectTestBase {
 
     assertThat(getState("s")).isEqualTo(UNKNOWN);
     assertThat(countCalls(CALL_KIND_SEND)).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Replicas of 0.2.0 would keep the doubt open",
+      withExceptions = AssertionError.class)
+  void endsTheDoubtDuringTheUpgrade() {
+    loseSendBeforeUpgrade();
+
+    assertThat(getState("s")).isEqualTo(UNKNOWN);
+  }
+
+  @Test
+  void doubtTimeoutEndsTheDoubtDuringTheUpgrade() {
+    loseSendBeforeUpgrade();
+    advanceSeconds(120);
+
+    assertThat(getState("s")).isEqualTo(UNKNOWN);
+    assertThat(countCalls(CALL_KIND_SEND)).isOne();
+  }
+
+  private void loseSendBeforeUpgrade() {
+    startPartition(LOOKUP, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_UNTRACEABLE);
+    fixture.configure(next -> next.setFeatureVersion(FeatureVersions.INITIAL));
+    fixture.clearStore();
+    fixture.restart();
+    recordObligation("s");
+    advanceSeconds(40);
   }
 }
