@@ -12,10 +12,11 @@ import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerBuilder;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
+import com.fasterxml.jackson.databind.deser.impl.ObjectIdReader;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
-import com.fasterxml.jackson.databind.introspect.ObjectIdInfo;
+import com.fasterxml.jackson.databind.util.ClassUtil;
 import dev.surety.sdk.ValueFields.ValueField;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -50,7 +51,7 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
       if (property != null
           && property.getType().isPrimitive()
           && isRequired(bean, definition)
-          && !isId(bean, definition.getName())
+          && !TypeIds.isTypeId(bean.getClassInfo(), definition.getName())
           && isStored(valueClass, definition)) {
         if (definition.couldSerialize()) {
           definition.getAccessor().fixAccess(false);
@@ -67,9 +68,31 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
     if (bean.getType().isPrimitive()) {
       return new OptionalParameter(deserializer, bean.getBeanClass());
     }
-    return listRequired(deserializer).isEmpty()
+    List<BeanPropertyDefinition> ids = listRequiredIds(bean, deserializer);
+    ids.forEach(id -> id.getAccessor().fixAccess(false));
+    return listRequired(deserializer).isEmpty() && ids.isEmpty()
         ? deserializer
-        : new CheckingDeserializer(deserializer);
+        : new CheckingDeserializer(deserializer, ids);
+  }
+
+  /** Jackson replaces the property of an object id, which is then no longer tracked. */
+  private List<BeanPropertyDefinition> listRequiredIds(
+      BeanDescription bean, JsonDeserializer<?> deserializer) {
+    if (bean.getObjectIdInfo() == null) {
+      return List.of();
+    }
+    return bean.findProperties().stream()
+        .filter(property -> isPrimitiveId(deserializer, property))
+        .filter(property -> property.couldSerialize() && isRequired(bean, property))
+        .toList();
+  }
+
+  private static boolean isPrimitiveId(
+      JsonDeserializer<?> deserializer, BeanPropertyDefinition property) {
+    ObjectIdReader reader = ExactDeserializers.unwrapDeserializer(deserializer).getObjectIdReader();
+    return reader != null
+        && reader.getIdType().isPrimitive()
+        && reader.propertyName.hasSimpleName(property.getName());
   }
 
   private static List<BeanPropertyDefinition> listRequired(JsonDeserializer<?> deserializer) {
@@ -108,13 +131,6 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
         || !property.getSetter().getName().matches("set\\p{Ll}.*")
         || ValueFields.getFields(valueClass).stream()
             .anyMatch(field -> ValueFields.isNameOf(property.getInternalName(), field.field()));
-  }
-
-  /** Jackson reads an object id or a type id itself, and not through its property. */
-  private static boolean isId(BeanDescription bean, String name) {
-    ObjectIdInfo objectId = bean.getObjectIdInfo();
-    return TypeIds.isTypeId(bean.getClassInfo(), name)
-        || (objectId != null && objectId.getPropertyName().hasSimpleName(name));
   }
 
   private boolean isRequired(BeanDescription bean, BeanPropertyDefinition property) {
@@ -199,16 +215,19 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
     private static final long serialVersionUID = 1;
 
     private final transient List<BeanPropertyDefinition> required;
+    private final transient List<BeanPropertyDefinition> ids;
 
-    /** An annotation of the enclosing property can remove properties from {@code delegate}. */
-    CheckingDeserializer(JsonDeserializer<?> delegate) {
+    /** An annotation of the enclosing property can remove properties or replace the id. */
+    CheckingDeserializer(JsonDeserializer<?> delegate, List<BeanPropertyDefinition> ids) {
       super(delegate);
+      this.ids = ids.stream().filter(id -> isPrimitiveId(delegate, id)).toList();
       required = listRequired(delegate);
+      required.addAll(this.ids);
     }
 
     @Override
     protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> delegate) {
-      return new CheckingDeserializer(delegate);
+      return new CheckingDeserializer(delegate, ids);
     }
 
     @Override
@@ -223,7 +242,8 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
       Object bean = _delegatee.deserialize(parser, context);
       context.setAttribute(Missing.class, outer);
       for (BeanPropertyDefinition property : missing.properties()) {
-        if (!hasDefault(property, bean)) {
+        if (!(ids.contains(property) && hasZeroObjectId(context, bean))
+            && !hasDefault(property, bean)) {
           var error =
               JsonMappingException.from(
                   parser,
@@ -232,6 +252,14 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
         }
       }
       return bean;
+    }
+
+    /** Jackson registers an object under its id, if the input has one. */
+    @SuppressWarnings("ReferenceEquality")
+    private boolean hasZeroObjectId(DeserializationContext context, Object bean) {
+      ObjectIdReader reader = ExactDeserializers.unwrapDeserializer(_delegatee).getObjectIdReader();
+      Object zero = ClassUtil.defaultValue(reader.getIdType().getRawClass());
+      return context.findObjectId(zero, reader.generator, reader.resolver).resolve() == bean;
     }
 
     /**

@@ -311,7 +311,10 @@ final class ValueComparison {
         return NO_PROPERTY;
       }
       Property property = WrittenProperties.findProperty(owner.getClass(), field);
-      return property != null && !isIgnoredByOwner(property) && property.isLost(owner, ownerCopy)
+      return property != null
+              && !isIgnoredByOwner(property)
+              && property.isLost(owner, ownerCopy)
+              && !(field.hasCustomFormat() && Json.writesNull(owner, property.name()))
           ? LOST_VALUE
           : null;
     }

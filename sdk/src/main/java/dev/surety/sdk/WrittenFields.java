@@ -6,8 +6,12 @@ import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import dev.surety.sdk.ValueFields.ValueField;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** Says which fields of a class reach its JSON. It serves values that are not read back. */
@@ -27,6 +31,9 @@ final class WrittenFields {
   /** The accessors that have no field of their own name. */
   private final List<AnnotatedMember> otherAccessors = new ArrayList<>();
 
+  /** The same accessors, by the names of their properties. */
+  private final Map<String, AnnotatedMember> otherAccessorsByName = new HashMap<>();
+
   private WrittenFields(Class<?> type) {
     BeanDescription bean = Json.describeWrittenClass(type);
     choosesFormat =
@@ -38,6 +45,8 @@ final class WrittenFields {
         fieldNames.add(property.getInternalName());
       } else if (property.couldSerialize()) {
         otherAccessors.add(property.getAccessor());
+        otherAccessorsByName.put(
+            property.getInternalName().toLowerCase(Locale.ROOT), property.getAccessor());
       }
     }
     for (ValueField field : ValueFields.getFields(type)) {
@@ -74,9 +83,17 @@ final class WrittenFields {
     Object value = field.readValue(owner);
     return field.isExposed()
         || fieldNames.contains(field.field().getName())
+        || hasGetterWithoutAffix(owner, field)
         || (value != null
             && !(value instanceof Enum)
             && !ValueComparison.isLosslessScalar(value.getClass())
             && otherAccessors.stream().anyMatch(accessor -> accessor.getValue(owner) == value));
+  }
+
+  /** Returns whether a getter has the value of a field such as name_, _name or mName. */
+  private boolean hasGetterWithoutAffix(Object owner, ValueField field) {
+    String name = field.field().getName().replaceAll("^m(?=[_A-Z])|_", "");
+    AnnotatedMember getter = otherAccessorsByName.get(name.toLowerCase(Locale.ROOT));
+    return getter != null && Objects.equals(getter.getValue(owner), field.readValue(owner));
   }
 }

@@ -18,6 +18,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.ser.std.NullSerializer;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
@@ -246,6 +247,52 @@ class LostValueTest {
     assertRefused(new Limits(zero, null, null), "exact.cents");
     assertRefused(new Limits(null, List.of(zero), null), "list.0.cents");
     assertRefused(new Limits(null, null, zero), "settable.cents");
+  }
+
+  record Login(@JsonSerialize(using = NullSerializer.class) String password) {}
+
+  @Test
+  void acceptsANullThatASerializerWrites() {
+    assertAccepted(new Login("secret"));
+  }
+
+  /** Jackson cannot construct it. */
+  static final class Product {
+    private final String name_;
+    private final long _cents;
+    private final int mCount;
+    private String note_;
+
+    Product(String name, long cents, int count) {
+      name_ = name;
+      _cents = cents;
+      mCount = count;
+    }
+
+    public String getName() {
+      return name_;
+    }
+
+    public long getCents() {
+      return _cents;
+    }
+
+    public int getCount() {
+      return mCount;
+    }
+
+    boolean hasNote() {
+      return note_ != null;
+    }
+  }
+
+  @Test
+  void findsTheGetterOfAFieldWithAPrefixOrSuffix() {
+    var product = new Product("boot", 500, 2);
+    assertAccepted(product);
+    product.note_ = product.getName();
+    assertThat(product.hasNote()).isTrue();
+    assertRefused(product, "note_");
   }
 
   @Test

@@ -112,6 +112,16 @@ class ZeroInStateTest {
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   static final class ArrayAmount extends Amount {}
 
+  static final class Referral {
+    @JsonIdentityInfo(generator = ObjectIdGenerators.IntSequenceGenerator.class)
+    public Account account = new Account();
+  }
+
+  @JsonIdentityInfo(generator = ObjectIdGenerators.PropertyGenerator.class, property = "id")
+  static final class Account {
+    public long id;
+  }
+
   static Stream<Object> listValuesOfAnyUse() {
     return Stream.of(
         new TextAmount("0"),
@@ -119,6 +129,7 @@ class ZeroInStateTest {
         new MapAmount(Map.of("cents", 0L)),
         new ListAmount(List.of(0L)),
         new Customer(),
+        new Referral(),
         new Message());
   }
 
@@ -142,6 +153,14 @@ class ZeroInStateTest {
   void readsItsOwnData(Object value) {
     Object copy = Json.decode("data", Json.encodeData("data", value), value.getClass());
     assertThat(copy).usingRecursiveComparison().isEqualTo(value);
+  }
+
+  @Test
+  void refusesAMissingObjectId() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () -> Json.decode("data", "{\"verified\":true}".getBytes(UTF_8), Customer.class))
+        .withMessageContainingAll("field \"id\"", "the primitive is missing");
   }
 
   @Test
