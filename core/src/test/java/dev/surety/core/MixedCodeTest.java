@@ -14,6 +14,8 @@ import dev.surety.protocol.DeliveredEvent;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.FeatureVersions;
+import dev.surety.protocol.OperatorRequest;
+import dev.surety.protocol.ParkedEvent;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.ProcessorBuild;
 import dev.surety.protocol.ProcessorDefinition;
@@ -636,6 +638,28 @@ class MixedCodeTest extends OperatorTestBase {
     }
 
     assertThat(second.replayedOffsets.size()).isLessThan(idleStreamCount / 2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "See journal/bugs/skip-of-event-becomes-skip-of-rebuild.md",
+      withExceptions = AssertionError.class)
+  void skipOfAFailedEventDoesNotDecideOnARebuild() {
+    Worker second = deployWorker(new Worker(2, 0, 2, createEntries(2)));
+    processEvents("usage1");
+    Worker first = deployWorker(new Worker(1, 0, 1, createEntries(1)));
+    rerunEvents(first);
+    first.fails = true;
+    processEvents("usage2");
+    var listed =
+        ParkedEvent.newBuilder()
+            .setProcessorId("main")
+            .setEventOffset(getFailure().getEventOffset());
+    deployWorker(second);
+
+    fixture.operate(STREAM, OperatorRequest.newBuilder().setSkip(listed));
+
+    assertThat(listActions("skip_rebuild")).isEmpty();
   }
 
   private void recordRestore() {
