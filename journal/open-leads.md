@@ -7,12 +7,12 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Area | Suspicion |
 |---|---|
 | Replication | The scrub once found a divergent replica, after a hung disk, a snapshot install and power losses. That was on 0.2.0. [Twelve more runs and a search](bugs/scrub-found-a-divergent-replica.md) found no cause, and the harness was not ruled out |
+| Restore | By reading: if the restored settings lack an account, `recordMissingFingerprint` stores its secret's hash as the provider's own, so other restored work may need a further repin. If a leader fails between the first attempt of restored work and its evidence, a secret that is put back may [release it without a repin](bugs/old-secret-of-one-of-many-accounts-charges-twice.md) |
 | Restore | Withholding varies: 42 of 620, 279 of 407, 26 of 701 and 69 of 850 restored obligations ended as `outcome_unknown`, before the rules for shared keys and unfulfilled outcomes added more |
 | Effects | By reading: a keyless job that is answered `queued` before feature version 2 is aborted at its lapse and ends as `declined`, because 0.2.0 cannot store that it got a 2xx. A pull request that 0.2.0 opened on the same branch at the time of a GitHub doubt keeps it open, because its marker has no branch |
 | Audit and chaos | [The long runs](audit.md#runs-22-to-24-on-oversubscribed-cores) failed on oversubscribed cores. All three scenarios and the four chaos seeds then passed with a higher priority. A starved mock is the likely but unproved cause of 10 wrong effects and 12 floods. The audit's mocks cannot tell how long a request waited in the kernel |
 | SDK and client | One run of 70 kB appends was 37% slower than on 0.2.0, on a busy machine |
 | JSON | The refusal of a null under `@JsonSetter(nulls = SKIP)` advises `@JsonInclude(ALWAYS)`, which cannot help. A primitive record component with `@JsonIgnore` is stored but unreadable. A class without a usable constructor loses subtypes silently |
-| Bounds | By reading: a read of a state that is being merged delays the partition's other large reads |
 | JSON | In direct calls of `Json`, an empty string or list, `new Date(0)` and the nil UUID come back as null under `NON_DEFAULT` |
 | CLI and client | By reading: with a `requestTimeout` of half of `retryTimeout` or more, an upload gets no extension |
 | Launcher | A node always gets `-XX:+UseTransparentHugePages`, as in 0.2.0, which a JVM outside Linux may refuse |

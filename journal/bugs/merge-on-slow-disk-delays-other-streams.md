@@ -4,6 +4,6 @@
 - **How it showed:** With 40 ms for each sync, a commit of 12,000 keys, its state read and the next event waited 31 s behind the merge of a million keys.
 - **Cause:** [`StateMerger`](large-commit-blocks-its-partition.md) merges one chunk for each round trip, and finished the first host before it began the next.
 - **Fix:** Hosts merge in round-robin order, one chunk each.
-- **Limits:** The large commit's own stream still waits one round trip for each 2,048 keys. By the source, a read of that state also delays the partition's later reads of states over one page, which are served in order.
+- **Limits:** The large commit's own stream still waits one round trip for each 2,048 keys.
 - **Test:** `ChunkedCommitTest.smallMergeDoesNotWaitForTheEndOfALargeOne`.
 - **Cost:** Concurrent merges of equal size all end when the last one did before.

@@ -1,6 +1,6 @@
 # A repin exited with 0 although it had not confirmed the backlog
 
-- **Found by** two readers of the confirmation (models). It has no script, and no release had it.
+- **Script:** `restore__repin_exits_0_without_confirming_the_secret`, also with `--read-token`. **Found by** two readers of the confirmation, and reproduced by the tester of the operator's tools (models). No release had it.
 - **How it showed:** After a restore, a secret was unreadable, or the token had a stream prefix or lacked the scope. `providers repin` reported no error, but the backlog then waited as `outdated_settings`.
 - **Cause:** A leader skipped an unreadable secret, and the command [ignored every 403](admin-token-with-prefix-cannot-repin-provider.md).
 - **Fix:** The route lists `unreadable_accounts`. The command still repins the open obligations, and then fails with the accounts or the refusal.

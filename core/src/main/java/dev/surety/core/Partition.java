@@ -6,6 +6,7 @@ import dev.surety.core.follower.DeferredEntries;
 import dev.surety.core.leader.CommandBatcher;
 import dev.surety.core.leader.CommandCosts;
 import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.leader.ReplacedSecrets;
 import dev.surety.core.leader.WakeQueue;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.core.port.PartitionPorts;
@@ -157,7 +158,15 @@ public final class Partition {
             getState().getFeatureVersion(),
             command -> CommandCosts.estimateWrittenBytes(getState(), command));
     var context =
-        new LeaderContext(index, term, getState(), batcher, new WakeQueue(), ports, settings);
+        new LeaderContext(
+            index,
+            term,
+            getState(),
+            batcher,
+            new WakeQueue(),
+            new ReplacedSecrets(),
+            ports,
+            settings);
     var started = new PartitionLeader(context, log, outbox);
     workers.forEach(
         (worker, draining) -> {

@@ -4,6 +4,7 @@ import static dev.surety.core.PartitionFixture.createEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.surety.core.query.Responses;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Command;
@@ -12,6 +13,7 @@ import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.GetStreamRequest;
 import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.StateEntry;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -107,6 +109,29 @@ class ChunkedCommitTest {
   }
 
   @Test
+  void waitForAMergeIsAnsweredAfterIt() {
+    startCommit(ENTRIES);
+    List<PartitionResponse> responses = awaitMerge();
+    assertThat(responses).isEmpty();
+
+    fixture.resumeCommits();
+
+    assertThat(responses).containsExactly(PartitionResponse.getDefaultInstance());
+    assertThat(getCheckpoint().hasUnmergedChanges()).isFalse();
+    assertThat(awaitMerge()).containsExactly(PartitionResponse.getDefaultInstance());
+  }
+
+  @Test
+  void waitForAMergeIsRefusedAtTheEndOfTheTerm() {
+    startCommit(ENTRIES);
+    List<PartitionResponse> responses = awaitMerge();
+
+    fixture.partition.stopLeading();
+
+    assertThat(responses).containsExactly(Responses.NOT_LEADER);
+  }
+
+  @Test
   void deliveryAfterARestartHasTheWholeState() {
     startCommit(ENTRIES);
     fixture.commitsStalled = false;
@@ -179,6 +204,15 @@ class ChunkedCommitTest {
   }
 
   /** Applies a commit of {@code changes}, and stalls every later entry. */
+  private List<PartitionResponse> awaitMerge() {
+    List<PartitionResponse> responses = new ArrayList<>();
+    var request = PartitionRequest.newBuilder().setStream("s");
+    request.getGetStreamBuilder().setMergingProcessorId("main");
+    fixture.partition.handleRequest(request.build(), responses::add);
+    fixture.advanceTime(Duration.ofMillis(100));
+    return responses;
+  }
+
   private void startCommit(List<StateEntry> changes) {
     sendResult(fixture, encodeResult(changes));
     applyCommit();

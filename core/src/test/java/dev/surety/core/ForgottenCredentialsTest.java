@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restored work is pinned to the secrets of the backup. */
 class ForgottenCredentialsTest {
@@ -76,6 +77,23 @@ class ForgottenCredentialsTest {
     resumeWork();
     assertThat(fixture.getObligation("s", 1).hasOpen()).isTrue();
 
+    assertThat(fixture.operate("s", OperatorRequest.newBuilder().setRepinOffset(1)).hasError())
+        .isFalse();
+    fixture.advanceTime(Duration.ofSeconds(10));
+    assertThat(fixture.getObligation("s", 1).hasOpen()).isFalse();
+  }
+
+  @Test
+  void secretThatIsPutBackBeforeItsPeriodicReadNeedsARepinToo() {
+    appendForOneOfManyAccounts();
+    restoreWithSecret(2);
+    resumeWork();
+    assertThat(fixture.getObligation("s", 1).getOutdatedSettings()).isTrue();
+
+    replaceSecret(1);
+    resumeWork();
+
+    assertThat(fixture.getObligation("s", 1).hasOpen()).isTrue();
     assertThat(fixture.operate("s", OperatorRequest.newBuilder().setRepinOffset(1)).hasError())
         .isFalse();
     fixture.advanceTime(Duration.ofSeconds(10));
@@ -220,6 +238,18 @@ class ForgottenCredentialsTest {
     assertThat(fixture.getObligation("s", 3).getOutdatedSettings()).isTrue();
   }
 
+  @Test
+  void obligationWhoseFirstAttemptIsInFlightIsListedForARepin() {
+    fixture.append("s", createEvent("a", "t"));
+    restoreWithSecret(2);
+    fixture.stallsCall = call -> true;
+
+    resumeWork();
+
+    assertThat(fixture.calls).hasSize(1);
+    assertThat(fixture.getObligation("s", 1).getOutdatedSettings()).isTrue();
+  }
+
   /** The leader's periodic read has seen a removed secret, or under version 1 none at all. */
   @ParameterizedTest
   @CsvSource({"2, 2", "1, 0"})
@@ -252,6 +282,20 @@ class ForgottenCredentialsTest {
     resumeWork();
 
     assertThat(fixture.calls).extracting(ProviderCall::credentialFingerprint).containsExactly(2L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "See journal/bugs/backup-has-a-stale-hash-of-a-secret.md",
+      withExceptions = AssertionError.class)
+  void secretThatWasReplacedJustBeforeTheBackupAndPutBackNeedsARepin() {
+    fixture.append("s", createEvent("a", "t"));
+    fixture.credentialFingerprint = 2;
+    restoreWithSecret(1);
+
+    resumeWork();
+
+    assertThat(fixture.getObligation("s", 1).hasOpen()).isTrue();
   }
 
   /** No hash is stored for the account, because its fingerprint is 0 until the restore. */
@@ -306,6 +350,24 @@ class ForgottenCredentialsTest {
     fixture.advanceTime(Duration.ofSeconds(10));
 
     assertThat(fixture.entryCount).isEqualTo(entryCount);
+  }
+
+  /** The account has a stored hash, and the next leader's periodic read reaches it in 2 min. */
+  private void appendForOneOfManyAccounts() {
+    var account = AccountDefinition.newBuilder().putSettings("token", "file:/token").build();
+    fixture.changeProvider(provider -> provider.putAccounts("zeta", account));
+    fixture.advanceTime(Duration.ofSeconds(2));
+    fixture.changeProvider(
+        provider -> {
+          provider.clearAccounts();
+          for (int index = 0; index < 2_000; index++) {
+            provider.putAccounts("tenant-" + index, account);
+          }
+          return provider.putAccounts("zeta", account);
+        });
+    fixture.processor =
+        event -> List.of(PartitionFixture.createObligation("t").setAccount("zeta").build());
+    fixture.append("s", createEvent("a", "t"));
   }
 
   /** Starts with an empty store, and no periodic read of a secret finishes. */

@@ -15,13 +15,14 @@ import java.util.Map;
 
 /**
  * Keeps {@link CredentialHistory} current, so that a backup has the fingerprints of accounts that
- * the partition has not called yet. It reads the accounts in turn, at a paced rate.
+ * the partition has not called yet. It reads the accounts in turn, at a paced rate, and those of
+ * {@link ReplacedSecrets} out of turn.
  */
 public final class CredentialRecorder {
   private static final int ACCOUNTS_PER_STEP = 16;
   private static final long STEP_INTERVAL_NS = SECONDS.toNanos(1);
 
-  private record AccountId(String provider, String account) {}
+  record AccountId(String provider, String account) {}
 
   private record Reading(AccountId id, long fingerprint) {}
 
@@ -41,17 +42,30 @@ public final class CredentialRecorder {
   }
 
   public void recordCredentials(long nowNs) {
-    startReads(nowNs);
+    recordReadings();
+    if (pendingCount == 0 && state.getFeatureVersion() >= FeatureVersions.SECOND) {
+      context.replacedSecrets().takeFingerprints().forEach(this::startReadIfUnrecorded);
+      startPeriodicReads(nowNs);
+      recordReadings();
+    }
+  }
+
+  private void recordReadings() {
     while (!readings.isEmpty()) {
       recordIfChanged(readings.removeFirst());
     }
   }
 
-  private void startReads(long nowNs) {
+  /** Reads again, because {@code seenFingerprint} can be cached from before a confirmation. */
+  private void startReadIfUnrecorded(AccountId id, long seenFingerprint) {
+    if (seenFingerprint != CredentialHistory.getFingerprint(state, id.provider(), id.account())) {
+      startRead(id);
+    }
+  }
+
+  private void startPeriodicReads(long nowNs) {
     long version = state.getConfiguration().getVersion();
-    if ((nowNs < nextStepNs && version == configurationVersion)
-        || pendingCount > 0
-        || state.getFeatureVersion() < FeatureVersions.SECOND) {
+    if (nowNs < nextStepNs && version == configurationVersion) {
       return;
     }
     nextStepNs = nowNs + STEP_INTERVAL_NS;

@@ -32,6 +32,7 @@ final class StreamViewReader {
   private final PartitionState state;
   private final Dispatcher dispatcher;
   private final Deque<Read> largeReads = new ArrayDeque<>();
+  private final Deque<Read> mergeWaits = new ArrayDeque<>();
 
   /** Of the first of {@link #largeReads}. */
   private @Nullable StateLoad load;
@@ -48,6 +49,10 @@ final class StreamViewReader {
 
   void readStream(
       StreamKeys keys, GetStreamRequest request, Consumer<PartitionResponse> onResponse) {
+    if (!request.getMergingProcessorId().isEmpty()) {
+      awaitMerge(new Read(keys, request, onResponse));
+      return;
+    }
     Checkpoint checkpoint = state.findCheckpoint(keys, request.getStateProcessorId());
     if (checkpoint == null) {
       onResponse.accept(readHead(keys));
@@ -69,6 +74,29 @@ final class StreamViewReader {
     while (!largeReads.isEmpty()) {
       largeReads.removeFirst().onResponse().accept(Responses.NOT_LEADER);
     }
+    while (!mergeWaits.isEmpty()) {
+      mergeWaits.removeFirst().onResponse().accept(Responses.NOT_LEADER);
+    }
+  }
+
+  private void awaitMerge(Read wait) {
+    String processorId = wait.request().getMergingProcessorId();
+    Checkpoint checkpoint = state.findCheckpoint(wait.keys(), processorId);
+    if (checkpoint == null || !checkpoint.hasUnmergedChanges()) {
+      wait.onResponse().accept(PartitionResponse.getDefaultInstance());
+      return;
+    }
+    mergeWaits.addLast(wait);
+    dispatcher
+        .getMerger()
+        .mergeChanges(
+            wait.keys().getStream(),
+            processorId,
+            () -> {
+              if (mergeWaits.remove(wait)) {
+                wait.onResponse().accept(PartitionResponse.getDefaultInstance());
+              }
+            });
   }
 
   /** If the store fails, the read remains and {@link #close} answers it. */

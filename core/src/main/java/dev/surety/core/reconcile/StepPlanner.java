@@ -179,7 +179,7 @@ final class StepPlanner {
   boolean awaitsRepin(OpenObligation obligation) {
     return (isPaused(obligation)
             || ProviderSettings.hasLatestCallFailed(obligation)
-            || ForgottenAttempts.isUnsentSinceRecovery(obligation))
+            || (!obligation.getAccepted() && ForgottenAttempts.hasOpenAttempt(obligation)))
         && context.areSettingsOutdated(
             obligation,
             state.getProvider(obligation),

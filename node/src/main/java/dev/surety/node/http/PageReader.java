@@ -36,6 +36,9 @@ final class PageReader {
   private final ReadLimiter smallReads =
       new ReadLimiter(192L * SMALL_PAGE_BYTES, 32L * SMALL_PAGE_BYTES, Exchange.BACKGROUND);
 
+  /** Counts requests instead of bytes. */
+  private final ReadLimiter mergeWaits = new ReadLimiter(192, 32, Exchange.BACKGROUND);
+
   private final RequestRouter router;
 
   PageReader(RequestRouter router) {
@@ -91,7 +94,8 @@ final class PageReader {
     }
     PartitionRequest request = createGetStream(stream, checkpoint.getProcessorId());
     long heapBytes = checkpoint.getStateBytes() + STATE_ENTRY_OVERHEAD_BYTES * maxSpilledCount;
-    return runRead(largeReads, getPartition(stream), request, heapBytes)
+    return awaitMerge(stream, checkpoint)
+        .thenCompose(_ -> runRead(largeReads, getPartition(stream), request, heapBytes))
         .thenApply(
             response -> {
               response.getStream().getHead().getCheckpointsList().stream()
@@ -101,6 +105,20 @@ final class PageReader {
               return EncodedStateEntries.selectEntries(
                   response.getStream().getStateList(), response.getStream().getEncodedState());
             });
+  }
+
+  /** A read that waited for the merge itself would hold its share of {@link #largeReads}. */
+  private CompletableFuture<PartitionResponse> awaitMerge(String stream, Checkpoint checkpoint) {
+    if (!checkpoint.hasUnmergedChanges()) {
+      return CompletableFuture.completedFuture(PartitionResponse.getDefaultInstance());
+    }
+    PartitionRequest request =
+        PartitionRequest.newBuilder()
+            .setStream(stream)
+            .setGetStream(
+                GetStreamRequest.newBuilder().setMergingProcessorId(checkpoint.getProcessorId()))
+            .build();
+    return runRead(mergeWaits, getPartition(stream), request, 1);
   }
 
   /** A rebuild first deletes the spilled entries in pages, and then folds the stream again. */
