@@ -23,7 +23,6 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Check | Gap |
 |---|---|
 | `RaceChecker` | It takes recovery counts and the mark of a stored timer from the product. Most billing steps do race, so only 1 of 60 seeds notices if all are withheld |
-| `RecoveryHistoryTest` | Its change for the fix of revoked tokens has had no second reader |
 | `history_check.py` | `--self-test` has no damaged record for the rules on parks, skips and rejected doubts |
 
 ## Fixes that no tester has tried to break

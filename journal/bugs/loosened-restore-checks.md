@@ -16,6 +16,6 @@ A second reader (a model) found that any later billing step could be withheld, t
 |---|---|---|
 | `RestoreChecker`, `RaceChecker` | A withheld step follows an unfulfilled outcome, or a record from after the restore that raced. Only a timer from after the restore whose call read state may share a key | `STEP_WITHOUT_A_RACE_IS_WITHHELD` |
 | `BillingChecker.checkSteps` | Each order ends with the timer and the obligations of its plan | `TIMER_THAT_IS_SET_AGAIN_LEAVES_NO_RECORD`, when limited to billing's timers |
-| `BillingSimulationTest` | Over 70 first and 60 later steps in doubt are fulfilled. The seeds had 117 and 98 | None |
+| `BillingSimulationTest` | Over 70 first and 60 later steps in doubt are fulfilled. The seeds had 117 and 98 | One in which absence never counts after a restore, run once by hand. It leaves 51 later steps fulfilled, and no seed fails |
 
 The stricter checks found no bug in 960 billing seeds.

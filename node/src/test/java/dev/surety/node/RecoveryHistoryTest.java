@@ -488,6 +488,36 @@ class RecoveryHistoryTest {
 
   @Test
   void restoreWaitsForALateNodeWhoseCopyHasNewerMetadata() throws Exception {
+    startFourNodes();
+    cluster.stopAll();
+    cluster.runScript("mkdir copy && cp -a a b c copy");
+    cluster.startNodes("a", "b", "c", "d");
+    drainNode("a", "b");
+    cluster.stopAll();
+    cluster.runScript("cp -a d copy && rm -r a b c d && mv copy/* .");
+
+    assertRestoreWaitsForFourthNode();
+  }
+
+  /** A restore without that member would keep its stored feature version. */
+  @Test
+  void restoreWaitsForADeadMemberThatStillHasReplicas() throws Exception {
+    startFourNodes();
+    cluster.stopNode("d");
+    // Without c, the partitions that it shares with d have no quorum, and the others no target.
+    cluster.stopNode("c");
+    submitCommand(
+        "a",
+        MetadataCommand.newBuilder()
+            .setSetMemberState(
+                SetMemberState.newBuilder().setId("d").setState(MemberState.MEMBER_STATE_DEAD)));
+    cluster.stopAll();
+    cluster.runScript("mkdir copy && cp -a a b c copy && rm -r a b c d && mv copy/* .");
+
+    assertRestoreWaitsForFourthNode();
+  }
+
+  private void startFourNodes() throws Exception {
     cluster.startCluster("a", "b", "c");
     cluster.addPeers("d");
     cluster.startNodes("d");
@@ -497,13 +527,9 @@ class RecoveryHistoryTest {
         () ->
             getMetadata("a").getPartitionsList().stream()
                 .anyMatch(each -> each.getReplicaIdsList().contains("d")));
-    cluster.stopAll();
-    cluster.runScript("mkdir copy && cp -a a b c copy");
-    cluster.startNodes("a", "b", "c", "d");
-    drainNode("a", "b");
-    cluster.stopAll();
-    cluster.runScript("cp -a d copy && rm -r a b c d && mv copy/* .");
+  }
 
+  private void assertRestoreWaitsForFourthNode() throws Exception {
     for (String id : List.of("a", "b", "c")) {
       cluster.startNode(id);
     }

@@ -72,15 +72,17 @@ final class RestoreRecorder {
     ClusterMetadata current = metadata.getMetadata();
     for (Member member : current.getMembersList()) {
       NodeStatus status = view.getStatus(member.getId());
+      boolean hasReplica = holdsReplica(current, member.getId());
+      // The release of every member with replicas decides the restore's feature version.
       boolean mayBeNewer =
           status == null
-              ? member.getState() != MemberState.MEMBER_STATE_DEAD
+              ? hasReplica || member.getState() != MemberState.MEMBER_STATE_DEAD
               : status.getMetadataVersion() > current.getVersion();
       if (mayBeNewer && !hasTimedOut) {
         return "The data directory is a copy, and node '%s' may have newer metadata"
             .formatted(member.getId());
       }
-      if (mayBeNewer && holdsReplica(current, member.getId())) {
+      if (mayBeNewer && hasReplica) {
         return "The restore waits for node '%s', which has replicas; if its copy is lost, start it with an empty data directory"
             .formatted(member.getId());
       }
