@@ -12,21 +12,15 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Effects | By reading: a keyless job that is answered `queued` before feature version 2 is aborted at its lapse and ends as `declined`, because 0.2.0 cannot store that it got a 2xx. A pull request that 0.2.0 opened on the same branch at the time of a GitHub doubt keeps it open, because its marker has no branch |
 | Audit and chaos | [The long runs](audit.md#runs-22-to-24-on-oversubscribed-cores) failed on oversubscribed cores. All three scenarios and the four chaos seeds then passed with a higher priority. A starved mock is the likely but unproved cause of 10 wrong effects and 12 floods. The audit's mocks cannot tell how long a request waited in the kernel |
 | SDK and client | One run of 70 kB appends was 37% slower than on 0.2.0, on a busy machine |
-| JSON | The refusal of a null under `@JsonSetter(nulls = SKIP)` advises `@JsonInclude(ALWAYS)`, which cannot help. A primitive record component with `@JsonIgnore` is stored but unreadable. A class without a usable constructor loses subtypes silently |
-| JSON | In direct calls of `Json`, an empty string or list, `new Date(0)` and the nil UUID come back as null under `NON_DEFAULT` |
-| CLI and client | By reading: with a `requestTimeout` of half of `retryTimeout` or more, an upload gets no extension |
-| Launcher | A node always gets `-XX:+UseTransparentHugePages`, as in 0.2.0, which a JVM outside Linux may refuse |
-| Test kit | It accepts event data that is nested deeper than a node allows |
 
 ## Checks that a second reader found looser than they should be
 
 | Check | Gap |
 |---|---|
 | `RaceChecker` | It takes recovery counts and the mark of a stored timer from the product. Most billing steps do race, so only 1 of 60 seeds notices if all are withheld |
-| `history_check.py` | `--self-test` has no damaged record for the rules on parks, skips and rejected doubts |
 
 ## Fixes that no tester has tried to break
 
 - The repairs of the last testers' finds, which are the commits after `e9bac1ab`, unless the journal file says otherwise. They include the confirmation of tokens after a restore, the wait for a secret without a hash, and the parks of a `LATEST` processor from 0.1.0.
 - Only read: discarded logs, the starvation rule, the token reloader, the fence for wrong clocks, the detection of a node that is cut from a provider, the deferral of doubts, full lane tables and the console.
-- Not tried: reruns during the merge of a large commit, more than 32 builds, and custom serializers in sorted sets.
+- Not tried: reruns during the merge of a large commit, and more than 32 builds.
