@@ -177,6 +177,30 @@ class CommandFailureTest {
   }
 
   @Test
+  void repinContinuesPastARefusedObligationAndThenFails() {
+    String open = "{\"obligation_id\":\"%s\",\"account\":\"acme\",\"outdated_settings\":true}";
+    List<String> responses =
+        List.of(
+            "{\"unreadable_accounts\":[]}",
+            "{\"obligations\":[%s,%s]}"
+                .formatted(open.formatted("refused"), open.formatted("open")),
+            open.formatted("refused"),
+            "{\"obligation_id\":\"open\"}");
+    createResponse = responses::get;
+    node.createContext(
+        "/v1/obligations/refused/repin",
+        exchange -> {
+          exchange.getRequestBody().readAllBytes();
+          exchange.sendResponseHeaders(409, -1);
+          exchange.close();
+        });
+
+    assertThat(runOnNode(createOutput(), "providers repin payments")).isOne();
+    assertThat(requestCount).hasValue(4);
+    assertThat(errors.toString()).contains("not repinned: 1, such as refused of account \"acme\"");
+  }
+
+  @Test
   void repinFinishesAndThenFailsIfASecretIsUnreadable() {
     List<String> responses =
         List.of(

@@ -106,7 +106,11 @@ public final class ProvidersCommand {
   void repinObligations(@Mixin Connection connection, @Mixin PauseScope scope) throws IOException {
     connection.runCommand(
         (client, output) -> {
-          Optional<String> failure = confirmSecrets(client, scope);
+          List<String> failures = new ArrayList<>();
+          confirmSecrets(client, scope)
+              .ifPresent(
+                  reason -> failures.add("the backlog of a restore is not confirmed: " + reason));
+          List<String> refusals = new ArrayList<>();
           output.printTable(
               client
                   .listObligations(null, ObligationStatus.Filter.OPEN, scope.provider)
@@ -115,13 +119,17 @@ public final class ProvidersCommand {
                       open ->
                           scope.account == null
                               || scope.account.equals(open.json().path("account").textValue()))
-                  .flatMap(open -> repinIfOutdated(client, open.id()).stream())
+                  .flatMap(open -> repinIfOutdated(client, open, refusals).stream())
                   .iterator(),
               List.of(createColumn("REPINNED", "obligation_id"), createColumn("STREAM", "stream")),
               "No obligation waits with outdated settings");
-          if (failure.isPresent()) {
-            throw new IOException(
-                neutralizeText("the backlog of a restore is not confirmed: " + failure.get()));
+          if (!refusals.isEmpty()) {
+            failures.add(
+                "obligations that are not repinned: %d, such as %s"
+                    .formatted(refusals.size(), refusals.getFirst()));
+          }
+          if (!failures.isEmpty()) {
+            throw new IOException(neutralizeText(String.join("; ", failures)));
           }
         });
   }
@@ -164,15 +172,24 @@ public final class ProvidersCommand {
         || obligation.waitingReason().orElse("").equals("outdated_settings");
   }
 
-  /** Returns nothing for an obligation that has settled or been repinned since it was listed. */
-  private static Optional<JsonNode> repinIfOutdated(SuretyClient client, String obligationId) {
+  /**
+   * Returns nothing for an obligation that has settled or been repinned since it was listed, or
+   * whose repin is refused. It describes the latter in {@code refusals}.
+   */
+  private static Optional<JsonNode> repinIfOutdated(
+      SuretyClient client, ObligationStatus open, List<String> refusals) {
     try {
-      return Optional.of(client.getAdmin().repinObligation(obligationId, "").json());
+      return Optional.of(client.getAdmin().repinObligation(open.id(), "").json());
     } catch (SuretyException e) {
-      if (e.getStatus() == 409 && !awaitsRepin(client.getObligation(obligationId))) {
-        return Optional.empty();
+      if (e.getStatus() != 409) {
+        throw e;
       }
-      throw e;
+      if (awaitsRepin(client.getObligation(open.id()))) {
+        refusals.add(
+            "%s of account \"%s\": %s"
+                .formatted(open.id(), open.json().path("account").asText(""), e.getMessage()));
+      }
+      return Optional.empty();
     }
   }
 
