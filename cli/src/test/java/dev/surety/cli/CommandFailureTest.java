@@ -153,8 +153,9 @@ class CommandFailureTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 0", "1, 1"})
-  void repinsWithATokenThatMayNotConfirmSecrets(int recoveryCount, int expectedExitCode) {
+  @CsvSource({"403, 0, 0", "403, 1, 1", "404, 0, 0", "404, 1, 1"})
+  void repinsWithATokenThatMayNotConfirmSecrets(
+      int status, int recoveryCount, int expectedExitCode) {
     createResponse = index -> "{\"obligations\":[]}";
     node.createContext(
         "/v1/cluster/leaders",
@@ -168,7 +169,7 @@ class CommandFailureTest {
     node.createContext(
         "/v1/providers/payments/confirm-secrets",
         exchange -> {
-          exchange.sendResponseHeaders(403, -1);
+          exchange.sendResponseHeaders(status, -1);
           exchange.close();
         });
 

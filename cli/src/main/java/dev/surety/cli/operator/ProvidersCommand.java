@@ -147,7 +147,7 @@ public final class ProvidersCommand {
       if (e.getStatus() != 403 && e.getStatus() != 404) {
         throw e;
       }
-      return e.getStatus() == 403 && client.getAdmin().hasRecovered()
+      return client.getAdmin().hasRecovered()
           ? Optional.of(Connection.describeFailure(e))
           : Optional.empty();
     }
