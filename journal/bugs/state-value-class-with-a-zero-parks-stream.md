@@ -5,6 +5,5 @@
 - **How it showed:** `set` and `get` threw "the primitive is missing" for `Money` as `"0 usd"`, and for a second reference with `@JsonIdentityInfo`.
 - **Cause:** The check expected each primitive to be set through its property. A scalar, a delegating creator, an object id and a type id set none.
 - **Fix:** Those are not checked. State also requires only what the class's serializer really writes, and nothing that a `CUSTOM` filter may omit.
-- **Sibling:** The same tester noticed that a missing primitive object id was read as 0, as on 0.2.0, because Jackson replaces its property. An object whose id is 0 must now be registered under it.
-- **Test:** `ZeroInStateTest`. 14 cases failed without the fix, and `refusesAMissingObjectId` without that of the sibling.
+- **Test:** `ZeroInStateTest`, of which 14 cases failed without the fix.
 - **Cost:** A delegating creator must check its own input.

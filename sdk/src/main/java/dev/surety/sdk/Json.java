@@ -202,11 +202,6 @@ public final class Json {
         .anyMatch(member -> !written.hasNonNull(member.getKey()) && !isEmpty(member.getValue()));
   }
 
-  /** Returns whether the JSON of {@code owner} has {@code key}, with the value null. */
-  static boolean writesNull(Object owner, String key) {
-    return decodeOwnTree("field", encode("field", owner)).path(key).isNull();
-  }
-
   /** Returns whether the JSON of {@code value} is null, or an empty string, array or object. */
   static boolean isWrittenEmpty(@Nullable Object value) {
     try {

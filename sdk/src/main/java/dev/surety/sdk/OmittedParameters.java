@@ -16,6 +16,7 @@ import com.fasterxml.jackson.databind.util.ClassUtil;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,11 +83,28 @@ final class OmittedParameters extends BeanDeserializerModifier {
           && isNonDefault(inclusion.withOverrides(property.findInclusion()))) {
         constructor.fixAccess(false);
         accessor.fixAccess(false);
-        // Each value gets its own instance, because a default can be mutable.
-        return () -> accessor.getValue(constructor.call());
+        return keepIfConstant(() -> accessor.getValue(constructor.call()));
       }
     }
     return null;
+  }
+
+  /**
+   * A value that changes between calls, such as a random id, is no default. Each call returns its
+   * own instance, because a default can be mutable.
+   */
+  private static @Nullable Callable<@Nullable Object> keepIfConstant(
+      Callable<@Nullable Object> supplier) {
+    Object firstValue;
+    try {
+      firstValue = supplier.call();
+    } catch (Exception constructorFailure) {
+      return null;
+    }
+    return () -> {
+      Object value = supplier.call();
+      return Objects.deepEquals(value, firstValue) ? value : null;
+    };
   }
 
   private static boolean isNonDefault(JsonInclude.Value inclusion) {

@@ -12,11 +12,10 @@ import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerBuilder;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
-import com.fasterxml.jackson.databind.deser.impl.ObjectIdReader;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
-import com.fasterxml.jackson.databind.util.ClassUtil;
+import com.fasterxml.jackson.databind.introspect.ObjectIdInfo;
 import dev.surety.sdk.ValueFields.ValueField;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -51,7 +50,7 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
       if (property != null
           && property.getType().isPrimitive()
           && isRequired(bean, definition)
-          && !TypeIds.isTypeId(bean.getClassInfo(), definition.getName())
+          && !isId(bean, definition.getName())
           && isStored(valueClass, definition)) {
         if (definition.couldSerialize()) {
           definition.getAccessor().fixAccess(false);
@@ -68,31 +67,9 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
     if (bean.getType().isPrimitive()) {
       return new OptionalParameter(deserializer, bean.getBeanClass());
     }
-    List<BeanPropertyDefinition> ids = listRequiredIds(bean, deserializer);
-    ids.forEach(id -> id.getAccessor().fixAccess(false));
-    return listRequired(deserializer).isEmpty() && ids.isEmpty()
+    return listRequired(deserializer).isEmpty()
         ? deserializer
-        : new CheckingDeserializer(deserializer, ids);
-  }
-
-  /** Jackson replaces the property of an object id, which is then no longer tracked. */
-  private List<BeanPropertyDefinition> listRequiredIds(
-      BeanDescription bean, JsonDeserializer<?> deserializer) {
-    if (bean.getObjectIdInfo() == null) {
-      return List.of();
-    }
-    return bean.findProperties().stream()
-        .filter(property -> isPrimitiveId(deserializer, property))
-        .filter(property -> property.couldSerialize() && isRequired(bean, property))
-        .toList();
-  }
-
-  private static boolean isPrimitiveId(
-      JsonDeserializer<?> deserializer, BeanPropertyDefinition property) {
-    ObjectIdReader reader = ExactDeserializers.unwrapDeserializer(deserializer).getObjectIdReader();
-    return reader != null
-        && reader.getIdType().isPrimitive()
-        && reader.propertyName.hasSimpleName(property.getName());
+        : new CheckingDeserializer(deserializer);
   }
 
   private static List<BeanPropertyDefinition> listRequired(JsonDeserializer<?> deserializer) {
@@ -131,6 +108,13 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
         || !property.getSetter().getName().matches("set\\p{Ll}.*")
         || ValueFields.getFields(valueClass).stream()
             .anyMatch(field -> ValueFields.isNameOf(property.getInternalName(), field.field()));
+  }
+
+  /** Jackson reads an object id or a type id itself, and not through its property. */
+  private static boolean isId(BeanDescription bean, String name) {
+    ObjectIdInfo objectId = bean.getObjectIdInfo();
+    return TypeIds.isTypeId(bean.getClassInfo(), name)
+        || (objectId != null && objectId.getPropertyName().hasSimpleName(name));
   }
 
   private boolean isRequired(BeanDescription bean, BeanPropertyDefinition property) {
@@ -215,19 +199,16 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
     private static final long serialVersionUID = 1;
 
     private final transient List<BeanPropertyDefinition> required;
-    private final transient List<BeanPropertyDefinition> ids;
 
-    /** An annotation of the enclosing property can remove properties or replace the id. */
-    CheckingDeserializer(JsonDeserializer<?> delegate, List<BeanPropertyDefinition> ids) {
+    /** An annotation of the enclosing property can remove properties from {@code delegate}. */
+    CheckingDeserializer(JsonDeserializer<?> delegate) {
       super(delegate);
-      this.ids = ids.stream().filter(id -> isPrimitiveId(delegate, id)).toList();
       required = listRequired(delegate);
-      required.addAll(this.ids);
     }
 
     @Override
     protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> delegate) {
-      return new CheckingDeserializer(delegate, ids);
+      return new CheckingDeserializer(delegate);
     }
 
     @Override
@@ -242,8 +223,7 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
       Object bean = _delegatee.deserialize(parser, context);
       context.setAttribute(Missing.class, outer);
       for (BeanPropertyDefinition property : missing.properties()) {
-        if (!(ids.contains(property) && hasZeroObjectId(context, bean))
-            && !hasDefault(property, bean)) {
+        if (!hasDefault(property, bean)) {
           var error =
               JsonMappingException.from(
                   parser,
@@ -252,14 +232,6 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
         }
       }
       return bean;
-    }
-
-    /** Jackson registers an object under its id, if the input has one. */
-    @SuppressWarnings("ReferenceEquality")
-    private boolean hasZeroObjectId(DeserializationContext context, Object bean) {
-      ObjectIdReader reader = ExactDeserializers.unwrapDeserializer(_delegatee).getObjectIdReader();
-      Object zero = ClassUtil.defaultValue(reader.getIdType().getRawClass());
-      return context.findObjectId(zero, reader.generator, reader.resolver).resolve() == bean;
     }
 
     /**

@@ -30,7 +30,11 @@ final class TypeIds {
   /** Returns whether {@code element} makes the property {@code name} a type id. */
   static boolean isTypeId(Annotated element, String name) {
     JsonTypeInfo typeInfo = element.getAnnotation(JsonTypeInfo.class);
-    return typeInfo != null && typeInfo.property().equals(name);
+    return typeInfo != null
+        && name.equals(
+            typeInfo.property().isEmpty()
+                ? typeInfo.use().getDefaultPropertyName()
+                : typeInfo.property());
   }
 
   static String describeMissingId(Class<?> declaredType) {

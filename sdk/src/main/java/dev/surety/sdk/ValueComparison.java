@@ -314,7 +314,7 @@ final class ValueComparison {
       return property != null
               && !isIgnoredByOwner(property)
               && property.isLost(owner, ownerCopy)
-              && !(field.hasCustomFormat() && Json.writesNull(owner, property.name()))
+              && !isDroppedOnPurpose(field, owner, property)
           ? LOST_VALUE
           : null;
     }
@@ -327,6 +327,14 @@ final class ValueComparison {
       return null;
     }
     return value == null ? NULL_WITH_DEFAULT : OMITTED_WITH_DEFAULT;
+  }
+
+  /** A serializer can write a null, and a map is omitted as empty if all its entries are. */
+  private static boolean isDroppedOnPurpose(ValueField field, Object owner, Property property) {
+    JsonNode member =
+        Json.decodeOwnTree("field", Json.encode("field", owner)).path(property.name());
+    return (member.isNull() && field.hasCustomFormat())
+        || (member.isMissingNode() && field.readValue(owner) instanceof Map);
   }
 
   private boolean isIgnoredByOwner(Property property) {

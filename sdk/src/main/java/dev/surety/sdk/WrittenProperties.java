@@ -15,12 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The properties that a class's serializer writes. A class with its own format has none. */
 final class WrittenProperties {
-  /** A type id reaches its property only if it is visible. The copy's class then stands for it. */
-  record Property(String name, String internalName, AnnotatedMember accessor, boolean isTypeId) {
+  /** {@code isOnlyWritten} holds for a type id, and for a name that the class ignores in input. */
+  record Property(
+      String name, String internalName, AnnotatedMember accessor, boolean isOnlyWritten) {
     /** Returns whether the accessor has content in {@code owner} that it lacks in the copy. */
     boolean isLost(Object owner, Object ownerCopy) {
       Object value = accessor.getValue(owner);
-      if (isTypeId || value == null || Json.isWrittenEmpty(value)) {
+      if (isOnlyWritten || value == null || Json.isWrittenEmpty(value)) {
         return false;
       }
       try {
@@ -51,6 +52,10 @@ final class WrittenProperties {
           List<Property> properties = new ArrayList<>();
           Set<String> names = findWrittenNames(type);
           BeanDescription bean = Json.describeWrittenClass(type);
+          Set<String> ignoredNames =
+              JsonIgnoreProperties.Value.from(
+                      bean.getClassAnnotations().get(JsonIgnoreProperties.class))
+                  .findIgnoredForDeserialization();
           for (BeanPropertyDefinition each : bean.findProperties()) {
             if (each.couldSerialize() && (names == null || names.contains(each.getName()))) {
               each.getAccessor().fixAccess(false);
@@ -59,7 +64,8 @@ final class WrittenProperties {
                       each.getName(),
                       each.getInternalName(),
                       each.getAccessor(),
-                      TypeIds.isTypeId(bean.getClassInfo(), each.getName())));
+                      TypeIds.isTypeId(bean.getClassInfo(), each.getName())
+                          || ignoredNames.contains(each.getName())));
             }
           }
           return List.copyOf(properties);

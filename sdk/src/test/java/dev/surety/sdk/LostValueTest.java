@@ -22,6 +22,7 @@ import com.fasterxml.jackson.databind.ser.std.NullSerializer;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -250,6 +251,37 @@ class LostValueTest {
   }
 
   record Login(@JsonSerialize(using = NullSerializer.class) String password) {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.EXISTING_PROPERTY)
+  @JsonTypeName("voucher")
+  record Voucher(@JsonProperty("@type") String type, int cents) {}
+
+  @JsonIgnoreProperties(value = "total", allowGetters = true)
+  static final class Receipt {
+    @JsonProperty("total")
+    public Long sum;
+  }
+
+  record Update(
+      @JsonInclude(value = JsonInclude.Include.NON_EMPTY, content = JsonInclude.Include.NON_NULL)
+          Map<String, String> labels) {}
+
+  @Test
+  void acceptsATypeIdWithTheDefaultName() {
+    assertAccepted(new Voucher("voucher", 1));
+  }
+
+  @Test
+  void acceptsARenamedPropertyThatIsOnlyWritten() {
+    var receipt = new Receipt();
+    receipt.sum = 5L;
+    assertAccepted(receipt);
+  }
+
+  @Test
+  void acceptsAMapThatItsContentInclusionEmpties() {
+    assertAccepted(new Update(Collections.singletonMap("note", null)));
+  }
 
   @Test
   void acceptsANullThatASerializerWrites() {

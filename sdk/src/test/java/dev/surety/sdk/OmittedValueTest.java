@@ -18,6 +18,7 @@ import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import java.util.Date;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -108,6 +109,23 @@ class OmittedValueTest {
     assertThat(copyData(policy)).isEqualTo(policy);
     assertThat(copyData(new Contract(new Policy(), List.of(policy))))
         .isEqualTo(new Contract(new Policy(), List.of(policy)));
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  record Request(UUID id, long sequence) {
+    private static final AtomicLong COUNTER = new AtomicLong();
+
+    Request() {
+      this(new UUID(1, COUNTER.incrementAndGet()), COUNTER.get());
+    }
+  }
+
+  @Test
+  void usesNoDefaultThatDiffersBetweenInstances() {
+    assertThat(Json.decode("data", "{\"sequence\":5}".getBytes(UTF_8), Request.class))
+        .isEqualTo(new Request(null, 5));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Json.decode("data", "{}".getBytes(UTF_8), Request.class));
   }
 
   @Test
