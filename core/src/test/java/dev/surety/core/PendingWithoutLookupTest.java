@@ -18,6 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The fixture's key_retention is 60 s, and its doubt_timeout 120 s. */
 class PendingWithoutLookupTest extends EffectTestBase {
@@ -78,6 +79,22 @@ class PendingWithoutLookupTest extends EffectTestBase {
     advanceSeconds(35);
 
     assertThat(getState("s")).isEqualTo(UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void blocksTheLaneWhileAbortsAreAnsweredWithPending(boolean hasKeys) {
+    Contract.Builder contract =
+        hasKeys ? KEYS.toBuilder() : Contract.newBuilder().setRequestLifetimeMs(2_000);
+    startPartition(contract.setAbort(true).build(), EVIDENCE_KIND_PENDING, EVIDENCE_KIND_PENDING);
+    recordObligation("s");
+    advanceSeconds(600);
+    assertThat(getState("s")).isEqualTo("in_doubt");
+
+    setReplies(EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_APPLIED);
+    advanceSeconds(10);
+
+    assertThat(getState("s")).isEqualTo(FULFILLED);
   }
 
   @Test

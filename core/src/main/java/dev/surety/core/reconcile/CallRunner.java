@@ -600,6 +600,12 @@ final class CallRunner {
     if (evidence.getKind() == EvidenceKind.EVIDENCE_KIND_MORE_PAGES) {
       return false;
     }
+    if (evidence.getKind() == EvidenceKind.EVIDENCE_KIND_PENDING
+        && evidence.getCallKind() == CallKind.CALL_KIND_ABORT
+        && !evidence.getInconclusive()
+        && !obligation.getAccepted()) {
+      return true; // Without a lookup, doubt_timeout counts from the last listed one.
+    }
     return history.getEvidenceCount() == 0
         || history.getEvidenceList().getLast().getKind() != evidence.getKind()
         || history.getEvidenceList().getLast().getInconclusive() != evidence.getInconclusive();
