@@ -210,7 +210,13 @@ public final class ConnectorConformance {
       expectEffectCount("after a lookup", obligation, 1);
     }
     Evidence absence = unsent.runLookup();
-    expectKind("a lookup of an unsent key", absence, Set.of(Kind.ABSENT));
+    // With keys, UNTRACEABLE would end a doubt that a resend can resolve.
+    expectKind(
+        "a lookup of an unsent key",
+        absence,
+        contract.keyRetention().isPresent()
+            ? Set.of(Kind.ABSENT)
+            : Set.of(Kind.ABSENT, Kind.UNTRACEABLE));
     expectEffectCount("after a lookup of an unsent key", unsent, 0);
     require(
         !contract.enforcesDeadline() || absence.providerTimeMs().isPresent(),
