@@ -50,6 +50,53 @@ class ForgottenRerunTest extends OperatorTestBase {
         .isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
   }
 
+  /** The operator's finding is true of the original's key, and says nothing about a rerun's. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resubmitOfAResolvedDoubtDoesNotRepeatTheEffectOfAForgottenRerun(boolean isCancelledAgain) {
+    recordCancelledObligation();
+    runRerun();
+
+    createFixture(PartitionFixture.KEYS_ONLY);
+    recordObligation();
+    recordRestore();
+    if (isCancelledAgain) {
+      runAction(BULK_ACTION_CANCEL);
+      fixture.advanceTime(Duration.ofHours(1));
+      assertThat(fixture.getObligation(STREAM, ORIGINAL_OFFSET).hasSettled()).isTrue();
+    }
+    resolveAsExpired(ORIGINAL_OFFSET);
+    resubmitObligation(ORIGINAL_OFFSET);
+
+    assertThat(appliedKeys).hasSize(1);
+    assertThat(getCopyOutcome(ORIGINAL_OFFSET).getOutcome().getCause())
+        .isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resubmitOfACopyThatAnEarlierRestoreWithheldIsWithheldOnce(boolean isResolved) {
+    long copyOffset = 0;
+    for (boolean isRestoredAgain : List.of(false, true)) {
+      recordCancelledObligation();
+      recordRestore();
+      resubmitObligation(ORIGINAL_OFFSET);
+      copyOffset = getCopyOutcome(ORIGINAL_OFFSET).getObligationOffset();
+      if (isResolved) {
+        resolveAsExpired(copyOffset);
+      }
+      if (isRestoredAgain) {
+        recordRestore();
+      }
+
+      resubmitObligation(copyOffset);
+
+      assertThat(appliedKeys).hasSize(1);
+    }
+    resubmitObligation(getCopyOutcome(copyOffset).getObligationOffset());
+    assertThat(appliedKeys).hasSize(2);
+  }
+
   /** With only an abort, a copy that is in doubt would be aborted like its original. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -171,8 +218,20 @@ class ForgottenRerunTest extends OperatorTestBase {
   }
 
   private void recordRestore() {
-    fixture.configure(configuration -> configuration.setRecoveryCount(1));
+    fixture.configure(next -> next.setRecoveryCount(next.getRecoveryCount() + 1));
     fixture.restart();
+  }
+
+  private void resolveAsExpired(long offset) {
+    Outcome.Builder expired =
+        Outcome.newBuilder()
+            .setKind(OutcomeKind.OUTCOME_KIND_EXPIRED)
+            .setCause(Cause.CAUSE_CANCELLED);
+    var resolve =
+        OperatorRequest.newBuilder()
+            .setOperator("root")
+            .setResolve(ResolveDoubt.newBuilder().setOffset(offset).setOutcome(expired));
+    assertThat(fixture.operate(STREAM, resolve).getError().getMessage()).isEmpty();
   }
 
   private void resubmitObligation(long offset) {

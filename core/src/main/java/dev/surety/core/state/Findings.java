@@ -99,6 +99,11 @@ public final class Findings {
     return proof != null && deniesEffect(proof);
   }
 
+  /** Whether the outcome or a note denies the effect, by a proof or by an operator's finding. */
+  static boolean hasDenial(StreamWriter stream, ObligationRecorded recorded) {
+    return listFindings(stream, recorded).stream().anyMatch(Findings::deniesEffect);
+  }
+
   static boolean isUnknownAfterRestore(StreamWriter stream, ObligationRecorded recorded) {
     ObligationSettled settled = getSettled(stream, recorded);
     return settled.getOutcome().getCause() == Cause.CAUSE_OUTCOME_UNKNOWN

@@ -6,6 +6,7 @@ import dev.surety.protocol.Cause;
 import dev.surety.protocol.EmitOrigin;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.ForgottenTime;
+import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.Outcome;
 import dev.surety.protocol.OutcomeKind;
@@ -60,6 +61,7 @@ final class ForgottenRecords {
     }
     // No reply shows which outcome was forgotten: even an effect can have ended as outcome_unknown.
     time.setMayShareKey(true);
+    time.setSettledRecoveryCount(stream.state.getConfiguration().getRecoveryCount());
     return ForgottenAttempts.mayHaveReached(
             time.getEarliestMs(), stream.state.getHeader().getRecoveredAtMs())
         ? stream.createRecord(recorded.getRecoveryCount()).setForgottenTime(time)
@@ -67,20 +69,36 @@ final class ForgottenRecords {
   }
 
   /**
-   * Returns {@code original} as the source of its resubmitted copy. If its absence is proved, a
-   * forgotten rerun may have done its work under another key, so the copy's key is ambiguous.
+   * Whether a forgotten rerun or resubmit may have done the work of the settled {@code original}
+   * under another key, and no withheld obligation has reported that since the last recovery.
    */
-  static StreamRecord markIfReplaceable(StreamWriter stream, StreamRecord original) {
-    if (!mayBeRepeated(stream, original)
-        || !Findings.isAbsenceProven(stream, original.getObligationRecorded())) {
-      return original;
+  static boolean requiresWithheldCopy(StreamWriter stream, StreamRecord original) {
+    if (!mayBeRepeated(stream, original)) {
+      return false;
     }
-    ForgottenTime time = original.getForgottenTime();
+    ObligationRecorded recorded = original.getObligationRecorded();
+    if (Findings.isUnknownAfterRestore(stream, recorded)) {
+      StreamRecord settled = stream.state.getRecord(stream.keys, recorded.getSettledOffset());
+      if (stream.state.mayRepeatForgottenWork(
+          Math.max(
+              settled.getRecoveryCount(), settled.getForgottenTime().getSettledRecoveryCount()))) {
+        return true; // The key of a forgotten copy has an earlier recovery count.
+      }
+      if (original.getForgottenTime().getAmbiguityDepth() > 0) {
+        return false;
+      }
+    }
+    // A denial covers only the original's key.
+    return Findings.hasDenial(stream, recorded);
+  }
+
+  /** Returns {@code original} as a source whose obligations are withheld. */
+  static StreamRecord markAmbiguous(StreamRecord original) {
     return original.toBuilder()
         .setForgottenTime(
-            time.toBuilder()
+            original.getForgottenTime().toBuilder()
                 .setEarliestMs(ForgottenAttempts.getEarliestTimeMs(original))
-                .setAmbiguityDepth(Math.max(1, time.getAmbiguityDepth())))
+                .setAmbiguityDepth(1))
         .build();
   }
 

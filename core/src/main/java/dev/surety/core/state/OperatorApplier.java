@@ -188,8 +188,11 @@ final class OperatorApplier {
     // Once such a doubt has ended as outcome_unknown, the operator's decision gets an unused key.
     boolean mayRepeatCopy = stream.state.mayRepeatForgottenWork(record.getRecoveryCount());
     String keyScope = "";
-    if (mayRepeatCopy && Findings.isUnknownAfterRestore(stream, original)) {
-      mayRepeatCopy = false;
+    StreamRecord source = mayRepeatCopy ? record : stream.createRecord().build();
+    if (ForgottenRecords.requiresWithheldCopy(stream, record)) {
+      source = ForgottenRecords.markAmbiguous(record);
+    } else if (mayRepeatCopy && Findings.isUnknownAfterRestore(stream, original)) {
+      source = stream.createRecord().build();
       keyScope = "\0" + stream.state.getConfiguration().getRecoveryCount();
     }
     ObligationRecorded.Builder copy =
@@ -207,14 +210,7 @@ final class OperatorApplier {
       copy.setTraceparent(first.getTraceparent()).setTracestate(first.getTracestate());
     }
 
-    long newOffset =
-        ObligationWriter.recordObligation(
-            stream,
-            copy,
-            stream.nowMs,
-            mayRepeatCopy
-                ? ForgottenRecords.markIfReplaceable(stream, record)
-                : stream.createRecord().build());
+    long newOffset = ObligationWriter.recordObligation(stream, copy, stream.nowMs, source);
     stream.replaceRecord(
         offset,
         record.toBuilder()

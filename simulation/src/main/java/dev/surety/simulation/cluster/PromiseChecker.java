@@ -418,7 +418,7 @@ final class PromiseChecker {
             .anyMatch(evidence -> evidence.getKind() == EvidenceKind.EVIDENCE_KIND_ABORTED);
   }
 
-  private static boolean hasAssumedAttempt(ObligationSettled settled) {
+  static boolean hasAssumedAttempt(ObligationSettled settled) {
     return settled.getHistory().getAttemptsList().stream()
         .anyMatch(attempt -> attempt.getOpen() && attempt.hasRetentionEndMs());
   }

@@ -50,11 +50,15 @@ final class RestoreChecker {
   /** The keys of follow-ups whose forgotten source may have been another outcome. */
   private final Set<String> sharedKeys = new HashSet<>();
 
+  /** The keys of the obligations that the last backup has settled in an earlier restore's doubt. */
+  private final Set<String> earlierDoubtKeys = new HashSet<>();
+
   private boolean mayHaveEndedWindows;
 
   void recordRestore(boolean isLate) {
     mayHaveEndedWindows |= isLate;
     withheldKeys.clear();
+    earlierDoubtKeys.clear();
   }
 
   void forgetRecords(List<StreamRecord> records) {
@@ -128,7 +132,7 @@ final class RestoreChecker {
       var recorded = records.get((int) settled.getObligationOffset()).getObligationRecorded();
       PromiseChecker.require(
           recorded.hasResubmittedFromOffset()
-              ? mayHaveBeenRerun(records, recorded)
+              ? mayHaveBeenRerun(records, recorded) || mayHaveBeenResubmitted(records, recorded)
               : mayHaveOtherKey(stream, recorded)
                   || mayFollowOtherRecords(stream, state, records, settled.getObligationOffset()),
           "needless withholding",
@@ -160,6 +164,10 @@ final class RestoreChecker {
 
   void keepRecords(String stream, List<StreamRecord> records) {
     races.recordRestore(stream, records.size());
+    records.stream()
+        .map(StreamRecord::getObligationSettled)
+        .filter(PromiseChecker::hasAssumedAttempt)
+        .forEach(settled -> earlierDoubtKeys.add(settled.getIdempotencyKey()));
     records.stream()
         .filter(StreamRecord::hasEvent)
         .forEach(
@@ -217,7 +225,15 @@ final class RestoreChecker {
     return Work.parseTag(recorded.getRequest().getTag());
   }
 
-  /** Whether the original of {@code copy} descends from a restored order, and was proved absent. */
+  /**
+   * Whether the last backup has an outcome of the original of {@code copy} with a restore's doubt.
+   */
+  private boolean mayHaveBeenResubmitted(List<StreamRecord> records, ObligationRecorded copy) {
+    var original = records.get((int) copy.getResubmittedFromOffset()).getObligationRecorded();
+    return earlierDoubtKeys.contains(original.getIdempotencyKey());
+  }
+
+  /** Whether the original of {@code copy} descends from a restored order, and has a denial. */
   private boolean mayHaveBeenRerun(List<StreamRecord> records, ObligationRecorded copy) {
     StreamRecord source = records.get((int) copy.getSourceOffset());
     while (source.hasObligationSettled()) {

@@ -64,8 +64,8 @@ class RestoreMutantTest extends MutantTest {
         new Mutant(
             "RESUBMIT_IGNORES_A_FORGOTTEN_RERUN",
             "core.state.ForgottenRecords",
-            "!Findings.isAbsenceProven(stream, original.getObligationRecorded())",
-            "true",
+            "Findings.hasDenial(stream, recorded)",
+            "false",
             Detector.runTest(
                 "core.ForgottenRerunTest#resubmitDoesNotRepeatTheEffectOfAForgottenRerun")),
         new Mutant(
