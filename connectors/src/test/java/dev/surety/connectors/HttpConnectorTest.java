@@ -237,6 +237,14 @@ class HttpConnectorTest {
   }
 
   @Test
+  void readsAPendingReplyToAnAbortIfNoLookupCanReportIt() {
+    fixture.configure(ABORTING_PROVIDER);
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_ABORT, 200, "{\"state\":\"pending\"}")))
+        .isEqualTo("PENDING");
+  }
+
+  @Test
   void ignoresAnAbsenceThatACacheReports() {
     assertThat(
             getKindName(

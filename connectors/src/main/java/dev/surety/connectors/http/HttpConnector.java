@@ -69,7 +69,7 @@ public final class HttpConnector implements Connector {
         ProviderRequest.get(getKeyPath(call)).setHeader("Cache-Control", "no-cache");
     return new Exchange(
         addCredentials(call, request, createMessageId(call, "lookup")),
-        response -> readState(response, true));
+        response -> readState(call, response, true));
   }
 
   @Override
@@ -77,7 +77,7 @@ public final class HttpConnector implements Connector {
     ProviderRequest request = ProviderRequest.post(getKeyPath(call) + "/abort");
     return new Exchange(
         addCredentials(call, request, createMessageId(call, "abort")),
-        response -> readState(response, false));
+        response -> readState(call, response, false));
   }
 
   private static String getKeyPath(Call call) {
@@ -173,7 +173,7 @@ public final class HttpConnector implements Connector {
         : HttpStatuses.readFailure(status, message);
   }
 
-  private static Evidence readState(ProviderResponse response, boolean lookup) {
+  private static Evidence readState(Call call, ProviderResponse response, boolean lookup) {
     if (response.getStatus() != 200) {
       return Evidence.fromStatus(response.getStatus(), describeResponse(response));
     }
@@ -186,7 +186,7 @@ public final class HttpConnector implements Connector {
       evidence = Evidence.declined(getDeclineMessage(response));
     } else if (state.equals("aborted")) {
       evidence = Evidence.aborted();
-    } else if (lookup && state.equals("pending")) {
+    } else if ((lookup || call.contract().lookupLag().isEmpty()) && state.equals("pending")) {
       evidence = Evidence.pending("");
     } else if (lookup && state.equals("absent")) {
       boolean cached = response.getHeader("Age").filter(age -> !age.equals("0")).isPresent();
