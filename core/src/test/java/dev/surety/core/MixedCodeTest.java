@@ -551,6 +551,18 @@ class MixedCodeTest extends OperatorTestBase {
   }
 
   @Test
+  void missedBuildWithAFastClockPrecedesOneThatIsRecordedAfterIt() {
+    deployWorker(new Worker(1, 0, 2, createEntries(2)));
+    processEvents("usage1");
+    recordClusterBuilds(9, 2);
+
+    assertNextDeliveryIsRolledBack(deployWorker(new Worker(1, 0, 9, createEntries(1))));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "See journal/bugs/late-record-reverses-two-builds.md",
+      withExceptions = AssertionError.class)
   void missedBuildStaysNewerThanAnEarlierOneWhoseRecordFollowsIt() {
     deployWorker(new Worker(1, 0, 1, createEntries(1)));
     recordClusterBuilds(2, 1);

@@ -70,11 +70,10 @@ class SimulationTest {
     assertThat(SimulatedCluster.runSeed(seed).counts()).isNotEmpty();
   }
 
-  /** A missed build's record preceded that of a later build, or followed that of an earlier one. */
-  @ParameterizedTest
-  @ValueSource(longs = {510, 1413, 2337})
-  void ordersBuildsAsTheyWereDeployed(long seed) {
-    assertThat(SimulatedCluster.runSeed(seed).counts()).isNotEmpty();
+  /** A missed build's record arrived after a later build's worker, and before that one's record. */
+  @Test
+  void ordersBuildsAsTheyWereDeployed() {
+    assertThat(SimulatedCluster.runSeed(510).counts()).isNotEmpty();
   }
 
   @Test

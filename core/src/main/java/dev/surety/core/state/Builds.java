@@ -68,9 +68,9 @@ public final class Builds {
 
   /**
    * Numbers the new builds of a configuration. A worker can reach the leader before that, so a
-   * missed build precedes those of its version that have started later and that only their workers
-   * have reported. The order of {@code recorded} cannot show these: it may still lack one, and it
-   * lists an old build again if that returns.
+   * missed build precedes the later ones of its version that only their workers have reported.
+   * Those follow it in {@code recorded}, or are not in it yet and have started later. Other known
+   * builds keep their rank, since a configuration lists an old one again if it returns.
    *
    * @param previous the builds of the previous configuration
    */
@@ -80,16 +80,17 @@ public final class Builds {
       ConnectedBuild build = recorded.get(index);
       if (getNumber(state, build) == 0) {
         int lastRecordedNumber =
-            Stream.concat(previous.stream(), recorded.subList(0, index).stream())
-                .filter(each -> each.getProcessorId().equals(build.getProcessorId()))
-                .filter(each -> each.getVersion() == build.getVersion())
-                .mapToInt(each -> getNumber(state, each))
-                .max()
-                .orElse(0);
+            Stream.of(previous, recorded.subList(0, index))
+                .flatMap(builds -> listNumbers(state, builds, build).stream())
+                .reduce(0, Math::max);
+        List<Integer> recordedNumbers = listNumbers(state, recorded, build);
         int successorNumber =
             state.getDeployment(build.getProcessorId()).getBuildsList().stream()
                 .filter(each -> each.getVersion() == build.getVersion())
-                .filter(each -> each.getStartedAtMs() > build.getStartedAtMs())
+                .filter(
+                    each ->
+                        recordedNumbers.contains(each.getNumber())
+                            || each.getStartedAtMs() > build.getStartedAtMs())
                 .mapToInt(ProcessorBuild::getNumber)
                 .filter(number -> number > lastRecordedNumber)
                 .min()
@@ -97,6 +98,18 @@ public final class Builds {
         insertBuild(state, build, successorNumber);
       }
     }
+  }
+
+  /**
+   * Returns the numbers of those {@code builds} with the processor and version of {@code build}.
+   */
+  private static List<Integer> listNumbers(
+      PartitionState state, List<ConnectedBuild> builds, ConnectedBuild build) {
+    return builds.stream()
+        .filter(each -> each.getProcessorId().equals(build.getProcessorId()))
+        .filter(each -> each.getVersion() == build.getVersion())
+        .map(each -> getNumber(state, each))
+        .toList();
   }
 
   /** Appends {@code build} unless a number just below {@code successorNumber} is free. */

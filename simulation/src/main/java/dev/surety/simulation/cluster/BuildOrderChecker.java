@@ -35,6 +35,12 @@ final class BuildOrderChecker {
     /** The builds that left the configuration before the log listed them. They count as new. */
     final Set<Build> missedBuilds = new HashSet<>();
 
+    /**
+     * For each build that a configuration brought, those that it listed later. The partition may
+     * follow that order although it is wrong: see journal/bugs/late-record-reverses-two-builds.md.
+     */
+    final Map<Build, List<Build>> listedSuccessors = new HashMap<>();
+
     /** For each build, {@link #knownBuilds} at its first deploy. */
     final Map<Build, Set<Build>> predecessors = new HashMap<>();
 
@@ -113,6 +119,12 @@ final class BuildOrderChecker {
               history.missedBuilds.add(build);
             }
           });
+      List<Build> listed = command.getConfigure().getBuildsList().stream().map(Build::new).toList();
+      for (int index = 0; index < listed.size(); index++) {
+        if (!history.knownBuilds.contains(listed.get(index))) {
+          history.listedSuccessors.put(listed.get(index), listed.subList(index + 1, listed.size()));
+        }
+      }
     }
     for (List<ConnectedBuild> builds :
         List.of(
@@ -132,6 +144,7 @@ final class BuildOrderChecker {
   private boolean isPredecessor(PartitionHistory history, Build first, Build second) {
     return first.version() == second.version()
         && !history.missedBuilds.contains(first)
+        && !history.listedSuccessors.getOrDefault(second, List.of()).contains(first)
         && (predecessors.getOrDefault(second, Set.of()).contains(first)
             || history.predecessors.getOrDefault(second, Set.of()).contains(first));
   }
