@@ -86,7 +86,8 @@ class DeployMutantTest extends MutantTest {
             "core.state.StateWriters",
             "isFinished && !mayDropEffects",
             "false",
-            Detector.simulate("needless park")),
+            Detector.runTest(
+                "core.MixedCodeTest#newerCodeIsNotParkedIfItHadOnlyBegunTheRebuildOfItsStateVersion")),
         new Mutant(
             "NEWER_BUILD_CONTINUES_A_REBUILT_STATE",
             "core.state.StateWriters",
