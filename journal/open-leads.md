@@ -7,7 +7,7 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Area | Suspicion |
 |---|---|
 | Replication | The scrub once found a divergent replica, after a hung disk, a snapshot install and power losses. That was on 0.2.0. [Twelve more runs and a search](bugs/scrub-found-a-divergent-replica.md) found no cause, and the harness was not ruled out |
-| Restore | By reading: if the restored settings lack an account, `recordMissingFingerprint` stores its secret's hash as the provider's own, so other restored work may need a further repin. If a leader fails between the first attempt of restored work and its evidence, a secret that is put back may [release it without a repin](bugs/old-secret-of-one-of-many-accounts-charges-twice.md) |
+| Restore | By reading: if a secret is replaced after a restore's repin, and a leader fails between the first attempt of restored work and its evidence, putting the confirmed secret back [releases it without a further repin](bugs/old-secret-of-one-of-many-accounts-charges-twice.md) |
 | Restore | Withholding varies: 42 of 620, 279 of 407, 26 of 701 and 69 of 850 restored obligations ended as `outcome_unknown`, before the rules for shared keys and unfulfilled outcomes added more |
 | Effects | By reading: a keyless job that is answered `queued` before feature version 2 is aborted at its lapse and ends as `declined`, because 0.2.0 cannot store that it got a 2xx. A pull request that 0.2.0 opened on the same branch at the time of a GitHub doubt keeps it open, because its marker has no branch |
 | Audit and chaos | [The long runs](audit.md#runs-22-to-24-on-oversubscribed-cores) failed on oversubscribed cores. All three scenarios and the four chaos seeds then passed with a higher priority. A starved mock is the likely but unproved cause of 10 wrong effects and 12 floods. The audit's mocks cannot tell how long a request waited in the kernel |

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.core.port.ProviderCall;
 import dev.surety.core.state.CredentialHistory;
+import dev.surety.core.state.PartitionState;
 import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.BulkAction;
 import dev.surety.protocol.BulkRequest;
@@ -26,9 +27,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Restored work is pinned to the secrets of the backup. */
+/** Restored work uses only the secrets that an operator has confirmed since the restore. */
 class ForgottenCredentialsTest {
   private final PartitionFixture fixture = new PartitionFixture(KEYS_ONLY);
   private int recoveryCount;
@@ -66,11 +66,12 @@ class ForgottenCredentialsTest {
 
   /** The forgotten history may have sent the request with the second secret. */
   @ParameterizedTest
-  @CsvSource({"true, true", "true, false", "false, true"})
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
   void secretThatIsPutBackNeedsARepinToo(boolean isProcessed, boolean isReplacedAtRestore) {
     fixture.workerResponds = isProcessed;
     fixture.append("s", createEvent("a", "t"));
     restoreWithSecret(isReplacedAtRestore ? 2 : 1);
+    confirmSecret(null);
     replaceSecret(2);
     replaceSecret(1);
 
@@ -85,8 +86,11 @@ class ForgottenCredentialsTest {
 
   @Test
   void secretThatIsPutBackBeforeItsPeriodicReadNeedsARepinToo() {
+    fixture.workerResponds = false;
     appendForOneOfManyAccounts();
-    restoreWithSecret(2);
+    restoreWithSecret(1);
+    confirmSecret("zeta");
+    fixture.credentialFingerprint = 2;
     resumeWork();
     assertThat(fixture.getObligation("s", 1).getOutdatedSettings()).isTrue();
 
@@ -273,38 +277,87 @@ class ForgottenCredentialsTest {
   }
 
   @Test
-  void secretThatWasReplacedBeforeTheBackupNeedsNoRepin() {
+  void secretThatWasReplacedBeforeTheBackupIsUsedAfterARepin() {
     fixture.append("s", createEvent("a", "t"));
     fixture.credentialFingerprint = 2;
     fixture.advanceTime(Duration.ofSeconds(2));
     restoreWithSecret(2);
 
+    assertThat(fixture.operate("s", OperatorRequest.newBuilder().setRepinOffset(1)).hasError())
+        .isFalse();
     resumeWork();
 
     assertThat(fixture.calls).extracting(ProviderCall::credentialFingerprint).containsExactly(2L);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "See journal/bugs/backup-has-a-stale-hash-of-a-secret.md",
-      withExceptions = AssertionError.class)
-  void secretThatWasReplacedJustBeforeTheBackupAndPutBackNeedsARepin() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void secretThatWasReplacedJustBeforeTheBackupAndPutBackNeedsARepin(boolean isProcessed) {
+    fixture.workerResponds = isProcessed;
     fixture.append("s", createEvent("a", "t"));
     fixture.credentialFingerprint = 2;
     restoreWithSecret(1);
 
     resumeWork();
 
-    assertThat(fixture.getObligation("s", 1).hasOpen()).isTrue();
+    assertThat(fixture.getObligation("s", 1).getOutdatedSettings()).isTrue();
+    assertThat(fixture.calls).extracting(ProviderCall::credentialFingerprint).doesNotContain(1L);
+
+    assertThat(fixture.operate("s", OperatorRequest.newBuilder().setRepinOffset(1)).hasError())
+        .isFalse();
+    fixture.advanceTime(Duration.ofSeconds(10));
+    assertThat(fixture.getObligation("s", 1).hasOpen()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void confirmationBeforeTheLastRestoreDoesNotCount(int earlierRestoreCount) {
+    fixture.append("s", createEvent("a", "t"));
+    for (int count = 0; count < earlierRestoreCount; count++) {
+      restoreWithSecret(1);
+    }
+    confirmSecret(null);
+    restoreWithSecret(1);
+
+    resumeWork();
+
+    assertThat(fixture.getObligation("s", 1).getOutdatedSettings()).isTrue();
+    assertThat(fixture.calls).extracting(ProviderCall::credentialFingerprint).doesNotContain(1L);
+  }
+
+  @Test
+  void secretOfAnAccountThatWasAddedAfterTheRestoreIsNotStoredAsTheDefault() {
+    fixture.changeProvider(
+        provider ->
+            provider.removeSettings("token").setContract(KEYS_ONLY.toBuilder().setLookupLagMs(0)));
+    fixture.fingerprintResolver = definition -> definition.containsAccounts("tenant") ? 2 : 0;
+    fixture.provider = call -> EvidenceKind.EVIDENCE_KIND_THROTTLED;
+    fixture.processor =
+        event -> List.of(PartitionFixture.createObligation("t").setAccount("tenant").build());
+    appendForUnreadAccount();
+    restoreWithSecret(0);
+    resumeWork();
+    int callCount = fixture.calls.size();
+
+    var account = AccountDefinition.newBuilder().putSettings("token", "file:/token").build();
+    fixture.changeProvider(provider -> provider.putAccounts("tenant", account));
+    fixture.advanceTime(Duration.ofSeconds(20));
+
+    assertThat(fixture.calls).hasSizeGreaterThan(callCount);
+    PartitionState state = fixture.partition.getState();
+    String provider = state.getConfiguration().getProviders(0).getName();
+    assertThat(CredentialHistory.getFingerprint(state, provider, "")).isZero();
   }
 
   /** No hash is stored for the account, because its fingerprint is 0 until the restore. */
   @ParameterizedTest
   @CsvSource({
-    "false, 1, false, false",
+    "false, 1, false, true",
+    "false, 1, true, false",
     "false, 2, false, true",
     "false, 2, true, false",
     "true, 1, false, true",
+    "true, 1, true, true",
     "true, 2, true, true"
   })
   void accountWithoutAHashIsPinnedToTheDefaultSecretOnlyIfItHasNoSettings(

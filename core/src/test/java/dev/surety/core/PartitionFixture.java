@@ -62,6 +62,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 
 /** One partition that leads alone, with a virtual clock, one worker and a scripted provider. */
@@ -110,6 +111,7 @@ final class PartitionFixture
   /** Identifies the secret that is behind every reference. */
   long credentialFingerprint = 1;
 
+  ToLongFunction<ProviderDefinition> fingerprintResolver = definition -> credentialFingerprint;
   Executor fingerprintReadExecutor = Runnable::run;
   int fingerprintReadCount;
 
@@ -356,7 +358,7 @@ final class PartitionFixture
 
   @Override
   public long getCredentialFingerprint(ProviderDefinition definition, String account) {
-    return credentialFingerprint;
+    return fingerprintResolver.applyAsLong(definition);
   }
 
   @Override

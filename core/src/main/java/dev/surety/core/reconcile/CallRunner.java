@@ -234,15 +234,21 @@ final class CallRunner {
    * Returns whether it did, in which case {@code permit} is cancelled.
    */
   private boolean recordMissingFingerprint(
-      Lane lane, OpenObligation obligation, long fingerprint, Permit permit) {
-    if (fingerprint == 0
-        || fingerprint == ProviderGateway.UNREADABLE_CREDENTIALS
-        || !CredentialHistory.lacksFingerprint(state, obligation)) {
+      Lane lane, OpenObligation obligation, long currentFingerprint, Permit permit) {
+    if (!CredentialHistory.lacksFingerprint(state, obligation)) {
+      return false;
+    }
+    ProviderDefinition pinned = state.getProvider(obligation);
+    ProviderDefinition current = state.getCurrentProvider(obligation.getProvider());
+    long fingerprint =
+        ProviderSettings.haveSameSettings(pinned, current, obligation.getAccount())
+            ? currentFingerprint
+            : context.ports().providers().getCredentialFingerprint(pinned, obligation.getAccount());
+    if (fingerprint == 0 || fingerprint == ProviderGateway.UNREADABLE_CREDENTIALS) {
       return false;
     }
     permit.cancel();
-    String owner =
-        CredentialHistory.selectSecretOwner(state.getProvider(obligation), obligation.getAccount());
+    String owner = CredentialHistory.selectSecretOwner(pinned, obligation.getAccount());
     RecordCredentials.Builder command =
         RecordCredentials.newBuilder()
             .setProvider(obligation.getProvider())

@@ -58,7 +58,10 @@ public enum Table {
   DUE_TIMERS('d'),
   /** The streams and processors whose checkpoint has a failure. */
   FAILURES('f'),
-  /** Provider, account and recovery count to the Int64Value with its last secrets' fingerprint. */
+  /**
+   * Provider, account and recovery count to the Int64Value with its last secrets' fingerprint. With
+   * "confirmed" for the count, the value is the recovery count at their last confirmation.
+   */
   CREDENTIALS('h'),
   /** Stream and offset to OpenObligation. */
   OPEN_OBLIGATIONS('o'),
