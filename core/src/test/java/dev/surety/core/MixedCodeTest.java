@@ -573,6 +573,32 @@ class MixedCodeTest extends OperatorTestBase {
   }
 
   @Test
+  void missedBuildPrecedesItsSuccessorIfAnOlderWorkerHasConnectedLast() {
+    deployWorker(new Worker(1, 0, 3, createEntries(2)));
+    processEvents("usage1");
+    connectWorker(new Worker(1, 0, 1, createEntries(1)));
+    recordClusterBuilds(1, 2, 3);
+
+    assertThat(fixture.partition.getState().getDeployment("main").getBuildsList())
+        .extracting(ProcessorBuild::getId)
+        .containsSubsequence(2L, 3L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "See journal/bugs/missed-rolling-deploy-reverses-two-recorded-builds.md",
+      withExceptions = AssertionError.class)
+  void recordedOrderOutweighsTheOrderOfConnections() {
+    deployWorker(new Worker(1, 0, 2, createEntries(2)));
+    connectWorker(new Worker(1, 0, 1, createEntries(1)));
+    recordClusterBuilds(1, 2);
+
+    assertThat(fixture.partition.getState().getDeployment("main").getBuildsList())
+        .extracting(ProcessorBuild::getId)
+        .containsExactly(1L, 2L);
+  }
+
+  @Test
   void recordedOrderOutweighsTheClocksOfWorkers() {
     deployWorker(new Worker(1, 0, 9, createEntries(1)));
     recordClusterBuilds(9, 2, 1);

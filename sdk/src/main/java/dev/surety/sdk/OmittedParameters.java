@@ -122,6 +122,23 @@ final class OmittedParameters extends BeanDeserializerModifier {
       this.suppliersByIndex = suppliersByIndex;
     }
 
+    // The base class does not forward the next three methods.
+    @Override
+    public Object createUsingDefaultOrWithoutArguments(DeserializationContext context)
+        throws IOException {
+      return delegate().createUsingDefaultOrWithoutArguments(context);
+    }
+
+    @Override
+    public boolean canCreateFromBigInteger() {
+      return delegate().canCreateFromBigInteger();
+    }
+
+    @Override
+    public boolean canCreateFromBigDecimal() {
+      return delegate().canCreateFromBigDecimal();
+    }
+
     @Override
     public Object createFromObjectWith(
         DeserializationContext context,

@@ -36,6 +36,8 @@ class OmittedValueTest {
 
   record Contract(Policy current, List<Policy> history) {}
 
+  record Plan(@JsonSetter(nulls = Nulls.AS_EMPTY) Policy policy) {}
+
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   record Order(@JsonInclude int count, @JsonInclude(JsonInclude.Include.NON_NULL) String note) {
     Order() {
@@ -155,6 +157,14 @@ class OmittedValueTest {
     var grant = new Grant(null, null, "", List.of());
     if (catchThrowable(() -> Json.encodeData("data", grant)) == null) {
       assertThat(copyData(grant)).isEqualTo(grant);
+    }
+  }
+
+  @Test
+  void readsNullAsTheEmptyValueOfARecordWithDefaults() {
+    for (String json : List.of("{}", "{\"policy\":null}")) {
+      assertThat(Json.decode("data", json.getBytes(UTF_8), Plan.class))
+          .isEqualTo(new Plan(new Policy()));
     }
   }
 

@@ -9,7 +9,6 @@ import dev.surety.protocol.ProcessorDeployment;
 import dev.surety.protocol.RecordBuilds;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * Numbers a processor's builds in the order in which a partition learns of them, from its leader's
@@ -79,25 +78,30 @@ public final class Builds {
     for (int index = 0; index < recorded.size(); index++) {
       ConnectedBuild build = recorded.get(index);
       if (getNumber(state, build) == 0) {
-        int lastRecordedNumber =
-            Stream.of(previous, recorded.subList(0, index))
-                .flatMap(builds -> listNumbers(state, builds, build).stream())
-                .reduce(0, Math::max);
-        List<Integer> recordedNumbers = listNumbers(state, recorded, build);
+        int lastPreviousNumber = getLastNumber(state, previous, build);
+        int lastEarlierNumber = getLastNumber(state, recorded.subList(0, index), build);
+        List<Integer> laterNumbers =
+            listNumbers(state, recorded.subList(index + 1, recorded.size()), build);
         int successorNumber =
             state.getDeployment(build.getProcessorId()).getBuildsList().stream()
                 .filter(each -> each.getVersion() == build.getVersion())
                 .filter(
                     each ->
-                        recordedNumbers.contains(each.getNumber())
-                            || each.getStartedAtMs() > build.getStartedAtMs())
+                        laterNumbers.contains(each.getNumber())
+                            || (each.getNumber() > lastEarlierNumber
+                                && each.getStartedAtMs() > build.getStartedAtMs()))
                 .mapToInt(ProcessorBuild::getNumber)
-                .filter(number -> number > lastRecordedNumber)
+                .filter(number -> number > lastPreviousNumber)
                 .min()
                 .orElse(Integer.MAX_VALUE);
         insertBuild(state, build, successorNumber);
       }
     }
+  }
+
+  private static int getLastNumber(
+      PartitionState state, List<ConnectedBuild> builds, ConnectedBuild build) {
+    return listNumbers(state, builds, build).stream().reduce(0, Math::max);
   }
 
   /**
