@@ -13,6 +13,7 @@ import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.ResolveDoubt;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,42 @@ class PendingWithoutLookupTest extends EffectTestBase {
     assertThat(getState("s")).isEqualTo("in_doubt");
 
     advanceSeconds(35);
+
+    assertThat(getState("s")).isEqualTo(UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listContracts")
+  void blocksTheLaneAfterAClockStepAndEndsTheDoubtInShortTerms(Contract contract) {
+    startPartition(contract, EVIDENCE_KIND_PENDING, EVIDENCE_KIND_UNKNOWN);
+    recordObligation("s");
+    advanceSeconds(1);
+    fixture.wallStepMs += 3_600_000;
+    advanceSeconds(110);
+    assertThat(getState("s")).isEqualTo("in_doubt");
+
+    changeLeaders(8, Duration.ofSeconds(10));
+
+    assertThat(getState("s")).isEqualTo(UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartsTheDoubtWatchAtEachPendingReply(boolean changesLeader) {
+    startPartition(
+        KEYS.toBuilder().setKeyRetentionMs(1_000_000).build(),
+        EVIDENCE_KIND_PENDING,
+        EVIDENCE_KIND_UNKNOWN);
+    recordObligation("s");
+    advanceSeconds(300);
+    fixture.wallStepMs += 3_600_000;
+    if (changesLeader) {
+      fixture.restart();
+    }
+    advanceSeconds(110);
+    assertThat(getState("s")).isEqualTo("in_doubt");
+
+    advanceSeconds(15);
 
     assertThat(getState("s")).isEqualTo(UNKNOWN);
   }

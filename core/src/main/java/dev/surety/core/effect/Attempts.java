@@ -70,7 +70,8 @@ public final class Attempts {
   }
 
   /** Each time is a lower bound that stays true, so the larger one wins. */
-  public static OpenObligation recordProgress(OpenObligation obligation, RecordProgress progress) {
+  public static OpenObligation recordProgress(
+      OpenObligation obligation, RecordProgress progress, long watchStartMs) {
     OpenObligation.Builder result = obligation.toBuilder();
     for (Attempt.Builder attempt : result.getHistoryBuilder().getAttemptsBuilderList()) {
       for (Attempt timed : progress.getAttemptsList()) {
@@ -82,7 +83,7 @@ public final class Attempts {
         }
       }
     }
-    if (progress.getDoubtStartedAtMs() == obligation.getDoubtStartedAtMs()) {
+    if (progress.getDoubtStartedAtMs() == watchStartMs) {
       result.setDoubtWatchedMs(
           Math.max(obligation.getDoubtWatchedMs(), progress.getDoubtWatchedMs()));
     }

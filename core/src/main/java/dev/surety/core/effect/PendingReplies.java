@@ -27,6 +27,19 @@ public final class PendingReplies {
                 nowMs - obligation.getHistory().getEvidence(index).getTimeMs() < doubtTimeoutMs);
   }
 
+  /**
+   * Returns the wall time that identifies the current doubt watch.
+   *
+   * @param restartsAtPending whether a pending reply restarts the watch, as from feature version 2
+   */
+  public static long getWatchStartMs(OpenObligation obligation, boolean restartsAtPending) {
+    OptionalInt index = restartsAtPending ? findLastIndex(obligation) : OptionalInt.empty();
+    long doubtStartMs = obligation.getDoubtStartedAtMs();
+    return index.isEmpty()
+        ? doubtStartMs
+        : Math.max(doubtStartMs, obligation.getHistory().getEvidence(index.getAsInt()).getTimeMs());
+  }
+
   /** Shortens a full list of evidence whose next entry would evict the last pending reply. */
   public static OpenObligation retainLastReply(OpenObligation obligation) {
     if (obligation.getHistory().getEvidenceCount() < EvidenceRules.MAX_LISTED_COUNT

@@ -5,10 +5,12 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
+import dev.surety.core.effect.PendingReplies;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Attempt;
 import dev.surety.protocol.Command;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.RecordProgress;
@@ -45,8 +47,9 @@ final class DoubtWatch {
     if (!progress.timeCommitScheduled) {
       scheduleCommit(stream, progress);
     }
-    return progress.getDoubtWatchStartNs(obligation, context.getMonotonicNs())
-        + MILLISECONDS.toNanos(getRequiredWatchMs(provider));
+    return progress.getDoubtWatchStartNs(
+            obligation, getWatchStartMs(obligation), context.getMonotonicNs())
+        + MILLISECONDS.toNanos(getRequiredWatchMs(obligation, provider));
   }
 
   /** A term loses at most its last third, and a stable leader writes nothing for a short doubt. */
@@ -68,18 +71,21 @@ final class DoubtWatch {
     ProviderDefinition provider = context.state().getProvider(obligation);
     List<Attempt> attempts =
         lapseClock.listUncommittedTimes(progress, obligation, provider.getContract());
-    if (attempts.isEmpty() && obligation.getDoubtWatchedMs() >= getRequiredWatchMs(provider)) {
+    if (attempts.isEmpty()
+        && obligation.getDoubtWatchedMs() >= getRequiredWatchMs(obligation, provider)) {
       return;
     }
     if (!context.batcher().hasFullBatch()) {
       long nowNs = context.getMonotonicNs();
+      long watchStartMs = getWatchStartMs(obligation);
       RecordProgress.Builder command =
           RecordProgress.newBuilder()
               .setOffset(progress.offset)
               .addAllAttempts(attempts)
-              .setDoubtStartedAtMs(obligation.getDoubtStartedAtMs())
+              .setDoubtStartedAtMs(watchStartMs)
               .setDoubtWatchedMs(
-                  NANOSECONDS.toMillis(nowNs - progress.getDoubtWatchStartNs(obligation, nowNs)));
+                  NANOSECONDS.toMillis(
+                      nowNs - progress.getDoubtWatchStartNs(obligation, watchStartMs, nowNs)));
       context
           .batcher()
           .submit(Command.newBuilder().setStream(stream).setRecordProgress(command), result -> {});
@@ -87,8 +93,14 @@ final class DoubtWatch {
     scheduleCommit(stream, progress);
   }
 
-  private static long getRequiredWatchMs(ProviderDefinition provider) {
+  private long getWatchStartMs(OpenObligation obligation) {
+    return PendingReplies.getWatchStartMs(
+        obligation, context.state().getFeatureVersion() >= FeatureVersions.SECOND);
+  }
+
+  private static long getRequiredWatchMs(OpenObligation obligation, ProviderDefinition provider) {
     return Contracts.offersEvidence(provider.getContract())
+            || PendingReplies.hasPendingReply(obligation)
         ? Math.min(provider.getDoubtTimeoutMs(), MAX_DOUBT_WATCH_MS)
         : 0;
   }

@@ -155,9 +155,9 @@ final class HeadProgress {
   }
 
   /** Returns when the watch of the current doubt began, counting that of earlier leaders. */
-  long getDoubtWatchStartNs(OpenObligation obligation, long nowNs) {
-    if (watchedDoubtStartMs != obligation.getDoubtStartedAtMs()) {
-      watchedDoubtStartMs = obligation.getDoubtStartedAtMs();
+  long getDoubtWatchStartNs(OpenObligation obligation, long watchStartMs, long nowNs) {
+    if (watchedDoubtStartMs != watchStartMs) {
+      watchedDoubtStartMs = watchStartMs;
       doubtWatchStartNs = nowNs - MILLISECONDS.toNanos(obligation.getDoubtWatchedMs());
     }
     return doubtWatchStartNs;

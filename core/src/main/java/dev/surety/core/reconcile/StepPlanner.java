@@ -112,7 +112,9 @@ final class StepPlanner {
             && canLookupProveAbsence(obligation, contract)
             && progress.retention.isEffectRetained(context, provider, CallKind.CALL_KIND_LOOKUP);
     // The lane's next effect must not overtake a running job.
-    boolean jobMayRun = PendingReplies.mayStillRun(current, provider.getDoubtTimeoutMs(), nowMs);
+    boolean jobMayRun =
+        PendingReplies.mayStillRun(current, provider.getDoubtTimeoutMs(), nowMs)
+            || (!watched && PendingReplies.hasPendingReply(current));
     if (watched
         && !jobMayRun
         && !callDelayed

@@ -101,6 +101,10 @@ final class EffectApplier {
         result.toBuilder()
             .setHistory(EvidenceRules.listEvidence(result.getHistory(), evidence, stream.nowMs))
             .build();
+    if (getWatchStartMs(stream, result) != getWatchStartMs(stream, obligation)
+        && PendingReplies.hasPendingReply(result)) {
+      result = result.toBuilder().clearDoubtWatchedMs().build();
+    }
     if (transition.outcome() != null) {
       ObligationWriter.settleObligation(
           stream,
@@ -141,8 +145,15 @@ final class EffectApplier {
       return CommandResult.STALE;
     }
     ObligationWriter.updateObligation(
-        stream, command.getOffset(), Attempts.recordProgress(obligation, command));
+        stream,
+        command.getOffset(),
+        Attempts.recordProgress(obligation, command, getWatchStartMs(stream, obligation)));
     return CommandResult.APPLIED;
+  }
+
+  private static long getWatchStartMs(StreamWriter stream, OpenObligation obligation) {
+    return PendingReplies.getWatchStartMs(
+        obligation, stream.state.isApplyingAtLeast(FeatureVersions.SECOND));
   }
 
   /** Must be called before the attempt is added. */
