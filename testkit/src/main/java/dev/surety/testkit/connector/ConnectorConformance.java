@@ -270,7 +270,9 @@ public final class ConnectorConformance {
     expectKind(
         "a lookup of an effect without its marker",
         obligation.runLookup(),
-        Set.of(Kind.APPLIED, Kind.UNKNOWN, Kind.MISCONFIGURED));
+        contract.keyRetention().isPresent()
+            ? Set.of(Kind.APPLIED, Kind.UNKNOWN, Kind.MISCONFIGURED)
+            : Set.of(Kind.APPLIED, Kind.UNKNOWN, Kind.MISCONFIGURED, Kind.UNTRACEABLE));
   }
 
   private void checkSlowSettlement() {

@@ -47,7 +47,7 @@ final class ForeignResponses {
       return NO_OUTCOME;
     }
     if (status / 100 == 2 || status == 302 || status == 303) {
-      return contract.lookupLag().isPresent()
+      return contract.lookupLag().isPresent() || contract.abort()
           ? Set.of(Kind.APPLIED, Kind.PENDING, Kind.INCONCLUSIVE, Kind.UNKNOWN)
           : Set.of(Kind.APPLIED, Kind.UNKNOWN);
     }
