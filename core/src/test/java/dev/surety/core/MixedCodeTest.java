@@ -599,6 +599,19 @@ class MixedCodeTest extends OperatorTestBase {
   }
 
   @Test
+  void keepsTheOrderOfConnectedBuildsIfTheOlderOneIsRecordedLast() {
+    deployWorker(new Worker(1, 0, 1, createEntries(1)));
+    recordClusterBuilds(1);
+    Worker older = deployWorker(new Worker(1, 0, 2, createEntries(1)));
+    connectWorker(new Worker(1, 0, 3, createEntries(2)));
+    recordClusterBuilds(3, 2);
+    disconnectWorker(older);
+    processEvents("usage1");
+
+    assertNextDeliveryIsRolledBack(deployWorker(new Worker(1, 0, 2, createEntries(1))));
+  }
+
+  @Test
   void recordedOrderOutweighsTheClocksOfWorkers() {
     deployWorker(new Worker(1, 0, 9, createEntries(1)));
     recordClusterBuilds(9, 2, 1);
