@@ -633,6 +633,21 @@ class MixedCodeTest extends OperatorTestBase {
   }
 
   @Test
+  void missedBuildStaysNewerThanOneThatReturnsAfterAnotherVersion() {
+    deployWorker(new Worker(1, 0, 1, createEntries(1)));
+    changeConfiguration(
+        next -> {
+          next.addBuildsBuilder().setProcessorId("main").setVersion(2).setBuildId(2);
+          return next;
+        });
+    recordClusterBuilds(3, 1);
+
+    assertThat(fixture.partition.getState().getDeployment("main").getBuildsList())
+        .extracting(ProcessorBuild::getId)
+        .containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
   void keepsTheOrderOfTheBuildsInABackup() {
     Worker first = deployWorker(new Worker(1, 0, 1, createEntries(1)));
     recordRestore();

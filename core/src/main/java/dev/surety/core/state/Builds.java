@@ -67,8 +67,8 @@ public final class Builds {
 
   /**
    * Numbers the new builds of a configuration. A worker can reach the leader before that, so a
-   * missed build precedes the later ones of its version that only their workers have reported.
-   * Those follow it in {@code recorded}, or are not in it yet and have started later. Other known
+   * missed build precedes the later ones that only their workers have reported. Those follow it in
+   * {@code recorded}, or have its version, are not listed yet and have started later. Other known
    * builds keep their rank, since a configuration lists an old one again if it returns.
    *
    * @param previous the builds of the previous configuration
@@ -79,16 +79,20 @@ public final class Builds {
       ConnectedBuild build = recorded.get(index);
       if (getNumber(state, build) == 0) {
         int lastPreviousNumber = getLastNumber(state, previous, build);
-        int lastEarlierNumber = getLastNumber(state, recorded.subList(0, index), build);
+        List<ConnectedBuild> earlierBuilds =
+            recorded.subList(0, index).stream()
+                .filter(each -> each.getVersion() == build.getVersion())
+                .toList();
+        int lastEarlierNumber = getLastNumber(state, earlierBuilds, build);
         List<Integer> laterNumbers =
             listNumbers(state, recorded.subList(index + 1, recorded.size()), build);
         int successorNumber =
             state.getDeployment(build.getProcessorId()).getBuildsList().stream()
-                .filter(each -> each.getVersion() == build.getVersion())
                 .filter(
                     each ->
                         laterNumbers.contains(each.getNumber())
-                            || (each.getNumber() > lastEarlierNumber
+                            || (each.getVersion() == build.getVersion()
+                                && each.getNumber() > lastEarlierNumber
                                 && each.getStartedAtMs() > build.getStartedAtMs()))
                 .mapToInt(ProcessorBuild::getNumber)
                 .filter(number -> number > lastPreviousNumber)
@@ -104,14 +108,11 @@ public final class Builds {
     return listNumbers(state, builds, build).stream().reduce(0, Math::max);
   }
 
-  /**
-   * Returns the numbers of those {@code builds} with the processor and version of {@code build}.
-   */
+  /** Returns the numbers of those {@code builds} that have the processor of {@code build}. */
   private static List<Integer> listNumbers(
       PartitionState state, List<ConnectedBuild> builds, ConnectedBuild build) {
     return builds.stream()
         .filter(each -> each.getProcessorId().equals(build.getProcessorId()))
-        .filter(each -> each.getVersion() == build.getVersion())
         .map(each -> getNumber(state, each))
         .toList();
   }
