@@ -47,7 +47,7 @@ final class OptionalParameter extends DelegatingDeserializer {
       return false;
     }
     JsonInclude inclusion = property.getContextAnnotation(JsonInclude.class);
-    // Such a class omits the values that this constructor sets, which OmittedParameters supplies.
+    // Such a class omits the values that this constructor sets, which need not be 0.
     if (isNonDefault(inclusion)
         && Stream.of(parameter.getDeclaringClass().getDeclaredConstructors())
             .anyMatch(constructor -> constructor.getParameterCount() == 0)) {

@@ -321,28 +321,36 @@ final class ValueComparison {
     boolean mayBeOmitted = "".equals(value) || holdsNothing(value);
     if (!mayBeOmitted
         || copy.equals(value)
-        || (field.hasCustomFormat()
-            && WrittenProperties.findProperty(owner.getClass(), field) == null)
+        || (field.hasCustomFormat() && !isOmitted(field, owner))
         || !Json.hasAdditionalContent(owner, ownerCopy)) {
       return null;
     }
     return value == null ? NULL_WITH_DEFAULT : OMITTED_WITH_DEFAULT;
   }
 
+  /** Returns whether {@code field} is a property that is null or missing in its owner's JSON. */
+  private static boolean isOmitted(ValueField field, Object owner) {
+    Property property = WrittenProperties.findProperty(owner.getClass(), field);
+    return property != null && !encodeOwner(owner).hasNonNull(property.name());
+  }
+
   /** A serializer can write a null, and a map is omitted as empty if all its entries are. */
   private static boolean isDroppedOnPurpose(ValueField field, Object owner, Property property) {
-    JsonNode member =
-        Json.decodeOwnTree("field", Json.encode("field", owner)).path(property.name());
+    JsonNode member = encodeOwner(owner).path(property.name());
     return (member.isNull() && field.hasCustomFormat())
-        || (member.isMissingNode() && field.readValue(owner) instanceof Map);
+        || (member.isMissingNode()
+            && field.readValue(owner) instanceof Map
+            && property.mayOmitMap());
+  }
+
+  private static JsonNode encodeOwner(Object owner) {
+    return Json.decodeOwnTree("field", Json.encode("field", owner));
   }
 
   private boolean isIgnoredByOwner(Property property) {
-    Property enclosing =
-        enclosingClass == null || enclosingField == null
-            ? null
-            : WrittenProperties.findProperty(enclosingClass, enclosingField);
-    return enclosing != null && enclosing.ignoresProperty(property);
+    return enclosingClass != null
+        && enclosingField != null
+        && WrittenProperties.ignoresProperty(enclosingClass, enclosingField, property);
   }
 
   private @Nullable Difference compareSequences(Collection<?> elements, Collection<?> copies) {

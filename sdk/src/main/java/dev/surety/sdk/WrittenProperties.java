@@ -1,6 +1,8 @@
 package dev.surety.sdk;
 
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.JsonMappingException;
@@ -33,6 +35,13 @@ final class WrittenProperties {
       } catch (IllegalArgumentException getterFailure) {
         return true;
       }
+    }
+
+    /** Returns whether a map with entries can be missing under this property's name. */
+    boolean mayOmitMap() {
+      JsonInclude inclusion = accessor.getAnnotation(JsonInclude.class);
+      return accessor.hasAnnotation(JsonAnyGetter.class)
+          || (inclusion != null && inclusion.content() != JsonInclude.Include.ALWAYS);
     }
 
     /** Returns whether this property's annotations drop {@code nested} from its values. */
@@ -76,6 +85,14 @@ final class WrittenProperties {
 
   static boolean hasProperty(Class<?> type, String name) {
     return PROPERTIES.get(type).stream().anyMatch(property -> property.name.equals(name));
+  }
+
+  /** If {@code field} has another name than its getter, any property of {@code type} counts. */
+  static boolean ignoresProperty(Class<?> type, ValueField field, Property nested) {
+    Property enclosing = findProperty(type, field);
+    return enclosing != null
+        ? enclosing.ignoresProperty(nested)
+        : PROPERTIES.get(type).stream().anyMatch(property -> property.ignoresProperty(nested));
   }
 
   static @Nullable Property findProperty(Class<?> type, ValueField field) {

@@ -3,6 +3,7 @@ package dev.surety.sdk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonBackReference;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
@@ -14,15 +15,21 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.ser.std.NullSerializer;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import java.io.IOException;
+import java.math.BigDecimal;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -286,6 +293,93 @@ class LostValueTest {
   @Test
   void acceptsANullThatASerializerWrites() {
     assertAccepted(new Login("secret"));
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+  record WrappedPlan(Map<String, Long> limits) {
+    WrappedPlan {
+      limits = limits instanceof LinkedHashMap ? null : limits;
+    }
+  }
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record ArrayPlan(Map<String, Long> limits) {
+    ArrayPlan {
+      limits = limits instanceof LinkedHashMap ? null : limits;
+    }
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+  record WrappedUpdate(
+      @JsonInclude(value = JsonInclude.Include.NON_EMPTY, content = JsonInclude.Include.NON_NULL)
+          Map<String, String> labels) {}
+
+  @JsonInclude(value = JsonInclude.Include.NON_EMPTY, content = JsonInclude.Include.NON_NULL)
+  record SparseUpdate(Map<String, String> labels) {}
+
+  static final class Extensions {
+    @JsonAnyGetter public Map<String, Long> values;
+  }
+
+  /** Both constructors drop the LinkedHashMap that Jackson passes. */
+  @Test
+  void refusesALostMapInAWrappedClassOrAnArray() {
+    assertRefused(new WrappedPlan(Map.of("daily", 100L)), "limits");
+    assertRefused(new ArrayPlan(Map.of("daily", 100L)), "limits");
+  }
+
+  @Test
+  void acceptsAMapThatIsNotWrittenUnderItsName() {
+    assertAccepted(new WrappedUpdate(Collections.singletonMap("note", null)));
+    assertAccepted(new SparseUpdate(Collections.singletonMap("note", null)));
+    var extensions = new Extensions();
+    extensions.values = Map.of("daily", 100L);
+    assertAccepted(extensions);
+  }
+
+  record Contact(String id, String email) {}
+
+  static final class Shipment {
+    private Contact _contact;
+
+    @JsonIgnoreProperties("email")
+    public Contact getContact() {
+      return _contact;
+    }
+
+    public void setContact(Contact contact) {
+      _contact = contact;
+    }
+  }
+
+  @Test
+  void acceptsAPropertyThatTheGetterOfAFieldWithAnotherNameIgnores() {
+    var shipment = new Shipment();
+    shipment.setContact(new Contact("1", "a@example.invalid"));
+    assertAccepted(shipment);
+  }
+
+  static final class TwoDecimalsSerializer extends JsonSerializer<BigDecimal> {
+    @Override
+    public void serialize(BigDecimal value, JsonGenerator generator, SerializerProvider provider)
+        throws IOException {
+      generator.writeString(value.setScale(2).toPlainString());
+    }
+  }
+
+  static final class Balance {
+    @JsonSerialize(using = TwoDecimalsSerializer.class)
+    public BigDecimal amount = BigDecimal.ZERO;
+
+    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+    public String status = "new";
+  }
+
+  @Test
+  void acceptsAFormattedZeroThatIsWritten() {
+    var balance = new Balance();
+    balance.status = null;
+    assertAccepted(balance);
   }
 
   /** Jackson cannot construct it. */

@@ -15,6 +15,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
+import java.time.LocalDate;
 import java.util.Date;
 import java.util.List;
 import java.util.UUID;
@@ -25,6 +26,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A value that an annotation omits from the JSON comes back, or writing it throws. */
 class OmittedValueTest {
   private static final UUID NIL_UUID = new UUID(0, 0);
+  private static final ThreadLocal<LocalDate> TODAY =
+      ThreadLocal.withInitial(() -> LocalDate.of(2027, 1, 1));
 
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
@@ -94,6 +97,9 @@ class OmittedValueTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The reader's constructor can return other values than the writer's",
+      withExceptions = IllegalArgumentException.class)
   void readsAnOmittedPrimitiveAsTheValueOfTheConstructorWithoutParameters() {
     for (var policy : List.of(new Policy(3, 0, "eur", 1L), new Policy(0, 5, null, null))) {
       assertThat(copyData(policy)).isEqualTo(policy);
@@ -101,16 +107,58 @@ class OmittedValueTest {
       assertThat(key.decodeValue(key.encodeValue(policy))).isEqualTo(policy);
     }
     assertThat(copyData(new Quota()).count).isEqualTo(7);
+  }
+
+  @Test
+  void readsAZeroThatDiffersFromTheValueOfTheConstructorWithoutParameters() {
+    var policy = new Policy(0, 5, null, null);
+    assertThat(copyData(policy)).isEqualTo(policy);
     assertThat(copyData(new Quota(0)).count).isZero();
     assertThat(copyData(new Retry(0))).isEqualTo(new Retry(0));
   }
 
   @Test
-  void readsAnOmittedReferenceAsTheValueOfTheConstructorWithoutParameters() {
-    var policy = new Policy(1, 1, "usd", 500L);
-    assertThat(copyData(policy)).isEqualTo(policy);
-    assertThat(copyData(new Contract(new Policy(), List.of(policy))))
-        .isEqualTo(new Contract(new Policy(), List.of(policy)));
+  void refusesAnOmittedReferenceThatHasTheValueOfTheConstructorWithoutParameters() {
+    var policy = new Policy(1, 1, "usd", 1L);
+    assertRefused(policy, "currency");
+    assertRefused(new Contract(null, List.of(policy)), "history.0.currency");
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  record Usage(LocalDate day, long cents) {
+    Usage() {
+      this(TODAY.get(), 0);
+    }
+  }
+
+  @Test
+  void refusesAnOmittedDefaultThatDependsOnTheDate() {
+    var usage = new Usage(TODAY.get(), 5);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> StateKey.of("usage", Usage.class).encodeValue(usage))
+        .withMessageContaining("field \"day\": would be changed");
+    assertRefused(usage, "day");
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  static final class MutableUsage {
+    public LocalDate day = TODAY.get();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The read-back runs on the date of the write",
+      withExceptions = AssertionError.class)
+  void keepsAnOmittedInitialValueThatDependsOnTheDate() {
+    StateKey<MutableUsage> key = StateKey.of("usage", MutableUsage.class);
+    var usage = new MutableUsage();
+    var json = key.encodeValue(usage);
+    TODAY.set(usage.day.plusDays(1));
+    try {
+      assertThat(key.decodeValue(json).day).isEqualTo(usage.day);
+    } finally {
+      TODAY.remove();
+    }
   }
 
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)

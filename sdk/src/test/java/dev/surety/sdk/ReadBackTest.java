@@ -167,7 +167,8 @@ class ReadBackTest {
 
   @Test
   void doesNotReadAnOmittedDefaultOfAConstructorAsZero() {
-    assertThat(Json.decode("data", "{}".getBytes(UTF_8), Policy.class)).isEqualTo(new Policy(3));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Json.decode("data", "{}".getBytes(UTF_8), Policy.class));
   }
 
   @Test
