@@ -8,7 +8,7 @@ Expected: recovery_count is 1 after each restore. Without the trigger, the clust
 import sys
 
 sys.dont_write_bytecode = True
-from recovery_support import create_cluster, scenario
+from recovery_support import create_cluster, require_precondition, scenario
 
 NODES = range(1, 6 if scenario.HAS_TRIGGER else 4)
 MAX_RESTORE_COUNT = 8 if scenario.HAS_TRIGGER else 2
@@ -30,4 +30,5 @@ with create_cluster(400) as cluster:
         cluster.restore_nodes(NODES)
         start_nodes()
         recovery_counts.append(cluster.get_recovery_count())
+        require_precondition(recovery_counts[-1] > 0, "the restore is detected")
 scenario.finish_check(set(recovery_counts) == {1}, f"recovery_count: expected 1, actual {recovery_counts}", {})

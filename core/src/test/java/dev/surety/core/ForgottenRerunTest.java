@@ -10,6 +10,7 @@ import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.ObligationSettled;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.Outcome;
@@ -122,19 +123,7 @@ class ForgottenRerunTest extends OperatorTestBase {
   @Test
   void repeatedResubmitOfAnUnknownOutcomeHasTheKeyOfTheForgottenCopy() {
     for (boolean isRestored : List.of(false, true)) {
-      createFixture(PartitionFixture.KEYS_ONLY);
-      var applyingProvider = fixture.provider;
-      fixture.provider = call -> EvidenceKind.EVIDENCE_KIND_UNKNOWN;
-      recordObligation();
-      fixture.grantPermits();
-      fixture.permitsAvailable = false;
-      Outcome.Builder unknown =
-          Outcome.newBuilder()
-              .setKind(OutcomeKind.OUTCOME_KIND_FAILED)
-              .setCause(Cause.CAUSE_OUTCOME_UNKNOWN);
-      var resolve = ResolveDoubt.newBuilder().setOffset(ORIGINAL_OFFSET).setOutcome(unknown);
-      fixture.operate(STREAM, OperatorRequest.newBuilder().setResolve(resolve));
-      fixture.provider = applyingProvider;
+      recordUnknownOutcome();
       if (isRestored) {
         recordRestore();
       }
@@ -144,6 +133,42 @@ class ForgottenRerunTest extends OperatorTestBase {
       assertThat(getCopyOutcome(ORIGINAL_OFFSET).getOutcome().getKind())
           .isEqualTo(OutcomeKind.OUTCOME_KIND_FULFILLED);
     }
+    assertThat(appliedKeys).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "See journal/bugs/resubmit-of-unknown-outcome-repeats-forgotten-second-copy.md",
+      withExceptions = AssertionError.class)
+  void resubmitOfAnUnknownOutcomeDoesNotRepeatASecondCopyThatASecondRestoreForgot() {
+    recordUnknownOutcome();
+    recordRestore();
+    resolveAsExpired(ORIGINAL_OFFSET);
+    resubmitObligation(ORIGINAL_OFFSET);
+    resubmitObligation(getCopyOutcome(ORIGINAL_OFFSET).getObligationOffset());
+
+    recordUnknownOutcome();
+    recordRestore();
+    resubmitObligation(ORIGINAL_OFFSET);
+
+    assertThat(appliedKeys).hasSize(1);
+  }
+
+  @Test
+  void resubmitOfTheDoubtOfARestoreBeforeTheUpgradeIsSent() {
+    createFixture(PartitionFixture.KEYS_ONLY);
+    fixture.configure(next -> next.setFeatureVersion(FeatureVersions.INITIAL));
+    fixture.clearStore();
+    fixture.restart();
+    recordObligation();
+    recordRestore();
+    fixture.advanceTime(Duration.ofDays(3));
+    assertThat(fixture.getObligation(STREAM, ORIGINAL_OFFSET).getSettled().getOutcome().getCause())
+        .isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
+    fixture.configure(next -> next.setFeatureVersion(FeatureVersions.SECOND));
+
+    resubmitObligation(ORIGINAL_OFFSET);
+
     assertThat(appliedKeys).hasSize(1);
   }
 
@@ -202,6 +227,22 @@ class ForgottenRerunTest extends OperatorTestBase {
     recordObligation();
     runAction(BULK_ACTION_CANCEL);
     runWorker();
+  }
+
+  private void recordUnknownOutcome() {
+    createFixture(PartitionFixture.KEYS_ONLY);
+    var applyingProvider = fixture.provider;
+    fixture.provider = call -> EvidenceKind.EVIDENCE_KIND_UNKNOWN;
+    recordObligation();
+    fixture.grantPermits();
+    fixture.permitsAvailable = false;
+    Outcome.Builder unknown =
+        Outcome.newBuilder()
+            .setKind(OutcomeKind.OUTCOME_KIND_FAILED)
+            .setCause(Cause.CAUSE_OUTCOME_UNKNOWN);
+    var resolve = ResolveDoubt.newBuilder().setOffset(ORIGINAL_OFFSET).setOutcome(unknown);
+    fixture.operate(STREAM, OperatorRequest.newBuilder().setResolve(resolve));
+    fixture.provider = applyingProvider;
   }
 
   private void parkEvent() {

@@ -79,9 +79,14 @@ final class ForgottenRecords {
     ObligationRecorded recorded = original.getObligationRecorded();
     if (Findings.isUnknownAfterRestore(stream, recorded)) {
       StreamRecord settled = stream.state.getRecord(stream.keys, recorded.getSettledOffset());
-      if (stream.state.mayRepeatForgottenWork(
+      // The doubt follows a recovery after the original, also if its outcome stores no count.
+      int settledRecoveryCount =
           Math.max(
-              settled.getRecoveryCount(), settled.getForgottenTime().getSettledRecoveryCount()))) {
+              original.getRecoveryCount() + 1,
+              Math.max(
+                  settled.getRecoveryCount(),
+                  settled.getForgottenTime().getSettledRecoveryCount()));
+      if (stream.state.mayRepeatForgottenWork(settledRecoveryCount)) {
         return true; // The key of a forgotten copy has an earlier recovery count.
       }
       if (original.getForgottenTime().getAmbiguityDepth() > 0) {

@@ -132,7 +132,8 @@ final class RestoreChecker {
       var recorded = records.get((int) settled.getObligationOffset()).getObligationRecorded();
       PromiseChecker.require(
           recorded.hasResubmittedFromOffset()
-              ? mayHaveBeenRerun(records, recorded) || mayHaveBeenResubmitted(records, recorded)
+              ? mayHaveBeenRerun(state, records, recorded)
+                  || mayHaveBeenResubmitted(records, recorded)
               : mayHaveOtherKey(stream, recorded)
                   || mayFollowOtherRecords(stream, state, records, settled.getObligationOffset()),
           "needless withholding",
@@ -234,7 +235,8 @@ final class RestoreChecker {
   }
 
   /** Whether the original of {@code copy} descends from a restored order, and has a denial. */
-  private boolean mayHaveBeenRerun(List<StreamRecord> records, ObligationRecorded copy) {
+  private boolean mayHaveBeenRerun(
+      PartitionState state, List<StreamRecord> records, ObligationRecorded copy) {
     StreamRecord source = records.get((int) copy.getSourceOffset());
     while (source.hasObligationSettled()) {
       var recorded = records.get((int) source.getObligationSettled().getObligationOffset());
@@ -242,6 +244,8 @@ final class RestoreChecker {
     }
     long offset = copy.getResubmittedFromOffset();
     return restoredEndOffsets.containsKey(source.getEvent().getId())
+        && records.get((int) offset).getRecoveryCount()
+            < state.getConfiguration().getRecoveryCount()
         && records.stream()
             .anyMatch(
                 record ->

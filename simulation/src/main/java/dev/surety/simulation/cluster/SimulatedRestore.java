@@ -93,7 +93,9 @@ final class SimulatedRestore {
       if (open != null
           && !EffectRules.isWithdrawn(open)
           // Without an abort, accepted work is only polled, and its cancellation is too late.
-          && (!open.getAccepted() || state.canCancel(open))
+          && (!open.getAccepted()
+              || state.getProvider(open).getContract().getAbort()
+              || state.canCancel(open))
           && cluster.checker.reruns.isReplaced(
               records.get(offset).getObligationRecorded().getIdempotencyKey())) {
         isDone = false;

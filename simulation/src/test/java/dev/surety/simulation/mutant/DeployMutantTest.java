@@ -86,8 +86,7 @@ class DeployMutantTest extends MutantTest {
             "core.state.StateWriters",
             "isFinished && !mayDropEffects",
             "false",
-            Detector.runTest(
-                "core.MixedCodeTest#newerCodeIsNotParkedIfItHadOnlyBegunTheRebuildOfItsStateVersion")),
+            Detector.simulateLater("needless park")),
         new Mutant(
             "NEWER_BUILD_CONTINUES_A_REBUILT_STATE",
             "core.state.StateWriters",
