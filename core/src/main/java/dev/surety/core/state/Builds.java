@@ -67,8 +67,8 @@ public final class Builds {
 
   /**
    * Numbers the new builds of a configuration. A worker can reach the leader before that, so a
-   * missed build precedes the later ones that only their workers have reported. Those follow it in
-   * {@code recorded}, or have its version, are not listed yet and have started later. Other known
+   * missed build precedes the later ones of its version that only their workers have reported.
+   * Those follow it in {@code recorded}, or are not in it yet and have started later. Other known
    * builds keep their rank, since a configuration lists an old one again if it returns.
    *
    * @param previous the builds of the previous configuration
@@ -88,11 +88,11 @@ public final class Builds {
             listNumbers(state, recorded.subList(index + 1, recorded.size()), build);
         int successorNumber =
             state.getDeployment(build.getProcessorId()).getBuildsList().stream()
+                .filter(each -> each.getVersion() == build.getVersion())
                 .filter(
                     each ->
                         laterNumbers.contains(each.getNumber())
-                            || (each.getVersion() == build.getVersion()
-                                && each.getNumber() > lastEarlierNumber
+                            || (each.getNumber() > lastEarlierNumber
                                 && each.getStartedAtMs() > build.getStartedAtMs()))
                 .mapToInt(ProcessorBuild::getNumber)
                 .filter(number -> number > lastPreviousNumber)
