@@ -12,6 +12,7 @@ Each pair ran alternately, three times, on an otherwise idle 32-vCPU AMD EPYC vi
 | `cee4c3c`, and that with [those flags, a backoff of provider handshakes, one peer thread, huge pages for glibc and one TLS arena](../experiments/storm-small-changes.patch) | 6,558, 5,151, 4,863 | 5,869, 5,046, 4,556 |
 | Before and after the bounds on attributes and waiting hosts (`b51da5a`) | 4,936, 4,577, 5,155 | 4,896, 4,536, 5,410 |
 | 0.2.0, and `477b5a9d` | 4,770, 4,827, 4,408 | 4,919, 5,079, 4,662 |
+| 0.2.0, and `f71734ea` | 4,550, 4,605, 4,679 | 5,780, 5,096, 5,109 |
 | 0.2.0, and 0.2.0 with [the withdrawn work](../experiments/withdrawn-features.patch) | 5,357, 4,923, 4,286 | 2,544, 2,468, 2,947 |
 
 - **Not kept:** the small changes. They were faster in each of their three pairs, but the worst run stays over 5 s.

@@ -5,7 +5,7 @@
 - **Cause:** Only the periodic read marked the backup's hash as ambiguous, and it takes 16 accounts a second. The leader had seen the other secret, but recorded nothing.
 - **Fix:** An account for which the leader sees a replaced secret that it has not recorded is read and recorded out of turn.
 - **Rejected:** Recording the hash that was seen. It can be cached for a second, so a listing would undo the confirmation of a secret that was just put back.
-- **What remains:** A secret that is put back before any call or listing has needed it, and before its periodic read, leaves no trace. Since [every restore needs a repin](backup-has-a-stale-hash-of-a-secret.md), this and the next case concern only a secret that an operator has confirmed.
+- **What remains:** A secret that is put back before any call or listing has needed it, and before its periodic read, leaves no trace. Likewise a backup can have [a stale hash](backup-has-a-stale-hash-of-a-secret.md).
   By reading: if a leader fails between the first attempt of such an obligation and its evidence, that attempt stays open, and the obligation keeps the backup's hash.
 - **Test:** `ForgottenCredentialsTest.secretThatIsPutBackBeforeItsPeriodicReadNeedsARepinToo`.
 - **Cost:** One read of the store for each turn and account whose obligations were found outdated. Not measured.

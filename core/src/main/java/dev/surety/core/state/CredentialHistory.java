@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The fingerprint of each account's secrets, by recovery count. Those of earlier counts identify
- * the secrets that a forgotten history used only from an operator's confirmation after the last
- * recovery, and for as long as the leaders read no others.
+ * the secrets that a forgotten history used, for as long as the leaders read no others.
  */
 public final class CredentialHistory {
   /** The forgotten history may have used either of two secrets. No secret has this fingerprint. */
@@ -58,12 +57,8 @@ public final class CredentialHistory {
     String provider = command.getProvider();
     new TreeMap<>(command.getFingerprintsMap())
         .forEach(
-            (account, fingerprint) -> {
-              storeFingerprint(state, provider, account, fingerprint, fingerprint);
-              state.store.put(
-                  createConfirmationKey(provider, account),
-                  Int64Value.of(state.getConfiguration().getRecoveryCount()));
-            });
+            (account, fingerprint) ->
+                storeFingerprint(state, provider, account, fingerprint, fingerprint));
     return CommandResult.APPLIED;
   }
 
@@ -134,29 +129,14 @@ public final class CredentialHistory {
     }
   }
 
-  /**
-   * Returns the nonzero fingerprints from {@code firstCount} until the last recovery, in order.
-   * Each is ambiguous until a confirmation, because a backup does not show a later replacement.
-   */
+  /** Returns the nonzero fingerprints from {@code firstCount} until the last recovery, in order. */
   private static List<Long> listEarlierFingerprints(
       PartitionState state, OpenObligation obligation, int firstCount) {
     String account = selectSecretOwner(state.getProvider(obligation), obligation.getAccount());
     return IntStream.range(firstCount, state.getConfiguration().getRecoveryCount())
         .mapToObj(count -> getFingerprint(state, obligation.getProvider(), account, count))
         .filter(fingerprint -> fingerprint != 0)
-        .map(
-            fingerprint ->
-                isConfirmed(state, obligation.getProvider(), account)
-                    ? fingerprint
-                    : AMBIGUOUS_CREDENTIALS)
         .toList();
-  }
-
-  private static boolean isConfirmed(PartitionState state, String provider, String account) {
-    Int64Value confirmedCount =
-        state.store.get(createConfirmationKey(provider, account), Int64Value.parser());
-    return confirmedCount != null
-        && confirmedCount.getValue() == state.getConfiguration().getRecoveryCount();
   }
 
   /** An account without settings uses the provider's secrets, which have the empty name. */
@@ -170,11 +150,6 @@ public final class CredentialHistory {
     Int64Value stored =
         state.store.get(createKey(provider, account, recoveryCount), Int64Value.parser());
     return stored == null ? 0 : stored.getValue();
-  }
-
-  /** Its value is the recovery count at the last confirmation of the account's secrets. */
-  private static Key createConfirmationKey(String provider, String account) {
-    return new StreamKeys(provider).createKey(Table.CREDENTIALS, account, "confirmed");
   }
 
   private static Key createKey(String provider, String account, int recoveryCount) {

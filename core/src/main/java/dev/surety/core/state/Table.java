@@ -58,10 +58,7 @@ public enum Table {
   DUE_TIMERS('d'),
   /** The streams and processors whose checkpoint has a failure. */
   FAILURES('f'),
-  /**
-   * Provider, account and recovery count to the Int64Value with its last secrets' fingerprint. With
-   * "confirmed" for the count, the value is the recovery count at their last confirmation.
-   */
+  /** Provider, account and recovery count to the Int64Value with its last secrets' fingerprint. */
   CREDENTIALS('h'),
   /** Stream and offset to OpenObligation. */
   OPEN_OBLIGATIONS('o'),
