@@ -5,6 +5,6 @@
 - **How it showed:** Data with a `WRAPPER_OBJECT` type id or the shape `ARRAY` was accepted, although its map came back as null.
 - **Cause:** Every map that was missing at the top level of its owner's JSON counted as omitted by `@JsonInclude`.
 - **Fix:** It counts only if its property has a `content` inclusion or `@JsonAnyGetter`.
-- **Unchanged:** In such a class, a map with a `content` inclusion is still not checked for this loss.
+- **Unchanged:** With the shape `ARRAY`, a map with a `content` inclusion is still not checked for this loss.
 - **Test:** `LostValueTest.refusesALostMapInAWrappedClassOrAnArray`, seen to fail without the fix.
 - **Cost:** Such data now fails its event.

@@ -196,10 +196,15 @@ public final class Json {
 
   /** Returns whether the JSON of {@code copy} has content under a key that {@code value} omits. */
   static boolean hasAdditionalContent(Object value, Object copy) {
-    JsonNode written = decodeOwnTree("field", encode("field", value));
-    return decodeOwnTree("field", encode("field", copy))
+    JsonNode written = encodeProperties(value);
+    return encodeProperties(copy)
         .propertyStream()
         .anyMatch(member -> !written.hasNonNull(member.getKey()) && !isEmpty(member.getValue()));
+  }
+
+  /** Returns the JSON of {@code owner}, without the wrapper of its type id. */
+  static JsonNode encodeProperties(Object owner) {
+    return TypeIds.removeWrapper(owner.getClass(), decodeOwnTree("field", encode("field", owner)));
   }
 
   /** Returns whether the JSON of {@code value} is null, or an empty string, array or object. */

@@ -118,17 +118,25 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
   }
 
   private boolean isRequired(BeanDescription bean, BeanPropertyDefinition property) {
+    if (property.hasConstructorParameter()) {
+      return false;
+    }
     JsonInclude.Value inclusion = bean.findPropertyInclusion(JsonInclude.Value.empty());
+    // For reading, Jackson merges a property's annotations into its setter or field.
+    JsonInclude.Value merged =
+        JsonInclude.Value.from(property.getPrimaryMember().getAnnotation(JsonInclude.class));
+    if (!property.couldSerialize() || mayOmitZero(merged)) {
+      inclusion = inclusion.withOverrides(merged);
+    }
     if (property.couldSerialize()) {
       inclusion = inclusion.withOverrides(property.findInclusion());
-    } else if (property.hasSetter()) {
-      inclusion =
-          inclusion.withOverrides(
-              JsonInclude.Value.from(property.getSetter().getAnnotation(JsonInclude.class)));
     }
-    return !property.hasConstructorParameter()
-        && inclusion.getValueInclusion() != JsonInclude.Include.NON_DEFAULT
-        && !(isState && inclusion.getValueInclusion() == JsonInclude.Include.CUSTOM);
+    return !mayOmitZero(inclusion);
+  }
+
+  private boolean mayOmitZero(JsonInclude.Value inclusion) {
+    return inclusion.getValueInclusion() == JsonInclude.Include.NON_DEFAULT
+        || (isState && inclusion.getValueInclusion() == JsonInclude.Include.CUSTOM);
   }
 
   /**

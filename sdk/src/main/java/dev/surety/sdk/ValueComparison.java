@@ -331,20 +331,16 @@ final class ValueComparison {
   /** Returns whether {@code field} is a property that is null or missing in its owner's JSON. */
   private static boolean isOmitted(ValueField field, Object owner) {
     Property property = WrittenProperties.findProperty(owner.getClass(), field);
-    return property != null && !encodeOwner(owner).hasNonNull(property.name());
+    return property != null && !Json.encodeProperties(owner).hasNonNull(property.name());
   }
 
   /** A serializer can write a null, and a map is omitted as empty if all its entries are. */
   private static boolean isDroppedOnPurpose(ValueField field, Object owner, Property property) {
-    JsonNode member = encodeOwner(owner).path(property.name());
+    JsonNode member = Json.encodeProperties(owner).path(property.name());
     return (member.isNull() && field.hasCustomFormat())
         || (member.isMissingNode()
             && field.readValue(owner) instanceof Map
             && property.mayOmitMap());
-  }
-
-  private static JsonNode encodeOwner(Object owner) {
-    return Json.decodeOwnTree("field", Json.encode("field", owner));
   }
 
   private boolean isIgnoredByOwner(Property property) {
