@@ -31,6 +31,6 @@ Model testers named these. None is reproduced on real processes unless it says s
 
 ## Fixes that no tester has tried to break
 
-- The repairs of the last testers' finds, which are the commits after `90bdd651`. They concern the order of builds, the watch of a pending job, the conformance suite, the JSON binding, a resubmit after the upgrade, and the undone repin.
+- The repairs of the last testers' finds, which are the commits after `90bdd651`, had only one short test. They concern the order of builds, the watch of a pending job, the conformance suite, the JSON binding, a resubmit after the upgrade, and the undone repin.
 - Only read: discarded logs, the starvation rule, the token reloader, the fence for wrong clocks, the detection of a node that is cut from a provider, the deferral of doubts, full lane tables and the console.
 - Not tried: reruns during the merge of a large commit, and more than 32 builds.

@@ -6,4 +6,6 @@
 - **Cause:** An outcome of feature version 1 lacks the recovery count at which it was written, so it seemed to precede the last restore.
 - **Fix:** A doubt is an earlier restore's only if two recoveries follow its obligation.
 - **Test:** `ForgottenRerunTest.resubmitOfTheDoubtOfARestoreBeforeTheUpgradeIsSent`, seen to fail without the fix. Its first version passed without the fix, because the fixture had kept feature version 2.
-- **Cost:** None known.
+- **Still open:** After two restores on 0.2.0 the copy is withheld as before, because the outcome does not show which of them it follows. A later tester (a model) found that with `upgrade__resubmit_after_two_restores_on_previous_release_is_withheld`.
+  No fix was tried. `ForgottenRerunTest.resubmitOfTheDoubtOfTwoRestoresBeforeTheUpgradeIsSent` is expected to fail.
+- **Cost:** Not measured.

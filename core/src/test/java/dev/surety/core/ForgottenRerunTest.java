@@ -156,12 +156,26 @@ class ForgottenRerunTest extends OperatorTestBase {
 
   @Test
   void resubmitOfTheDoubtOfARestoreBeforeTheUpgradeIsSent() {
+    assertResubmitAfterUpgradeIsSent(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An outcome of feature version 1 stores no recovery count",
+      withExceptions = AssertionError.class)
+  void resubmitOfTheDoubtOfTwoRestoresBeforeTheUpgradeIsSent() {
+    assertResubmitAfterUpgradeIsSent(2);
+  }
+
+  private void assertResubmitAfterUpgradeIsSent(int restoreCount) {
     createFixture(PartitionFixture.KEYS_ONLY);
     fixture.configure(next -> next.setFeatureVersion(FeatureVersions.INITIAL));
     fixture.clearStore();
     fixture.restart();
     recordObligation();
-    recordRestore();
+    for (int count = 0; count < restoreCount; count++) {
+      recordRestore();
+    }
     fixture.advanceTime(Duration.ofDays(3));
     assertThat(fixture.getObligation(STREAM, ORIGINAL_OFFSET).getSettled().getOutcome().getCause())
         .isEqualTo(Cause.CAUSE_OUTCOME_UNKNOWN);
