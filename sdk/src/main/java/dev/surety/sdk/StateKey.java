@@ -1,6 +1,7 @@
 package dev.surety.sdk;
 
 import com.fasterxml.jackson.core.type.TypeReference;
+import dev.surety.sdk.json.StateCodec;
 import java.lang.reflect.Type;
 import java.util.Objects;
 
