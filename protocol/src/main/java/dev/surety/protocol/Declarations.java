@@ -22,6 +22,19 @@ public final class Declarations {
         || (first.getVersion() == second.getVersion() && !areCompatible(first, second));
   }
 
+  /** Whether a pattern of {@code timer_names} matches {@code name}. */
+  public static boolean declaresTimer(ProcessorDefinition processor, String name) {
+    return processor.getTimerNamesList().stream()
+        .anyMatch(pattern -> matchesPattern(pattern, name));
+  }
+
+  /** {@code pattern} is an exact name, or a prefix that ends in {@code *}. */
+  public static boolean matchesPattern(String pattern, String name) {
+    return pattern.endsWith("*")
+        ? name.regionMatches(0, pattern, 0, pattern.length() - 1)
+        : name.equals(pattern);
+  }
+
   /** Returns the event type patterns, with the default made explicit. */
   public static List<String> getPatterns(ProcessorDefinition processor) {
     return processor.getEventTypesCount() == 0 ? List.of("*") : processor.getEventTypesList();

@@ -1,5 +1,7 @@
 package dev.surety.protocol;
 
+import java.util.List;
+
 /**
  * What both ends of a worker's connection agree on. After an HTTP/1.1 Upgrade, each message of
  * worker.proto is preceded by its length, as 4 big-endian bytes.
@@ -11,6 +13,12 @@ public final class WorkerProtocol {
 
   /** The header of the 101 response that identifies the node. */
   public static final String NODE_ID_HEADER = "Surety-Node-Id";
+
+  /** The header of the 101 response with the cluster's feature version. Release 0.3.0 omits it. */
+  public static final String FEATURE_VERSION_HEADER = "Surety-Feature-Version";
+
+  /** The value of {@code WorkerHello.feature_version} for a worker of this release. */
+  public static final int FEATURE_VERSION = 3;
 
   /** Holds the largest delivery (a whole state and its events) and the largest result. */
   public static final int MAX_MESSAGE_BYTES = 64 << 20;
@@ -42,12 +50,22 @@ public final class WorkerProtocol {
       throw new InvalidInputException(
           "start position: expected earliest or latest, actual " + start);
     }
-    for (String pattern : processor.getEventTypesList()) {
-      InputValidator.validateName("event type", pattern);
+    if (processor.getOnStateVersionChange() == StateChange.UNRECOGNIZED) {
+      throw new InvalidInputException(
+          "on_state_version_change: expected undeclared, migrate or rebuild, actual "
+              + processor.getOnStateVersionChangeValue());
+    }
+    validatePatterns("event type", processor.getEventTypesList());
+    validatePatterns("timer name", processor.getTimerNamesList());
+  }
+
+  private static void validatePatterns(String field, List<String> patterns) {
+    for (String pattern : patterns) {
+      InputValidator.validateName(field, pattern);
       int wildcardIndex = pattern.indexOf('*');
       if (wildcardIndex >= 0 && wildcardIndex < pattern.length() - 1) {
         throw new InvalidInputException(
-            "event type: * is allowed only at the end, actual \"" + pattern + "\"");
+            field + ": * is allowed only at the end, actual \"" + pattern + "\"");
       }
     }
   }
