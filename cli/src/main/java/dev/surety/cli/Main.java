@@ -17,7 +17,7 @@ import dev.surety.harness.bench.BenchCommand;
 import dev.surety.harness.chaos.ChaosCommand;
 import dev.surety.harness.demo.DemoCommand;
 import dev.surety.harness.provider.MockProvidersCommand;
-import dev.surety.node.NodeCommand;
+import dev.surety.node.server.NodeCommand;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;

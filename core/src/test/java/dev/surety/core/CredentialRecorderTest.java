@@ -3,7 +3,7 @@ package dev.surety.core;
 import static dev.surety.core.PartitionFixture.KEYS_ONLY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.surety.core.state.CredentialHistory;
+import dev.surety.core.restore.CredentialHistory;
 import dev.surety.core.state.PartitionState;
 import java.time.Duration;
 import java.util.ArrayList;

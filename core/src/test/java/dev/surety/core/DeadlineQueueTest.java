@@ -4,6 +4,7 @@ import static dev.surety.core.PartitionFixture.createEvent;
 import static dev.surety.core.PartitionFixture.createObligation;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.core.leader.PartitionSettings;
 import dev.surety.core.memory.PartitionMemory;
 import java.time.Duration;
 import java.util.stream.IntStream;

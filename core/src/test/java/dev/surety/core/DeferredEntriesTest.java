@@ -4,8 +4,8 @@ import static dev.surety.core.PartitionFixture.createEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.surety.core.follower.DeferredEntries;
-import dev.surety.core.state.StateMachine;
+import dev.surety.core.apply.StateMachine;
+import dev.surety.core.partition.DeferredEntries;
 import dev.surety.core.state.StateObserver;
 import dev.surety.core.store.MemoryStore;
 import dev.surety.protocol.FlushedChanges;

@@ -5,7 +5,7 @@ import static dev.surety.core.PartitionFixture.createEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.core.port.ProviderCall;
-import dev.surety.core.state.CredentialHistory;
+import dev.surety.core.restore.CredentialHistory;
 import dev.surety.core.state.PartitionState;
 import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.BulkAction;

@@ -4,6 +4,7 @@ import static dev.surety.core.PartitionFixture.createEvent;
 import static dev.surety.core.PartitionFixture.createProcessor;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.core.leader.PartitionSettings;
 import dev.surety.core.memory.PartitionMemory;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.StartPosition;

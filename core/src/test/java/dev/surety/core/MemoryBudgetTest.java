@@ -3,6 +3,7 @@ package dev.surety.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.surety.core.leader.PartitionSettings;
 import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.port.ProviderCall;
 import dev.surety.protocol.DeliveryResult;

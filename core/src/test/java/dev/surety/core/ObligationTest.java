@@ -13,6 +13,7 @@ import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.surety.core.leader.PartitionSettings;
 import dev.surety.core.port.ProviderCall;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.CallKind;

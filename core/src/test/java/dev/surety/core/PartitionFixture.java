@@ -1,6 +1,8 @@
 package dev.surety.core;
 
 import com.google.protobuf.ByteString;
+import dev.surety.core.leader.PartitionSettings;
+import dev.surety.core.partition.Partition;
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.core.port.LocalProcess;
@@ -151,7 +153,7 @@ final class PartitionFixture
   }
 
   PartitionFixture(Contract contract, PartitionSettings settings) {
-    this.settings = settings;
+    this.settings = settings.withMinFeatureVersion(FeatureVersions.INITIAL);
     configuration =
         ClusterConfiguration.newBuilder()
             .setFeatureVersion(FeatureVersions.LATEST)

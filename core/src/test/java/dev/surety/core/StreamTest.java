@@ -6,6 +6,7 @@ import static dev.surety.core.PartitionFixture.createObligation;
 import static dev.surety.core.PartitionFixture.createProcessor;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.core.leader.PartitionSettings;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.DeliveredEvent;

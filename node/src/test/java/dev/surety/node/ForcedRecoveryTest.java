@@ -2,8 +2,8 @@ package dev.surety.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.core.apply.StateMachine;
 import dev.surety.core.metadata.Groups;
-import dev.surety.core.state.StateMachine;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.node.storage.RocksResources;
 import dev.surety.node.storage.RocksStore;

@@ -14,6 +14,12 @@ public final class FeatureVersions {
   /** The rules and commands that release 0.3.0 added. */
   public static final int SECOND = 2;
 
+  /** The rules and commands that release 0.4.0 added. */
+  public static final int THIRD = 3;
+
+  /** No partition leader serves below this version. Its older entries are still applied. */
+  public static final int OLDEST_SERVED = SECOND;
+
   /** The newest version that this release can apply. */
   public static final int LATEST = Release.getFeatureVersion();
 

@@ -5,6 +5,6 @@ final class Release {
   private Release() {}
 
   static int getFeatureVersion() {
-    return FeatureVersions.SECOND;
+    return FeatureVersions.THIRD;
   }
 }

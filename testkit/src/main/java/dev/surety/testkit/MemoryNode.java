@@ -1,7 +1,7 @@
 package dev.surety.testkit;
 
-import dev.surety.core.Partition;
-import dev.surety.core.PartitionSettings;
+import dev.surety.core.leader.PartitionSettings;
+import dev.surety.core.partition.Partition;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.core.port.LocalProcess;
 import dev.surety.core.port.PartitionPorts;

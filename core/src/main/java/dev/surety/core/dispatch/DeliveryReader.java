@@ -1,15 +1,15 @@
 package dev.surety.core.dispatch;
 
+import dev.surety.core.processor.RegistrationBounds;
+import dev.surety.core.processor.StateWriters;
+import dev.surety.core.processor.TimerOrigins;
 import dev.surety.core.record.EventFilter;
 import dev.surety.core.record.RecordEvents;
-import dev.surety.core.state.IndirectOutputs;
+import dev.surety.core.rerun.IndirectOutputs;
+import dev.surety.core.rerun.ReplacedOutcomes;
+import dev.surety.core.rerun.RerunSelection;
 import dev.surety.core.state.PartitionState;
-import dev.surety.core.state.RegistrationBounds;
-import dev.surety.core.state.ReplacedOutcomes;
-import dev.surety.core.state.RerunSelection;
-import dev.surety.core.state.StateWriters;
 import dev.surety.core.state.StreamKeys;
-import dev.surety.core.state.TimerOrigins;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.CodeRevision;
 import dev.surety.protocol.Commit;

@@ -3,11 +3,11 @@ package dev.surety.core.dispatch;
 import dev.surety.core.leader.IndexScanner;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.WorkerLink;
-import dev.surety.core.state.Builds;
+import dev.surety.core.processor.Builds;
+import dev.surety.core.processor.RegistrationBounds;
+import dev.surety.core.processor.StateWriters;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
-import dev.surety.core.state.RegistrationBounds;
-import dev.surety.core.state.StateWriters;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
 import dev.surety.protocol.Checkpoint;
@@ -22,7 +22,6 @@ import dev.surety.protocol.DeliveryStarted;
 import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.EventOutput;
-import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.Isolation;
 import dev.surety.protocol.Limits;
@@ -512,7 +511,7 @@ public final class Dispatcher {
               .setCondition(condition)
               .setNewEpoch(checkpoint.getEpoch())
               .setProcessorVersion(slot.processor.getVersion());
-      setBuildId(commit, slot);
+      commit.setBuildId(slot.buildId);
       submitForHost(host, Command.newBuilder().setCommit(commit));
       return range.endOffset() - cursor;
     }
@@ -598,8 +597,7 @@ public final class Dispatcher {
             .setNewEpoch(result.getEpoch())
             .setProcessorVersion(delivery.slot.processor.getVersion())
             .addAllOutputs(result.getOutputsList());
-    if (state.getFeatureVersion() >= FeatureVersions.SECOND
-        && !result.getEncodedStateChanges().isEmpty()) {
+    if (!result.getEncodedStateChanges().isEmpty()) {
       commit.setEncodedStateChanges(result.getEncodedStateChanges());
     } else {
       commit.addAllStateChanges(EncodedStateEntries.listChanges(result));
@@ -608,7 +606,7 @@ public final class Dispatcher {
         || result.getStateChangesCount() > 0
         || !result.getEncodedStateChanges().isEmpty()
         || result.getOutputsCount() > 0) {
-      setBuildId(commit, delivery.slot);
+      commit.setBuildId(delivery.slot.buildId);
     }
     merger.prepareCommit(
         delivery.host.id.stream(), commit, () -> submitPreparedCommit(delivery, result, commit));
@@ -639,12 +637,6 @@ public final class Dispatcher {
           }
         });
     onCommitSubmitted.accept(stream, result.getOutputsList());
-  }
-
-  private void setBuildId(Commit.Builder commit, WorkerSlot slot) {
-    if (state.getFeatureVersion() >= FeatureVersions.SECOND) {
-      commit.setBuildId(slot.buildId);
-    }
   }
 
   private void handleInvalidResult(PendingDelivery delivery, DeliveryResult result, String error) {
@@ -691,7 +683,7 @@ public final class Dispatcher {
             .setError(error)
             .setProcessorVersion(slot.processor.getVersion())
             .setAwaitsRebuildDecision(error.equals(REBUILT_STATE_ERROR))
-            .setPermanent(state.getFeatureVersion() >= FeatureVersions.SECOND);
+            .setPermanent(true);
     submitCommand(
         Command.newBuilder().setStream(host.id.stream()).setRecordFailure(failure),
         result -> backOffHost(host));
@@ -796,11 +788,8 @@ public final class Dispatcher {
   }
 
   private CheckpointCondition createCondition(Checkpoint checkpoint) {
-    CheckpointCondition.Builder condition = CheckpointCondition.newBuilder();
-    if (state.getFeatureVersion() >= FeatureVersions.SECOND) {
-      condition.setSkippedCount(checkpoint.getSkippedOffsetsCount());
-    }
-    return condition
+    return CheckpointCondition.newBuilder()
+        .setSkippedCount(checkpoint.getSkippedOffsetsCount())
         .setProcessorId(checkpoint.getProcessorId())
         .setCursor(checkpoint.getCursor())
         .setEpoch(checkpoint.getEpoch())

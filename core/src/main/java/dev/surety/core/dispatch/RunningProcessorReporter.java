@@ -1,10 +1,9 @@
 package dev.surety.core.dispatch;
 
 import dev.surety.core.leader.LeaderContext;
-import dev.surety.core.state.Builds;
+import dev.surety.core.processor.Builds;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.ConnectedBuild;
-import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.RecordBuilds;
 import dev.surety.protocol.SetRunningProcessors;
@@ -56,9 +55,7 @@ final class RunningProcessorReporter {
    * @param slots of registered processors, in the order in which each processor's workers connected
    */
   void reportBuilds(List<WorkerSlot> slots) {
-    if (context.state().getFeatureVersion() < FeatureVersions.SECOND) {
-      return;
-    }
+
     Map<ConnectedBuild, Long> startTimesMs = new LinkedHashMap<>();
     for (WorkerSlot slot : slots.stream().filter(each -> !each.buildReported).toList()) {
       if (slot.buildId != 0 && slot.getRevision(context.state()).buildNumber() == 0) {

@@ -1,8 +1,8 @@
 package dev.surety.core.dispatch;
 
 import com.google.protobuf.ByteString;
+import dev.surety.core.processor.StateChunks;
 import dev.surety.core.state.PartitionState;
-import dev.surety.core.state.StateChunks;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
 import dev.surety.core.store.BufferedStore;

@@ -1,9 +1,9 @@
 package dev.surety.core.dispatch;
 
 import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.processor.StateChunks;
+import dev.surety.core.processor.StateMeasurement;
 import dev.surety.core.state.CommandResult;
-import dev.surety.core.state.StateChunks;
-import dev.surety.core.state.StateMeasurement;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Command;

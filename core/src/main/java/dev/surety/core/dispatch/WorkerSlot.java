@@ -1,7 +1,7 @@
 package dev.surety.core.dispatch;
 
 import dev.surety.core.port.WorkerLink;
-import dev.surety.core.state.Builds;
+import dev.surety.core.processor.Builds;
 import dev.surety.core.state.PartitionState;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.CodeRevision;

@@ -1,7 +1,6 @@
 package dev.surety.core.leader;
 
 import com.google.protobuf.ByteString;
-import dev.surety.core.PartitionSettings;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
 import dev.surety.core.store.BufferedStore;

@@ -1,7 +1,7 @@
 package dev.surety.core.leader;
 
+import dev.surety.core.processor.StateChunks;
 import dev.surety.core.state.PartitionState;
-import dev.surety.core.state.StateChunks;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.Commit;

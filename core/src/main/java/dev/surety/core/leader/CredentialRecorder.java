@@ -3,10 +3,9 @@ package dev.surety.core.leader;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.surety.core.port.ProviderGateway;
-import dev.surety.core.state.CredentialHistory;
+import dev.surety.core.restore.CredentialHistory;
 import dev.surety.core.state.PartitionState;
 import dev.surety.protocol.Command;
-import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.RecordCredentials;
 import java.util.ArrayDeque;
@@ -43,7 +42,7 @@ public final class CredentialRecorder {
 
   public void recordCredentials(long nowNs) {
     recordReadings();
-    if (pendingCount == 0 && state.getFeatureVersion() >= FeatureVersions.SECOND) {
+    if (pendingCount == 0) {
       context.replacedSecrets().takeFingerprints().forEach(this::startReadIfUnrecorded);
       startPeriodicReads(nowNs);
       recordReadings();

@@ -1,12 +1,10 @@
 package dev.surety.core.leader;
 
-import dev.surety.core.PartitionSettings;
 import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.port.PartitionPorts;
 import dev.surety.core.port.TimeRange;
-import dev.surety.core.state.CredentialHistory;
+import dev.surety.core.restore.CredentialHistory;
 import dev.surety.core.state.PartitionState;
-import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
 import java.util.concurrent.TimeUnit;
@@ -56,11 +54,9 @@ public record LeaderContext(
     return ports.providers().getCredentialFingerprint(state.getCurrentProvider(provider), account);
   }
 
-  /** Returns the provider version for a command with a current fingerprint, if it may have one. */
+  /** Returns the provider version for a command with a current fingerprint. */
   public long getFingerprintVersion(String provider) {
-    return state.getFeatureVersion() >= FeatureVersions.SECOND
-        ? state.getCurrentProvider(provider).getVersion()
-        : 0;
+    return state.getCurrentProvider(provider).getVersion();
   }
 
   /** Whether the settings in {@code used}, or the secrets behind them, have been replaced. */

@@ -14,6 +14,7 @@ import dev.surety.protocol.NewerFeatureException;
 import dev.surety.protocol.Placement;
 import dev.surety.protocol.RecordRecovery;
 import dev.surety.protocol.RequestError;
+import dev.surety.protocol.Rule;
 import java.util.List;
 import java.util.function.Function;
 
@@ -127,7 +128,7 @@ public final class MetadataRules {
       case COMMAND_NOT_SET -> throw new InvalidInputException("The metadata command is empty");
     }
     if (command.getForbidsNewSecretUrls()
-        && command.getFeatureVersion() >= FeatureVersions.SECOND) {
+        && Rule.SECRET_URL_CHECK.holdsAt(command.getFeatureVersion())) {
       SecretUrlRules.rejectNewUrls(state.getConfiguration(), next.getConfiguration());
     }
     return next.build().equals(state) ? state : assignVersions(state, next);
@@ -167,7 +168,7 @@ public final class MetadataRules {
         .getConfigurationBuilder()
         .setClusterId(command.getClusterId())
         .addAllProviders(command.getProvidersList());
-    if (featureVersion >= FeatureVersions.SECOND) {
+    if (Rule.VERSION_AT_CREATION.holdsAt(featureVersion)) {
       state.getConfigurationBuilder().setFeatureVersion(featureVersion);
     }
   }

@@ -4,11 +4,11 @@ import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.ConnectedBuild;
 import dev.surety.protocol.ErrorCode;
-import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.RegisterProcessors;
+import dev.surety.protocol.Rule;
 import dev.surety.protocol.StartPosition;
 import java.util.HashSet;
 import java.util.List;
@@ -40,7 +40,7 @@ final class ProcessorRules {
         ProcessorDefinition previous = configuration.getProcessors(index);
         ProcessorDefinition next = chooseDefinition(previous, processor, command);
         configuration.setProcessors(index, next);
-        if (featureVersion >= FeatureVersions.SECOND) {
+        if (Rule.ROLLED_BACK_TYPES.holdsAt(featureVersion)) {
           updateRolledBackProcessors(configuration, previous, next);
         }
       } else if (configuration.getProcessorsCount() < MAX_PROCESSOR_COUNT) {
@@ -51,7 +51,7 @@ final class ProcessorRules {
             "A cluster has at most " + MAX_PROCESSOR_COUNT + " processors");
       }
     }
-    if (featureVersion >= FeatureVersions.SECOND) {
+    if (Rule.BUILD_ORDER.holdsAt(featureVersion)) {
       command.getBuildsList().forEach(build -> recordBuild(configuration, build));
     }
   }

@@ -2,10 +2,10 @@ package dev.surety.core.metadata;
 
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.ClusterMetadataOrBuilder;
-import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.RecordRestore;
+import dev.surety.protocol.Rule;
 import dev.surety.protocol.SetProviderPaused;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +38,7 @@ public final class RestoreRules {
   /** A recovery pauses every provider, so one that runs before {@code command} was resumed too. */
   static void recordResume(ClusterMetadata.Builder state, MetadataCommand command) {
     SetProviderPaused change = command.getSetProviderPaused();
-    if (command.getFeatureVersion() >= FeatureVersions.SECOND
+    if (Rule.RECORDED_RESUME.holdsAt(command.getFeatureVersion())
         && change.getAccount().isEmpty()
         && !(change.getPaused() && areAllProvidersPaused(state))) {
       state.setResumedRecoveryCount(state.getConfiguration().getRecoveryCount());

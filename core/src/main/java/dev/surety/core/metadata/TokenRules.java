@@ -6,6 +6,7 @@ import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.RotateToken;
+import dev.surety.protocol.Rule;
 import dev.surety.protocol.TokenRecord;
 import java.util.List;
 
@@ -36,7 +37,7 @@ final class TokenRules {
             MetadataRules.requireIndex(
                 state.getTokensList(), TokenRecord::getId, command.getId(), "token"));
     if (!token.getSecretSha256().equals(command.getSecretSha256())) {
-      if (featureVersion >= FeatureVersions.SECOND) {
+      if (Rule.EARLIER_TOKEN_SECRETS.holdsAt(featureVersion)) {
         keepEarlierSecrets(token, command);
       }
       token
@@ -72,7 +73,7 @@ final class TokenRules {
    * command could confirm a token, and nodes of the previous release would accept it anyway.
    */
   static void markUnconfirmed(ClusterMetadata.Builder state) {
-    if (FeatureVersions.getCommitted(state.getConfiguration()) >= FeatureVersions.SECOND) {
+    if (Rule.TOKEN_CONFIRMATION.holdsAt(FeatureVersions.getCommitted(state.getConfiguration()))) {
       state.getTokensBuilderList().forEach(token -> token.setUnconfirmed(true));
     }
   }

@@ -15,7 +15,6 @@ import dev.surety.protocol.BulkRequest;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.ErrorCode;
-import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.OffsetValue;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.OperatorRequest;
@@ -88,8 +87,7 @@ final class BulkOperation {
 
   private void confirmCredentials() {
     ProviderDefinition provider = state.findProvider(request.getSelector().getProvider());
-    if (state.getFeatureVersion() < FeatureVersions.SECOND
-        || state.getConfiguration().getRecoveryCount() == 0
+    if (state.getConfiguration().getRecoveryCount() == 0
         || provider == null
         || request.getSecretOwnersCount() == 0) {
       return;
@@ -118,9 +116,7 @@ final class BulkOperation {
   }
 
   private long createRerunId() {
-    return state.getFeatureVersion() >= FeatureVersions.SECOND
-        ? context.ports().random().nextLong(1, Long.MAX_VALUE)
-        : 0;
+    return context.ports().random().nextLong(1, Long.MAX_VALUE);
   }
 
   private void cancelObligations(StreamKeys scope) {

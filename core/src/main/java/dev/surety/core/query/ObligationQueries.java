@@ -2,10 +2,10 @@ package dev.surety.core.query;
 
 import com.google.protobuf.ByteString;
 import dev.surety.core.effect.EffectRules;
+import dev.surety.core.obligation.OutcomeResolutions;
 import dev.surety.core.reconcile.Reconciler;
-import dev.surety.core.state.Findings;
+import dev.surety.core.rerun.RerunRules;
 import dev.surety.core.state.PartitionState;
-import dev.surety.core.state.RerunRules;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
 import dev.surety.core.store.BufferedStore;
@@ -182,7 +182,7 @@ final class ObligationQueries {
               && settled.getObligationSettled().getOutcome().getCause()
                   != Cause.CAUSE_OUTCOME_UNKNOWN;
       return view.setSettled(settled.getObligationSettled())
-          .setAcceptsFinding(!isFinal && Findings.acceptsFinding(state, keys, offset))
+          .setAcceptsFinding(!isFinal && OutcomeResolutions.acceptsFinding(state, keys, offset))
           .setReplacedByRerun(
               settled.getObligationSettled().getOutcome().getKind()
                       != OutcomeKind.OUTCOME_KIND_FULFILLED

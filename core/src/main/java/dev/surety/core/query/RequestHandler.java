@@ -13,11 +13,9 @@ import dev.surety.core.time.CommandDeadlines;
 import dev.surety.protocol.AppendResponse;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Command;
-import dev.surety.protocol.EncodedAttributes;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.FailurePage;
 import dev.surety.protocol.FailureView;
-import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.ListFailuresRequest;
 import dev.surety.protocol.OffsetValue;
@@ -79,10 +77,7 @@ public final class RequestHandler {
     switch (request.getRequestCase()) {
       case APPEND ->
           submitCommand(
-              command.setAppend(
-                  state.getFeatureVersion() >= FeatureVersions.SECOND
-                      ? request.getAppend()
-                      : EncodedAttributes.decodeAppend(request.getAppend())),
+              command.setAppend(request.getAppend()),
               request.getDeadlineMs(),
               offsets ->
                   PartitionResponse.newBuilder()

@@ -1,14 +1,14 @@
 package dev.surety.core.query;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.surety.core.processor.RegistrationBounds;
 import dev.surety.core.record.EventFilter;
+import dev.surety.core.rerun.RerunRules;
+import dev.surety.core.rerun.UnmarkedFollowUps;
+import dev.surety.core.rerun.UnmarkedIndirectOutputs;
 import dev.surety.core.state.PartitionState;
-import dev.surety.core.state.RegistrationBounds;
-import dev.surety.core.state.RerunRules;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
-import dev.surety.core.state.UnmarkedFollowUps;
-import dev.surety.core.state.UnmarkedIndirectOutputs;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.BulkItem;
 import dev.surety.protocol.BulkPage;

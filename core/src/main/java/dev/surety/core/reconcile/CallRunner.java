@@ -16,8 +16,8 @@ import dev.surety.core.port.ProviderCall;
 import dev.surety.core.port.ProviderGateway;
 import dev.surety.core.port.RefusalLog;
 import dev.surety.core.record.AbridgedResults;
+import dev.surety.core.restore.CredentialHistory;
 import dev.surety.core.state.CommandResult;
-import dev.surety.core.state.CredentialHistory;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Attempt;
@@ -27,7 +27,6 @@ import dev.surety.protocol.Command;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
-import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.ObligationId;
@@ -364,9 +363,7 @@ final class CallRunner {
     if (evidence.getReplayed()) {
       evidence = evidence.toBuilder().clearReplayed().build(); // Earlier releases lack the field.
     }
-    if (evidence.getInconclusive() && state.getFeatureVersion() < FeatureVersions.SECOND) {
-      evidence = evidence.toBuilder().clearInconclusive().build();
-    }
+
     RecordEvidence command =
         RecordEvidence.newBuilder().setOffset(call.offset()).setEvidence(evidence).build();
     if (closed) {
@@ -413,12 +410,7 @@ final class CallRunner {
           .setResultJson(AbridgedResults.abridgeResult(reply.getResultJson()))
           .setResultAbridged(true);
     }
-    if (state.getFeatureVersion() < FeatureVersions.SECOND) {
-      if (evidence.getResultAbridged()) {
-        evidence.clearResultJson();
-      }
-      evidence.clearResultAbridged().clearUnsendable().clearAcknowledged();
-    }
+
     if (call.kind() == CallKind.CALL_KIND_PREPARE) {
       evidence
           .setProviderVersion(call.provider().getVersion())
@@ -433,10 +425,6 @@ final class CallRunner {
       evidence.addAllLapsedAttemptNumbers(
           LookupPages.finishPage(
               progress, call.obligation(), call.provider().getContract(), reply));
-      if (reply.getKind() == EvidenceKind.EVIDENCE_KIND_UNTRACEABLE
-          && state.getFeatureVersion() < FeatureVersions.SECOND) {
-        evidence.clearLapsedAttemptNumbers(); // Earlier releases would keep the doubt open.
-      }
     }
     if (call.triedVersion() == 0) {
       evidence.setOutdatedSettings(

@@ -10,7 +10,6 @@ import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Attempt;
 import dev.surety.protocol.Command;
-import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.RecordProgress;
@@ -94,8 +93,7 @@ final class DoubtWatch {
   }
 
   private long getWatchStartMs(OpenObligation obligation) {
-    return PendingReplies.getWatchStartMs(
-        obligation, context.state().getFeatureVersion() >= FeatureVersions.SECOND);
+    return PendingReplies.getWatchStartMs(obligation, true);
   }
 
   private static long getRequiredWatchMs(OpenObligation obligation, ProviderDefinition provider) {

@@ -13,7 +13,6 @@ import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
-import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.RecordProgress;
@@ -81,8 +80,7 @@ final class RetentionClock {
       ProviderDefinition provider) {
     long intervalMs =
         EvidenceRetention.getRetentionMs(provider, CallKind.CALL_KIND_LOOKUP) / RENEWAL_COUNT;
-    if (noEffectBefore.wallMs() - committedMs >= intervalMs
-        && context.state().getFeatureVersion() >= FeatureVersions.SECOND) {
+    if (noEffectBefore.wallMs() - committedMs >= intervalMs) {
       RecordProgress.Builder command =
           RecordProgress.newBuilder()
               .setOffset(offset)

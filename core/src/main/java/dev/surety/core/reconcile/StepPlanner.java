@@ -17,7 +17,6 @@ import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
-import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.ReviewObligation;
@@ -122,8 +121,7 @@ final class StepPlanner {
         && EffectRules.decideStep(current, provider, now, lapsed, lookedUp) == Step.GIVE_UP) {
       step = Step.GIVE_UP;
     }
-    if (state.getFeatureVersion() >= FeatureVersions.SECOND
-        && !jobMayRun
+    if (!jobMayRun
         && (EffectRules.isDoubtFinal(current, contract, lapsed)
             || ForgottenAttempts.isWithheldForGood(current, contract, now, lapsed))) {
       step = Step.GIVE_UP;

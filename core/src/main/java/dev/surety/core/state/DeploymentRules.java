@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * Records what a deploy changes for a whole partition, without touching a stream. Each change
  * starts a generation, and {@link HeadUpdater} applies it to a stream when that is next read.
  */
-final class DeploymentRules {
+public final class DeploymentRules {
   private DeploymentRules() {}
 
   /** A header that only unversioned entries have written is in generation 1. */
@@ -33,7 +33,7 @@ final class DeploymentRules {
   }
 
   /** Requires {@code processors} to start with the ids of {@code oldProcessors}, in their order. */
-  static Deployments applyDefinitions(
+  public static Deployments applyDefinitions(
       Deployments old,
       List<ProcessorDefinition> oldProcessors,
       List<ProcessorDefinition> processors,
@@ -63,7 +63,7 @@ final class DeploymentRules {
   }
 
   /** Ends the absence of each processor that {@code running} can serve, and starts the others'. */
-  static Deployments applyRunningProcessors(
+  public static Deployments applyRunningProcessors(
       Deployments old, List<ProcessorDefinition> processors, List<ProcessorDefinition> running) {
     Map<String, ProcessorDefinition> runningById = new HashMap<>();
     running.forEach(processor -> runningById.put(processor.getId(), processor));
@@ -81,7 +81,7 @@ final class DeploymentRules {
   }
 
   /** Whether the change from {@code old} can leave a processor behind on an idle stream. */
-  static boolean affectsIdleStreams(Deployments old, Deployments current) {
+  public static boolean affectsIdleStreams(Deployments old, Deployments current) {
     for (int index = 0; index < old.getProcessorsCount(); index++) {
       ProcessorDeployment before = old.getProcessors(index);
       ProcessorDeployment after = current.getProcessors(index);
@@ -94,7 +94,7 @@ final class DeploymentRules {
   }
 
   /** After a backfill, no stored head is in a generation of an inherited absence. */
-  static Deployments clearInheritedAbsences(Deployments old) {
+  public static Deployments clearInheritedAbsences(Deployments old) {
     Deployments.Builder result = old.toBuilder();
     result.getProcessorsBuilderList().forEach(ProcessorDeployment.Builder::clearInheritedAbsences);
     return result.build();

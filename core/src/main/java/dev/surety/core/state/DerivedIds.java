@@ -13,10 +13,11 @@ import java.util.HexFormat;
  * The idempotency keys and event ids of one processor's output for one source event: the first 128
  * bits of a SHA-256 over length-prefixed fields, in hexadecimal. The derivation can never change.
  */
-final class DerivedIds {
+public final class DerivedIds {
   private final String[] scope;
 
-  DerivedIds(StreamWriter stream, String processorId, long sourceOffset, StreamRecord source) {
+  public DerivedIds(
+      StreamWriter stream, String processorId, long sourceOffset, StreamRecord source) {
     String name = stream.keys.getStream();
     scope =
         new String[] {
@@ -28,15 +29,15 @@ final class DerivedIds {
         };
   }
 
-  String deriveIdempotencyKey(int index) {
+  public String deriveIdempotencyKey(int index) {
     return deriveId('o', index);
   }
 
-  String deriveEventId(int index) {
+  public String deriveEventId(int index) {
     return deriveId('e', index);
   }
 
-  String deriveTimerId(int index) {
+  public String deriveTimerId(int index) {
     return deriveId('t', index);
   }
 
@@ -52,7 +53,7 @@ final class DerivedIds {
     return HexFormat.of().formatHex(digest.digest(number.putInt(0, index).array()), 0, 16);
   }
 
-  static MessageDigest createDigest() {
+  public static MessageDigest createDigest() {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {

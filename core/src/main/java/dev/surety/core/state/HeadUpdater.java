@@ -1,5 +1,6 @@
 package dev.surety.core.state;
 
+import dev.surety.core.rerun.SupersedeKeyScan;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Deployments;
 import dev.surety.protocol.GenerationRange;
@@ -89,7 +90,7 @@ public final class HeadUpdater {
     return head.build();
   }
 
-  static ProcessorOffsets getOffsets(StreamHeadOrBuilder head, int processorIndex) {
+  public static ProcessorOffsets getOffsets(StreamHeadOrBuilder head, int processorIndex) {
     for (int index = 0; index < head.getProcessorOffsetsCount(); index++) {
       if (head.getProcessorOffsets(index).getProcessorIndex() == processorIndex) {
         return head.getProcessorOffsets(index);
@@ -108,14 +109,15 @@ public final class HeadUpdater {
     return -1;
   }
 
-  static Checkpoint.Builder createCheckpoint(ProcessorDefinition processor, long startOffset) {
+  public static Checkpoint.Builder createCheckpoint(
+      ProcessorDefinition processor, long startOffset) {
     return Checkpoint.newBuilder()
         .setProcessorId(processor.getId())
         .setStateVersion(processor.getStateVersion())
         .setStartOffset(startOffset);
   }
 
-  static boolean startsAtEarliest(ProcessorDefinition processor) {
+  public static boolean startsAtEarliest(ProcessorDefinition processor) {
     return processor.getStartPosition() == StartPosition.START_POSITION_EARLIEST;
   }
 

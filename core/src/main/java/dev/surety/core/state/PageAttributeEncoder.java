@@ -2,7 +2,7 @@ package dev.surety.core.state;
 
 import com.google.protobuf.ByteString;
 import dev.surety.protocol.EncodedAttributes;
-import dev.surety.protocol.FeatureVersions;
+import dev.surety.protocol.Rule;
 import dev.surety.protocol.StreamRecord;
 
 /** Bounds the parsed attributes of one page of records, whichever form they were stored in. */
@@ -14,7 +14,7 @@ final class PageAttributeEncoder {
 
   /** Before {@code featureVersion} 2, the page may go to a node that drops encoded attributes. */
   PageAttributeEncoder(int featureVersion) {
-    enabled = featureVersion >= FeatureVersions.SECOND;
+    enabled = Rule.ENCODED_ATTRIBUTES.holdsAt(featureVersion);
   }
 
   /** Returns the page's next record. */

@@ -8,6 +8,8 @@ import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.ForgottenAttempts;
 import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.memory.PartitionMemory;
+import dev.surety.core.processor.StateChunks;
+import dev.surety.core.restore.CredentialHistory;
 import dev.surety.core.store.BaseStore;
 import dev.surety.core.store.BufferedStore;
 import dev.surety.core.store.Key;
@@ -27,6 +29,7 @@ import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProcessorDeployment;
 import dev.surety.protocol.ProviderCounts;
 import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.Rule;
 import dev.surety.protocol.StateEntry;
 import dev.surety.protocol.StreamHead;
 import dev.surety.protocol.StreamRecord;
@@ -37,12 +40,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A partition's replicated state. Its public methods only read; this package changes it. */
+/** A partition's replicated state. Only appliers change it, which ArchitectureTest enforces. */
 public final class PartitionState {
   /** A range scan seeks in every file, so shorter ranges are read key by key. */
   private static final int MIN_SCAN_RECORD_COUNT = 32;
 
-  final BufferedStore store;
+  public final BufferedStore store;
 
   private final Map<String, ProviderDefinition> providers = new HashMap<>();
   private final Map<String, Integer> processorIndexes = new HashMap<>();
@@ -58,7 +61,7 @@ public final class PartitionState {
   private long appliedIndex;
   private int entryFeatureVersion = FeatureVersions.LATEST;
 
-  PartitionState(BaseStore base, long hashSeed, PartitionMemory memory) {
+  public PartitionState(BaseStore base, long hashSeed, PartitionMemory memory) {
     store = new BufferedStore(base, hashSeed, memory);
     heads = new HeadCache(store, memory);
     outcomes = new OutcomeLog(store);
@@ -77,9 +80,14 @@ public final class PartitionState {
     return entryFeatureVersion == FeatureVersions.UNVERSIONED;
   }
 
-  /** Returns whether the entry being applied follows the rules of {@code featureVersion}. */
-  public boolean isApplyingAtLeast(int featureVersion) {
-    return entryFeatureVersion >= featureVersion;
+  /** Whether the entry that is being applied follows {@code rule}. True between entries. */
+  public boolean isApplying(Rule rule) {
+    return rule.holdsAt(entryFeatureVersion);
+  }
+
+  /** Whether the partition has committed the feature version of {@code rule}. */
+  public boolean hasCommitted(Rule rule) {
+    return rule.holdsAt(getFeatureVersion());
   }
 
   public ClusterConfiguration getConfiguration() {
@@ -144,7 +152,7 @@ public final class PartitionState {
           ProviderSettings.replaceSettings(
               pinned, getProviderVersion(obligation, obligation.getSettingsVersion()));
     }
-    return getFeatureVersion() >= FeatureVersions.SECOND
+    return hasCommitted(Rule.PINNED_CORRECTIONS)
         ? ProviderSettings.applyCorrections(pinned, current, obligation)
         : pinned;
   }
@@ -297,7 +305,7 @@ public final class PartitionState {
   /** An operator may also stop an obligation that only a recovery has put in doubt. */
   public boolean canCancel(OpenObligation obligation) {
     return EffectRules.canCancel(obligation, getProvider(obligation).getContract())
-        || (isApplyingAtLeast(FeatureVersions.SECOND)
+        || (isApplying(Rule.RECOVERY_BOUNDS)
             && ForgottenAttempts.isUnsentSinceRecovery(obligation));
   }
 
@@ -308,7 +316,7 @@ public final class PartitionState {
   }
 
   /** Whether a forgotten history may also have done the work that has {@code recoveryCount}. */
-  boolean mayRepeatForgottenWork(int recoveryCount) {
+  public boolean mayRepeatForgottenWork(int recoveryCount) {
     return recoveryCount < getConfiguration().getRecoveryCount() && !isApplyingUnversionedEntry();
   }
 
@@ -353,11 +361,11 @@ public final class PartitionState {
     return store.getBaseReadCount();
   }
 
-  Deployments getDeployments() {
+  public Deployments getDeployments() {
     return deployments;
   }
 
-  int getProcessorIndex(String id) {
+  public int getProcessorIndex(String id) {
     return requireStored(processorIndexes.get(id), "processor", id);
   }
 
@@ -365,11 +373,11 @@ public final class PartitionState {
     heads.putHead(keys, head);
   }
 
-  PartitionHeader getHeader() {
+  public PartitionHeader getHeader() {
     return header;
   }
 
-  void setHeader(PartitionHeader newHeader) {
+  public void setHeader(PartitionHeader newHeader) {
     header = newHeader;
     headerDirty = true;
     indexConfiguration();
@@ -379,25 +387,25 @@ public final class PartitionState {
     return header.getUndeclaredEventCount();
   }
 
-  void addUndeclaredEvents(long count) {
+  public void addUndeclaredEvents(long count) {
     header = header.toBuilder().setUndeclaredEventCount(getUndeclaredEventCount() + count).build();
     headerDirty = true;
   }
 
-  ProviderCounts.Builder editCounts(String provider) {
+  public ProviderCounts.Builder editCounts(String provider) {
     return requireStored(counts.get(provider), "provider", provider);
   }
 
-  void setEntryFeatureVersion(int version) {
+  public void setEntryFeatureVersion(int version) {
     entryFeatureVersion = version;
   }
 
-  void setAppliedIndex(long index) {
+  public void setAppliedIndex(long index) {
     appliedIndex = index;
   }
 
   /** Must be called between log entries, so that the stored index matches the stored state. */
-  void writeCachedValues() {
+  public void writeCachedValues() {
     if (headerDirty) {
       store.put(Table.HEADER.createKey(), header);
       headerDirty = false;
@@ -411,7 +419,7 @@ public final class PartitionState {
   }
 
   /** Stores what another replica flushed next. Requires that no change is buffered. */
-  void installChanges(ByteString changes) {
+  public void installChanges(ByteString changes) {
     store.addEncodedChanges(changes);
     store.flush();
     loadCachedValues();

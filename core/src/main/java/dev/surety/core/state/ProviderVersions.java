@@ -7,9 +7,9 @@ import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.ClusterConfiguration;
-import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.Rule;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * The stored versions of providers, to which obligations are pinned. A version omits its accounts,
  * which can take megabytes. Instead, each change of an account stores its former definition.
  */
-final class ProviderVersions {
+public final class ProviderVersions {
   /**
    * Its entry names the version that the latest restore or forced recovery started from. Minus the
    * count of an earlier recovery, it does so for that one.
@@ -34,7 +34,7 @@ final class ProviderVersions {
   /**
    * Must be called while {@code state} has the configuration before {@code configurationVersion}.
    */
-  static void storeVersion(
+  public static void storeVersion(
       PartitionState state, ProviderDefinition provider, long configurationVersion) {
     Key key = createVersionKey(provider.getName(), provider.getVersion());
     if (state.isApplyingUnversionedEntry()) {
@@ -102,7 +102,7 @@ final class ProviderVersions {
    * Whether the account of {@code obligation} has other settings than in {@code version}, from
    * which a command was derived. False for 0, which stands for an unknown version.
    */
-  static boolean haveSettingsChanged(
+  public static boolean haveSettingsChanged(
       PartitionState state, OpenObligation obligation, long version) {
     ProviderDefinition current = state.getCurrentProvider(obligation.getProvider());
     String account = obligation.getAccount();
@@ -113,7 +113,7 @@ final class ProviderVersions {
   }
 
   /** Must be called while {@code state} has the configuration from before the recovery. */
-  static void storeRecoveredVersions(PartitionState state, ClusterConfiguration next) {
+  public static void storeRecoveredVersions(PartitionState state, ClusterConfiguration next) {
     if (state.isApplyingUnversionedEntry()) {
       return;
     }
@@ -121,7 +121,7 @@ final class ProviderVersions {
     for (ProviderDefinition provider : state.getConfiguration().getProvidersList()) {
       String name = provider.getName();
       var entry = ProviderDefinition.newBuilder().setVersion(provider.getVersion()).build();
-      if (next.getFeatureVersion() >= FeatureVersions.SECOND) {
+      if (Rule.RECOVERED_VERSIONS.holdsAt(next.getFeatureVersion())) {
         ProviderDefinition previous = findRecovered(state, name, 0);
         if (previous != null) {
           state.store.put(createVersionKey(name, RECOVERED_VERSION - previousCount), previous);
@@ -157,7 +157,7 @@ final class ProviderVersions {
                     loadVersion(state, name, entry.getVersion(), account), current, account);
     ProviderDefinition latest = findRecovered(state, name, 0);
     boolean isProvable = latest == null || isCurrent.test(latest);
-    if (isProvable && state.isApplyingAtLeast(FeatureVersions.SECOND)) {
+    if (isProvable && state.isApplying(Rule.RECOVERED_VERSIONS)) {
       ProviderDefinition pinned = state.getProvider(obligation);
       // Without an entry, the settings are unknown: the backup lacked the provider, or feature
       // version 1 kept only the latest entry.

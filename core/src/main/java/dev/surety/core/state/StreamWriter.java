@@ -5,10 +5,10 @@ import dev.surety.core.record.EventFilter;
 import dev.surety.core.store.BufferedStore;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.CheckpointCondition;
-import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.OffsetValue;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProcessorOffsets;
+import dev.surety.protocol.Rule;
 import dev.surety.protocol.StreamHead;
 import dev.surety.protocol.StreamRecord;
 import java.util.HashMap;
@@ -19,31 +19,31 @@ import org.jspecify.annotations.Nullable;
  * One command's access to one stream. It keeps the head, the checkpoints and their indexes
  * consistent with the records. A command checks all its preconditions before its first change.
  */
-final class StreamWriter {
+public final class StreamWriter {
   /** The value of an index entry whose key says everything. */
-  static final OffsetValue EMPTY_VALUE = OffsetValue.getDefaultInstance();
+  public static final OffsetValue EMPTY_VALUE = OffsetValue.getDefaultInstance();
 
   /** A search for each event and processor would be quadratic in the number of processors. */
   private static final int MAX_SEARCHED_CHECKPOINT_COUNT = 8;
 
-  final PartitionState state;
-  final BufferedStore store;
-  final StreamKeys keys;
-  final StateObserver observer;
-  final TimeRange now;
+  public final PartitionState state;
+  public final BufferedStore store;
+  public final StreamKeys keys;
+  public final StateObserver observer;
+  public final TimeRange now;
 
   /** The date of the command's records. Whether anything is due follows from {@link #now}. */
-  final long nowMs;
+  public final long nowMs;
 
   private StreamHead.@Nullable Builder head;
   private @Nullable Map<String, Integer> checkpointIndexes;
   private boolean changed;
 
-  StreamWriter(PartitionState state, String stream, StateObserver observer, long nowMs) {
+  public StreamWriter(PartitionState state, String stream, StateObserver observer, long nowMs) {
     this(state, stream, observer, TimeRange.of(nowMs));
   }
 
-  StreamWriter(PartitionState state, String stream, StateObserver observer, TimeRange now) {
+  public StreamWriter(PartitionState state, String stream, StateObserver observer, TimeRange now) {
     this.state = state;
     this.store = state.store;
     this.keys = new StreamKeys(stream);
@@ -52,32 +52,32 @@ final class StreamWriter {
     this.nowMs = now.latestMs();
   }
 
-  long getNextOffset() {
+  public long getNextOffset() {
     return getHead().getNextOffset();
   }
 
-  long getOpenObligationCount() {
+  public long getOpenObligationCount() {
     return getHead().getOpenObligationCount();
   }
 
-  void addOpenObligationCount(int delta) {
+  public void addOpenObligationCount(int delta) {
     getHead().setOpenObligationCount(getOpenObligationCount() + delta);
     changed = true;
   }
 
   /** Returns a record with the command's time, for an input from outside the runtime. */
-  StreamRecord.Builder createRecord() {
+  public StreamRecord.Builder createRecord() {
     return createRecord(state.getConfiguration().getRecoveryCount());
   }
 
-  StreamRecord.Builder createRecord(int recoveryCount) {
+  public StreamRecord.Builder createRecord(int recoveryCount) {
     return StreamRecord.newBuilder().setTimeMs(nowMs).setRecoveryCount(recoveryCount);
   }
 
   /**
    * Appends {@code record}, makes it pending for each processor that sees it, returns its offset.
    */
-  long appendRecord(StreamRecord record) {
+  public long appendRecord(StreamRecord record) {
     long offset = getNextOffset();
     getHead().setNextOffset(offset + 1);
     changed = true;
@@ -103,17 +103,17 @@ final class StreamWriter {
   }
 
   /** Replaces the fields of a record that are not part of its CloudEvent. */
-  void replaceRecord(long offset, StreamRecord.Builder builder) {
+  public void replaceRecord(long offset, StreamRecord.Builder builder) {
     store.put(keys.createKey(Table.RECORDS, offset), separatePayload(offset, builder.build()));
   }
 
-  @Nullable Checkpoint findCheckpoint(String processorId) {
+  public @Nullable Checkpoint findCheckpoint(String processorId) {
     int index = findCheckpointIndex(processorId);
     return index < 0 ? null : getHead().getCheckpoints(index);
   }
 
   /** Returns the checkpoint only if it is still the one that {@code condition} describes. */
-  @Nullable Checkpoint findCheckpoint(CheckpointCondition condition) {
+  public @Nullable Checkpoint findCheckpoint(CheckpointCondition condition) {
     Checkpoint checkpoint = findCheckpoint(condition.getProcessorId());
     boolean matches =
         checkpoint != null
@@ -130,13 +130,13 @@ final class StreamWriter {
   /**
    * Returns the offset that no commit may pass, because a deploy can move the cursor back to it.
    */
-  long getAbsenceOffset(String processorId) {
+  public long getAbsenceOffset(String processorId) {
     return state.isAbsent(processorId)
         ? getOffsets(processorId).getAbsenceOffset()
         : getNextOffset();
   }
 
-  void setCheckpoint(Checkpoint.Builder checkpoint) {
+  public void setCheckpoint(Checkpoint.Builder checkpoint) {
     int index = findCheckpointIndex(checkpoint.getProcessorId());
     boolean hadFailure = index >= 0 && getHead().getCheckpoints(index).hasFailure();
     if (checkpoint.hasFailure() && !hadFailure) {
@@ -153,7 +153,7 @@ final class StreamWriter {
   }
 
   /** Brings an existing stream up to date with the registered processors. */
-  void refreshCheckpoints() {
+  public void refreshCheckpoints() {
     changed |= getNextOffset() > 0;
     for (String processorId : state.getConfiguration().getRemovedProcessorIdsList()) {
       Checkpoint checkpoint = findCheckpoint(processorId);
@@ -168,7 +168,7 @@ final class StreamWriter {
   }
 
   /** Stores the head if the command changed it. */
-  void finish() {
+  public void finish() {
     if (!changed) {
       return;
     }
@@ -187,7 +187,7 @@ final class StreamWriter {
   }
 
   private StreamRecord separatePayload(long offset, StreamRecord record) {
-    return state.isApplyingAtLeast(FeatureVersions.SECOND)
+    return state.isApplying(Rule.SEPARATE_PAYLOADS)
         ? SeparatePayloads.storePayload(store, keys, offset, record)
         : record;
   }
@@ -201,7 +201,7 @@ final class StreamWriter {
 
   /** A rollback may be a crash of the newer workers, whose producers still expect processing. */
   private boolean hasRolledBackType(ProcessorDefinition processor, StreamRecord record) {
-    return (record.hasEvent() || state.isApplyingAtLeast(FeatureVersions.SECOND))
+    return (record.hasEvent() || state.isApplying(Rule.ROLLED_BACK_TYPES))
         && EventFilter.matchesRolledBackType(state.getDeployment(processor.getId()), record);
   }
 

@@ -6,8 +6,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.surety.core.follower.DeferredEntries;
+import dev.surety.core.apply.StateMachine;
 import dev.surety.core.memory.PartitionMemory;
+import dev.surety.core.partition.DeferredEntries;
 import dev.surety.core.store.BaseStore;
 import dev.surety.core.store.ChangeSet;
 import dev.surety.core.store.MemoryStore;

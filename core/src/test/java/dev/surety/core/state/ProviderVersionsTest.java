@@ -2,6 +2,8 @@ package dev.surety.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.core.apply.ConfigurationApplier;
+import dev.surety.core.apply.StateMachine;
 import dev.surety.core.store.MemoryStore;
 import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.ClusterConfiguration;

@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.surety.core.follower.DeferredEntries;
+import dev.surety.core.apply.StateMachine;
+import dev.surety.core.partition.DeferredEntries;
 import dev.surety.core.store.MemoryStore;
 import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.ClusterConfiguration;

@@ -1,7 +1,7 @@
 package dev.surety.node.cluster;
 
 import dev.surety.core.metadata.RegistrationPolicy;
-import dev.surety.core.state.Builds;
+import dev.surety.core.processor.Builds;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ConnectedBuild;
 import dev.surety.protocol.FeatureVersions;
@@ -15,7 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * Records the builds of this node's workers in the configuration, for the partitions that miss
  * them. No worker waits for that, so a new build runs without the metadata group.
  */
-final class BuildRecorder {
+public final class BuildRecorder {
   private final MetadataClient metadata;
 
   /** For each unrecorded build, when its first worker started. */
@@ -23,12 +23,12 @@ final class BuildRecorder {
 
   private CompletableFuture<?> submission = CompletableFuture.completedFuture(null);
 
-  BuildRecorder(MetadataClient metadata) {
+  public BuildRecorder(MetadataClient metadata) {
     this.metadata = metadata;
   }
 
   /** Any thread may call it. */
-  void addBuilds(WorkerHello hello) {
+  public void addBuilds(WorkerHello hello) {
     for (ProcessorDefinition processor : hello.getProcessorsList()) {
       ConnectedBuild build =
           ConnectedBuild.newBuilder()
@@ -43,7 +43,7 @@ final class BuildRecorder {
   }
 
   /** The supervisor thread calls it periodically. */
-  void recordBuilds(ClusterConfiguration configuration) {
+  public void recordBuilds(ClusterConfiguration configuration) {
     if (startTimesMs.isEmpty()
         || !submission.isDone()
         || FeatureVersions.getCommitted(configuration) < FeatureVersions.SECOND) {

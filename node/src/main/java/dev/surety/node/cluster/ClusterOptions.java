@@ -38,11 +38,11 @@ public record ClusterOptions(
   }
 
   /** Returns the ids of this node and its listed peers, in the same order on every node. */
-  List<String> listInitialIds() {
+  public List<String> listInitialIds() {
     return peerAddresses.isEmpty() ? List.of(getNodeId()) : List.copyOf(peerAddresses.keySet());
   }
 
-  ControllerOptions createControllerOptions() {
+  public ControllerOptions createControllerOptions() {
     CreateCluster creation =
         CreateCluster.newBuilder()
             .setClusterId(UUID.randomUUID().toString())
@@ -53,7 +53,7 @@ public record ClusterOptions(
         getNodeId(), List.copyOf(peerAddresses.keySet()), creation, replaceAfter);
   }
 
-  boolean isForcedRecovery() {
+  public boolean isForcedRecovery() {
     return !survivorIds.isEmpty();
   }
 }

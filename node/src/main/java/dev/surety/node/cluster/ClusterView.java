@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * The latest status of each node, and the leaders that follow from them. They guide routing and
  * balancing; safety never depends on them. Thread-safe.
  */
-final class ClusterView {
+public final class ClusterView {
   /** A node's claim to lead a group. */
   record Leader(String nodeId, ReplicaStatus replica) {}
 
@@ -33,13 +33,13 @@ final class ClusterView {
   private final Map<Integer, Long> configurationVersions = new ConcurrentHashMap<>();
   private volatile Map<Integer, Leader> leaders = Map.of();
 
-  ClusterView(String nodeId, Predicate<String> isReachable) {
+  public ClusterView(String nodeId, Predicate<String> isReachable) {
     this.nodeId = nodeId;
     metadataLease = new MetadataLease(nodeId);
     this.isReachable = isReachable;
   }
 
-  synchronized void recordStatus(NodeStatus status) {
+  public synchronized void recordStatus(NodeStatus status) {
     statuses.merge(
         status.getNodeId(),
         status,
@@ -68,17 +68,17 @@ final class ClusterView {
   }
 
   /** Returns null for a node that is unreachable or has not reported yet. */
-  @Nullable NodeStatus getStatus(String id) {
+  public @Nullable NodeStatus getStatus(String id) {
     return isReachable.test(id) ? statuses.get(id) : null;
   }
 
   /** Like {@link #getStatus}, but also for a node with only one of its connections. */
-  @Nullable NodeStatus getLastStatus(String id) {
+  public @Nullable NodeStatus getLastStatus(String id) {
     return statuses.get(id);
   }
 
   /** Returns a test of whether a node's last status shows exactly the recoveries of {@code own}. */
-  Predicate<String> matchRecoveries(ClusterMetadata own) {
+  public Predicate<String> matchRecoveries(ClusterMetadata own) {
     int count = own.getConfiguration().getRecoveryCount();
     long historyId = RecoveryHistory.computeHistoryId(own);
     return id -> {
@@ -90,12 +90,12 @@ final class ClusterView {
     };
   }
 
-  boolean hasHungDisk(String id) {
+  public boolean hasHungDisk(String id) {
     NodeStatus status = getStatus(id);
     return status != null && status.getSignals().getSyncMs() >= HUNG_SYNC_MS;
   }
 
-  List<NodeStatus> listReachable() {
+  public List<NodeStatus> listReachable() {
     return statuses.values().stream().filter(node -> isReachable.test(node.getNodeId())).toList();
   }
 
@@ -103,7 +103,7 @@ final class ClusterView {
     return leaders.get(group);
   }
 
-  @Nullable String getLeaderId(int group) {
+  public @Nullable String getLeaderId(int group) {
     Leader leader = leaders.get(group);
     return leader == null ? null : leader.nodeId();
   }
@@ -114,7 +114,7 @@ final class ClusterView {
   }
 
   /** Returns the replica of {@code group} on a reachable node, or null. */
-  @Nullable ReplicaStatus findReplica(String id, int group) {
+  public @Nullable ReplicaStatus findReplica(String id, int group) {
     NodeStatus node = getStatus(id);
     return node == null ? null : ObservedStatus.findReplica(node, group);
   }

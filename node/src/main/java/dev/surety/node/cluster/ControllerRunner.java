@@ -20,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Feeds this node's {@link ClusterController}, and starts its actions. Thread-safe. */
-final class ControllerRunner {
+public final class ControllerRunner {
   private static final Logger LOG = LoggerFactory.getLogger(ControllerRunner.class);
   private static final CompletableFuture<?> IDLE = CompletableFuture.completedFuture(null);
 
@@ -35,7 +35,7 @@ final class ControllerRunner {
   private CompletableFuture<?> proposals = IDLE;
   private Map<String, String> sickReasons = Map.of();
 
-  ControllerRunner(
+  public ControllerRunner(
       ControllerOptions options,
       ClusterView view,
       MetadataClient metadata,
@@ -49,7 +49,7 @@ final class ControllerRunner {
   }
 
   /** Returns what a starting node waits for, or null. Throws if the node has to stop. */
-  synchronized @Nullable String runController(long nowNs) {
+  public synchronized @Nullable String runController(long nowNs) {
     boolean mayPropose = proposals.isDone();
     view.recordStatus(health.getLocalStatus());
     String delayReason = null;
@@ -88,7 +88,7 @@ final class ControllerRunner {
     return delayReason;
   }
 
-  synchronized boolean isHandOverPending() {
+  public synchronized boolean isHandOverPending() {
     return controller.isHandOverPending();
   }
 

@@ -8,11 +8,12 @@ import java.util.Map;
 import java.util.Objects;
 
 /** Decides which partitions take no appends. One full disk among three replicas stops nothing. */
-final class FullDiskPolicy {
+public final class FullDiskPolicy {
   private FullDiskPolicy() {}
 
   /** Returns the refusal of each partition that could commit only with the help of a full disk. */
-  static Map<Integer, String> findAppendRefusals(ClusterMetadata metadata, ClusterView view) {
+  public static Map<Integer, String> findAppendRefusals(
+      ClusterMetadata metadata, ClusterView view) {
     Map<Integer, String> refusals = new HashMap<>();
     for (int partition = 0; partition < metadata.getPartitionsCount(); partition++) {
       List<String> replicaIds = metadata.getPartitions(partition).getReplicaIdsList();

@@ -23,7 +23,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Exchanges statuses and clock readings with every other node, and fetches newer metadata. */
-final class Gossiper {
+public final class Gossiper {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(1);
 
   private final ClusterOptions options;
@@ -40,7 +40,7 @@ final class Gossiper {
   private final Set<String> divergedIds = ConcurrentHashMap.newKeySet();
   private final Map<String, String> learnedAddresses = new HashMap<>();
 
-  Gossiper(
+  public Gossiper(
       ClusterOptions options,
       PeerNetwork network,
       ClusterView view,
@@ -59,12 +59,12 @@ final class Gossiper {
   }
 
   /** Completes once every peer has replied or failed, and any newer metadata is adopted. */
-  CompletableFuture<Void> sendStatus(NodeStatus status) {
+  public CompletableFuture<Void> sendStatus(NodeStatus status) {
     return sendStatus(status, _ -> {});
   }
 
   /** Sends {@code status}, and returns the peers whose reply has since updated the view. Blocks. */
-  Set<String> exchangeStatuses(NodeStatus status) {
+  public Set<String> exchangeStatuses(NodeStatus status) {
     Map<String, CompletableFuture<byte[]>> replies = new HashMap<>();
     sendStatus(status, replies::putAll).join();
     replies.values().removeIf(CompletableFuture::isCompletedExceptionally);
@@ -72,7 +72,7 @@ final class Gossiper {
   }
 
   /** Also passes each peer's future reply to {@code onSent}. */
-  CompletableFuture<Void> sendStatus(
+  public CompletableFuture<Void> sendStatus(
       NodeStatus status, Consumer<Map<String, CompletableFuture<byte[]>>> onSent) {
     view.recordStatus(status);
     clock.updateEstimate(isSoleVoter());

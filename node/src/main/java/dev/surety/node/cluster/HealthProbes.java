@@ -17,7 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 
 /** Measures this node's {@link HealthSignals}. Thread-safe. */
-final class HealthProbes {
+public final class HealthProbes {
   /** A loop that runs for more of the time than this is busy, which is no stall. */
   private static final double MAX_STALLED_CPU_SHARE = 0.25;
 
@@ -37,7 +37,7 @@ final class HealthProbes {
   private final DelayMeter syncs = new DelayMeter();
   private int loopIndex;
 
-  HealthProbes(ClusterView view, RaftNode raft, PermitService permits, EventLoops loops) {
+  public HealthProbes(ClusterView view, RaftNode raft, PermitService permits, EventLoops loops) {
     this.view = view;
     this.raft = raft;
     this.permits = permits;
@@ -45,7 +45,7 @@ final class HealthProbes {
   }
 
   /** Samples the log, one event loop, and {@code replies} to the requests that were just sent. */
-  synchronized void takeSamples(Map<String, CompletableFuture<byte[]>> replies) {
+  public synchronized void takeSamples(Map<String, CompletableFuture<byte[]>> replies) {
     long startNs = System.nanoTime();
     LongSupplier getElapsedNs = () -> System.nanoTime() - startNs;
     replies.forEach(

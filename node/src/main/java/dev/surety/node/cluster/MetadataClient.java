@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Sends commands to the metadata group's leader, and serves them while this node is it. */
-final class MetadataClient implements MetadataService {
+public final class MetadataClient implements MetadataService {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(3);
   private static final long RETRY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
   private static final Executor AFTER_RETRY_DELAY =
@@ -33,7 +33,8 @@ final class MetadataClient implements MetadataService {
   private final int startRecoveryCount;
   private volatile boolean hasSeenPartitionLeader;
 
-  MetadataClient(PeerNetwork network, ClusterView view, MetadataCopy copy, ReplicaSet replicas) {
+  public MetadataClient(
+      PeerNetwork network, ClusterView view, MetadataCopy copy, ReplicaSet replicas) {
     this.network = network;
     this.view = view;
     this.copy = copy;
@@ -102,7 +103,7 @@ final class MetadataClient implements MetadataService {
   }
 
   /** Needs no leader if the local copy shows that {@code command} would change nothing. */
-  CompletableFuture<MetadataResponse> submitUnlessApplied(MetadataCommand command) {
+  public CompletableFuture<MetadataResponse> submitUnlessApplied(MetadataCommand command) {
     ClusterMetadata local = copy.get();
     MetadataResponse preview = MetadataRules.applyCommand(local, command);
     return preview.hasMetadata() && preview.getMetadata().getVersion() == local.getVersion()

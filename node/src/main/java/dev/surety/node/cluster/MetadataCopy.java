@@ -32,16 +32,16 @@ import org.slf4j.LoggerFactory;
  * The newest committed metadata that this node has seen, from its own replica or from a peer. It is
  * stored before it is used, so a restarted node opens its partitions without the metadata group.
  */
-final class MetadataCopy implements AutoCloseable {
+public final class MetadataCopy implements AutoCloseable {
   /** Only an operator knows which of two histories is the stray one. */
-  static final String HISTORY_CHOICE =
+  public static final String HISTORY_CHOICE =
       "Each history can have acknowledged events that the other lacks, so delete no data. To continue with this history, stop every node, move the other history's directories away, and start this history's nodes with --restore. To join the other history, move this directory away and start with an empty directory";
 
   private static final Logger LOG = LoggerFactory.getLogger(MetadataCopy.class);
   private static final long SPARE_RENEWAL_INTERVAL_SECONDS = 5;
 
   /** Decides whether the data directory may go on with newer metadata. */
-  interface Check {
+  public interface Check {
     /** Throws if it may not. */
     void checkAdoption(ClusterMetadata own, ClusterMetadata next) throws IOException;
   }
@@ -58,7 +58,8 @@ final class MetadataCopy implements AutoCloseable {
   private final AtomicReference<ClusterMetadata> newest;
   private volatile ClusterMetadata published;
 
-  MetadataCopy(String nodeId, Path file, Check check, FailureHandler failures) throws IOException {
+  public MetadataCopy(String nodeId, Path file, Check check, FailureHandler failures)
+      throws IOException {
     this.nodeId = nodeId;
     this.file = file;
     storedCopy = new PreallocatedFile(file);
@@ -75,7 +76,7 @@ final class MetadataCopy implements AutoCloseable {
             TimeUnit.SECONDS);
   }
 
-  ClusterMetadata get() {
+  public ClusterMetadata get() {
     return published;
   }
 
@@ -84,7 +85,7 @@ final class MetadataCopy implements AutoCloseable {
     return Objects.requireNonNull(newest.get());
   }
 
-  synchronized void addListener(Consumer<ClusterMetadata> listener) {
+  public synchronized void addListener(Consumer<ClusterMetadata> listener) {
     listeners.add(listener);
     if (published.getVersion() > 0) {
       listener.accept(published);
@@ -92,7 +93,7 @@ final class MetadataCopy implements AutoCloseable {
   }
 
   /** Completes once the copy is at least as new as {@code metadata}. Never blocks. */
-  CompletableFuture<Void> offerMetadata(ClusterMetadata metadata) {
+  public CompletableFuture<Void> offerMetadata(ClusterMetadata metadata) {
     if (metadata.getVersion() <= published.getVersion()
         || RecoveryHistory.haveDiverged(getNewest(), metadata)) {
       return CompletableFuture.completedFuture(null);
@@ -154,12 +155,12 @@ final class MetadataCopy implements AutoCloseable {
   }
 
   /** Returns once the listeners have seen every copy that {@link #get} has returned. */
-  synchronized ClusterMetadata getAfterListeners() {
+  public synchronized ClusterMetadata getAfterListeners() {
     return published;
   }
 
   /** See {@link PreallocatedFile#finishStart}. */
-  void finishStart() {
+  public void finishStart() {
     storedCopy.finishStart();
   }
 

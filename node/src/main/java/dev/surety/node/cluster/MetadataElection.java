@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The metadata group as the issuer's election and lease record. */
-record MetadataElection(MetadataClient metadata, MetadataCopy copy, ReplicaSet replicas)
+public record MetadataElection(MetadataClient metadata, MetadataCopy copy, ReplicaSet replicas)
     implements IssuerElection {
   @Override
   public CompletableFuture<Boolean> recordLease(long term, int leaseMs) {

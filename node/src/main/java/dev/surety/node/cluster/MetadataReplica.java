@@ -28,7 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A voter of the metadata group. Its state is in memory, and is rebuilt from snapshot and log. */
-final class MetadataReplica implements Replica {
+public final class MetadataReplica implements Replica {
   static final MetadataResponse NOT_LEADER =
       MetadataRules.createError(
           ErrorCode.ERROR_CODE_NOT_LEADER, "This node does not lead the metadata group");
@@ -53,7 +53,7 @@ final class MetadataReplica implements Replica {
   /** While leading: the state that results if every proposal of this term commits. */
   private ClusterMetadata proposedState = ClusterMetadata.getDefaultInstance();
 
-  MetadataReplica(MetadataCopy copy, Clock clock, Observer observer) {
+  public MetadataReplica(MetadataCopy copy, Clock clock, Observer observer) {
     this.clock = clock;
     this.copy = copy;
     this.observer = observer;
@@ -235,7 +235,7 @@ final class MetadataReplica implements Replica {
     }
   }
 
-  static ClusterMetadata readSnapshot(Path directory) throws IOException {
+  public static ClusterMetadata readSnapshot(Path directory) throws IOException {
     return StorageFiles.readMessage(directory.resolve(SNAPSHOT_FILE), MetadataResponse.parser())
         .getMetadata();
   }

@@ -24,7 +24,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Builds this node's status and decides whether it is ready. */
-final class NodeHealth implements StatusService {
+public final class NodeHealth implements StatusService {
   private final NodeStatus constantFields;
   private final ClusterView view;
   private final MetadataCopy copy;
@@ -45,7 +45,7 @@ final class NodeHealth implements StatusService {
   private volatile boolean stopping;
   private long sequenceNumber;
 
-  NodeHealth(
+  public NodeHealth(
       ClusterOptions options,
       long bootId,
       NodeStatus recoveryFields,
@@ -75,14 +75,14 @@ final class NodeHealth implements StatusService {
     constantFields = status.mergeFrom(recoveryFields).build();
   }
 
-  void setWorkers(
+  public void setWorkers(
       Supplier<List<WorkerStatus>> supplier, Supplier<List<ProcessorDefinition>> registering) {
     workers = supplier;
     registeringProcessors = registering;
   }
 
   /** Sets what the start is waiting for, or null once it is complete. */
-  void setStartupStep(@Nullable String step) {
+  public void setStartupStep(@Nullable String step) {
     startupStep = step;
   }
 
@@ -91,27 +91,27 @@ final class NodeHealth implements StatusService {
     sickReasons = nextSickReasons;
   }
 
-  boolean hasSurvivorDisk() {
+  public boolean hasSurvivorDisk() {
     return survivorDisk != null;
   }
 
-  void setSurvivorDisk(SurvivorDisk description) {
+  public void setSurvivorDisk(SurvivorDisk description) {
     survivorDisk = description;
   }
 
-  void setRecoveryUnfinished(boolean isUnfinished) {
+  public void setRecoveryUnfinished(boolean isUnfinished) {
     isRecoveryUnfinished = isUnfinished;
   }
 
-  void markJoined() {
+  public void markJoined() {
     joined = true;
   }
 
-  boolean hasJoined() {
+  public boolean hasJoined() {
     return joined;
   }
 
-  void markStopping() {
+  public void markStopping() {
     stopping = true;
   }
 

@@ -15,14 +15,14 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /** Registers processors, and waits for their barrier in every partition. */
-record ProcessorRegistrar(
+public record ProcessorRegistrar(
     MetadataClient metadata, ClusterView view, BooleanSupplier hasPartitions) {
   private static final long BARRIER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
   private static final Executor AFTER_POLL_DELAY =
       CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS);
 
   /** A deploy with unchanged definitions needs neither the metadata group nor a round trip. */
-  CompletableFuture<Void> registerProcessors(List<ProcessorDefinition> processors) {
+  public CompletableFuture<Void> registerProcessors(List<ProcessorDefinition> processors) {
     return metadata
         .submitUnlessApplied(RegistrationPolicy.createRegistration(processors))
         .thenCompose(

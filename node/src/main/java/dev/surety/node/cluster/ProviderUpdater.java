@@ -43,14 +43,14 @@ public record ProviderUpdater(MetadataService metadata, RequestRouter router) {
   }
 
   /** Whether the cluster can store the digests of {@code file}, and lacks them. */
-  boolean lacksDigests(String nodeId, ConfigurationFile file) {
+  public boolean lacksDigests(String nodeId, ConfigurationFile file) {
     ClusterMetadata local = metadata.getMetadata();
     return hasSecondVersion(local)
         && !Objects.equals(getDigests(file), local.getNodeProviderDigestsMap().get(nodeId));
   }
 
   /** Applies what has changed in a node's file. Completes with whether that is now committed. */
-  CompletableFuture<Boolean> applyFile(String nodeId, ConfigurationFile file) {
+  public CompletableFuture<Boolean> applyFile(String nodeId, ConfigurationFile file) {
     ClusterMetadata local = metadata.getMetadata();
     boolean isRecorded =
         hasSecondVersion(local)

@@ -15,7 +15,8 @@ import java.util.function.Supplier;
  * @param exchangeStatuses publishes this node's status, then updates {@code view} with those of its
  *     peers, and returns the peers that replied
  */
-record RebuildCheck(String nodeId, ClusterView view, Supplier<Set<String>> exchangeStatuses) {
+public record RebuildCheck(
+    String nodeId, ClusterView view, Supplier<Set<String>> exchangeStatuses) {
   /**
    * The view may be old, so the replica first announces its rebuild and then asks again. Of two
    * replicas that do so at once, at least one sees the other's announcement.

@@ -2,7 +2,6 @@ package dev.surety.node.cluster;
 
 import dev.surety.core.metadata.RegistrationPolicy;
 import dev.surety.protocol.ClusterMetadata;
-import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.NodeStatus;
 import dev.surety.protocol.ProcessorDefinition;
@@ -15,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs the {@link RegistrationPolicy} on the metadata leader's supervisor thread. */
-final class RegistrationUpdater {
+public final class RegistrationUpdater {
   private static final Logger LOG = LoggerFactory.getLogger(RegistrationUpdater.class);
 
   private final String nodeId;
@@ -24,13 +23,13 @@ final class RegistrationUpdater {
   private final RegistrationPolicy policy = new RegistrationPolicy();
   private CompletableFuture<?> submission = CompletableFuture.completedFuture(null);
 
-  RegistrationUpdater(String nodeId, ClusterView view, MetadataClient metadata) {
+  public RegistrationUpdater(String nodeId, ClusterView view, MetadataClient metadata) {
     this.nodeId = nodeId;
     this.view = view;
     this.metadata = metadata;
   }
 
-  void updateRegistrations(ClusterMetadata current, long nowNs) {
+  public void updateRegistrations(ClusterMetadata current, long nowNs) {
     boolean decides = nodeId.equals(metadata.getLeaderId());
     MetadataCommand command =
         policy.chooseRegistration(
@@ -49,14 +48,9 @@ final class RegistrationUpdater {
     submission = metadata.submitCommand(command);
   }
 
-  /** Returns nothing while a connected worker may be missing from the statuses. */
   static List<ProcessorDefinition> listConnectedProcessors(
       ClusterView view, ClusterMetadata current) {
-    // Release 0.2.0 omits a worker that waits for the barrier of its registration.
-    if (FeatureVersions.getCommitted(current.getConfiguration()) < FeatureVersions.SECOND
-        && !ProcessorRegistrar.hasBarrier(view, current)) {
-      return List.of();
-    }
+
     Map<String, Integer> versions = new HashMap<>();
     current
         .getConfiguration()

@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * This node's open replicas. One thread opens, rebuilds and deletes them; any thread may look them
  * up.
  */
-final class ReplicaSet implements AutoCloseable {
+public final class ReplicaSet implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaSet.class);
   private static final int MAX_PARALLEL_OPEN_COUNT = 16;
   private static final Duration MAX_SYNC_TIME = Duration.ofSeconds(5);
@@ -56,7 +56,7 @@ final class ReplicaSet implements AutoCloseable {
 
   private final AtomicLong rebuildCount = new AtomicLong();
 
-  ReplicaSet(
+  public ReplicaSet(
       String nodeId,
       RaftNode raft,
       BiFunction<Integer, Replica.Observer, Replica> createReplica,
@@ -81,11 +81,11 @@ final class ReplicaSet implements AutoCloseable {
     return entry == null ? null : entry.log;
   }
 
-  boolean isStored(int group) {
+  public boolean isStored(int group) {
     return raft.getStoredGroupIds().contains(Groups.getName(group));
   }
 
-  List<ReplicaStatus> listStatuses() {
+  public List<ReplicaStatus> listStatuses() {
     return entries.values().stream().map(Entry::getStatus).toList();
   }
 
@@ -107,7 +107,7 @@ final class ReplicaSet implements AutoCloseable {
     return raft.hasDamagedSegment() ? "A damaged segment of the log is being replaced" : null;
   }
 
-  boolean isDiskHung() {
+  public boolean isDiskHung() {
     return raft.getSyncTime().compareTo(MAX_SYNC_TIME) > 0;
   }
 
@@ -129,7 +129,7 @@ final class ReplicaSet implements AutoCloseable {
   }
 
   /** Opens what is placed or stored here, rebuilds what is corrupt, and deletes what has moved. */
-  void reconcileReplicas(ClusterMetadata metadata, List<Integer> groups, ClusterView view)
+  public void reconcileReplicas(ClusterMetadata metadata, List<Integer> groups, ClusterView view)
       throws IOException {
     Set<String> storedNames = raft.getStoredGroupIds();
     List<Runnable> openings = new ArrayList<>();
@@ -168,7 +168,7 @@ final class ReplicaSet implements AutoCloseable {
    * Returns the applied index of a closed replica's database if that is intact and beyond {@code
    * logIndex}, and otherwise 0.
    */
-  long readStateIndexBeyond(int group, long logIndex) throws IOException {
+  public long readStateIndexBeyond(int group, long logIndex) throws IOException {
     Replica replica = new Entry(group).replica;
     try {
       replica.openState();
@@ -186,14 +186,14 @@ final class ReplicaSet implements AutoCloseable {
   }
 
   /** Gives up the log of a closed replica, and sets its database and snapshots aside. */
-  void discardClosedReplica(int group) throws IOException {
+  public void discardClosedReplica(int group) throws IOException {
     var entry = new Entry(group);
     entry.replica.removeState(/* corrupt= */ true);
     raft.discardLog(entry.name);
   }
 
   /** Opens {@code groups} with only the replicas of {@code metadata} as their voters. */
-  void forceReplicas(ClusterMetadata metadata, List<Integer> groups) {
+  public void forceReplicas(ClusterMetadata metadata, List<Integer> groups) {
     List<Runnable> openings = new ArrayList<>();
     for (int group : groups) {
       List<String> voterIds = Groups.getPlacement(metadata, group).getReplicaIdsList();

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * Slowly reads all stored state, so that damage is found while the other replicas can repair it.
  * Each node verifies its own table files, and each leader compares its partition's replicas.
  */
-final class Scrubber implements AutoCloseable {
+public final class Scrubber implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
   private static final Duration MIN_PAUSE = Duration.ofSeconds(15);
   private static final Duration MAX_PAUSE = Duration.ofDays(1);
@@ -43,12 +43,12 @@ final class Scrubber implements AutoCloseable {
   private final CountDownLatch closed = new CountDownLatch(1);
   private volatile long finishedAtMs;
 
-  Scrubber(String nodeId, PeerNetwork network, ReplicaSet replicas) {
+  public Scrubber(String nodeId, PeerNetwork network, ReplicaSet replicas) {
     this.replicas = replicas;
     comparison = new ReplicaComparison(nodeId, network, replicas);
   }
 
-  void start() {
+  public void start() {
     Thread.Builder threads = Thread.ofPlatform().name("scrub-", 1).daemon();
     threads.start(
         () ->

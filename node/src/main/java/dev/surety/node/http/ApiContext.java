@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What the routes of one server share. Its futures fail with an ApiException on an error. */
-record ApiContext(
+public record ApiContext(
     ApiBackend backend,
     ApiOptions.Capacity capacity,
     Authenticator authenticator,
@@ -27,7 +27,7 @@ record ApiContext(
     PageReader pages) {
   private static final Logger AUDIT = LoggerFactory.getLogger("dev.surety.audit");
 
-  ApiContext(ApiBackend backend, ApiOptions.Capacity capacity) {
+  public ApiContext(ApiBackend backend, ApiOptions.Capacity capacity) {
     this(
         backend,
         capacity,
@@ -40,11 +40,11 @@ record ApiContext(
         new PageReader(backend.router()));
   }
 
-  CompletableFuture<PartitionResponse> runRequest(PartitionRequest request) {
+  public CompletableFuture<PartitionResponse> runRequest(PartitionRequest request) {
     return backend.router().routeRequest(request).thenApply(ApiContext::checkResponse);
   }
 
-  CompletableFuture<ClusterMetadata> submitCommand(
+  public CompletableFuture<ClusterMetadata> submitCommand(
       Exchange exchange, MetadataCommand.Builder command) {
     return auditChange(
         exchange,
@@ -52,13 +52,13 @@ record ApiContext(
   }
 
   /** Logs who made {@code change}, because it belongs to no stream that could record it. */
-  CompletableFuture<ClusterMetadata> auditChange(
+  public CompletableFuture<ClusterMetadata> auditChange(
       Exchange exchange, CompletableFuture<MetadataResponse> change) {
     return auditCompletion(exchange, change.thenApply(ApiContext::requireMetadata));
   }
 
   /** Completes once every partition has answered without an error. */
-  CompletableFuture<List<PartitionResponse>> requestAllPartitions(
+  public CompletableFuture<List<PartitionResponse>> requestAllPartitions(
       ClusterMetadata metadata, PartitionRequest request) {
     List<CompletableFuture<PartitionResponse>> responses =
         IntStream.range(0, metadata.getPartitionsCount())
@@ -69,7 +69,7 @@ record ApiContext(
         .thenApply(_ -> responses.stream().map(CompletableFuture::join).toList());
   }
 
-  <T> CompletableFuture<T> auditCompletion(Exchange exchange, CompletableFuture<T> change) {
+  public <T> CompletableFuture<T> auditCompletion(Exchange exchange, CompletableFuture<T> change) {
     HttpRequest request = exchange.getRequest();
     String operator = exchange.getPrincipal().name();
     return change.thenApply(
@@ -80,7 +80,7 @@ record ApiContext(
         });
   }
 
-  CompletableFuture<ClusterMetadata> readCurrentMetadata() {
+  public CompletableFuture<ClusterMetadata> readCurrentMetadata() {
     return backend.metadata().readCurrentMetadata().thenApply(ApiContext::requireMetadata);
   }
 
@@ -92,7 +92,7 @@ record ApiContext(
   }
 
   /** Throws an ApiException until this node has the cluster's metadata. */
-  ClusterMetadata getMetadata() {
+  public ClusterMetadata getMetadata() {
     ClusterMetadata metadata = backend.metadata().getMetadata();
     if (metadata.getVersion() == 0) {
       throw new ApiException(503, "This node does not have the cluster's metadata yet");

@@ -4,25 +4,25 @@ import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.RequestError;
 
 /** A refusal with its HTTP status. A message of the form "field: cause" names the field. */
-final class ApiException extends RuntimeException {
+public final class ApiException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   private final int status;
 
-  ApiException(int status, String detail) {
+  public ApiException(int status, String detail) {
     super(detail, null, false, false);
     this.status = status;
   }
 
-  ApiException(RequestError error) {
+  public ApiException(RequestError error) {
     this(getStatus(error.getCode()), error.getMessage());
   }
 
-  int getStatus() {
+  public int getStatus() {
     return status;
   }
 
-  static int getStatus(ErrorCode code) {
+  public static int getStatus(ErrorCode code) {
     return switch (code) {
       case ERROR_CODE_INVALID -> 400;
       case ERROR_CODE_FORBIDDEN -> 403;

@@ -3,6 +3,7 @@ package dev.surety.node.http;
 import dev.surety.core.memory.HeapShare;
 import dev.surety.node.ProcessLimits;
 import dev.surety.node.auth.TokenFile;
+import dev.surety.node.server.ApiServer;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;

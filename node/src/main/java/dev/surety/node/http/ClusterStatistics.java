@@ -21,14 +21,14 @@ import java.util.stream.LongStream;
  *
  * @param partitions by index, without those that did not answer in time
  */
-record ClusterStatistics(int partitionCount, Map<Integer, PartitionStatistics> partitions) {
+public record ClusterStatistics(int partitionCount, Map<Integer, PartitionStatistics> partitions) {
   private static final long TIMEOUT_MS = 2000;
   private static final PartitionRequest REQUEST =
       PartitionRequest.newBuilder()
           .setGetStatistics(GetStatisticsRequest.getDefaultInstance())
           .build();
 
-  static CompletableFuture<ClusterStatistics> collectStatistics(ApiContext api) {
+  public static CompletableFuture<ClusterStatistics> collectStatistics(ApiContext api) {
     int partitionCount = api.backend().router().getPartitionCount();
     List<CompletableFuture<PartitionResponse>> responses =
         IntStream.range(0, partitionCount)
@@ -49,7 +49,7 @@ record ClusterStatistics(int partitionCount, Map<Integer, PartitionStatistics> p
             });
   }
 
-  List<Integer> listMissingPartitions() {
+  public List<Integer> listMissingPartitions() {
     return IntStream.range(0, partitionCount)
         .filter(index -> !partitions.containsKey(index))
         .boxed()
@@ -57,16 +57,16 @@ record ClusterStatistics(int partitionCount, Map<Integer, PartitionStatistics> p
   }
 
   /** Every partition answered, and each leader has read its indexes. */
-  boolean isComplete() {
+  public boolean isComplete() {
     return partitions.size() == partitionCount
         && partitions.values().stream().allMatch(PartitionStatistics::getRecovered);
   }
 
-  long sumPartitions(ToLongFunction<PartitionStatistics> figure) {
+  public long sumPartitions(ToLongFunction<PartitionStatistics> figure) {
     return partitions.values().stream().mapToLong(figure).sum();
   }
 
-  long getOldestOpenAgeMs(String provider) {
+  public long getOldestOpenAgeMs(String provider) {
     return partitions.values().stream()
         .mapToLong(
             partition ->
@@ -78,7 +78,8 @@ record ClusterStatistics(int partitionCount, Map<Integer, PartitionStatistics> p
   }
 
   /** Returns the figure of each partition. */
-  LongStream listProcessorFigures(String processorId, ToLongFunction<ProcessorStatistics> figure) {
+  public LongStream listProcessorFigures(
+      String processorId, ToLongFunction<ProcessorStatistics> figure) {
     return partitions.values().stream()
         .map(
             partition ->
@@ -87,11 +88,11 @@ record ClusterStatistics(int partitionCount, Map<Integer, PartitionStatistics> p
         .mapToLong(figure);
   }
 
-  long getLagMs(String processorId) {
+  public long getLagMs(String processorId) {
     return listProcessorFigures(processorId, ProcessorStatistics::getLagMs).max().orElse(0);
   }
 
-  long sumProvider(String provider, ToLongFunction<ProviderStatistics> figure) {
+  public long sumProvider(String provider, ToLongFunction<ProviderStatistics> figure) {
     return sumPartitions(
         partition ->
             figure.applyAsLong(

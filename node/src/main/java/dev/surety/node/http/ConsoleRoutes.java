@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Serves the web console's files. They hold no data: the page asks for a token and calls the API.
  */
-final class ConsoleRoutes {
+public final class ConsoleRoutes {
   private static final Pattern FILE_NAME = Pattern.compile("[a-z-]{1,40}\\.(html|js|css|svg)");
   private static final Map<String, String> MEDIA_TYPES =
       Map.of(
@@ -27,7 +27,7 @@ final class ConsoleRoutes {
 
   private final Map<String, byte[]> files = new ConcurrentHashMap<>();
 
-  List<Route> listRoutes() {
+  public List<Route> listRoutes() {
     return List.of(
         Route.get("/console", Route.Access.PUBLIC, exchange -> sendFile(exchange, "index.html")),
         Route.get("/console/", Route.Access.PUBLIC, exchange -> sendFile(exchange, "index.html")),

@@ -6,10 +6,10 @@ import dev.surety.node.http.event.Refusals;
 import java.util.List;
 
 /** Parses the names by which users see protobuf enum values. */
-final class EnumNames {
+public final class EnumNames {
   private EnumNames() {}
 
-  static <E extends Enum<E> & ProtocolMessageEnum> E parseName(
+  public static <E extends Enum<E> & ProtocolMessageEnum> E parseName(
       String field, String name, List<E> values) {
     List<String> names = values.stream().map(WireNames::getName).toList();
     int index = names.indexOf(name);

@@ -29,11 +29,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One request and its response. Every method runs on the connection's event loop. */
-final class Exchange {
+public final class Exchange {
   /** Larger bodies are processed off the event loop. */
-  static final int LARGE_BODY_BYTES = 128 << 10;
+  public static final int LARGE_BODY_BYTES = 128 << 10;
 
-  static final Executor BACKGROUND = ForkJoinPool.commonPool();
+  public static final Executor BACKGROUND = ForkJoinPool.commonPool();
 
   /** What a request costs apart from its body. It bounds the number of requests in flight. */
   private static final int OVERHEAD_BYTES = 2048;
@@ -63,20 +63,20 @@ final class Exchange {
     this.recorder = recorder;
   }
 
-  HttpRequest getRequest() {
+  public HttpRequest getRequest() {
     return request;
   }
 
-  HttpConnection getConnection() {
+  public HttpConnection getConnection() {
     return connection;
   }
 
-  EventLoop getEventLoop() {
+  public EventLoop getEventLoop() {
     return connection.getChannel().eventLoop();
   }
 
   /** Adds a header to the response. */
-  Exchange addHeader(String name, String value) {
+  public Exchange addHeader(String name, String value) {
     connection.addHeader(name, value);
     return this;
   }
@@ -86,7 +86,7 @@ final class Exchange {
     connection.setPhase(Phase.REQUEST);
   }
 
-  Principal getPrincipal() {
+  public Principal getPrincipal() {
     return Objects.requireNonNull(principal, "a public route has no principal");
   }
 
@@ -94,7 +94,7 @@ final class Exchange {
    * Throws an ApiException unless the token is valid in a recent list. It can be revoked while a
    * body arrives, or while this node is stopped, paused or cut off.
    */
-  void requireValidToken() {
+  public void requireValidToken() {
     if (!getPrincipal().isRoot()) {
       if (!api.backend().metadata().isCopyRecent()) {
         throw new ApiException(
@@ -108,7 +108,7 @@ final class Exchange {
   }
 
   /** The metrics count a request with several results by the highest {@code status}. */
-  void recordItemStatus(int status) {
+  public void recordItemStatus(int status) {
     itemStatus = Math.max(itemStatus, status);
   }
 
@@ -117,7 +117,7 @@ final class Exchange {
   }
 
   /** Returns a path or query parameter, or "" if it is absent. */
-  String getParameter(String name) {
+  public String getParameter(String name) {
     return parameters.getOrDefault(name, "");
   }
 
@@ -125,12 +125,12 @@ final class Exchange {
     return parameters.containsKey(name);
   }
 
-  long getLong(String name, long defaultValue, long minimum, long maximum) {
+  public long getLong(String name, long defaultValue, long minimum, long maximum) {
     String text = parameters.get(name);
     return text == null ? defaultValue : parseLong(name, text, minimum, maximum);
   }
 
-  static long parseLong(String name, String text, long minimum, long maximum) {
+  public static long parseLong(String name, String text, long minimum, long maximum) {
     long value;
     try {
       value = Long.parseLong(text);
@@ -146,19 +146,19 @@ final class Exchange {
   }
 
   /** Returns the time after which an operator's command must not be applied, or 0. */
-  long getDeadlineMs() {
+  public long getDeadlineMs() {
     String text = request.headers().get("surety-deadline");
     return text == null ? 0 : parseLong("surety-deadline", text, 1, Long.MAX_VALUE);
   }
 
   /** Returns the stream that the path names, by itself or in an obligation id, or else "". */
-  String getStream() {
+  public String getStream() {
     return parameters.containsKey("obligation")
         ? getObligationId().stream()
         : getParameter("stream");
   }
 
-  ObligationId getObligationId() {
+  public ObligationId getObligationId() {
     String text = getParameter("obligation");
     ObligationId id;
     try {
@@ -198,17 +198,17 @@ final class Exchange {
     reservedBytes += byteCount;
   }
 
-  void readBody(int maxBytes, Consumer<byte[]> onBody) {
+  public void readBody(int maxBytes, Consumer<byte[]> onBody) {
     new BodyReader(this, maxBytes, api.capacity().transferTimeout(), onBody).startReading();
   }
 
   /** Continues on the event loop. A failure, also one of {@code onValue}, is sent as a problem. */
-  <T> void whenComplete(CompletableFuture<T> future, Consumer<T> onValue) {
+  public <T> void whenComplete(CompletableFuture<T> future, Consumer<T> onValue) {
     future.whenComplete(new Continuation<>(onValue));
   }
 
   /** Runs {@code task} on another thread if it is large, since partitions share the event loop. */
-  <T> void computeValue(long byteCount, Supplier<T> task, Consumer<T> onValue) {
+  public <T> void computeValue(long byteCount, Supplier<T> task, Consumer<T> onValue) {
     if (byteCount < LARGE_BODY_BYTES) {
       onValue.accept(task.get());
     } else {
@@ -224,16 +224,16 @@ final class Exchange {
     }
   }
 
-  <T> void sendJson(CompletableFuture<T> future, Json.Fields<T> fields) {
+  public <T> void sendJson(CompletableFuture<T> future, Json.Fields<T> fields) {
     whenComplete(future, value -> sendJson(json -> fields.writeFields(json, value)));
   }
 
-  void sendJson(Json.Content fields) {
+  public void sendJson(Json.Content fields) {
     sendBody(MediaTypes.JSON, Json.renderObject(fields), 0);
   }
 
   /** Sends the answer to a read, whose size is about {@code byteCount}. */
-  void sendPage(long byteCount, Json.Content fields) {
+  public void sendPage(long byteCount, Json.Content fields) {
     if (byteCount < LARGE_BODY_BYTES) {
       sendRenderedPage(Json.renderObject(fields), 0);
       return;
@@ -264,11 +264,11 @@ final class Exchange {
             getEventLoop());
   }
 
-  void sendBody(String contentType, byte[] body) {
+  public void sendBody(String contentType, byte[] body) {
     sendBody(contentType, Unpooled.wrappedBuffer(body), 0);
   }
 
-  void sendBody(String contentType, Buffer body) {
+  public void sendBody(String contentType, Buffer body) {
     sendBody(contentType, body.getBytes());
   }
 
@@ -349,7 +349,7 @@ final class Exchange {
    * Counts {@code byteCount} until the socket has taken {@code write}. Past the budget, closes the
    * connection, because a 429 would deny that the request took effect.
    */
-  void limitUnsentBytes(ChannelFuture write, long byteCount) {
+  public void limitUnsentBytes(ChannelFuture write, long byteCount) {
     if (write.isDone() || byteCount <= UNBUDGETED_OUTPUT_BYTES) {
       return;
     }
@@ -364,7 +364,7 @@ final class Exchange {
    * Closes the connection if the unread output of the token's stream prefix would pass its share,
    * so that both output budgets keep room for others. One response alone always fits.
    */
-  void limitTenantShare(ChannelFuture write, long byteCount) {
+  public void limitTenantShare(ChannelFuture write, long byteCount) {
     Principal owner = principal;
     if (write.isDone() || byteCount <= UNBUDGETED_OUTPUT_BYTES || owner == null) {
       return;
@@ -392,7 +392,7 @@ final class Exchange {
   }
 
   /** Closes the connection unless {@code write} completes within the transfer timeout. */
-  ChannelFuture limitTransferTime(ChannelFuture write) {
+  public ChannelFuture limitTransferTime(ChannelFuture write) {
     if (write.isDone()) {
       return write;
     }
@@ -402,7 +402,7 @@ final class Exchange {
   }
 
   /** Ends the request's accounting. The connection lives on until its token is invalid. */
-  void startSession() {
+  public void startSession() {
     finishRequest(200);
     request.setUri("/").headers().clear(); // No budget counts them any longer.
     connection.setPhase(Phase.SESSION);
@@ -411,11 +411,11 @@ final class Exchange {
     whenClosed(() -> api.authenticator().removeSession(terminate));
   }
 
-  void whenClosed(Runnable onClose) {
+  public void whenClosed(Runnable onClose) {
     connection.getChannel().closeFuture().addListener(ignored -> onClose.run());
   }
 
-  void finishRequest(int status) {
+  public void finishRequest(int status) {
     if (!finished) {
       finished = true;
       api.requestBudget().release(reservedBytes);

@@ -11,12 +11,12 @@ import java.io.UncheckedIOException;
 import java.time.Instant;
 
 /** Writes responses without a tree. A field without a value is written as null. */
-final class Json {
-  interface Content {
+public final class Json {
+  public interface Content {
     void writeTo(JsonGenerator json) throws IOException;
   }
 
-  interface Fields<T> {
+  public interface Fields<T> {
     void writeFields(JsonGenerator json, T item) throws IOException;
   }
 
@@ -33,7 +33,7 @@ final class Json {
         });
   }
 
-  static ByteBuf renderContent(Content content) {
+  public static ByteBuf renderContent(Content content) {
     ByteBuf bytes = Unpooled.buffer(128);
     OutputStream output = new ByteBufOutputStream(bytes);
     try (JsonGenerator json = FACTORY.createGenerator(output)) {
@@ -44,7 +44,7 @@ final class Json {
     return bytes;
   }
 
-  static <T> void writeObjects(
+  public static <T> void writeObjects(
       JsonGenerator json, String field, Iterable<T> items, Fields<T> fields) throws IOException {
     json.writeArrayFieldStart(field);
     for (T item : items) {
@@ -55,7 +55,7 @@ final class Json {
     json.writeEndArray();
   }
 
-  static <T> void writeObject(
+  public static <T> void writeObject(
       JsonGenerator json, String field, boolean present, T item, Fields<T> fields)
       throws IOException {
     if (present) {
@@ -67,7 +67,7 @@ final class Json {
     }
   }
 
-  static void writeStrings(JsonGenerator json, String field, Iterable<String> values)
+  public static void writeStrings(JsonGenerator json, String field, Iterable<String> values)
       throws IOException {
     json.writeArrayFieldStart(field);
     for (String value : values) {
@@ -77,16 +77,16 @@ final class Json {
   }
 
   /** Writes null for an empty {@code value}. */
-  static void writeText(JsonGenerator json, String field, String value) throws IOException {
+  public static void writeText(JsonGenerator json, String field, String value) throws IOException {
     json.writeStringField(field, value.isEmpty() ? null : value);
   }
 
   /** Writes null for a {@code timeMs} of zero, which is how protobuf reads an absent time. */
-  static void writeTime(JsonGenerator json, String field, long timeMs) throws IOException {
+  public static void writeTime(JsonGenerator json, String field, long timeMs) throws IOException {
     json.writeStringField(field, timeMs == 0 ? null : Instant.ofEpochMilli(timeMs).toString());
   }
 
-  static void writeNumber(JsonGenerator json, String field, boolean present, long value)
+  public static void writeNumber(JsonGenerator json, String field, boolean present, long value)
       throws IOException {
     if (present) {
       json.writeNumberField(field, value);

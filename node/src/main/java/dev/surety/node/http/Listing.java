@@ -14,9 +14,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Fills one page of a listing, from one stream's partition or from all partitions in turn. */
-final class Listing<T extends Message> {
+public final class Listing<T extends Message> {
   /** One kind of item. */
-  interface Source<T> extends Json.Fields<T> {
+  public interface Source<T> extends Json.Fields<T> {
     /** Returns the name of the response's array. */
     String getField();
 
@@ -44,11 +44,11 @@ final class Listing<T extends Message> {
     }
   }
 
-  static final int DEFAULT_PAGE_SIZE = 100;
-  static final int MAX_PAGE_BYTES = 4 << 20;
+  public static final int DEFAULT_PAGE_SIZE = 100;
+  public static final int MAX_PAGE_BYTES = 4 << 20;
 
   /** Scans that did not reach the end of their partition. Bounds the work of a sparse filter. */
-  static final int MAX_CONTINUATION_COUNT = 32;
+  public static final int MAX_CONTINUATION_COUNT = 32;
 
   /** What an item's JSON takes beyond its serialized size. */
   private static final long ITEM_BYTES = 1024;
@@ -68,7 +68,7 @@ final class Listing<T extends Message> {
   /** Whether a partition has answered a mutating request of this page. */
   private boolean mutated;
 
-  Listing(ApiContext api, Exchange exchange, Source<T> source) {
+  public Listing(ApiContext api, Exchange exchange, Source<T> source) {
     this.api = api;
     this.exchange = exchange;
     this.source = source;
@@ -89,7 +89,7 @@ final class Listing<T extends Message> {
   }
 
   /** Returns the longer of the request's {@code prefix} and its token's stream prefix. */
-  static String getStreamPrefix(Exchange exchange) {
+  public static String getStreamPrefix(Exchange exchange) {
     String requested = exchange.getParameter("prefix");
     String permitted = exchange.getPrincipal().streamPrefix();
     if (permitted.startsWith(requested)) {
@@ -104,7 +104,7 @@ final class Listing<T extends Message> {
     return requested;
   }
 
-  void fillPage() {
+  public void fillPage() {
     if (position.partition() >= endPartition
         || items.size() >= limit
         || byteCount >= MAX_PAGE_BYTES

@@ -11,10 +11,10 @@ import org.yaml.snakeyaml.Yaml;
 import org.yaml.snakeyaml.constructor.SafeConstructor;
 
 /** Serves the resource openapi.yaml as JSON. */
-final class OpenApiRoute {
+public final class OpenApiRoute {
   private OpenApiRoute() {}
 
-  static Route createRoute() {
+  public static Route createRoute() {
     return Route.get(
         "/openapi.json",
         Route.Access.ANY_TOKEN,

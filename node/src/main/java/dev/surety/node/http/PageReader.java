@@ -20,8 +20,8 @@ import java.util.concurrent.CompletableFuture;
  * Runs the reads whose response may be large. Small and large ones have separate limiters, so that
  * a small one never waits in the queue of the large. Its futures fail with an ApiException.
  */
-final class PageReader {
-  static final int SMALL_PAGE_BYTES = 32 << 10;
+public final class PageReader {
+  public static final int SMALL_PAGE_BYTES = 32 << 10;
 
   /** The heap that a parsed state entry takes beyond its serialized size. */
   private static final long STATE_ENTRY_OVERHEAD_BYTES = 128;
@@ -46,7 +46,7 @@ final class PageReader {
   }
 
   /** Reads a small page first, because a page's size is unknown until it is read. */
-  CompletableFuture<ReadResponse> readRecords(String stream, long fromOffset, int limit) {
+  public CompletableFuture<ReadResponse> readRecords(String stream, long fromOffset, int limit) {
     return readItem(createRead(stream, fromOffset, limit, SMALL_PAGE_BYTES))
         .thenApply(PartitionResponse::getRead)
         .thenCompose(
@@ -58,13 +58,14 @@ final class PageReader {
   }
 
   /** Returns the same as {@link #readRecords}, for a caller that expects a large page. */
-  CompletableFuture<ReadResponse> readLargeRecords(String stream, long fromOffset, int limit) {
+  public CompletableFuture<ReadResponse> readLargeRecords(
+      String stream, long fromOffset, int limit) {
     return readPage(getPartition(stream), createRead(stream, fromOffset, limit, 0))
         .thenApply(PartitionResponse::getRead);
   }
 
   /** Reads the checkpoint first, which has a small state itself and the size of a large one. */
-  CompletableFuture<List<StateEntry>> readState(String stream, String processorId) {
+  public CompletableFuture<List<StateEntry>> readState(String stream, String processorId) {
     return readItem(createGetStream(stream, ""))
         .thenCompose(
             response ->
@@ -76,11 +77,11 @@ final class PageReader {
   }
 
   /** Runs a request that reads a few keys. */
-  CompletableFuture<PartitionResponse> readItem(PartitionRequest request) {
+  public CompletableFuture<PartitionResponse> readItem(PartitionRequest request) {
     return runRead(smallReads, getPartition(request.getStream()), request, SMALL_PAGE_BYTES);
   }
 
-  CompletableFuture<PartitionResponse> readPage(int partition, PartitionRequest request) {
+  public CompletableFuture<PartitionResponse> readPage(int partition, PartitionRequest request) {
     return runRead(largeReads, partition, request, Responses.MAX_PAGE_BYTES);
   }
 

@@ -18,11 +18,11 @@ import javax.crypto.spec.SecretKeySpec;
  * Where a listing continues. Its text form is encrypted, because {@code key} can name a stream that
  * the client may not see, and authenticated, so that no client can choose a storage key.
  */
-record PageToken(int partition, ByteString key) {
+public record PageToken(int partition, ByteString key) {
   private static final int NONCE_BYTES = 12;
 
   /** {@code listingKey} is secret from limited tokens, and differs between listings. */
-  String encodeToken(String listingKey) {
+  public String encodeToken(String listingKey) {
     ByteBuffer content = ByteBuffer.allocate(Integer.BYTES + key.size()).putInt(partition);
     key.copyTo(content);
     byte[] nonce = Secrets.generateBytes(NONCE_BYTES);
@@ -36,14 +36,14 @@ record PageToken(int partition, ByteString key) {
     }
   }
 
-  static PageToken parseToken(String listingKey, String text) {
+  public static PageToken parseToken(String listingKey, String text) {
     return decodeToken(listingKey, text)
         .orElseThrow(
             () ->
                 Refusals.createUnexpected("page_token", "a next_page_token of this listing", text));
   }
 
-  static Optional<PageToken> decodeToken(String listingKey, String text) {
+  public static Optional<PageToken> decodeToken(String listingKey, String text) {
     try {
       byte[] token = Base64.getUrlDecoder().decode(text.getBytes(UTF_8));
       ByteBuffer content =

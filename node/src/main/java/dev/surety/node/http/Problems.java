@@ -11,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Sends failures as RFC 9457 problem documents. */
-final class Problems {
+public final class Problems {
   private static final Logger LOG = LoggerFactory.getLogger(Problems.class);
   private static final Pattern FIELD = Pattern.compile("([a-z][\\w\\[\\]. -]{0,80}): ");
   private static final Pattern LIMIT = Pattern.compile("the limit is (\\d{1,18})");
@@ -31,7 +31,7 @@ final class Problems {
         renderProblem(status, String.valueOf(problem.getMessage())));
   }
 
-  static ApiException toApiException(Throwable failure) {
+  public static ApiException toApiException(Throwable failure) {
     if (failure instanceof CompletionException && failure.getCause() != null) {
       return toApiException(failure.getCause());
     } else if (failure instanceof ApiException problem) {

@@ -6,10 +6,10 @@ import java.time.DateTimeException;
 import java.time.OffsetDateTime;
 
 /** Parses the query parameters that several routes share. */
-final class QueryParameters {
+public final class QueryParameters {
   private QueryParameters() {}
 
-  static boolean parseFlag(Exchange exchange, String name) {
+  public static boolean parseFlag(Exchange exchange, String name) {
     String text = getNonEmpty(exchange, name);
     if (!text.isEmpty() && !text.equals("true") && !text.equals("false")) {
       throw Refusals.createUnexpected(name, "true or false", text);
@@ -18,7 +18,7 @@ final class QueryParameters {
   }
 
   /** Returns "" if the parameter is absent. An empty value must not silently widen an action. */
-  static String getNonEmpty(Exchange exchange, String name) {
+  public static String getNonEmpty(Exchange exchange, String name) {
     String text = exchange.getParameter(name);
     if (text.isEmpty() && exchange.hasParameter(name)) {
       throw Refusals.createInvalid(name, "must not be empty");
@@ -26,7 +26,7 @@ final class QueryParameters {
     return text;
   }
 
-  static Selector.Builder parseSelector(Exchange exchange) {
+  public static Selector.Builder parseSelector(Exchange exchange) {
     Selector.Builder selector =
         Selector.newBuilder()
             .setProcessorId(exchange.getParameter("processor"))
@@ -45,7 +45,7 @@ final class QueryParameters {
   }
 
   /** Rounds up, because records are dated in whole milliseconds. */
-  static long parseTimeMs(Exchange exchange, String parameter, long defaultMs) {
+  public static long parseTimeMs(Exchange exchange, String parameter, long defaultMs) {
     String text = exchange.getParameter(parameter);
     if (text.isEmpty()) {
       return defaultMs;

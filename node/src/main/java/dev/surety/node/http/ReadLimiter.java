@@ -20,7 +20,7 @@ import java.util.function.Supplier;
  * appends wait for the same thread. Waiting reads start in round-robin order of partitions, and of
  * streams within one. The last read to start may exceed a limit. Thread-safe.
  */
-final class ReadLimiter {
+public final class ReadLimiter {
   static final int MAX_WAITING_COUNT = 32_768;
 
   private record Read(

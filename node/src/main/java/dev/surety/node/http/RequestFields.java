@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** The JSON object in the body of an operator's request. An empty body has no field. */
-final class RequestFields {
+public final class RequestFields {
   private static final int MAX_BODY_BYTES = 2 * Limits.MAX_RESULT_BYTES;
 
   private final Map<String, ByteString> values = new HashMap<>();
@@ -23,28 +23,29 @@ final class RequestFields {
   private RequestFields() {}
 
   /** Refuses a field that is not one of {@code names}. A null value is the same as none. */
-  static void readFields(Exchange exchange, List<String> names, Consumer<RequestFields> onFields) {
+  public static void readFields(
+      Exchange exchange, List<String> names, Consumer<RequestFields> onFields) {
     exchange.readBody(MAX_BODY_BYTES, body -> onFields.accept(parseFields("body", body, names)));
   }
 
-  static RequestFields parseFields(String field, byte[] body, List<String> names) {
+  public static RequestFields parseFields(String field, byte[] body, List<String> names) {
     var fields = new RequestFields();
     return body.length == 0
         ? fields
         : JsonInput.readDocument(field, body, input -> fields.readObject(field, input, names));
   }
 
-  boolean hasField(String name) {
+  public boolean hasField(String name) {
     return !getJson(name).isEmpty();
   }
 
   /** Returns the value's JSON text, which is empty if the field is absent. */
-  ByteString getJson(String name) {
+  public ByteString getJson(String name) {
     return values.getOrDefault(name, ByteString.EMPTY);
   }
 
   /** Returns "" if the field is absent. */
-  String getText(String name) {
+  public String getText(String name) {
     String text = hasField(name) ? readField(name, in -> readString(name, in.getParser())) : "";
     if (text.length() > Limits.MAX_MESSAGE_LENGTH) {
       throw Refusals.createTooLarge(name, Limits.MAX_MESSAGE_LENGTH, "characters");
@@ -53,7 +54,7 @@ final class RequestFields {
   }
 
   /** Returns a name within the limits of names, or "" if the field is absent. */
-  String getName(String name) {
+  public String getName(String name) {
     String text = getText(name);
     if (hasField(name)) {
       InputValidator.validateName(name, text);
@@ -61,14 +62,14 @@ final class RequestFields {
     return text;
   }
 
-  long getLong(String name, long minimum, long maximum) {
+  public long getLong(String name, long minimum, long maximum) {
     if (!hasField(name)) {
       throw Refusals.createInvalid(name, "is required");
     }
     return Exchange.parseLong(name, getJson(name).toStringUtf8(), minimum, maximum);
   }
 
-  List<String> getStrings(String name) {
+  public List<String> getStrings(String name) {
     if (!hasField(name)) {
       return List.of();
     }

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
 /** Times requests by route template and status, so that no client's text becomes a label. */
-final class RequestMetrics {
+public final class RequestMetrics {
   interface Recorder {
     void recordRequest(int status, long durationNs);
   }
@@ -21,7 +21,7 @@ final class RequestMetrics {
 
   private final MeterRegistry registry;
 
-  RequestMetrics(MeterRegistry registry) {
+  public RequestMetrics(MeterRegistry registry) {
     this.registry = registry;
   }
 

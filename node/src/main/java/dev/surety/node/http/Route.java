@@ -13,13 +13,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param queryNames the query parameters that are accepted
  */
-record Route(
+public record Route(
     HttpMethod method,
     String template,
     Access access,
     List<String> queryNames,
     Consumer<Exchange> handler) {
-  enum Access {
+  public enum Access {
     PUBLIC(null, true),
     ANY_TOKEN(null, true),
     APPEND(TokenScope.TOKEN_SCOPE_APPEND, false),
@@ -40,19 +40,21 @@ record Route(
     }
   }
 
-  static Route get(String template, Access access, Consumer<Exchange> handler, String... query) {
+  public static Route get(
+      String template, Access access, Consumer<Exchange> handler, String... query) {
     return new Route(HttpMethod.GET, template, access, List.of(query), handler);
   }
 
-  static Route post(String template, Access access, Consumer<Exchange> handler, String... query) {
+  public static Route post(
+      String template, Access access, Consumer<Exchange> handler, String... query) {
     return new Route(HttpMethod.POST, template, access, List.of(query), handler);
   }
 
-  static Route put(String template, Access access, Consumer<Exchange> handler) {
+  public static Route put(String template, Access access, Consumer<Exchange> handler) {
     return new Route(HttpMethod.PUT, template, access, List.of(), handler);
   }
 
-  static Route delete(String template, Access access, Consumer<Exchange> handler) {
+  public static Route delete(String template, Access access, Consumer<Exchange> handler) {
     return new Route(HttpMethod.DELETE, template, access, List.of(), handler);
   }
 }

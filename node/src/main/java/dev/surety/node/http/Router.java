@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Authorizes a request and calls its route. The raw path is split before it is decoded, and is
  * never normalized, so any text can be a stream name.
  */
-final class Router implements RequestHandler {
+public final class Router implements RequestHandler {
   private static final String BEARER = "Bearer ";
   private static final Pattern URL_ORIGIN = Pattern.compile("^\\w+://[^/]*/?");
 
@@ -62,7 +62,7 @@ final class Router implements RequestHandler {
   private final List<Entry> entries;
   private final RequestMetrics.Recorder unmatchedRecorder;
 
-  Router(ApiContext api, List<Route> routes, RequestMetrics metrics) {
+  public Router(ApiContext api, List<Route> routes, RequestMetrics metrics) {
     this.api = api;
     entries =
         routes.stream()
@@ -197,7 +197,7 @@ final class Router implements RequestHandler {
     }
   }
 
-  static ApiException createPrefixRefusal(Principal principal) {
+  public static ApiException createPrefixRefusal(Principal principal) {
     return new ApiException(
         403,
         "authorization: token \"%s\" is limited to streams with the prefix \"%s\""

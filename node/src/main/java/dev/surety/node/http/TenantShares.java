@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Keeps the tokens of one stream prefix from taking all of a node's limit. Thread-safe. */
-final class TenantShares {
+public final class TenantShares {
   private final String name;
   private final long maxShare;
   private final Map<String, Long> usedByPrefix = new ConcurrentHashMap<>();
@@ -14,13 +14,13 @@ final class TenantShares {
    * @param name of the resource, in a refusal
    * @param limit of the whole node
    */
-  TenantShares(String name, long limit) {
+  public TenantShares(String name, long limit) {
     this.name = name;
     maxShare = limit - limit / 4;
   }
 
   /** Throws an ApiException past the share. A token without a prefix has no share. */
-  void reserveAmount(Principal principal, long amount) {
+  public void reserveAmount(Principal principal, long amount) {
     if (!tryReserve(principal, amount)) {
       throw new ApiException(
           429, "%s: the limit is %d for one stream prefix on one node".formatted(name, maxShare));
@@ -41,7 +41,7 @@ final class TenantShares {
     return maxShare;
   }
 
-  void releaseAmount(Principal principal, long amount) {
+  public void releaseAmount(Principal principal, long amount) {
     if (!principal.streamPrefix().isEmpty()) {
       usedByPrefix.computeIfPresent(
           principal.streamPrefix(), (_, used) -> used == amount ? null : used - amount);

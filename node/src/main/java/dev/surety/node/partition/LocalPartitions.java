@@ -1,8 +1,8 @@
 package dev.surety.node.partition;
 
-import dev.surety.core.Partition;
-import dev.surety.core.PartitionSettings;
+import dev.surety.core.leader.PartitionSettings;
 import dev.surety.core.memory.PartitionMemory;
+import dev.surety.core.partition.Partition;
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.LocalProcess;
 import dev.surety.core.port.PartitionPorts;

@@ -2,8 +2,8 @@ package dev.surety.node.partition;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.surety.core.Partition;
 import dev.surety.core.memory.PartitionMemory;
+import dev.surety.core.partition.Partition;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.node.ScrubbedReplica;
 import dev.surety.node.storage.CorruptStateException;

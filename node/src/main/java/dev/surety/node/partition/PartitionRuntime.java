@@ -1,7 +1,7 @@
 package dev.surety.node.partition;
 
-import dev.surety.core.Partition;
-import dev.surety.core.PartitionSettings;
+import dev.surety.core.leader.PartitionSettings;
+import dev.surety.core.partition.Partition;
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.PartitionPorts;
 import dev.surety.core.query.Responses;

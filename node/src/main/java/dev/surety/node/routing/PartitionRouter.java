@@ -3,7 +3,7 @@ package dev.surety.node.routing;
 import dev.surety.core.memory.HeapShare;
 import dev.surety.core.port.Clock;
 import dev.surety.core.query.Responses;
-import dev.surety.core.state.OffsetConflicts;
+import dev.surety.core.stream.OffsetConflicts;
 import dev.surety.node.Messages;
 import dev.surety.node.PeerServices;
 import dev.surety.node.ProcessLimits;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.surety.node.server.ApiServer;
 import dev.surety.protocol.ObligationId;
 import java.net.Socket;
 import java.net.http.HttpRequest.BodyPublishers;

@@ -3,6 +3,7 @@ package dev.surety.node.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.node.TestCertificate;
+import dev.surety.node.http.cluster.CertificateMetrics;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -3,6 +3,7 @@ package dev.surety.node.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.node.server.ApiServer;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.RequestError;

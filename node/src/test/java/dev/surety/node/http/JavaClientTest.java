@@ -12,6 +12,7 @@ import dev.surety.client.StreamRecord;
 import dev.surety.client.SuretyClient;
 import dev.surety.client.SuretyException;
 import dev.surety.client.Tail;
+import dev.surety.node.server.ApiServer;
 import dev.surety.protocol.RequestChecksum;
 import java.math.BigDecimal;
 import java.net.InetAddress;

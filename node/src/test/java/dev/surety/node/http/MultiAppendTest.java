@@ -7,6 +7,7 @@ import dev.surety.client.NewEvent;
 import dev.surety.client.StreamRecord;
 import dev.surety.client.SuretyClient;
 import dev.surety.client.SuretyException;
+import dev.surety.node.server.ApiServer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

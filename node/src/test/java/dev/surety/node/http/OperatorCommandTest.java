@@ -10,6 +10,7 @@ import dev.surety.client.Selection;
 import dev.surety.client.SuretyClient;
 import dev.surety.client.SuretyException;
 import dev.surety.core.query.Responses;
+import dev.surety.node.server.ApiServer;
 import dev.surety.protocol.BulkItem;
 import dev.surety.protocol.BulkPage;
 import dev.surety.protocol.ErrorCode;

@@ -2,6 +2,7 @@ package dev.surety.node.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.node.server.ApiServer;
 import dev.surety.protocol.PartitionResponse;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.surety.core.memory.HeapShare;
 import dev.surety.node.ProcessLimits;
 import dev.surety.node.http.event.JsonInput;
+import dev.surety.node.server.ApiServer;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.ListFailuresRequest;

@@ -3,6 +3,7 @@ package dev.surety.node.http;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.surety.node.TestCertificate;
+import dev.surety.node.server.ApiServer;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;

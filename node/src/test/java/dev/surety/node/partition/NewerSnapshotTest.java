@@ -3,11 +3,11 @@ package dev.surety.node.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.surety.core.PartitionSettings;
+import dev.surety.core.leader.PartitionSettings;
 import dev.surety.core.port.LocalProcess;
 import dev.surety.core.port.PartitionPorts;
 import dev.surety.node.Replica;
-import dev.surety.node.SystemClock;
+import dev.surety.node.server.SystemClock;
 import dev.surety.node.storage.RocksResources;
 import dev.surety.node.storage.RocksStore;
 import dev.surety.protocol.FeatureVersions;

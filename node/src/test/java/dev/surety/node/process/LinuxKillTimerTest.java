@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.surety.node.SystemClock;
+import dev.surety.node.server.SystemClock;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.surety.node.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.surety.core.PartitionSettings;
+import dev.surety.core.leader.PartitionSettings;
 import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.port.WorkerLink;
 import dev.surety.node.WorkerRegistry;

@@ -1,10 +1,10 @@
 package dev.surety.simulation.cluster;
 
+import dev.surety.core.apply.StateMachine;
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.port.ProviderCall;
 import dev.surety.core.state.PartitionState;
-import dev.surety.core.state.StateMachine;
 import dev.surety.core.state.StateObserver;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.store.MemoryStore;

@@ -1,6 +1,6 @@
 package dev.surety.simulation.cluster;
 
-import dev.surety.core.PartitionSettings.BackfillPace;
+import dev.surety.core.leader.PartitionSettings.BackfillPace;
 import dev.surety.core.metadata.MetadataRules;
 import dev.surety.core.metadata.RegistrationPolicy;
 import dev.surety.core.record.RecordEvents;

@@ -1,6 +1,6 @@
 package dev.surety.simulation.cluster;
 
-import dev.surety.core.Partition;
+import dev.surety.core.partition.Partition;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.FlushedChanges;

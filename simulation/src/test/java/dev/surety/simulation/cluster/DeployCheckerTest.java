@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.surety.core.apply.StateMachine;
 import dev.surety.core.state.CommandResult;
-import dev.surety.core.state.StateMachine;
 import dev.surety.core.store.MemoryStore;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;

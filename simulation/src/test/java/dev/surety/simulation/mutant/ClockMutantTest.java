@@ -45,7 +45,7 @@ class ClockMutantTest extends MutantTest {
             Detector.simulate("early (expiry|timer|send)")),
         new Mutant(
             "DATE_BEFORE_CONFIRMATION",
-            "core.Partition",
+            "core.partition.Partition",
             "!ports.clock().isConfirmed()",
             "false",
             Detector.runTest("core.WallClockTest#proposesNothingBeforeTheTimeIsConfirmed")),
@@ -70,7 +70,7 @@ class ClockMutantTest extends MutantTest {
             Detector.runTest("core.WallClockTest#extendsTheLookupRangeAfterAllClocksAreCorrected")),
         new Mutant(
             "DATE_OUTCOME_BEFORE_DEADLINE",
-            "core.state.ObligationWriter",
+            "core.obligation.ObligationWriter",
             "Math.max(stream.nowMs, obligation.getExpiresAtMs())",
             "stream.nowMs",
             Detector.runTest("core.WallClockTest#datesNoOutcomeBeforeTheDeadlineThatCausedIt")));

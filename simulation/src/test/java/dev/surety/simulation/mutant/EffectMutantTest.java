@@ -35,7 +35,7 @@ class EffectMutantTest extends MutantTest {
             Detector.explore(WRONG_RESULT)),
         new Mutant(
             "PASS_HEAD_IN_DOUBT",
-            "core.state.EffectApplier",
+            "core.obligation.EffectApplier",
             "ObligationWriter.updateObligation(stream, offset, result);",
             """
         ObligationWriter.updateObligation(stream, offset, result);
@@ -102,7 +102,7 @@ class EffectMutantTest extends MutantTest {
             Detector.simulate(WRONG_RESULT)),
         new Mutant(
             "REPLACEMENT_STOPS_SENDER",
-            "core.Partition",
+            "core.partition.Partition",
             "ports.process().hasExited().test(sender)",
             "true",
             Detector.simulate(WRONG_RESULT)),

@@ -124,7 +124,7 @@ class ProgressMutantTest extends MutantTest {
             Detector.simulate(WRONG_RESULT)),
         new Mutant(
             "SECRET_VALUE_IS_NOT_PINNED",
-            "core.state.EffectApplier",
+            "core.obligation.EffectApplier",
             "command.getCredentialFingerprint()",
             "0",
             Detector.runTest(

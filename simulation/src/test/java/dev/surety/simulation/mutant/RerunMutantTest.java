@@ -10,43 +10,43 @@ class RerunMutantTest extends MutantTest {
     return List.of(
         new Mutant(
             "RESUBMIT_IGNORES_A_RESTORE",
-            "core.state.OperatorApplier",
+            "core.apply.OperatorApplier",
             "stream.state.mayRepeatForgottenWork(record.getRecoveryCount())",
             "false",
             simulation),
         new Mutant(
             "ONE_VERSION_RERUNS_TWICE",
-            "core.state.RerunRules",
+            "core.rerun.RerunRules",
             "mark.getCompletedVersionsList().contains(version)",
             "false",
             simulation),
         new Mutant(
             "RERUN_IGNORES_RESUBMITTED_COPIES",
-            "core.state.RerunRules",
+            "core.rerun.RerunRules",
             "!recorded.hasResubmittedAsOffset()",
             "true",
             simulation),
         new Mutant(
             "RERUN_IGNORES_A_RESTORE",
-            "core.state.RerunRules",
+            "core.rerun.RerunRules",
             "stream.state.mayRepeatForgottenWork(event.getRecoveryCount())",
             "false",
             simulation),
         new Mutant(
             "REPLACED_OBLIGATION_IS_RESUBMITTED",
-            "core.state.RerunRules",
+            "core.rerun.RerunRules",
             "offset < mark.getReplacedUntilOffset()",
             "false",
             simulation),
         new Mutant(
             "COMMIT_TRUSTS_THE_MARK",
-            "core.state.RerunApplier",
+            "core.rerun.RerunApplier",
             "refusal != null",
             "false",
             simulation),
         new Mutant(
             "OPERATOR_FINDING_IS_PROOF",
-            "core.state.Findings",
+            "core.obligation.OutcomeResolutions",
             "proof != null && deniesEffect(proof)",
             "!isKnownToBeFulfilled(stream, recorded)",
             Detector.runTest("core.BadDeployTest#rerunsOnlyEventsThatProvablyHadNoEffect")),
@@ -58,13 +58,13 @@ class RerunMutantTest extends MutantTest {
             simulation),
         new Mutant(
             "IMPORT_FLAG_IS_LOST",
-            "core.state.AppendApplier",
+            "core.stream.AppendApplier",
             "request.getImported()",
             "false",
             simulation),
         new Mutant(
             "NODE_TRUSTS_THE_WORKER_WITH_IMPORTS",
-            "core.state.CheckpointApplier",
+            "core.processor.CheckpointApplier",
             "source.getImported()",
             "false",
             Detector.runTest(

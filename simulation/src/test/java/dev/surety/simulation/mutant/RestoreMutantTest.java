@@ -31,7 +31,7 @@ class RestoreMutantTest extends MutantTest {
                 "core.ForgottenAttemptTest#recurringTimerRepeatsNoForgottenTickAndThenLosesItsDoubt")),
         new Mutant(
             "CHAINED_EFFECT_GETS_A_NEW_KEY_WINDOW",
-            "core.state.ForgottenRecords",
+            "core.restore.ForgottenRecords",
             ".setForgottenTime(time)",
             "",
             Detector.runTest(
@@ -45,26 +45,26 @@ class RestoreMutantTest extends MutantTest {
                 "core.ForgottenHistoryTest#expiredOrSupersededObligationIsNotSentAfterItsSuccessorMayHaveBeen")),
         new Mutant(
             "BACKLOG_OF_THE_SAME_VERSION_IS_WITHHELD",
-            "core.state.ForgottenVersions",
+            "core.restore.ForgottenVersions",
             "recovered.getSinceCount() > source.getRecoveryCount()",
             "true",
             Detector.simulate("needless withholding")),
         new Mutant(
             "STEP_WITHOUT_A_RACE_IS_WITHHELD",
-            "core.state.ForgottenOrder",
+            "core.restore.ForgottenOrder",
             "return hasPendingWork(processor, offset, source)",
             "return true",
             Detector.simulateBilling("needless withholding")),
         new Mutant(
             "TIMER_THAT_IS_SET_AGAIN_LEAVES_NO_RECORD",
-            "core.state.TimerApplier",
+            "core.processor.TimerApplier",
             "stream.appendRecord(createFiredRecord(",
             "if (!timer.hasForgottenTime()) stream.appendRecord(createFiredRecord(",
             Detector.simulateBilling("billing timer count")),
         new Mutant(
             "RESUBMIT_IGNORES_A_FORGOTTEN_RERUN",
-            "core.state.ForgottenRecords",
-            "Findings.hasDenial(stream, recorded)",
+            "core.restore.ForgottenRecords",
+            "OutcomeResolutions.hasDenial(stream, recorded)",
             "false",
             Detector.runTest(
                 "core.ForgottenRerunTest#resubmitDoesNotRepeatTheEffectOfAForgottenRerun")),

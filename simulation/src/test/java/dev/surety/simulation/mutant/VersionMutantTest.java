@@ -9,13 +9,13 @@ class VersionMutantTest extends MutantTest {
     return List.of(
         new Mutant(
             "CHANGE_SET_BYPASSES_VERSION",
-            "core.follower.DeferredEntries",
+            "core.partition.DeferredEntries",
             "EntryVersions.requireSupported(batch);",
             "",
             Detector.runTest("core.FeatureVersionTest#installsNoChangesOfANewerEntry")),
         new Mutant(
             "APPLY_NEWER_ENTRY",
-            "core.state.StateMachine",
+            "core.apply.StateMachine",
             "EntryVersions.requireSupported(batch);",
             "",
             Detector.runTest("core.FeatureVersionTest#appliesNoCommandOfANewerEntry")),

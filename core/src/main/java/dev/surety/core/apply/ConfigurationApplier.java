@@ -1,0 +1,156 @@
+package dev.surety.core.apply;
+
+import dev.surety.core.processor.Builds;
+import dev.surety.core.restore.ForgottenVersions;
+import dev.surety.core.state.CommandResult;
+import dev.surety.core.state.DeploymentRules;
+import dev.surety.core.state.HeadUpdater;
+import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.ProviderVersions;
+import dev.surety.core.state.StateObserver;
+import dev.surety.core.state.StreamWriter;
+import dev.surety.protocol.AdvanceBackfill;
+import dev.surety.protocol.Backfill;
+import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.Deployments;
+import dev.surety.protocol.PartitionHeader;
+import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.Rule;
+import dev.surety.protocol.SetRunningProcessors;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Applies a new configuration, which is also the registration barrier of its new processors. */
+public final class ConfigurationApplier {
+  private ConfigurationApplier() {}
+
+  public static CommandResult applyConfiguration(
+      PartitionState state, ClusterConfiguration offered, long nowMs) {
+    ClusterConfiguration old = state.getConfiguration();
+    if (!isNewer(offered, old)) {
+      return CommandResult.STALE;
+    }
+    ClusterConfiguration configuration = mergeConfigurations(old, offered);
+    Deployments deployments =
+        DeploymentRules.applyDefinitions(
+            state.getDeployments(),
+            old.getProcessorsList(),
+            configuration.getProcessorsList(),
+            configuration.getRolledBackProcessorsList(),
+            state.isApplying(Rule.ROLLED_BACK_TYPES));
+    PartitionHeader.Builder header = editHeader(state, deployments).setConfiguration(configuration);
+    if (needsBackfill(state, configuration.getProcessorsList(), deployments)
+        || configuration.getRemovedProcessorIdsCount() > old.getRemovedProcessorIdsCount()) {
+      header.setBackfill(Backfill.newBuilder().setConfigurationVersion(offered.getVersion()));
+    }
+    if (offered.getRecoveryCount() > old.getRecoveryCount()) {
+      header.setRecoveredAtMs(nowMs);
+      ProviderVersions.storeRecoveredVersions(state, configuration);
+      // The entry that raises the feature version has the old one, but no old release applies it.
+      if (Rule.RECOVERED_VERSIONS.holdsAt(configuration.getFeatureVersion())) {
+        header.setRecoveredProcessors(ForgottenVersions.recordRecovery(state.getHeader()));
+      }
+    }
+    if (!Rule.RECOVERED_VERSIONS.holdsAt(old.getFeatureVersion())
+        && Rule.RECOVERED_VERSIONS.holdsAt(configuration.getFeatureVersion())) {
+      header.setSecondVersionAtMs(nowMs);
+      if (old.getRecoveryCount() > 0 && !header.hasRecoveredProcessors()) {
+        header.setRecoveredProcessors(ForgottenVersions.recordEarlierRecoveries(state.getHeader()));
+      }
+    }
+    for (ProviderDefinition provider : offered.getProvidersList()) {
+      ProviderVersions.storeVersion(state, provider, offered.getVersion());
+    }
+    state.setHeader(header.build());
+    Builds.addRecordedBuilds(state, old.getBuildsList(), offered.getBuildsList());
+    return CommandResult.APPLIED;
+  }
+
+  static CommandResult applyBackfill(
+      PartitionState state, AdvanceBackfill command, StateObserver observer, long nowMs) {
+    Backfill backfill = state.getBackfill();
+    if (backfill == null
+        || backfill.getConfigurationVersion() != command.getConfigurationVersion()) {
+      return CommandResult.STALE;
+    }
+    for (String name : command.getStreamsList()) {
+      var stream = new StreamWriter(state, name, observer, nowMs);
+      stream.refreshCheckpoints();
+      stream.finish();
+    }
+    PartitionHeader.Builder header =
+        command.getNextKey().isEmpty()
+            ? editHeader(state, DeploymentRules.clearInheritedAbsences(state.getDeployments()))
+                .clearBackfill()
+            : state.getHeader().toBuilder()
+                .setBackfill(backfill.toBuilder().setNextKey(command.getNextKey()));
+    state.setHeader(header.build());
+    return CommandResult.APPLIED;
+  }
+
+  static CommandResult applyRunningProcessors(PartitionState state, SetRunningProcessors command) {
+    Deployments deployments =
+        DeploymentRules.applyRunningProcessors(
+            state.getDeployments(),
+            state.getConfiguration().getProcessorsList(),
+            command.getProcessorsList());
+    state.setHeader(editHeader(state, deployments).build());
+    return CommandResult.APPLIED;
+  }
+
+  /** A forced recovery can set the metadata group's version back. */
+  static boolean isNewer(ClusterConfiguration offered, ClusterConfiguration old) {
+    return offered.getRecoveryCount() == old.getRecoveryCount()
+        ? offered.getVersion() > old.getVersion()
+        : offered.getRecoveryCount() > old.getRecoveryCount();
+  }
+
+  /**
+   * Stored checkpoints and obligations refer to every processor and provider that the partition has
+   * known, so it keeps them, in their order, even if a forced recovery made the cluster forget one.
+   */
+  private static ClusterConfiguration mergeConfigurations(
+      ClusterConfiguration old, ClusterConfiguration offered) {
+    Map<String, ProcessorDefinition> processors = new LinkedHashMap<>();
+    old.getProcessorsList().forEach(processor -> processors.put(processor.getId(), processor));
+    offered.getProcessorsList().forEach(processor -> processors.put(processor.getId(), processor));
+    Map<String, ProviderDefinition> providers = new LinkedHashMap<>();
+    for (ProviderDefinition provider : old.getProvidersList()) {
+      providers.put(provider.getName(), provider.toBuilder().setRemoved(true).build());
+    }
+    offered.getProvidersList().forEach(provider -> providers.put(provider.getName(), provider));
+    return offered.toBuilder()
+        .setFeatureVersion(Math.max(old.getFeatureVersion(), offered.getFeatureVersion()))
+        .clearProcessors()
+        .addAllProcessors(processors.values())
+        .clearProviders()
+        .addAllProviders(providers.values())
+        .addAllRemovedProcessorIds(
+            old.getRemovedProcessorIdsList().stream()
+                .filter(id -> !offered.getRemovedProcessorIdsList().contains(id))
+                .toList())
+        .build();
+  }
+
+  private static boolean needsBackfill(
+      PartitionState state, List<ProcessorDefinition> processors, Deployments deployments) {
+    List<ProcessorDefinition> oldProcessors = state.getConfiguration().getProcessorsList();
+    for (int index = 0; index < processors.size(); index++) {
+      ProcessorDefinition processor = processors.get(index);
+      if (index < oldProcessors.size()
+          ? processor.getStateVersion() > oldProcessors.get(index).getStateVersion()
+          : HeadUpdater.startsAtEarliest(processor)) {
+        return true;
+      }
+    }
+    return !state.isApplyingUnversionedEntry()
+        && DeploymentRules.affectsIdleStreams(state.getDeployments(), deployments);
+  }
+
+  private static PartitionHeader.Builder editHeader(PartitionState state, Deployments deployments) {
+    PartitionHeader.Builder header = state.getHeader().toBuilder();
+    return state.isApplyingUnversionedEntry() ? header : header.setDeployments(deployments);
+  }
+}

@@ -1,0 +1,355 @@
+package dev.surety.core.apply;
+
+import dev.surety.core.effect.Contracts;
+import dev.surety.core.effect.EffectRules;
+import dev.surety.core.effect.PendingReplies;
+import dev.surety.core.effect.ProviderSettings;
+import dev.surety.core.obligation.ObligationWriter;
+import dev.surety.core.obligation.OutcomeResolutions;
+import dev.surety.core.port.ProviderGateway;
+import dev.surety.core.processor.RegistrationBounds;
+import dev.surety.core.rerun.RerunApplier;
+import dev.surety.core.rerun.RerunRules;
+import dev.surety.core.restore.ForgottenRecords;
+import dev.surety.core.state.CommandResult;
+import dev.surety.core.state.DerivedIds;
+import dev.surety.core.state.ProviderVersions;
+import dev.surety.core.state.StreamWriter;
+import dev.surety.core.stream.EmitChains;
+import dev.surety.protocol.Attempt;
+import dev.surety.protocol.Cause;
+import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.Evidence;
+import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.ObligationRecorded;
+import dev.surety.protocol.OpenObligation;
+import dev.surety.protocol.OperatorAction;
+import dev.surety.protocol.OperatorRequest;
+import dev.surety.protocol.Outcome;
+import dev.surety.protocol.OutcomeKind;
+import dev.surety.protocol.ParkedEvent;
+import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.Rule;
+import dev.surety.protocol.StreamRecord;
+import java.util.List;
+
+/** Applies an operator's decisions, and records each in the stream. */
+final class OperatorApplier {
+  private final StreamWriter stream;
+  private final OperatorRequest request;
+
+  OperatorApplier(StreamWriter stream, OperatorRequest request) {
+    this.stream = stream;
+    this.request = request;
+  }
+
+  CommandResult applyRequest() {
+    return switch (request.getActionCase()) {
+      case CANCEL_OFFSET -> cancelObligation(request.getCancelOffset());
+      case RESOLVE ->
+          resolveDoubt(request.getResolve().getOffset(), request.getResolve().getOutcome());
+      case RESUBMIT_OFFSET -> resubmitObligation(request.getResubmitOffset());
+      case REPIN_OFFSET -> repinObligation(request.getRepinOffset());
+      case RETRY -> releaseParkedEvent(request.getRetry(), false);
+      case SKIP -> releaseParkedEvent(request.getSkip(), true);
+      case ACTION_NOT_SET -> createRejection(ErrorCode.ERROR_CODE_INVALID, "action: is required");
+    };
+  }
+
+  private CommandResult cancelObligation(long offset) {
+    OpenObligation obligation = stream.state.findOpenObligation(stream.keys, offset);
+    if (obligation == null) {
+      return rejectUnlessObligation(offset, "The obligation already has an outcome");
+    }
+
+    if (!stream.state.canCancel(obligation)) {
+      return rejectAsConflict(
+          "Too late to cancel: a request may have reached the provider, whose contract cannot"
+              + " prove that it had no effect");
+    }
+    if (EffectRules.isWithdrawn(obligation)) {
+      return rejectAsConflict("The obligation is already withdrawn, and waits for proof");
+    }
+    appendAction(createAction("cancel").setObligationOffset(offset));
+    ObligationWriter.updateObligation(
+        stream, offset, EffectRules.withdraw(obligation, Cause.CAUSE_CANCELLED, ""));
+    return new CommandResult.Applied(List.of(offset));
+  }
+
+  private CommandResult resolveDoubt(long offset, Outcome finding) {
+    if (!isWellFormed(finding)) {
+      return createRejection(
+          ErrorCode.ERROR_CODE_INVALID,
+          "outcome: expected fulfilled, expired with a cause, or failed with a reason");
+    }
+    Outcome outcome = finding.toBuilder().setOperator(request.getOperator()).build();
+    OpenObligation obligation = stream.state.findOpenObligation(stream.keys, offset);
+    if (obligation == null) {
+      if (!isObligation(offset)
+          || !OutcomeResolutions.acceptsFinding(stream.state, stream.keys, offset)) {
+        return rejectUnlessObligation(offset, "The obligation has no doubt left to resolve");
+      }
+      if (!stream.state.isApplyingUnversionedEntry()
+          && OutcomeResolutions.isDisproved(stream, getRecorded(offset), outcome)) {
+        return rejectAsConflict(
+            "The provider's evidence, in the obligation's notes, contradicts this outcome");
+      }
+      appendAction(createAction("resolve").setObligationOffset(offset));
+      OutcomeResolutions.appendNote(stream, offset, outcome);
+      OutcomeResolutions.finishManualResolution(
+          stream, offset, getRecorded(offset).getRequest().getProvider());
+    } else if (!EffectRules.mayHaveEffect(obligation) && !confirmsAbsence(obligation, outcome)) {
+      return rejectAsConflict("The obligation is not in doubt: no request can have taken effect");
+    } else if (hasCallInFlight(obligation)) {
+      return rejectAsConflict(
+          "A call for the obligation is in flight. Try again, or pause the provider first");
+    } else if (!stream.state.isApplyingUnversionedEntry()
+        && OutcomeResolutions.deniesEffect(outcome)
+        && isPending(obligation)) {
+      return rejectAsConflict(
+          "The provider reports the request as pending, so it can still take effect. Cancel the"
+              + " obligation, or resolve it as outcome_unknown");
+    } else {
+      appendAction(createAction("resolve").setObligationOffset(offset));
+      ObligationWriter.settleObligation(stream, offset, obligation, outcome);
+    }
+    return new CommandResult.Applied(List.of(offset));
+  }
+
+  /** Without keys, a lookup ends the doubt at the lapse that a denial has to wait for. */
+  private boolean confirmsAbsence(OpenObligation obligation, Outcome finding) {
+    List<Evidence> evidence = obligation.getHistory().getEvidenceList();
+    return stream.state.isApplying(Rule.CONFIRMED_ABSENCE)
+        && OutcomeResolutions.deniesEffect(finding)
+        && !evidence.isEmpty()
+        && evidence.getLast().getKind() == EvidenceKind.EVIDENCE_KIND_ABSENT;
+  }
+
+  private CommandResult repinObligation(long offset) {
+    OpenObligation obligation = stream.state.findOpenObligation(stream.keys, offset);
+    if (obligation == null) {
+      return rejectUnlessObligation(offset, "The obligation already has an outcome");
+    }
+    ProviderDefinition pinned = stream.state.getProvider(obligation);
+    ProviderDefinition current = stream.state.getCurrentProvider(obligation.getProvider());
+    long fingerprint = request.getCredentialFingerprint();
+    if (fingerprint == ProviderGateway.UNREADABLE_CREDENTIALS) {
+      return rejectAsConflict("The partition's leader cannot read the account's current secrets");
+    }
+    if (ProviderVersions.haveSettingsChanged(
+        stream.state, obligation, request.getProviderVersion())) {
+      return rejectAsConflict("The provider's settings changed during the request. Try again");
+    }
+    if (ProviderSettings.haveSameSettings(pinned, current, obligation.getAccount())
+        && !ProviderSettings.areSecretsReplaced(
+            EffectRules.getPinnedFingerprint(obligation), fingerprint)) {
+      return rejectAsConflict("The obligation already uses the provider's current settings");
+    }
+    if (!pinned.getConnector().equals(current.getConnector())) {
+      return rejectAsConflict(
+          "connector: expected \"%s\", which made the earlier calls, actual \"%s\""
+              .formatted(pinned.getConnector(), current.getConnector()));
+    }
+    appendAction(createAction("repin").setObligationOffset(offset));
+    ObligationWriter.updateObligation(
+        stream,
+        offset,
+        obligation.toBuilder()
+            .setSettingsVersion(current.getVersion())
+            .setCredentialFingerprint(fingerprint)
+            .build());
+    return new CommandResult.Applied(List.of(offset));
+  }
+
+  private CommandResult resubmitObligation(long offset) {
+    if (!isObligation(offset) || !getRecorded(offset).hasSettledOffset()) {
+      return rejectUnlessObligation(offset, "The obligation is still open");
+    }
+    ObligationRecorded original = getRecorded(offset);
+    if (original.hasResubmittedAsOffset()) {
+      return rejectAsConflict(
+          "The obligation was already resubmitted, at offset " + original.getResubmittedAsOffset());
+    }
+    if (new RerunRules(stream, original.getProcessorId()).isReplaced(original, offset)) {
+      return rejectAsConflict("A rerun of its event has replaced the obligation");
+    }
+    boolean followsOriginals = stream.state.isApplying(Rule.RESUBMIT_CHAINS);
+    ObligationRecorded first = original;
+    boolean fulfilled = OutcomeResolutions.isKnownToBeFulfilled(stream, original);
+    while (followsOriginals && first.hasResubmittedFromOffset()) {
+      first = getRecorded(first.getResubmittedFromOffset());
+      fulfilled |= OutcomeResolutions.isKnownToBeFulfilled(stream, first);
+    }
+    if (fulfilled) {
+      return rejectAsConflict("The obligation took effect, so resubmitting it would duplicate it");
+    }
+    String supersedeKey = followsOriginals ? first.getRequest().getSupersedeKey() : "";
+    // An old intent must not supersede a newer one, not even one of its own event.
+    if (RerunApplier.isHeldByLaterEvent(
+        stream, original.getProcessorId(), supersedeKey, original.getSourceOffset() - 1)) {
+      return rejectAsConflict("A newer obligation with the same supersede key is open");
+    }
+    if (!ObligationWriter.isProviderAvailable(stream, original.getRequest().getProvider())) {
+      return rejectAsConflict(
+          ObligationWriter.describeUnknownProvider(stream, original.getRequest()));
+    }
+    appendAction(createAction("resubmit").setObligationOffset(offset));
+    StreamRecord record = stream.state.getRecord(stream.keys, offset);
+    // A forgotten history may have resubmitted it too, under the same key, so the copy is in doubt.
+    // Once such a doubt has ended as outcome_unknown, the operator's decision gets an unused key.
+    boolean mayRepeatCopy = stream.state.mayRepeatForgottenWork(record.getRecoveryCount());
+    String keyScope = "";
+    StreamRecord source = mayRepeatCopy ? record : stream.createRecord().build();
+    if (ForgottenRecords.requiresWithheldCopy(stream, record)) {
+      source = ForgottenRecords.markAmbiguous(record);
+    } else if (mayRepeatCopy && OutcomeResolutions.isUnknownAfterRestore(stream, original)) {
+      source = stream.createRecord().build();
+      keyScope = "\0" + stream.state.getConfiguration().getRecoveryCount();
+    }
+    ObligationRecorded.Builder copy =
+        ObligationRecorded.newBuilder()
+            .setRequest(original.getRequest().toBuilder().setSupersedeKey(supersedeKey))
+            .setIdempotencyKey(
+                new DerivedIds(stream, keyScope, offset, record).deriveIdempotencyKey(0))
+            .setProcessorId(original.getProcessorId())
+            .setSourceOffset(original.getSourceOffset())
+            .setResubmittedFromOffset(offset);
+    if (original.hasProcessorVersion()) {
+      copy.setProcessorVersion(original.getProcessorVersion());
+    }
+    if (followsOriginals) {
+      copy.setTraceparent(first.getTraceparent()).setTracestate(first.getTracestate());
+    }
+
+    long newOffset = ObligationWriter.recordObligation(stream, copy, stream.nowMs, source);
+    stream.replaceRecord(
+        offset,
+        record.toBuilder()
+            .setObligationRecorded(
+                record.getObligationRecorded().toBuilder().setResubmittedAsOffset(newOffset)));
+    OutcomeResolutions.finishManualResolution(stream, offset, original.getRequest().getProvider());
+    return new CommandResult.Applied(List.of(newOffset));
+  }
+
+  private CommandResult releaseParkedEvent(ParkedEvent event, boolean skip) {
+    Checkpoint checkpoint = stream.findCheckpoint(event.getProcessorId());
+    long offset = event.getEventOffset();
+    if (checkpoint == null
+        || !checkpoint.getFailure().getParked()
+        || checkpoint.getFailure().getEventOffset() != offset) {
+      return rejectAsConflict(
+          "Processor \"%s\" is not parked at offset %d".formatted(event.getProcessorId(), offset));
+    }
+    Checkpoint.Builder result = checkpoint.toBuilder().clearFailure();
+    String action = skip ? "skip" : "retry";
+    if (checkpoint.getFailure().getAwaitsRebuildDecision()) {
+      action += "_rebuild";
+      if (skip) {
+        result.clearRebuildAtVersion().clearRebuildAtBuildNumber();
+      } else {
+        result.setRebuildRequired(true);
+      }
+    } else if (checkpoint
+        .getFailure()
+        .getError()
+        .equals(RegistrationBounds.UNDECIDED_EVENT_ERROR)) {
+      if (skip) {
+        result.setMinStartOffset(offset + 1);
+      } else {
+        result.setMaxStartOffset(offset);
+      }
+    } else if (skip) {
+      result.addSkippedOffsets(offset);
+      if (checkpoint.hasRerunVersion() && stream.state.isApplying(Rule.RERUN_TRACKING)) {
+        // The cursor stays, because only a commit ends a phase of the rerun.
+        RerunApplier.unmarkEvent(stream, event.getProcessorId(), offset);
+      } else if (checkpoint.getCursor() >= Math.min(offset, checkpoint.getHandoverEndOffset())) {
+        // Otherwise, the records before the failed event can be of types that a deploy has added.
+        result.setCursor(offset + 1);
+      }
+    } else {
+      new EmitChains(stream).resetCount(offset);
+    }
+    stream.setCheckpoint(result);
+    appendAction(
+        createAction(action).setProcessorId(event.getProcessorId()).setEventOffset(offset));
+    return CommandResult.APPLIED;
+  }
+
+  private boolean hasCallInFlight(OpenObligation obligation) {
+    ProviderDefinition provider = stream.state.getProvider(obligation);
+    long maxCallMs = Contracts.getSendLeaseMs(provider.getContract()) + provider.getCallTimeoutMs();
+    for (Attempt attempt : obligation.getHistory().getAttemptsList()) {
+      if (attempt.getOpen()
+          && !attempt.getCallClosed()
+          && stream.nowMs - attempt.getStartedAtMs() < maxCallMs) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isPending(OpenObligation obligation) {
+    if (stream.state.isApplying(Rule.PENDING_REPLIES)) {
+      return (obligation.getAccepted() && !obligation.getAcceptanceInDoubt())
+          || PendingReplies.hasPendingReply(obligation);
+    }
+    List<Evidence> evidence = obligation.getHistory().getEvidenceList();
+    return obligation.getAccepted()
+        && evidence.getLast().getKind() == EvidenceKind.EVIDENCE_KIND_PENDING;
+  }
+
+  private static boolean isWellFormed(Outcome outcome) {
+    return switch (outcome.getCause()) {
+      case CAUSE_NONE -> outcome.getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED;
+      case CAUSE_DEADLINE, CAUSE_CANCELLED, CAUSE_SUPERSEDED ->
+          outcome.getKind() == OutcomeKind.OUTCOME_KIND_EXPIRED;
+      case CAUSE_INVALID, CAUSE_DECLINED, CAUSE_OUTCOME_UNKNOWN ->
+          outcome.getKind() == OutcomeKind.OUTCOME_KIND_FAILED;
+      case UNRECOGNIZED -> false;
+    };
+  }
+
+  private boolean isObligation(long offset) {
+    StreamRecord record = stream.state.findRecord(stream.keys, offset);
+    return record != null && record.hasObligationRecorded();
+  }
+
+  private ObligationRecorded getRecorded(long offset) {
+    return stream.state.getRecord(stream.keys, offset).getObligationRecorded();
+  }
+
+  private OperatorAction.Builder createAction(String action) {
+    return OperatorAction.newBuilder()
+        .setAction(action)
+        .setOperator(request.getOperator())
+        .setComment(request.getComment());
+  }
+
+  private void appendAction(OperatorAction.Builder action) {
+    long actionOffset =
+        stream.appendRecord(stream.createRecord().setOperatorAction(action).build());
+    if (action.hasObligationOffset() && !stream.state.isApplyingUnversionedEntry()) {
+      StreamRecord.Builder record =
+          stream.state.getRecord(stream.keys, action.getObligationOffset()).toBuilder();
+      record.getObligationRecordedBuilder().addDecisionOffsets(actionOffset);
+      stream.replaceRecord(action.getObligationOffset(), record);
+    }
+  }
+
+  private CommandResult rejectUnlessObligation(long offset, String conflictMessage) {
+    return isObligation(offset)
+        ? rejectAsConflict(conflictMessage)
+        : createRejection(
+            ErrorCode.ERROR_CODE_NOT_FOUND, "No obligation is recorded at offset " + offset);
+  }
+
+  private static CommandResult rejectAsConflict(String message) {
+    return createRejection(ErrorCode.ERROR_CODE_CONFLICT, message);
+  }
+
+  private static CommandResult createRejection(ErrorCode code, String message) {
+    return new CommandResult.Rejected(code, message);
+  }
+}

@@ -1,0 +1,241 @@
+package dev.surety.core.obligation;
+
+import dev.surety.core.effect.Attempts;
+import dev.surety.core.effect.EffectRules;
+import dev.surety.core.effect.EvidenceRules;
+import dev.surety.core.effect.ForgottenAttempts;
+import dev.surety.core.effect.PendingReplies;
+import dev.surety.core.effect.ProviderSettings;
+import dev.surety.core.effect.Step;
+import dev.surety.core.restore.ForgottenRecords;
+import dev.surety.core.state.CommandResult;
+import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.ProviderVersions;
+import dev.surety.core.state.StreamWriter;
+import dev.surety.protocol.CallKind;
+import dev.surety.protocol.Cause;
+import dev.surety.protocol.Contract;
+import dev.surety.protocol.Evidence;
+import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.LaneEnds;
+import dev.surety.protocol.OpenObligation;
+import dev.surety.protocol.ProviderCounts;
+import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.RecordEvidence;
+import dev.surety.protocol.RecordProgress;
+import dev.surety.protocol.ReviewObligation;
+import dev.surety.protocol.Rule;
+import dev.surety.protocol.StartAttempt;
+import dev.surety.protocol.StreamRecord;
+import java.util.List;
+
+/** Applies the reconciler's commands, each only if the effect rules still call for it. */
+public final class EffectApplier {
+  private EffectApplier() {}
+
+  public static CommandResult applyStartAttempt(StreamWriter stream, StartAttempt command) {
+    LaneEnds lane = stream.state.findLane(stream.keys, command.getProvider(), command.getTarget());
+    if (lane == null || (command.hasOffset() && command.getOffset() != lane.getHeadOffset())) {
+      return CommandResult.STALE;
+    }
+    long offset = lane.getHeadOffset();
+    OpenObligation obligation = stream.state.getOpenObligation(stream.keys, offset);
+    if (obligation.getHistory().getAttemptCount() != command.getExpectedAttemptCount()
+        || !obligation.getAccount().equals(command.getAccount())
+        || ProviderVersions.haveSettingsChanged(
+            stream.state, obligation, command.getProviderVersion())) {
+      return CommandResult.STALE;
+    }
+    ProviderDefinition provider = stream.state.getProvider(obligation);
+    obligation = advanceTime(stream, obligation, provider.getContract(), false);
+    if (EffectRules.decideStep(obligation, provider, stream.now, List.of(), true) != Step.SEND) {
+      return CommandResult.STALE;
+    }
+    obligation = pinCredentials(stream.state, obligation, provider, command);
+    if (stream.state.isApplying(Rule.ATTEMPT_BOUNDS)) {
+      obligation = recordAttemptBounds(stream, obligation, provider);
+    }
+    obligation = Attempts.startAttempt(obligation, provider, command.getSender(), stream.now);
+    ObligationWriter.updateObligation(stream, offset, obligation);
+    ProviderCounts.Builder counts = stream.state.editCounts(command.getProvider());
+    counts.setAttemptCount(counts.getAttemptCount() + 1);
+    return new CommandResult.AttemptStarted(offset, obligation.getHistory().getAttemptCount());
+  }
+
+  public static CommandResult applyEvidence(StreamWriter stream, RecordEvidence command) {
+    long offset = command.getOffset();
+    Evidence evidence = command.getEvidence();
+    if (!command.getIdempotencyKey().isEmpty() && !matchesHistory(stream, command)) {
+      return CommandResult.STALE;
+    }
+    OpenObligation obligation = stream.state.findOpenObligation(stream.keys, offset);
+    if (obligation == null) {
+      return OutcomeResolutions.applyEvidenceAfterOutcome(stream, offset, evidence);
+    }
+    if (pinsReplacedSettings(stream.state, obligation, evidence)) {
+      return CommandResult.STALE;
+    }
+    var contract = stream.state.getProvider(obligation).getContract();
+    obligation = advanceTime(stream, obligation, contract, false);
+    if (evidence.getKind() == EvidenceKind.EVIDENCE_KIND_ABORTED
+        && evidence.getCallKind() == CallKind.CALL_KIND_ABORT
+        && stream.state.isApplying(Rule.ABORT_AS_PROOF)
+        && EffectRules.needsAbortForProof(obligation, contract)) {
+      String message =
+          EffectRules.hasInconclusiveSend(obligation)
+              ? "The request was aborted, because its reply was inconclusive"
+              : contract.hasKeyRetentionMs()
+                  ? "The request was aborted, because the key window closed without an answer"
+                  : "The request was aborted, because no other call could report its outcome";
+      obligation = EffectRules.withdraw(obligation, Cause.CAUSE_DECLINED, message);
+    }
+    EvidenceRules.Transition transition =
+        stream.state.isApplyingUnversionedEntry()
+            ? EvidenceRules.applyProof(obligation, contract, evidence)
+            : EvidenceRules.applyEvidence(obligation, contract, evidence);
+    transition =
+        ForgottenAttempts.limitToRetention(obligation, contract, evidence, transition, stream.now);
+    OpenObligation result = transition.obligation();
+    if (result.getAcceptanceInDoubt() && !obligation.getAcceptanceInDoubt()) {
+      result = Attempts.startDoubt(result.toBuilder(), stream.nowMs).build();
+    }
+    if (stream.state.isApplying(Rule.PENDING_REPLIES)) {
+      result = PendingReplies.retainLastReply(result);
+    }
+    result =
+        result.toBuilder()
+            .setHistory(EvidenceRules.listEvidence(result.getHistory(), evidence, stream.nowMs))
+            .build();
+    if (getWatchStartMs(stream, result) != getWatchStartMs(stream, obligation)
+        && PendingReplies.hasPendingReply(result)) {
+      result = result.toBuilder().clearDoubtWatchedMs().build();
+    }
+    if (transition.outcome() != null) {
+      ObligationWriter.settleObligation(
+          stream,
+          offset,
+          result,
+          ForgottenRecords.limitFulfilment(stream, offset, result, transition.outcome()));
+    } else {
+      ObligationWriter.updateObligation(stream, offset, result);
+    }
+    return CommandResult.APPLIED;
+  }
+
+  public static CommandResult applyReview(StreamWriter stream, ReviewObligation command) {
+    long offset = command.getOffset();
+    OpenObligation obligation = stream.state.findOpenObligation(stream.keys, offset);
+    if (obligation == null) {
+      return CommandResult.STALE;
+    }
+    ProviderDefinition provider = stream.state.getProvider(obligation);
+    obligation =
+        advanceTime(stream, obligation, provider.getContract(), command.getCloseKeyWindow());
+    if (shouldGiveUp(stream, command, obligation, provider)) {
+      String message = "The provider gave no proof of whether the request took effect";
+      ObligationWriter.settleObligation(
+          stream,
+          offset,
+          obligation,
+          EffectRules.createFailure(Cause.CAUSE_OUTCOME_UNKNOWN, message));
+    } else {
+      ObligationWriter.updateObligation(stream, offset, obligation);
+    }
+    return CommandResult.APPLIED;
+  }
+
+  public static CommandResult applyProgress(StreamWriter stream, RecordProgress command) {
+    OpenObligation obligation = stream.state.findOpenObligation(stream.keys, command.getOffset());
+    if (obligation == null) {
+      return CommandResult.STALE;
+    }
+    ObligationWriter.updateObligation(
+        stream,
+        command.getOffset(),
+        Attempts.recordProgress(obligation, command, getWatchStartMs(stream, obligation)));
+    return CommandResult.APPLIED;
+  }
+
+  private static long getWatchStartMs(StreamWriter stream, OpenObligation obligation) {
+    return PendingReplies.getWatchStartMs(
+        obligation, stream.state.isApplying(Rule.PENDING_REPLIES));
+  }
+
+  /** Must be called before the attempt is added. */
+  private static OpenObligation recordAttemptBounds(
+      StreamWriter stream, OpenObligation obligation, ProviderDefinition provider) {
+    if (!EffectRules.mayHaveEffect(obligation)) {
+      obligation = obligation.toBuilder().setNoEffectBeforeMs(stream.now.earliestMs()).build();
+    }
+    return provider.getVersion()
+            == stream.state.getCurrentProvider(obligation.getProvider()).getVersion()
+        ? obligation
+        : obligation.toBuilder().setMaxCallTimeoutMs(provider.getCallTimeoutMs()).build();
+  }
+
+  /**
+   * Whether {@code evidence} has a first handle from settings or secrets that are no longer
+   * current. A backup from just before it would not show which account got the attempts.
+   */
+  private static boolean pinsReplacedSettings(
+      PartitionState state, OpenObligation obligation, Evidence evidence) {
+    return evidence.getKind() == EvidenceKind.EVIDENCE_KIND_PREPARED
+        && state.isApplying(Rule.PREPARED_SETTINGS)
+        && !EffectRules.isPinned(obligation)
+        && (evidence.getOutdatedSettings()
+            || ProviderVersions.haveSettingsChanged(
+                state, obligation, evidence.getProviderVersion()));
+  }
+
+  private static OpenObligation pinCredentials(
+      PartitionState state,
+      OpenObligation obligation,
+      ProviderDefinition provider,
+      StartAttempt command) {
+    ProviderDefinition current = state.getCurrentProvider(command.getProvider());
+    long fingerprint =
+        ProviderSettings.haveSameSettings(provider, current, command.getAccount())
+            ? command.getCredentialFingerprint()
+            : 0;
+    return fingerprint == obligation.getCredentialFingerprint()
+            || EffectRules.getPinnedFingerprint(obligation) != 0
+        ? obligation
+        : obligation.toBuilder().setCredentialFingerprint(fingerprint).build();
+  }
+
+  private static OpenObligation advanceTime(
+      StreamWriter stream, OpenObligation obligation, Contract contract, boolean closeKeyWindow) {
+    OpenObligation result =
+        EffectRules.advanceTime(obligation, contract, stream.now, closeKeyWindow);
+    return stream.state.isApplyingUnversionedEntry()
+        ? result.toBuilder().setRecordedAtMs(obligation.getRecordedAtMs()).build()
+        : result;
+  }
+
+  private static boolean shouldGiveUp(
+      StreamWriter stream,
+      ReviewObligation command,
+      OpenObligation obligation,
+      ProviderDefinition provider) {
+    if (stream.state.isApplyingUnversionedEntry()) {
+      obligation = obligation.toBuilder().setAcceptanceInDoubt(true).build();
+    } else if (!command.getMayGiveUp()) {
+      return false;
+    }
+    List<Integer> lapsed = command.getLapsedAttemptNumbersList();
+    return EffectRules.decideStep(obligation, provider, stream.now, lapsed, true) == Step.GIVE_UP
+        || (stream.state.isApplying(Rule.FINAL_DOUBTS)
+            && (EffectRules.isDoubtFinal(obligation, provider.getContract(), lapsed)
+                || ForgottenAttempts.isWithheldForGood(
+                    obligation, provider.getContract(), stream.now, lapsed)));
+  }
+
+  /** A forced recovery reuses offsets and attempt numbers. An effect stays true for its key. */
+  private static boolean matchesHistory(StreamWriter stream, RecordEvidence command) {
+    StreamRecord record = stream.state.findRecord(stream.keys, command.getOffset());
+    return record != null
+        && record.getObligationRecorded().getIdempotencyKey().equals(command.getIdempotencyKey())
+        && (command.getRecoveryCount() == stream.state.getConfiguration().getRecoveryCount()
+            || command.getEvidence().getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED);
+  }
+}

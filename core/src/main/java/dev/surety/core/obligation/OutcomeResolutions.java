@@ -1,0 +1,215 @@
+package dev.surety.core.obligation;
+
+import dev.surety.core.effect.EffectRules;
+import dev.surety.core.effect.EvidenceRules;
+import dev.surety.core.effect.ForgottenAttempts;
+import dev.surety.core.state.CommandResult;
+import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.StateObserver;
+import dev.surety.core.state.StreamKeys;
+import dev.surety.core.state.StreamWriter;
+import dev.surety.core.state.Table;
+import dev.surety.core.store.Key;
+import dev.surety.protocol.Cause;
+import dev.surety.protocol.Contract;
+import dev.surety.protocol.Evidence;
+import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.ObligationNote;
+import dev.surety.protocol.ObligationRecorded;
+import dev.surety.protocol.ObligationSettled;
+import dev.surety.protocol.OffsetValue;
+import dev.surety.protocol.OpenObligation;
+import dev.surety.protocol.Outcome;
+import dev.surety.protocol.OutcomeKind;
+import dev.surety.protocol.ProviderCounts;
+import dev.surety.protocol.Rule;
+import dev.surety.protocol.StreamRecord;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is known about a settled obligation: its outcome and its later notes. A provider's proof
+ * overrides an operator's finding.
+ */
+public final class OutcomeResolutions {
+  private OutcomeResolutions() {}
+
+  /** Whether a settled obligation's outcome is disproved, or nothing is known about its effect. */
+  public static boolean acceptsFinding(PartitionState state, StreamKeys keys, long offset) {
+    var stream = new StreamWriter(state, keys.getStream(), StateObserver.NONE, 0);
+    return requiresManualResolution(stream, offset)
+        || (!state.isApplyingUnversionedEntry()
+            && listFindings(stream, state.getRecord(keys, offset).getObligationRecorded()).stream()
+                .allMatch(finding -> finding.getCause() == Cause.CAUSE_OUTCOME_UNKNOWN));
+  }
+
+  /** Appends proof that the stream does not show yet as a note. */
+  static CommandResult applyEvidenceAfterOutcome(
+      StreamWriter stream, long offset, Evidence evidence) {
+    StreamRecord record = stream.state.findRecord(stream.keys, offset);
+    if (record == null || !record.hasObligationRecorded()) {
+      return CommandResult.STALE;
+    }
+    ObligationRecorded recorded = record.getObligationRecorded();
+    if (evidence.getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED
+        && record.getForgottenTime().getMayShareKey()
+        && isUnknownAfterRestore(stream, recorded)) {
+      return CommandResult.STALE; // The effect can be that of another request with the same key.
+    }
+    Outcome proof = deriveNewProof(stream, recorded, evidence);
+    if (proof == null) {
+      return CommandResult.STALE;
+    }
+    if (!stream.state.isApplyingUnversionedEntry()
+        && !requiresManualResolution(stream, offset)
+        && listFindings(stream, recorded).stream()
+            .anyMatch(finding -> contradictsProof(finding, proof))) {
+      requireManualResolution(stream, offset, recorded.getRequest().getProvider());
+    }
+    appendNote(stream, offset, proof);
+    return CommandResult.APPLIED;
+  }
+
+  /** Whether the outcome is unknown or disproved, and no operator has dealt with it since. */
+  static boolean requiresManualResolution(StreamWriter stream, long offset) {
+    Key key = stream.keys.createKey(Table.UNKNOWN_OUTCOMES, offset);
+    return stream.store.get(key, OffsetValue.parser()) != null;
+  }
+
+  static void requireManualResolution(StreamWriter stream, long offset, String provider) {
+    stream.store.insert(
+        stream.keys.createKey(Table.UNKNOWN_OUTCOMES, offset), StreamWriter.EMPTY_VALUE);
+    ProviderCounts.Builder counts = stream.state.editCounts(provider);
+    counts.setOutcomeUnknownCount(counts.getOutcomeUnknownCount() + 1);
+  }
+
+  public static void finishManualResolution(StreamWriter stream, long offset, String provider) {
+    if (requiresManualResolution(stream, offset)) {
+      stream.store.delete(stream.keys.createKey(Table.UNKNOWN_OUTCOMES, offset));
+      ProviderCounts.Builder counts = stream.state.editCounts(provider);
+      counts.setOutcomeUnknownCount(counts.getOutcomeUnknownCount() - 1);
+    }
+  }
+
+  public static boolean isKnownToBeFulfilled(StreamWriter stream, ObligationRecorded recorded) {
+    Outcome proof = findProof(stream, recorded);
+    return proof == null
+        ? listFindings(stream, recorded).stream().anyMatch(OutcomeResolutions::isFulfilled)
+        : isFulfilled(proof);
+  }
+
+  /** Whether the effect never happened and never will. An operator's finding is no proof. */
+  public static boolean isAbsenceProven(StreamWriter stream, ObligationRecorded recorded) {
+    Outcome proof = findProof(stream, recorded);
+    return proof != null && deniesEffect(proof);
+  }
+
+  /** Whether the outcome or a note denies the effect, by a proof or by an operator's finding. */
+  public static boolean hasDenial(StreamWriter stream, ObligationRecorded recorded) {
+    return listFindings(stream, recorded).stream().anyMatch(OutcomeResolutions::deniesEffect);
+  }
+
+  public static boolean isUnknownAfterRestore(StreamWriter stream, ObligationRecorded recorded) {
+    ObligationSettled settled = getSettled(stream, recorded);
+    return settled.getOutcome().getCause() == Cause.CAUSE_OUTCOME_UNKNOWN
+        && ForgottenAttempts.hasOpenAttempt(
+            OpenObligation.newBuilder().setHistory(settled.getHistory()).build());
+  }
+
+  public static boolean isDisproved(
+      StreamWriter stream, ObligationRecorded recorded, Outcome finding) {
+    Outcome proof = findProof(stream, recorded);
+    return proof != null && contradictsProof(finding, proof);
+  }
+
+  /** Whether {@code finding} says that the effect never happened and never will. */
+  public static boolean deniesEffect(Outcome finding) {
+    return !isFulfilled(finding) && finding.getCause() != Cause.CAUSE_OUTCOME_UNKNOWN;
+  }
+
+  /** Appends what was learned about a settled obligation. Its outcome stays as it is. */
+  public static void appendNote(StreamWriter stream, long offset, Outcome finding) {
+    ObligationNote.Builder note =
+        ObligationNote.newBuilder().setObligationOffset(offset).setFinding(finding);
+    long noteOffset = stream.appendRecord(stream.createRecord().setObligationNote(note).build());
+    StreamRecord.Builder record = stream.state.getRecord(stream.keys, offset).toBuilder();
+    record.getObligationRecordedBuilder().addNoteOffsets(noteOffset);
+    stream.replaceRecord(offset, record);
+    if (stream.state.isApplying(Rule.RESUBMIT_CHAINS)
+        && isKnownToBeFulfilled(stream, record.getObligationRecorded())) {
+      withdrawOpenCopy(stream, offset);
+    }
+  }
+
+  /** The last resubmitted copy of an obligation that took effect would duplicate it. */
+  private static void withdrawOpenCopy(StreamWriter stream, long originalOffset) {
+    long offset = originalOffset;
+    ObligationRecorded recorded =
+        stream.state.getRecord(stream.keys, offset).getObligationRecorded();
+    while (recorded.hasResubmittedAsOffset()) {
+      offset = recorded.getResubmittedAsOffset();
+      recorded = stream.state.getRecord(stream.keys, offset).getObligationRecorded();
+    }
+    OpenObligation copy = stream.state.findOpenObligation(stream.keys, offset);
+    // Also if absence cannot be proved: a resend would resolve the doubt by a second effect.
+    if (copy != null) {
+      String message = "The obligation at offset %d, which this one repeats, took effect";
+      ObligationWriter.updateObligation(
+          stream,
+          offset,
+          EffectRules.withdrawWithoutResend(
+              copy, Cause.CAUSE_CANCELLED, message.formatted(originalOffset)));
+    }
+  }
+
+  private static @Nullable Outcome deriveNewProof(
+      StreamWriter stream, ObligationRecorded recorded, Evidence evidence) {
+    if (evidence.getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED) {
+      return isKnownToBeFulfilled(stream, recorded)
+          ? null
+          : EvidenceRules.createFulfilment(evidence, true);
+    }
+    if (stream.state.isApplyingUnversionedEntry() || findProof(stream, recorded) != null) {
+      return null;
+    }
+    OpenObligation last =
+        OpenObligation.newBuilder().setHistory(getSettled(stream, recorded).getHistory()).build();
+    if (evidence.getKind() == EvidenceKind.EVIDENCE_KIND_ABORTED
+        && ForgottenAttempts.hasOpenAttempt(last)) {
+      return null; // The provider may have pruned the effect.
+    }
+    Outcome outcome =
+        EvidenceRules.applyProof(last, Contract.getDefaultInstance(), evidence).outcome();
+    return outcome != null && deniesEffect(outcome) ? outcome : null;
+  }
+
+  /** Returns the latest finding that rests on the provider's evidence. */
+  private static @Nullable Outcome findProof(StreamWriter stream, ObligationRecorded recorded) {
+    return listFindings(stream, recorded).reversed().stream()
+        .filter(finding -> finding.getOperator().isEmpty())
+        .filter(finding -> finding.getCause() != Cause.CAUSE_OUTCOME_UNKNOWN)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static List<Outcome> listFindings(StreamWriter stream, ObligationRecorded recorded) {
+    List<Outcome> findings = new ArrayList<>(List.of(getSettled(stream, recorded).getOutcome()));
+    for (long offset : recorded.getNoteOffsetsList()) {
+      findings.add(stream.state.getRecord(stream.keys, offset).getObligationNote().getFinding());
+    }
+    return findings;
+  }
+
+  public static ObligationSettled getSettled(StreamWriter stream, ObligationRecorded recorded) {
+    return stream.state.getRecord(stream.keys, recorded.getSettledOffset()).getObligationSettled();
+  }
+
+  private static boolean contradictsProof(Outcome finding, Outcome proof) {
+    return isFulfilled(proof) ? deniesEffect(finding) : isFulfilled(finding);
+  }
+
+  private static boolean isFulfilled(Outcome finding) {
+    return finding.getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED;
+  }
+}

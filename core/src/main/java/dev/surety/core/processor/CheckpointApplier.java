@@ -1,0 +1,337 @@
+package dev.surety.core.processor;
+
+import dev.surety.core.obligation.ObligationWriter;
+import dev.surety.core.record.RecordEvents;
+import dev.surety.core.rerun.IndirectOutputs;
+import dev.surety.core.rerun.ReplacedOutcomes;
+import dev.surety.core.rerun.RerunApplier;
+import dev.surety.core.rerun.SupersedeKeyScan;
+import dev.surety.core.restore.ForgottenOrder;
+import dev.surety.core.restore.ForgottenRecords;
+import dev.surety.core.state.CommandResult;
+import dev.surety.core.state.DerivedIds;
+import dev.surety.core.state.StreamWriter;
+import dev.surety.core.state.Table;
+import dev.surety.core.stream.EmitChains;
+import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.CodeRevision;
+import dev.surety.protocol.Commit;
+import dev.surety.protocol.EncodedStateEntries;
+import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.Event;
+import dev.surety.protocol.EventOutput;
+import dev.surety.protocol.Limits;
+import dev.surety.protocol.ObligationRecorded;
+import dev.surety.protocol.ObligationRequest;
+import dev.surety.protocol.OperatorAction;
+import dev.surety.protocol.ProcessorFailure;
+import dev.surety.protocol.ProcessorParked;
+import dev.surety.protocol.RecordFailure;
+import dev.surety.protocol.ResetState;
+import dev.surety.protocol.Rule;
+import dev.surety.protocol.StateEntry;
+import dev.surety.protocol.StreamRecord;
+import dev.surety.protocol.TimerOrigin;
+import dev.surety.protocol.UndeclaredEvents;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Applies the commands that move a processor's checkpoint. Each is conditional on the old one. */
+public final class CheckpointApplier {
+  /** One version of a processor gets this many tries at an event before its stream is parked. */
+  private static final int MAX_FAILURE_COUNT = 4;
+
+  private CheckpointApplier() {}
+
+  public static CommandResult applyCommit(StreamWriter stream, Commit commit) {
+    Checkpoint checkpoint = stream.findCheckpoint(commit.getCondition());
+    if (checkpoint == null
+        || checkpoint.hasUnmergedChanges()
+        || commit.getNewCursor() <= checkpoint.getCursor()
+        || commit.getNewCursor() > checkpoint.getPendingEnd()
+        || commit.getNewCursor() > stream.getAbsenceOffset(checkpoint.getProcessorId())) {
+      return CommandResult.STALE;
+    }
+    boolean isKeyScan = SupersedeKeyScan.isActive(checkpoint);
+    long previousOffset = checkpoint.getCursor() - 1;
+    for (EventOutput output : commit.getOutputsList()) {
+      long offset = output.getSourceOffset();
+      if (offset <= previousOffset || offset >= commit.getNewCursor()) {
+        return rejectAsInvalid("source_offset: " + offset + " is repeated or was not delivered");
+      }
+      previousOffset = offset;
+      for (ObligationRequest request : output.getObligationsList()) {
+        if ((offset >= checkpoint.getRebuildUntilOffset() || checkpoint.hasRerunVersion())
+            && !isKeyScan
+            && !ObligationWriter.isProviderAvailable(stream, request.getProvider())) {
+          return rejectAsInvalid(ObligationWriter.describeUnknownProvider(stream, request));
+        }
+      }
+    }
+    CodeRevision revision = getRevision(stream, commit);
+    StateUpdate changes =
+        commit.hasStateTotals()
+            ? new StateChunks(stream, commit, revision)
+            : new StateChanges(
+                stream, checkpoint, EncodedStateEntries.listChanges(commit), revision);
+    if (changes.getStateBytes() > Limits.MAX_STATE_BYTES) {
+      return rejectAsInvalid(
+          "state: the limit is %d bytes, actual %d"
+              .formatted(Limits.MAX_STATE_BYTES, changes.getStateBytes()));
+    }
+    List<EventOutput> firstRunOutputs =
+        commit.getOutputsList().stream()
+            .filter(
+                output ->
+                    output.getSourceOffset() >= checkpoint.getRebuildUntilOffset() && !isKeyScan)
+            .toList();
+    var emitChains = new EmitChains(stream);
+    String emitError = emitChains.addOutputs(firstRunOutputs);
+    if (emitError != null) {
+      return rejectAsInvalid(emitError);
+    }
+    emitChains.storeCounts();
+    Checkpoint.Builder result =
+        checkpoint.toBuilder().setCursor(commit.getNewCursor()).setEpoch(commit.getNewEpoch());
+    changes.storeInto(result);
+    if (commit.getNewCursor() > checkpoint.getFailure().getEventOffset()) {
+      result.clearFailure();
+    }
+    if (stream.state.isApplying(Rule.STATE_WRITERS)) {
+      StateWriters.recordCommit(stream.state, checkpoint, result, revision, changes);
+    }
+    stream.setCheckpoint(result);
+    if (checkpoint.hasRerunVersion() && !stream.state.needsRebuild(checkpoint)) {
+      RerunApplier.applyCommit(stream, checkpoint, commit);
+    }
+    for (EventOutput output : firstRunOutputs) {
+      applyOutput(stream, commit, output);
+    }
+    if (commit.hasUndeclaredEvents()) {
+      recordUndeclaredEvents(stream, checkpoint.getProcessorId(), commit.getUndeclaredEvents());
+    }
+    return CommandResult.APPLIED;
+  }
+
+  public static CommandResult applyFailure(StreamWriter stream, RecordFailure command) {
+    Checkpoint checkpoint = stream.findCheckpoint(command.getCondition());
+    if (checkpoint == null) {
+      return CommandResult.STALE;
+    }
+    // An operator's decision changes nothing that the condition has.
+    if (command.getAwaitsRebuildDecision()
+        && (!checkpoint.hasRebuildAtVersion() || stream.state.needsRebuild(checkpoint))) {
+      return CommandResult.STALE;
+    }
+    if (command.getError().equals(RegistrationBounds.UNDECIDED_EVENT_ERROR)
+        && !RegistrationBounds.isCursorUndecided(stream.state, stream.keys, checkpoint)) {
+      return CommandResult.STALE;
+    }
+    ProcessorFailure previous = checkpoint.getFailure();
+    boolean repeated =
+        !previous.getAwaitsRebuildDecision()
+            && previous.getEventOffset() == command.getEventOffset()
+            && previous.getProcessorVersion() == command.getProcessorVersion();
+    int failureCount = repeated ? previous.getFailureCount() + 1 : 1;
+    stream.setCheckpoint(
+        checkpoint.toBuilder()
+            .setFailure(
+                ProcessorFailure.newBuilder()
+                    .setEventOffset(command.getEventOffset())
+                    .setFailureCount(failureCount)
+                    .setError(command.getError())
+                    .setTimeMs(stream.nowMs)
+                    .setBuildNumber(command.getBuildNumber())
+                    .setAwaitsRebuildDecision(command.getAwaitsRebuildDecision())
+                    .setParked(failureCount >= MAX_FAILURE_COUNT || command.getPermanent())
+                    .setProcessorVersion(command.getProcessorVersion())));
+    if (failureCount == MAX_FAILURE_COUNT || command.getPermanent()) {
+      ProcessorParked.Builder parked =
+          ProcessorParked.newBuilder()
+              .setProcessorId(checkpoint.getProcessorId())
+              .setEventOffset(command.getEventOffset())
+              .setError(command.getError());
+      stream.appendRecord(stream.createRecord().setProcessorParked(parked).build());
+    }
+    return CommandResult.APPLIED;
+  }
+
+  public static CommandResult applyReset(StreamWriter stream, ResetState command) {
+    Checkpoint checkpoint = stream.findCheckpoint(command.getCondition());
+    if (checkpoint == null
+        || checkpoint.hasUnmergedChanges()
+        || !(stream.state.needsRebuild(checkpoint) || checkpoint.hasRebuildAtVersion())) {
+      return CommandResult.STALE;
+    }
+    String processorId = checkpoint.getProcessorId();
+    List<StateEntry> removedEntries = listRemovedEntries(stream, checkpoint, command);
+    for (String name : command.getSpilledKeysList()) {
+      stream.store.delete(stream.keys.createKey(Table.SPILLED_STATE, processorId, name));
+    }
+    if (command.hasPartialBytes()) {
+      storeReset(
+          stream,
+          checkpoint,
+          removedEntries,
+          checkpoint.toBuilder()
+              .setRebuildRequired(true)
+              .setEpoch(command.getNewEpoch())
+              .setSpilledEntryCount(
+                  checkpoint.getSpilledEntryCount() - command.getSpilledKeysCount())
+              .setStateBytes(checkpoint.getStateBytes() - command.getPartialBytes()));
+      return CommandResult.APPLIED;
+    }
+    long startOffset =
+        command.hasStartOffset() ? command.getStartOffset() : checkpoint.getStartOffset();
+    storeReset(
+        stream,
+        checkpoint,
+        removedEntries,
+        checkpoint.toBuilder()
+            .clearRebuildRequired()
+            .clearRebuildAtVersion()
+            .clearRebuildAtBuildNumber()
+            .setKeyScanEndOffset(
+                SupersedeKeyScan.isActive(checkpoint) ? checkpoint.getPendingEnd() : 0)
+            .clearInlineState()
+            .clearSpilledEntryCount()
+            .clearStateBytes()
+            .clearFailure()
+            .setEpoch(command.getNewEpoch())
+            .setStartOffset(startOffset)
+            .setCursor(startOffset)
+            .setStateVersion(stream.state.getProcessor(processorId).getStateVersion())
+            .setRebuildUntilOffset(SupersedeKeyScan.getProcessedEndOffset(checkpoint)));
+    return CommandResult.APPLIED;
+  }
+
+  /** Returns nothing unless a rerun compares states. */
+  private static List<StateEntry> listRemovedEntries(
+      StreamWriter stream, Checkpoint checkpoint, ResetState command) {
+    if (!checkpoint.hasRerunStateDifference()) {
+      return List.of();
+    }
+    return Stream.concat(
+            command.hasPartialBytes() ? Stream.empty() : checkpoint.getInlineStateList().stream(),
+            command.getSpilledKeysList().stream()
+                .map(
+                    name ->
+                        stream.keys.createKey(
+                            Table.SPILLED_STATE, checkpoint.getProcessorId(), name))
+                .flatMap(key -> Stream.ofNullable(stream.store.get(key, StateEntry.parser()))))
+        .toList();
+  }
+
+  private static void storeReset(
+      StreamWriter stream,
+      Checkpoint previous,
+      List<StateEntry> removedEntries,
+      Checkpoint.Builder result) {
+    if (stream.state.isApplying(Rule.STATE_WRITERS)) {
+      StateWriters.recordReset(stream.state, previous, result, removedEntries);
+    }
+    stream.setCheckpoint(result);
+  }
+
+  public static CodeRevision getRevision(StreamWriter stream, Commit commit) {
+    return Builds.getRevision(
+        stream.state,
+        commit.getCondition().getProcessorId(),
+        commit.getProcessorVersion(),
+        commit.getBuildId());
+  }
+
+  private static void recordUndeclaredEvents(
+      StreamWriter stream, String processorId, UndeclaredEvents events) {
+    stream.state.addUndeclaredEvents(events.getCount());
+    OperatorAction.Builder action =
+        OperatorAction.newBuilder()
+            .setAction("skip_undeclared")
+            .setOperator("deploy")
+            .setProcessorId(processorId)
+            .setEventOffset(events.getFirstOffset())
+            .setComment(
+                "Unprocessed events of types that only earlier deploys declared: %d, at offsets %d to %d"
+                    .formatted(events.getCount(), events.getFirstOffset(), events.getLastOffset()));
+    if (events.getImportedCount() > 0 && stream.state.isApplying(Rule.IMPORTED_EVENT_COUNTS)) {
+      action.setComment(
+          "%s. %d of them were imported, and must not be appended again"
+              .formatted(action.getComment(), events.getImportedCount()));
+    }
+    stream.appendRecord(stream.createRecord().setOperatorAction(action).build());
+  }
+
+  private static void applyOutput(StreamWriter stream, Commit commit, EventOutput output) {
+    StreamRecord source = ForgottenOrder.readSource(stream, commit, output);
+    if (source.getImported() || ReplacedOutcomes.isReplaced(stream.state, stream.keys, source)) {
+      return;
+    }
+    String processorId = commit.getCondition().getProcessorId();
+    var ids = new DerivedIds(stream, processorId, output.getSourceOffset(), source);
+    long sourceTimeMs = RecordEvents.getTimeMs(source);
+    String traceparent = source.getEvent().getAttributesOrDefault("traceparent", "");
+
+    ReplacedOutcomes.recordFollowUp(stream, source, output);
+    IndirectOutputs.recordFirstRun(stream, processorId, output);
+    for (String key : output.getCancelledSupersedeKeysList()) {
+      ObligationWriter.cancelByKey(stream, processorId, key);
+    }
+    for (int index = 0; index < output.getObligationsCount(); index++) {
+      ObligationRecorded.Builder recorded = createObligation(commit, output, index, source, ids);
+      ObligationWriter.recordObligation(stream, recorded, sourceTimeMs, source);
+    }
+    for (int index = 0; index < output.getEmittedEventsCount(); index++) {
+      Event.Builder event =
+          output.getEmittedEvents(index).toBuilder()
+              .setId(ids.deriveEventId(index))
+              .setSource("surety.processor");
+      if (!traceparent.isEmpty()) {
+        event.putAttributes("traceparent", traceparent);
+        String tracestate = source.getEvent().getAttributesOrDefault("tracestate", "");
+        if (!tracestate.isEmpty() && stream.state.isApplying(Rule.INHERITED_TRACESTATE)) {
+          event.putAttributes("tracestate", tracestate);
+        }
+      }
+      StreamRecord.Builder emitted =
+          ForgottenRecords.createEmittedRecord(
+              stream, processorId, output.getSourceOffset(), source);
+      EmitChains.setRoot(stream, emitted, output.getSourceOffset(), source);
+      stream.appendRecord(emitted.setOriginTimeMs(sourceTimeMs).setEvent(event).build());
+    }
+    for (int index = 0; index < output.getTimerChangesCount(); index++) {
+      TimerOrigin origin =
+          TimerOrigin.newBuilder()
+              .setProcessorVersion(commit.getProcessorVersion())
+              .setBuildNumber(getRevision(stream, commit).buildNumber())
+              .setSourceOffset(output.getSourceOffset())
+              .setSourceState(output.getTimerChanges(index).getSourceState())
+              .build();
+      TimerApplier.applyChange(
+          stream,
+          processorId,
+          output.getTimerChanges(index),
+          ids.deriveTimerId(index),
+          origin,
+          source);
+    }
+  }
+
+  public static ObligationRecorded.Builder createObligation(
+      Commit commit, EventOutput output, int index, StreamRecord source, DerivedIds ids) {
+    ObligationRecorded.Builder recorded =
+        ObligationRecorded.newBuilder()
+            .setRequest(output.getObligations(index))
+            .setIdempotencyKey(ids.deriveIdempotencyKey(index))
+            .setProcessorId(commit.getCondition().getProcessorId())
+            .setSourceOffset(output.getSourceOffset())
+            .setTraceparent(source.getEvent().getAttributesOrDefault("traceparent", ""))
+            .setTracestate(source.getEvent().getAttributesOrDefault("tracestate", ""));
+    return commit.hasProcessorVersion()
+        ? recorded.setProcessorVersion(commit.getProcessorVersion())
+        : recorded;
+  }
+
+  private static CommandResult rejectAsInvalid(String message) {
+    return new CommandResult.Rejected(ErrorCode.ERROR_CODE_INVALID, message);
+  }
+}

@@ -1,0 +1,178 @@
+package dev.surety.core.processor;
+
+import dev.surety.core.state.DerivedIds;
+import dev.surety.core.state.StreamWriter;
+import dev.surety.core.state.Table;
+import dev.surety.core.store.Key;
+import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.CodeRevision;
+import dev.surety.protocol.EntryWriters;
+import dev.surety.protocol.Rule;
+import dev.surety.protocol.StateEntry;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Works out a commit's state changes first, so that their size can be checked, then stores them.
+ */
+final class StateChanges implements StateUpdate {
+  /** Bounds what each commit rewrites, whatever the size of the whole state. */
+  static final int MAX_INLINE_BYTES = 2048;
+
+  private final StreamWriter stream;
+  private final String processorId;
+  private final boolean hadSpilledEntries;
+  private final boolean computesHashes;
+  private final Map<String, StateEntry> inlineEntries = new LinkedHashMap<>();
+  private final List<StateEntry> changes;
+  private final CodeRevision revision;
+  private final CodeRevision newestWriter;
+
+  // By index in changes. A commit can have over a million, so none gets an object of its own.
+  private final BitSet spilledDeletions = new BitSet();
+  private final BitSet spilledInsertions = new BitSet();
+  private final BitSet updatesOfNewerEntries = new BitSet();
+
+  private int inlineBytes;
+  private int spilledEntryCount;
+  private long stateBytes;
+  private long hashDifference;
+
+  /**
+   * @param revision the code that made {@code changes}
+   */
+  StateChanges(
+      StreamWriter stream, Checkpoint checkpoint, List<StateEntry> changes, CodeRevision revision) {
+    this.revision = revision;
+    newestWriter = StateWriters.getNewestWriter(stream.state, checkpoint);
+    this.stream = stream;
+    this.changes = changes;
+    processorId = checkpoint.getProcessorId();
+    spilledEntryCount = checkpoint.getSpilledEntryCount();
+    hadSpilledEntries = spilledEntryCount > 0;
+    stateBytes = checkpoint.getStateBytes();
+    computesHashes = checkpoint.hasRerunStateDifference();
+    for (StateEntry entry : checkpoint.getInlineStateList()) {
+      inlineEntries.put(entry.getKey(), entry);
+      inlineBytes += EntryWriters.measureEntry(entry);
+    }
+    for (int index : findLastChanges(changes)) {
+      if (index >= 0) {
+        removeEntry(index);
+        if (!changes.get(index).getValueJson().isEmpty()) {
+          addEntry(index);
+        }
+      }
+    }
+  }
+
+  @Override
+  public long getStateBytes() {
+    return stateBytes;
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return changes.isEmpty();
+  }
+
+  @Override
+  public long getHashDifference() {
+    return hashDifference;
+  }
+
+  static long computeHash(StateEntry entry) {
+    MessageDigest digest = DerivedIds.createDigest();
+    digest.update(entry.getKeyBytes().asReadOnlyByteBuffer());
+    digest.update((byte) 0);
+    digest.update(entry.getValueJson().asReadOnlyByteBuffer());
+    return ByteBuffer.wrap(digest.digest()).getLong();
+  }
+
+  @Override
+  public void storeInto(Checkpoint.Builder checkpoint) {
+    spilledDeletions.stream().forEach(index -> stream.store.delete(createSpilledKey(index)));
+    spilledInsertions.stream()
+        .forEach(index -> stream.store.insert(createSpilledKey(index), createEntry(index)));
+    checkpoint
+        .clearInlineState()
+        .addAllInlineState(inlineEntries.values())
+        .setSpilledEntryCount(spilledEntryCount)
+        .setStateBytes(stateBytes);
+  }
+
+  /** Returns the index of each key's last change at the index of its first one, else -1. */
+  private static int[] findLastChanges(List<StateEntry> changes) {
+    long[] hashesAndIndexes = new long[changes.size()];
+    Arrays.setAll(
+        hashesAndIndexes,
+        index -> (long) changes.get(index).getKey().hashCode() << Integer.SIZE | index);
+    Arrays.sort(hashesAndIndexes);
+    int[] lastIndexes = new int[changes.size()];
+    Arrays.fill(lastIndexes, -1);
+    Map<String, Integer> firstIndexes = new TreeMap<>();
+    long previous = 0;
+    for (long hashAndIndex : hashesAndIndexes) {
+      if ((hashAndIndex ^ previous) >>> Integer.SIZE != 0) {
+        firstIndexes.clear();
+      }
+      previous = hashAndIndex;
+      int index = (int) hashAndIndex;
+      lastIndexes[firstIndexes.computeIfAbsent(changes.get(index).getKey(), unused -> index)] =
+          index;
+    }
+    return lastIndexes;
+  }
+
+  private void removeEntry(int index) {
+    StateEntry old = inlineEntries.remove(changes.get(index).getKey());
+    if (old != null) {
+      inlineBytes -= EntryWriters.measureEntry(old);
+    } else if (hadSpilledEntries) {
+      old = stream.store.get(createSpilledKey(index), StateEntry.parser());
+      if (old != null) {
+        spilledDeletions.set(index);
+        spilledEntryCount--;
+      }
+    }
+    if (old != null) {
+      stateBytes -= EntryWriters.measureEntry(old);
+      hashDifference += computesHashes ? computeHash(old) : 0;
+      updatesOfNewerEntries.set(
+          index,
+          revision.isOlderThan(newestWriter) && EntryWriters.mayHaveNewerWriter(old, revision));
+    }
+  }
+
+  private void addEntry(int index) {
+    StateEntry entry = changes.get(index);
+    int size = EntryWriters.measureEntry(entry);
+    stateBytes += size;
+    hashDifference -= computesHashes ? computeHash(entry) : 0;
+    if (inlineBytes + size <= MAX_INLINE_BYTES) {
+      inlineEntries.put(entry.getKey(), createEntry(index));
+      inlineBytes += size;
+    } else {
+      spilledInsertions.set(index);
+      spilledEntryCount++;
+    }
+  }
+
+  /** Older code keeps the fields of newer code in an entry that it updates. */
+  private StateEntry createEntry(int index) {
+    return stream.state.isApplying(Rule.STATE_WRITERS)
+        ? EntryWriters.markEntry(
+            changes.get(index), updatesOfNewerEntries.get(index) ? newestWriter : revision)
+        : changes.get(index);
+  }
+
+  private Key createSpilledKey(int index) {
+    return stream.keys.createKey(Table.SPILLED_STATE, processorId, changes.get(index).getKey());
+  }
+}

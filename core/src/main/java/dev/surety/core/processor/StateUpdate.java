@@ -1,0 +1,16 @@
+package dev.surety.core.processor;
+
+import dev.surety.protocol.Checkpoint;
+
+/** The state changes of one commit. Only {@link #storeInto} changes the store. */
+interface StateUpdate {
+  /** Returns the size of the state after the changes. */
+  long getStateBytes();
+
+  boolean isEmpty();
+
+  /** Returns what the changes add to the checkpoint's {@code rerun_state_difference}. */
+  long getHashDifference();
+
+  void storeInto(Checkpoint.Builder checkpoint);
+}

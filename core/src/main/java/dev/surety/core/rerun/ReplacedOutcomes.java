@@ -1,0 +1,75 @@
+package dev.surety.core.rerun;
+
+import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.StreamKeys;
+import dev.surety.core.state.StreamWriter;
+import dev.surety.protocol.EventOutput;
+import dev.surety.protocol.ObligationRecorded;
+import dev.surety.protocol.ObligationSettled;
+import dev.surety.protocol.OutcomeKind;
+import dev.surety.protocol.Rule;
+import dev.surety.protocol.StreamRecord;
+import java.util.Objects;
+
+/**
+ * Keeps a rerun apart from the retry or compensation of any processor. Either a processor follows
+ * up an obligation's outcome, or a rerun replaces the obligation, and the first excludes the other.
+ */
+public final class ReplacedOutcomes {
+  private ReplacedOutcomes() {}
+
+  /**
+   * Whether {@code record} is the outcome of an obligation that a rerun has replaced. Before
+   * feature version 2, a rerun stored that only in the mark of the obligation's source event.
+   */
+  public static boolean isReplaced(PartitionState state, StreamKeys keys, StreamRecord record) {
+    ObligationSettled settled = record.getObligationSettled();
+    if (settled.getReplaced()
+        || !record.hasObligationSettled()
+        || settled.getOutcome().getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED
+        || !state.hasCommitted(Rule.RERUN_TRACKING)) {
+      return settled.getReplaced();
+    }
+    long offset = settled.getObligationOffset();
+    ObligationRecorded recorded =
+        Objects.requireNonNull(state.findStoredRecord(keys, offset)).getObligationRecorded();
+    return new RerunRules(state, keys.getStream(), recorded.getProcessorId())
+        .isReplaced(recorded, offset);
+  }
+
+  static boolean isOutcomeOf(String processorId, StreamRecord record) {
+    return record.hasObligationSettled()
+        && record.getObligationSettled().getProcessorId().equals(processorId);
+  }
+
+  /** Marks {@code source} if it is an outcome that a rerun could replace, and has consequences. */
+  public static void recordFollowUp(StreamWriter stream, StreamRecord source, EventOutput output) {
+    if (source.hasObligationSettled()
+        && source.getObligationSettled().getOutcome().getKind()
+            != OutcomeKind.OUTCOME_KIND_FULFILLED
+        && stream.state.isApplying(Rule.RERUN_TRACKING)
+        && (output.getObligationsCount() > 0
+            || output.getEmittedEventsCount() > 0
+            || output.getTimerChangesList().stream().anyMatch(timer -> timer.hasDueAtMs()))) {
+      StreamRecord.Builder record = source.toBuilder();
+      record.getObligationSettledBuilder().setFollowedUp(true);
+      stream.replaceRecord(output.getSourceOffset(), record);
+    }
+  }
+
+  /** Marks the outcomes of the obligation at {@code firstOffset} and of its resubmitted copies. */
+  static void replaceOutcomes(StreamWriter stream, long firstOffset) {
+    for (long offset = firstOffset; ; ) {
+      ObligationRecorded recorded =
+          stream.state.getRecord(stream.keys, offset).getObligationRecorded();
+      StreamRecord.Builder outcome =
+          stream.state.getRecord(stream.keys, recorded.getSettledOffset()).toBuilder();
+      outcome.getObligationSettledBuilder().setReplaced(true);
+      stream.replaceRecord(recorded.getSettledOffset(), outcome);
+      if (!recorded.hasResubmittedAsOffset()) {
+        return;
+      }
+      offset = recorded.getResubmittedAsOffset();
+    }
+  }
+}

@@ -1,0 +1,196 @@
+package dev.surety.core.rerun;
+
+import dev.surety.core.obligation.OutcomeResolutions;
+import dev.surety.core.processor.TimerOrigins;
+import dev.surety.core.state.HeadUpdater;
+import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.StateObserver;
+import dev.surety.core.state.StreamKeys;
+import dev.surety.core.state.StreamWriter;
+import dev.surety.core.state.Table;
+import dev.surety.core.store.Key;
+import dev.surety.protocol.Cause;
+import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.CodeRevision;
+import dev.surety.protocol.ObligationRecorded;
+import dev.surety.protocol.RerunEvent;
+import dev.surety.protocol.RerunMark;
+import dev.surety.protocol.Rule;
+import dev.surety.protocol.StreamRecord;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which of a stream's events one processor may run again. It changes nothing. */
+public final class RerunRules {
+  /**
+   * Why an event is not run again.
+   *
+   * @param obligationOffset of the obligation that may have had an effect, or -1
+   */
+  public record Refusal(String reason, long obligationOffset) {}
+
+  /** The id of every request that began before feature version 2. */
+  static final long NO_REQUEST_ID = 0;
+
+  private final StreamWriter stream;
+  private final String processorId;
+
+  public RerunRules(PartitionState state, String stream, String processorId) {
+    this(new StreamWriter(state, stream, StateObserver.NONE, 0), processorId);
+  }
+
+  public RerunRules(StreamWriter stream, String processorId) {
+    this.stream = stream;
+    this.processorId = processorId;
+  }
+
+  /** Whether the checkpoint's current rebuild runs the event at {@code offset} again. */
+  static boolean isPending(
+      PartitionState state, StreamKeys keys, Checkpoint checkpoint, long offset) {
+    if (!checkpoint.hasRerunVersion()) {
+      return false;
+    }
+    RerunMark mark = getMark(state, keys, checkpoint, offset);
+    List<Long> requestIds = checkpoint.getRerunRequestIdsList();
+    return hasRequestId(mark, checkpoint)
+        || ((requestIds.isEmpty() || requestIds.contains(NO_REQUEST_ID))
+            && mark.hasPendingVersion()
+            && mark.getPendingVersion() == checkpoint.getRerunVersion());
+  }
+
+  /** Whether a request with an id has made the event pending. Only that overrides a skip. */
+  static boolean isRequested(
+      PartitionState state, StreamKeys keys, Checkpoint checkpoint, long offset) {
+    return hasRequestId(getMark(state, keys, checkpoint, offset), checkpoint);
+  }
+
+  private static boolean hasRequestId(RerunMark mark, Checkpoint checkpoint) {
+    return !Collections.disjoint(mark.getRequestIdsList(), checkpoint.getRerunRequestIdsList());
+  }
+
+  private static RerunMark getMark(
+      PartitionState state, StreamKeys keys, Checkpoint checkpoint, long offset) {
+    return Objects.requireNonNullElse(
+        state.store.get(createKey(keys, checkpoint.getProcessorId(), offset), RerunMark.parser()),
+        RerunMark.getDefaultInstance());
+  }
+
+  /** Returns the first offset that a rebuild delivers. */
+  public long getStartOffset() {
+    Checkpoint checkpoint = stream.findCheckpoint(processorId);
+    return checkpoint != null
+        ? Math.max(checkpoint.getStartOffset(), checkpoint.getMinStartOffset())
+        : HeadUpdater.getOffsets(
+                stream.state.getHead(stream.keys), stream.state.getProcessorIndex(processorId))
+            .getStartOffset();
+  }
+
+  /** Returns the first offset that has not had its turn. */
+  public long getEndOffset() {
+    Checkpoint checkpoint = stream.findCheckpoint(processorId);
+    long endOffset = stream.getAbsenceOffset(processorId);
+    return checkpoint != null
+            && (checkpoint.getCursor() < checkpoint.getPendingEnd()
+                || SupersedeKeyScan.isActive(checkpoint))
+        ? Math.min(endOffset, SupersedeKeyScan.getProcessedEndOffset(checkpoint))
+        : endOffset;
+  }
+
+  /** Returns null if {@code version} may run {@code event} again. */
+  public @Nullable Refusal findRefusal(RerunEvent event, int version) {
+    return findRefusal(event.getOffset(), loadMark(event), version);
+  }
+
+  @Nullable Refusal findRefusal(long eventOffset, RerunMark mark, int version) {
+    if (mark.getCompletedVersionsList().contains(version)) {
+      return new Refusal("already_rerun", -1);
+    }
+    // A forgotten history may have rerun the event, or resubmitted one of its obligations.
+    StreamRecord event = stream.state.getRecord(stream.keys, eventOffset);
+    if (stream.state.mayRepeatForgottenWork(event.getRecoveryCount())) {
+      return new Refusal("predates_restore", -1);
+    }
+    if (ReplacedOutcomes.isReplaced(stream.state, stream.keys, event)) {
+      return new Refusal("replaced", -1);
+    }
+    if (TimerOrigins.isNewerTimer(stream.state, event, new CodeRevision(version, 0))) {
+      return new Refusal("newer_timer", -1);
+    }
+    for (long offset : mark.getObligationOffsetsList()) {
+      Refusal refusal = findPossibleEffect(offset);
+      if (refusal != null) {
+        return refusal;
+      }
+    }
+    return null;
+  }
+
+  public boolean isReplaced(ObligationRecorded recorded, long offset) {
+    RerunMark mark = findMark(recorded.getSourceOffset());
+    return mark != null && offset < mark.getReplacedUntilOffset();
+  }
+
+  /** Returns the obligations of every run of {@code event}, without their resubmitted copies. */
+  public List<Long> listObligationOffsets(RerunEvent event) {
+    return loadMark(event).getObligationOffsetsList();
+  }
+
+  RerunMark loadMark(RerunEvent event) {
+    RerunMark mark = findMark(event.getOffset());
+    return mark != null
+        ? mark
+        : RerunMark.newBuilder().addAllObligationOffsets(event.getObligationOffsetsList()).build();
+  }
+
+  @Nullable RerunMark findMark(long eventOffset) {
+    return stream.store.get(createKey(stream.keys, processorId, eventOffset), RerunMark.parser());
+  }
+
+  static Key createKey(StreamKeys keys, String processorId, long eventOffset) {
+    return keys.createKey(Table.RERUNS, processorId, Long.toString(eventOffset));
+  }
+
+  /** Checks the obligation at {@code firstOffset} and the chain of its resubmitted copies. */
+  private @Nullable Refusal findPossibleEffect(long firstOffset) {
+    for (long offset = firstOffset; ; ) {
+      ObligationRecorded recorded =
+          stream.state.getRecord(stream.keys, offset).getObligationRecorded();
+      if (!recorded.hasSettledOffset()) {
+        return new Refusal("open", offset);
+      }
+      if (!OutcomeResolutions.isAbsenceProven(stream, recorded)) {
+        return new Refusal(
+            OutcomeResolutions.isKnownToBeFulfilled(stream, recorded) ? "fulfilled" : "unproven",
+            offset);
+      }
+      if (OutcomeResolutions.getSettled(stream, recorded).getFollowedUp()) {
+        return new Refusal("followed_up", offset);
+      }
+      if (!recorded.hasResubmittedAsOffset()) {
+        return isWithdrawnByProcessor(recorded) ? new Refusal("superseded", offset) : null;
+      }
+      offset = recorded.getResubmittedAsOffset();
+    }
+  }
+
+  /** A rerun must not revive an intent that a later event has replaced or cancelled. */
+  private boolean isWithdrawnByProcessor(ObligationRecorded recorded) {
+    if (recorded.getRequest().getSupersedeKey().isEmpty()) {
+      return false;
+    }
+    Cause cause = OutcomeResolutions.getSettled(stream, recorded).getOutcome().getCause();
+    return cause == Cause.CAUSE_SUPERSEDED
+        || (cause == Cause.CAUSE_CANCELLED && !isCancelledByOperator(recorded));
+  }
+
+  private boolean isCancelledByOperator(ObligationRecorded recorded) {
+    if (!stream.state.isApplying(Rule.RERUN_TRACKING)) {
+      return recorded.getDecisionOffsetsCount() > 0;
+    }
+    return recorded.getDecisionOffsetsList().stream()
+        .map(offset -> stream.state.getRecord(stream.keys, offset).getOperatorAction().getAction())
+        .anyMatch("cancel"::equals);
+  }
+}

@@ -1,0 +1,151 @@
+package dev.surety.core.stream;
+
+import dev.surety.core.record.JsonContent;
+import dev.surety.core.record.RecordEvents;
+import dev.surety.core.state.CommandResult;
+import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.StreamWriter;
+import dev.surety.core.state.Table;
+import dev.surety.core.store.Key;
+import dev.surety.protocol.AppendRequest;
+import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.Event;
+import dev.surety.protocol.Limits;
+import dev.surety.protocol.OffsetValue;
+import dev.surety.protocol.Rule;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Applies the appends of one log entry, each atomically, and deduplicates by source and id. */
+public final class AppendApplier {
+  /** Each key repeats the stream's name, so only this many are held at a time. */
+  private static final int LOOKUP_KEY_COUNT = 1024;
+
+  /** Bounds {@link #excessBytes}. A retry has about the size of its original, and adds nothing. */
+  private static final int MAX_EXCESS_BYTES = Limits.MAX_BATCH_BYTES;
+
+  /** Is comparable, so that a hash table withstands ids with colliding hash codes. */
+  private record EventId(String source, String id) implements Comparable<EventId> {
+    @Override
+    public int compareTo(EventId other) {
+      int order = id.compareTo(other.id);
+      return order != 0 ? order : source.compareTo(other.source);
+    }
+  }
+
+  /**
+   * @param event the smallest known event with the original's content, so that each comparison
+   *     costs no more than an event that is not compared again
+   */
+  private record Original(long offset, Event event) {}
+
+  /** By how much the stored events that this entry has read were larger than their repeats. */
+  private long excessBytes;
+
+  public CommandResult applyAppend(StreamWriter stream, AppendRequest request) {
+    long firstOffset = stream.getNextOffset();
+    long earlierExcessBytes = excessBytes;
+    Map<EventId, Original> originals = new HashMap<>();
+    List<Event> newEvents = new ArrayList<>();
+    List<Long> offsets = new ArrayList<>(request.getEventsCount());
+    long[] storedOffsets = findStoredOffsets(stream, request.getEventsList());
+    for (int index = 0; index < storedOffsets.length; index++) {
+      Event event = request.getEvents(index);
+      var id = new EventId(event.getSource(), event.getId());
+      Original original = originals.get(id);
+      if (original == null && storedOffsets[index] >= 0) {
+        if (excessBytes > MAX_EXCESS_BYTES && stream.state.isApplying(Rule.BOUNDED_REPEATS)) {
+          return rejectExcess(excessBytes - earlierExcessBytes);
+        }
+        long offset = storedOffsets[index];
+        original = new Original(offset, stream.state.getRecord(stream.keys, offset).getEvent());
+        excessBytes += Math.max(0, original.event().getData().size() - event.getData().size());
+      }
+      if (original == null) {
+        original = new Original(firstOffset + newEvents.size(), event);
+        newEvents.add(event);
+      } else if (!isRepeat(stream.state, original.event(), event)) {
+        return rejectAsConflict(
+            original.offset() < firstOffset
+                ? "id: \"%s\" is already used, at offset %d, by an event with other content"
+                    .formatted(event.getId(), original.offset())
+                : "id: \"%s\" is already used, earlier in this append, by an event with other content"
+                    .formatted(event.getId()));
+      } else if (event.getData().size() <= original.event().getData().size()) {
+        original = new Original(original.offset(), event);
+      } else {
+        // The stored event's attributes are parsed, and those of the repeat can be encoded.
+        original =
+            new Original(
+                original.offset(), event.toBuilder().setData(original.event().getData()).build());
+      }
+      originals.put(id, original);
+      offsets.add(original.offset());
+    }
+    // A repeat of a whole append succeeds although its expected_offset is in the past.
+    if (!newEvents.isEmpty()
+        && request.hasExpectedOffset()
+        && request.getExpectedOffset() != firstOffset) {
+      return rejectAsConflict(
+          OffsetConflicts.formatMessage(request.getExpectedOffset(), firstOffset));
+    }
+    for (Event event : newEvents) {
+      long offset =
+          stream.appendRecord(
+              stream.createRecord().setImported(request.getImported()).setEvent(event).build());
+      stream.store.insert(
+          createIdKey(stream, event), OffsetValue.newBuilder().setOffset(offset).build());
+    }
+    return new CommandResult.Applied(offsets);
+  }
+
+  /** Returns the offset of the stored event with the id of each of {@code events}, or -1. */
+  private static long[] findStoredOffsets(StreamWriter stream, List<Event> events) {
+    long[] offsets = new long[events.size()];
+    Arrays.fill(offsets, -1);
+    for (int start = 0; start < offsets.length && stream.getNextOffset() > 0; ) {
+      List<Key> keys = new ArrayList<>();
+      for (Event event :
+          events.subList(start, Math.min(offsets.length, start + LOOKUP_KEY_COUNT))) {
+        keys.add(createIdKey(stream, event));
+      }
+      Map<Key, OffsetValue> stored = stream.store.getAll(keys, OffsetValue.parser());
+      for (Key key : keys) {
+        OffsetValue value = stored.get(key);
+        offsets[start++] = value == null ? -1 : value.getOffset();
+      }
+    }
+    return offsets;
+  }
+
+  private static Key createIdKey(StreamWriter stream, Event event) {
+    return stream.keys.createKey(Table.EVENT_IDS, event.getSource(), event.getId());
+  }
+
+  private static CommandResult rejectExcess(long ownExcessBytes) {
+    return ownExcessBytes > MAX_EXCESS_BYTES
+        ? new CommandResult.Rejected(
+            ErrorCode.ERROR_CODE_TOO_LARGE,
+            "events: the stored events with these ids are over %d bytes larger; split the append"
+                .formatted(MAX_EXCESS_BYTES))
+        : new CommandResult.Rejected(
+            ErrorCode.ERROR_CODE_OVERLOADED, "The partition has too many repeats to compare");
+  }
+
+  private static boolean isRepeat(PartitionState state, Event original, Event event) {
+    if (!RecordEvents.getEnvelope(original).equals(RecordEvents.getEnvelope(event))) {
+      return false;
+    }
+    return original.getData().equals(event.getData())
+        || (!state.isApplyingUnversionedEntry()
+            && JsonContent.isJsonType(event.getDataContentType())
+            && JsonContent.areEqual(original.getData(), event.getData()));
+  }
+
+  private static CommandResult rejectAsConflict(String message) {
+    return new CommandResult.Rejected(ErrorCode.ERROR_CODE_CONFLICT, message);
+  }
+}

@@ -1,0 +1,87 @@
+package dev.surety.core.stream;
+
+import dev.surety.core.state.StreamWriter;
+import dev.surety.core.state.Table;
+import dev.surety.core.store.Key;
+import dev.surety.protocol.EmitCount;
+import dev.surety.protocol.EventOutput;
+import dev.surety.protocol.Limits;
+import dev.surety.protocol.Rule;
+import dev.surety.protocol.StreamRecord;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ends a loop of emitted events. For each root, an event that was not emitted, it counts the events
+ * that are emitted for the root's emitted descendants. A limit on the depth would not end a loop
+ * that doubles.
+ */
+public final class EmitChains {
+  /** Each event of the largest output can emit ten more. */
+  static final int MAX_EVENT_COUNT = 10 * Limits.MAX_OUTPUT_COUNT;
+
+  private final StreamWriter stream;
+
+  /** By root offset, including the outputs that were added. */
+  private final Map<Long, Integer> counts = new HashMap<>();
+
+  public EmitChains(StreamWriter stream) {
+    this.stream = stream;
+  }
+
+  /** Returns why {@code outputs} cannot be committed, or null. It stores nothing. */
+  public @Nullable String addOutputs(List<EventOutput> outputs) {
+    for (EventOutput output : outputs) {
+      if (output.getEmittedEventsCount() == 0) {
+        continue;
+      }
+      StreamRecord source = stream.state.getRecord(stream.keys, output.getSourceOffset());
+      if (!source.hasEmitRootOffset()) {
+        continue;
+      }
+      long rootOffset = source.getEmitRootOffset();
+      int count = counts.computeIfAbsent(rootOffset, this::loadCount);
+      counts.put(rootOffset, count + output.getEmittedEventsCount());
+      if (count + output.getEmittedEventsCount() > MAX_EVENT_COUNT) {
+        return ("emitted events: the limit is %d for the emitted descendants of the event at offset"
+                + " %d. If this is no loop, retry the event, which restarts the count")
+            .formatted(MAX_EVENT_COUNT, rootOffset);
+      }
+    }
+    return null;
+  }
+
+  public void storeCounts() {
+    counts.forEach(
+        (rootOffset, count) ->
+            stream.store.put(
+                createKey(rootOffset), EmitCount.newBuilder().setCount(count).build()));
+  }
+
+  /** Restarts the count that limits the output of the event at {@code offset}. */
+  public void resetCount(long offset) {
+    StreamRecord event = stream.state.findRecord(stream.keys, offset);
+    if (event != null && event.hasEmitRootOffset() && loadCount(event.getEmitRootOffset()) > 0) {
+      stream.store.delete(createKey(event.getEmitRootOffset()));
+    }
+  }
+
+  public static void setRoot(
+      StreamWriter stream, StreamRecord.Builder emitted, long sourceOffset, StreamRecord source) {
+    if (stream.state.isApplying(Rule.EMIT_ROOTS)) {
+      emitted.setEmitRootOffset(
+          source.hasEmitRootOffset() ? source.getEmitRootOffset() : sourceOffset);
+    }
+  }
+
+  private int loadCount(long rootOffset) {
+    EmitCount stored = stream.store.get(createKey(rootOffset), EmitCount.parser());
+    return stored == null ? 0 : stored.getCount();
+  }
+
+  private Key createKey(long rootOffset) {
+    return stream.keys.createKey(Table.EMIT_COUNTS, rootOffset);
+  }
+}

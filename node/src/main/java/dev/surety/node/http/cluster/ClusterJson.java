@@ -1,0 +1,174 @@
+package dev.surety.node.http.cluster;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.surety.core.record.WireNames;
+import dev.surety.node.RequestRouter;
+import dev.surety.node.http.ClusterStatistics;
+import dev.surety.node.http.Json;
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.FeatureVersions;
+import dev.surety.protocol.Member;
+import dev.surety.protocol.NodeStatus;
+import dev.surety.protocol.PartitionStatistics;
+import dev.surety.protocol.Placement;
+import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.ReplicaStatus;
+import dev.surety.protocol.WorkerStatus;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Renders the cluster as one node sees it. */
+record ClusterJson(
+    ClusterMetadata metadata,
+    List<NodeStatus> statuses,
+    ClusterStatistics statistics,
+    RequestRouter router) {
+  private record ConnectedWorker(WorkerStatus status, List<String> nodeIds) {}
+
+  void writeCluster(JsonGenerator json) throws IOException {
+    json.writeStringField("cluster_id", metadata.getConfiguration().getClusterId());
+    json.writeNumberField("recovery_count", metadata.getConfiguration().getRecoveryCount());
+    json.writeNumberField(
+        "feature_version", FeatureVersions.getCommitted(metadata.getConfiguration()));
+    Json.writeObjects(json, "nodes", metadata.getMembersList(), this::writeNode);
+    Json.writeObjects(
+        json,
+        "partitions",
+        IntStream.range(0, metadata.getPartitionsCount()).boxed().toList(),
+        this::writePartition);
+    List<ConnectedWorker> workers = listWorkers();
+    Json.writeObjects(json, "workers", workers, ClusterJson::writeWorker);
+    Json.writeObjects(
+        json,
+        "processors",
+        metadata.getConfiguration().getProcessorsList(),
+        (output, processor) -> writeProcessor(output, processor, workers));
+    json.writeNumberField(
+        "behind_host_count", statistics.sumPartitions(PartitionStatistics::getBehindHostCount));
+    json.writeNumberField(
+        "parked_host_count", statistics.sumPartitions(PartitionStatistics::getParkedHostCount));
+    json.writeBooleanField("complete", statistics.isComplete());
+  }
+
+  static void writeMember(JsonGenerator json, Member member) throws IOException {
+    json.writeStringField("id", member.getId());
+    Json.writeText(json, "url", member.getUrl());
+    Json.writeText(json, "peer_address", member.getPeerAddress());
+    Json.writeText(json, "zone", member.getZone());
+    json.writeStringField("state", WireNames.getName(member.getState()));
+  }
+
+  private void writeNode(JsonGenerator json, Member member) throws IOException {
+    NodeStatus status = getStatus(member.getId());
+    List<ReplicaStatus> replicas = status.getReplicasList();
+    writeMember(json, member);
+    json.writeBooleanField("reachable", status.getReachable());
+    json.writeBooleanField("ready", status.getReachable() && status.getNotReadyReason().isEmpty());
+    Json.writeText(json, "not_ready_reason", status.getNotReadyReason());
+    Json.writeText(json, "sick_reason", status.getSickReason());
+    json.writeNumberField("feature_version", member.getFeatureVersion());
+    Json.writeTime(json, "started_at", status.getStartedAtMs());
+    Json.writeNumber(json, "clock_offset_ms", status.getReachable(), status.getClockOffsetMs());
+    Json.writeNumber(
+        json, "clock_uncertainty_ms", status.getReachable(), status.getClockUncertaintyMs());
+    json.writeBooleanField("clock_outlier", status.getClockOutlier());
+    json.writeNumberField("replica_count", replicas.size());
+    json.writeNumberField(
+        "leader_count", replicas.stream().filter(ReplicaStatus::getLeading).count());
+    json.writeNumberField(
+        "stored_bytes", replicas.stream().mapToLong(ReplicaStatus::getStoredBytes).sum());
+    Json.writeNumber(json, "disk_free_bytes", status.getReachable(), status.getDiskFreeBytes());
+    json.writeBooleanField("disk_full", status.getDiskFull());
+    Json.writeTime(json, "scrubbed_at", status.getScrubbedAtMs());
+    json.writeNumberField("rebuild_count", status.getRebuildCount());
+  }
+
+  private void writePartition(JsonGenerator json, int index) throws IOException {
+    Placement placement = metadata.getPartitions(index);
+    PartitionStatistics figures =
+        statistics.partitions().getOrDefault(index, PartitionStatistics.getDefaultInstance());
+    json.writeNumberField("index", index);
+    json.writeStringField("leader", router.getLeaderId(index));
+    json.writeBooleanField("available", statistics.partitions().containsKey(index));
+    json.writeBooleanField("recovered", figures.getRecovered());
+    json.writeNumberField("recovery_read_count", figures.getRecoveryReadCount());
+    Json.writeStrings(json, "moving_to", placement.getTargetIdsList());
+    Json.writeObjects(
+        json,
+        "replicas",
+        placement.getReplicaIdsList(),
+        (output, nodeId) -> writeReplica(output, nodeId, index));
+  }
+
+  private void writeReplica(JsonGenerator json, String nodeId, int index) throws IOException {
+    Optional<ReplicaStatus> found =
+        getStatus(nodeId).getReplicasList().stream()
+            .filter(replica -> replica.getPartition() == index)
+            .findAny();
+    ReplicaStatus replica = found.orElse(ReplicaStatus.getDefaultInstance());
+    json.writeStringField("node", nodeId);
+    json.writeBooleanField("reachable", found.isPresent());
+    Json.writeNumber(json, "applied_index", found.isPresent(), replica.getAppliedIndex());
+    Json.writeText(json, "quarantine_reason", replica.getQuarantineReason());
+    Json.writeText(json, "damage", replica.getDamage());
+  }
+
+  private static void writeWorker(JsonGenerator json, ConnectedWorker worker) throws IOException {
+    json.writeStringField("id", worker.status().getWorkerId());
+    json.writeBooleanField("draining", worker.status().getDraining());
+    Json.writeStrings(json, "nodes", worker.nodeIds());
+    Json.writeObjects(
+        json,
+        "processors",
+        worker.status().getProcessorsList(),
+        (output, processor) -> {
+          output.writeStringField("id", processor.getId());
+          output.writeNumberField("version", processor.getVersion());
+        });
+  }
+
+  private void writeProcessor(
+      JsonGenerator json, ProcessorDefinition processor, List<ConnectedWorker> workers)
+      throws IOException {
+    json.writeStringField("id", processor.getId());
+    json.writeNumberField("version", processor.getVersion());
+    json.writeStringField(
+        "state", ProcessorRoutes.describeState(metadata.getConfiguration(), processor.getId()));
+    json.writeNumberField("state_version", processor.getStateVersion());
+    json.writeStringField("start_position", WireNames.getName(processor.getStartPosition()));
+    Json.writeStrings(json, "event_types", processor.getEventTypesList());
+    json.writeNumberField("lag_ms", statistics.getLagMs(processor.getId()));
+    json.writeNumberField(
+        "worker_count",
+        workers.stream()
+            .flatMap(worker -> worker.status().getProcessorsList().stream())
+            .filter(hosted -> hosted.getId().equals(processor.getId()))
+            .count());
+  }
+
+  private List<ConnectedWorker> listWorkers() {
+    Map<String, ConnectedWorker> workers = new TreeMap<>();
+    for (NodeStatus node : statuses) {
+      for (WorkerStatus worker : node.getWorkersList()) {
+        workers
+            .computeIfAbsent(
+                worker.getWorkerId(), id -> new ConnectedWorker(worker, new ArrayList<>()))
+            .nodeIds()
+            .add(node.getNodeId());
+      }
+    }
+    return List.copyOf(workers.values());
+  }
+
+  private NodeStatus getStatus(String nodeId) {
+    return statuses.stream()
+        .filter(status -> status.getNodeId().equals(nodeId))
+        .findAny()
+        .orElse(NodeStatus.getDefaultInstance());
+  }
+}

@@ -1,0 +1,227 @@
+package dev.surety.node.http.cluster;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.protobuf.ByteString;
+import dev.surety.node.http.ApiContext;
+import dev.surety.node.http.ApiException;
+import dev.surety.node.http.Exchange;
+import dev.surety.node.http.Json;
+import dev.surety.node.http.Listing;
+import dev.surety.node.http.QueryParameters;
+import dev.surety.node.http.RequestFields;
+import dev.surety.node.http.Route;
+import dev.surety.node.http.Route.Access;
+import dev.surety.node.http.event.Refusals;
+import dev.surety.protocol.BulkAction;
+import dev.surety.protocol.BulkItem;
+import dev.surety.protocol.BulkRequest;
+import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.ObligationId;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.RerunPosition;
+import dev.surety.protocol.Selector;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Pauses, resumes and removes a processor, and acts on its obligations and events in bulk. */
+public final class ProcessorRoutes {
+  private static final String PATH = "/v1/processors/{processor}";
+
+  /**
+   * @param query the fields of {@code request} that are the same on every page
+   */
+  private record BulkSource(
+      BulkRequest request, String query, long deadlineMs, int processorVersion)
+      implements Listing.Source<BulkItem> {
+    @Override
+    public String getField() {
+      return "items";
+    }
+
+    @Override
+    public PartitionRequest.Builder createRequest(ByteString pageToken, int limit) {
+      return PartitionRequest.newBuilder()
+          .setDeadlineMs(deadlineMs)
+          .setBulk(request.toBuilder().setPageToken(pageToken).setLimit(limit));
+    }
+
+    @Override
+    public ByteString getStartToken() {
+      return request.getAction() == BulkAction.BULK_ACTION_RERUN
+          ? RerunPosition.newBuilder().setProcessorVersion(processorVersion).build().toByteString()
+          : ByteString.EMPTY;
+    }
+
+    @Override
+    public boolean isMutating() {
+      return !request.getDryRun();
+    }
+
+    @Override
+    public String describeQuery() {
+      return query;
+    }
+
+    @Override
+    public List<BulkItem> getItems(PartitionResponse response) {
+      return response.getBulk().getItemsList();
+    }
+
+    @Override
+    public ByteString getNextPageToken(PartitionResponse response) {
+      return response.getBulk().getNextPageToken();
+    }
+
+    @Override
+    public String getStream(BulkItem item) {
+      return item.getStream();
+    }
+
+    @Override
+    public void writeFields(JsonGenerator json, BulkItem item) throws IOException {
+      json.writeStringField("stream", item.getStream());
+      json.writeNumberField("offset", item.getOffset());
+      Json.writeText(
+          json,
+          "obligation_id",
+          item.hasObligationOffset()
+              ? new ObligationId(item.getStream(), item.getObligationOffset()).toString()
+              : "");
+      Json.writeText(json, "refusal", item.getRefusal());
+    }
+  }
+
+  private final ApiContext api;
+
+  public ProcessorRoutes(ApiContext api) {
+    this.api = api;
+  }
+
+  public List<Route> listRoutes() {
+    return List.of(
+        Route.post(
+            PATH + "/pause",
+            Access.ADMIN,
+            exchange ->
+                changeProcessor(exchange, MetadataCommand.newBuilder()::setPauseProcessorId)),
+        Route.post(
+            PATH + "/resume",
+            Access.ADMIN,
+            exchange ->
+                changeProcessor(exchange, MetadataCommand.newBuilder()::setResumeProcessorId)),
+        Route.delete(
+            PATH,
+            Access.ADMIN,
+            exchange ->
+                changeProcessor(exchange, MetadataCommand.newBuilder()::setRemoveProcessorId)),
+        createBulkRoute("/cancel", BulkAction.BULK_ACTION_CANCEL, "version", "provider"),
+        createBulkRoute("/retry", BulkAction.BULK_ACTION_RETRY, "version"),
+        createBulkRoute("/skip", BulkAction.BULK_ACTION_SKIP, "version"),
+        createBulkRoute("/rerun", BulkAction.BULK_ACTION_RERUN));
+  }
+
+  static String describeState(ClusterConfiguration configuration, String processorId) {
+    if (configuration.getRemovedProcessorIdsList().contains(processorId)) {
+      return "removed";
+    }
+    return configuration.getPausedProcessorIdsList().contains(processorId) ? "paused" : "active";
+  }
+
+  private Route createBulkRoute(String suffix, BulkAction action, String... filters) {
+    String[] query =
+        Stream.concat(
+                Stream.of(filters),
+                Stream.of("since", "until", "prefix", "stream", "dry_run", "limit", "page_token"))
+            .toArray(String[]::new);
+    return Route.post(
+        PATH + suffix,
+        Access.ADMIN,
+        exchange -> {
+          Stream.of(query).forEach(name -> QueryParameters.getNonEmpty(exchange, name));
+          RequestFields.readFields(
+              exchange,
+              List.of("comment"),
+              fields ->
+                  exchange.whenComplete(
+                      api.readCurrentMetadata(),
+                      metadata ->
+                          runBulkAction(exchange, action, fields, metadata.getConfiguration())));
+        },
+        query);
+  }
+
+  private void runBulkAction(
+      Exchange exchange,
+      BulkAction action,
+      RequestFields fields,
+      ClusterConfiguration configuration) {
+    Selector.Builder selector = QueryParameters.parseSelector(exchange);
+    String id = selector.getProcessorId();
+    ProcessorDefinition processor =
+        configuration.getProcessorsList().stream()
+            .filter(each -> each.getId().equals(id))
+            .findAny()
+            .orElseThrow(
+                () ->
+                    new ApiException(
+                        404, "processor: " + Refusals.quoteValue(id) + " is not registered"));
+    if (action != BulkAction.BULK_ACTION_CANCEL
+        && configuration.getRemovedProcessorIdsList().contains(id)) {
+      throw new ApiException(409, "processor: " + Refusals.quoteValue(id) + " was removed");
+    }
+    if (action == BulkAction.BULK_ACTION_RERUN && !selector.hasSinceMs()) {
+      throw Refusals.createInvalid("since", "is required");
+    }
+    BulkRequest.Builder request =
+        BulkRequest.newBuilder()
+            .setAction(action)
+            .setSelector(selector)
+            .setDryRun(QueryParameters.parseFlag(exchange, "dry_run"));
+    String query = request.toString();
+    if (action == BulkAction.BULK_ACTION_SKIP) {
+      // The router repeats a page after an election. That must not skip an event that parked since.
+      long nowMs = api.backend().clock().getTimeRange().latestMs() + 1;
+      selector.setUntilMs(selector.hasUntilMs() ? Math.min(selector.getUntilMs(), nowMs) : nowMs);
+    }
+    request
+        .setSelector(selector)
+        .setOperator(exchange.getPrincipal().name())
+        .setComment(fields.getText("comment"))
+        .setConfigurationVersion(configuration.getVersion());
+    new Listing<>(
+            api,
+            exchange,
+            new BulkSource(
+                request.build(), query, exchange.getDeadlineMs(), processor.getVersion()))
+        .fillPage();
+  }
+
+  private void changeProcessor(
+      Exchange exchange, Function<String, MetadataCommand.Builder> createCommand) {
+    String id = exchange.getParameter("processor");
+    exchange.sendJson(
+        api.submitCommand(exchange, createCommand.apply(id)).thenCompose(this::awaitPartitions),
+        (json, metadata) -> {
+          json.writeStringField("id", id);
+          json.writeStringField("state", describeState(metadata.getConfiguration(), id));
+        });
+  }
+
+  /** Completes once every partition has committed the configuration of {@code metadata}. */
+  private CompletableFuture<ClusterMetadata> awaitPartitions(ClusterMetadata metadata) {
+    PartitionRequest barrier =
+        PartitionRequest.newBuilder()
+            .setBulk(
+                BulkRequest.newBuilder()
+                    .setConfigurationVersion(metadata.getConfiguration().getVersion()))
+            .build();
+    return api.requestAllPartitions(metadata, barrier).thenApply(_ -> metadata);
+  }
+}

@@ -1,0 +1,91 @@
+package dev.surety.node.http.provider;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.surety.core.schedule.ProviderStatus;
+import dev.surety.node.http.ClusterStatistics;
+import dev.surety.node.http.Json;
+import dev.surety.protocol.CallLimit;
+import dev.surety.protocol.Contract;
+import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.Rate;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.TreeSet;
+
+/** Renders a provider. Its settings are omitted, because a URL can contain a secret. */
+public final class ProviderJson {
+  private ProviderJson() {}
+
+  static void writeDefinition(JsonGenerator json, ProviderDefinition provider) throws IOException {
+    json.writeStringField("name", provider.getName());
+    json.writeStringField("connector", provider.getConnector());
+    json.writeNumberField("version", provider.getVersion());
+    json.writeBooleanField("paused", provider.getPaused());
+    Json.writeStrings(json, "paused_accounts", provider.getPausedAccountsList());
+    Json.writeStrings(json, "accounts", new TreeSet<>(provider.getAccountsMap().keySet()));
+    json.writeBooleanField("removed", provider.getRemoved());
+    Json.writeObject(json, "limit", true, provider.getLimit(), ProviderJson::writeLimit);
+    Json.writeObject(
+        json, "account_limit", true, provider.getAccountLimit(), ProviderJson::writeLimit);
+    Json.writeObject(
+        json, "target_limit", true, provider.getTargetLimit(), ProviderJson::writeLimit);
+    json.writeNumberField("call_timeout_ms", provider.getCallTimeoutMs());
+    json.writeNumberField("doubt_timeout_ms", provider.getDoubtTimeoutMs());
+    Json.writeObject(json, "contract", true, provider.getContract(), ProviderJson::writeContract);
+  }
+
+  static void writeActivity(
+      JsonGenerator json, String name, ClusterStatistics statistics, List<ProviderStatus> statuses)
+      throws IOException {
+    for (ProviderFigure figure : ProviderFigure.values()) {
+      json.writeNumberField(figure.getName() + "_count", figure.sumFigure(statistics, name));
+    }
+    json.writeBooleanField("complete", statistics.isComplete());
+    json.writeNumberField("oldest_open_age_ms", statistics.getOldestOpenAgeMs(name));
+    ProviderStatus status = findStatus(name, statuses);
+    json.writeNumberField("calls_per_second", status.grantedPerSecond());
+    json.writeObjectField("effective_limit_per_second", status.effectiveLimitPerSecond());
+    json.writeStringField("breaker_state", status.breakerState().name().toLowerCase(Locale.ROOT));
+    Json.writeStrings(json, "misconfigured_accounts", status.misconfiguredAccounts());
+    json.writeNumberField("failing_target_count", status.failingTargetCount());
+    json.writeNumberField("retry_after_ms", status.retryAfterMs());
+    long openCount = ProviderFigure.OPEN.sumFigure(statistics, name);
+    Json.writeNumber(
+        json,
+        "drain_seconds",
+        openCount == 0 || status.grantedPerSecond() > 0,
+        (long) Math.ceil(openCount / Math.max(status.grantedPerSecond(), Double.MIN_NORMAL)));
+  }
+
+  /** The scheduler has no status for a provider that was never called. */
+  public static ProviderStatus findStatus(String name, List<ProviderStatus> statuses) {
+    return statuses.stream()
+        .filter(status -> status.provider().equals(name))
+        .findAny()
+        .orElseGet(
+            () ->
+                new ProviderStatus(
+                    name, 0, null, 0, 0, ProviderStatus.BreakerState.CLOSED, List.of(), 0, 0));
+  }
+
+  private static void writeLimit(JsonGenerator json, CallLimit limit) throws IOException {
+    Rate rate = limit.getRate();
+    Json.writeText(json, "rate", limit.hasRate() ? CallLimits.formatRate(rate) : "");
+    json.writeObjectField("per_second", limit.hasRate() ? CallLimits.getPerSecond(rate) : null);
+    Json.writeNumber(json, "concurrency", limit.getConcurrency() > 0, limit.getConcurrency());
+  }
+
+  private static void writeContract(JsonGenerator json, Contract contract) throws IOException {
+    Json.writeNumber(
+        json, "key_retention_ms", contract.hasKeyRetentionMs(), contract.getKeyRetentionMs());
+    Json.writeNumber(json, "lookup_lag_ms", contract.hasLookupLagMs(), contract.getLookupLagMs());
+    json.writeBooleanField("abort", contract.getAbort());
+    Json.writeNumber(
+        json,
+        "request_lifetime_ms",
+        contract.hasRequestLifetimeMs(),
+        contract.getRequestLifetimeMs());
+    json.writeBooleanField("enforces_deadline", contract.getEnforcesDeadline());
+  }
+}

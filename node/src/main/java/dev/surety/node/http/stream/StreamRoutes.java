@@ -1,0 +1,235 @@
+package dev.surety.node.http.stream;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.protobuf.ByteString;
+import dev.surety.core.record.StoredJson;
+import dev.surety.node.http.ApiContext;
+import dev.surety.node.http.ApiException;
+import dev.surety.node.http.Exchange;
+import dev.surety.node.http.Json;
+import dev.surety.node.http.Listing;
+import dev.surety.node.http.RequestFields;
+import dev.surety.node.http.Route;
+import dev.surety.node.http.Route.Access;
+import dev.surety.node.http.event.Refusals;
+import dev.surety.node.http.obligation.ObligationRoutes;
+import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.EncodedStateEntries;
+import dev.surety.protocol.FailureView;
+import dev.surety.protocol.GetStreamRequest;
+import dev.surety.protocol.ListFailuresRequest;
+import dev.surety.protocol.ListStreamsRequest;
+import dev.surety.protocol.OperatorRequest;
+import dev.surety.protocol.ParkedEvent;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.ProcessorFailure;
+import dev.surety.protocol.StateEntry;
+import dev.surety.protocol.StreamHead;
+import dev.surety.protocol.StreamSummary;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/** Describes a stream and its processors, and releases parked events. */
+public final class StreamRoutes {
+  private static final String PROCESSOR_PATH = "/v1/streams/{stream}/processors/{processor}";
+
+  private static final class FailureSource implements Listing.Source<FailureView> {
+    @Override
+    public String getField() {
+      return "failures";
+    }
+
+    @Override
+    public PartitionRequest.Builder createRequest(ByteString pageToken, int limit) {
+      return PartitionRequest.newBuilder()
+          .setListFailures(
+              ListFailuresRequest.newBuilder().setPageToken(pageToken).setLimit(limit));
+    }
+
+    @Override
+    public List<FailureView> getItems(PartitionResponse response) {
+      return response.getFailures().getFailuresList();
+    }
+
+    @Override
+    public ByteString getNextPageToken(PartitionResponse response) {
+      return response.getFailures().getNextPageToken();
+    }
+
+    @Override
+    public String getStream(FailureView item) {
+      return item.getStream();
+    }
+
+    @Override
+    public void writeFields(JsonGenerator json, FailureView item) throws IOException {
+      json.writeStringField("stream", item.getStream());
+      json.writeStringField("processor", item.getProcessorId());
+      writeFailure(json, item.getFailure());
+    }
+  }
+
+  private record StreamSource(String prefix) implements Listing.Source<StreamSummary> {
+    @Override
+    public String getField() {
+      return "streams";
+    }
+
+    @Override
+    public PartitionRequest.Builder createRequest(ByteString pageToken, int limit) {
+      return PartitionRequest.newBuilder()
+          .setListStreams(
+              ListStreamsRequest.newBuilder()
+                  .setPrefix(prefix)
+                  .setPageToken(pageToken)
+                  .setLimit(limit));
+    }
+
+    @Override
+    public List<StreamSummary> getItems(PartitionResponse response) {
+      return response.getStreams().getStreamsList();
+    }
+
+    @Override
+    public ByteString getNextPageToken(PartitionResponse response) {
+      return response.getStreams().getNextPageToken();
+    }
+
+    @Override
+    public String getStream(StreamSummary item) {
+      return item.getStream();
+    }
+
+    @Override
+    public void writeFields(JsonGenerator json, StreamSummary item) throws IOException {
+      json.writeStringField("stream", item.getStream());
+      json.writeNumberField("next_offset", item.getNextOffset());
+      json.writeNumberField("open_obligation_count", item.getOpenObligationCount());
+    }
+  }
+
+  private final ApiContext api;
+
+  public StreamRoutes(ApiContext api) {
+    this.api = api;
+  }
+
+  public List<Route> listRoutes() {
+    return List.of(
+        Route.get(
+            "/v1/streams",
+            Access.READ_FILTERED,
+            this::listStreams,
+            "prefix",
+            "limit",
+            "page_token"),
+        Route.get("/v1/streams/{stream}", Access.READ, this::getStream),
+        Route.get(PROCESSOR_PATH + "/state", Access.READ, this::getState),
+        Route.post(
+            PROCESSOR_PATH + "/retry",
+            Access.ADMIN,
+            exchange -> releaseEvent(exchange, OperatorRequest.Builder::setRetry)),
+        Route.post(
+            PROCESSOR_PATH + "/skip",
+            Access.ADMIN,
+            exchange -> releaseEvent(exchange, OperatorRequest.Builder::setSkip)),
+        Route.get(
+            "/v1/failures",
+            Access.READ_FILTERED,
+            exchange -> new Listing<>(api, exchange, new FailureSource()).fillPage(),
+            "limit",
+            "page_token"));
+  }
+
+  private void listStreams(Exchange exchange) {
+    new Listing<>(api, exchange, new StreamSource(Listing.getStreamPrefix(exchange))).fillPage();
+  }
+
+  private void getStream(Exchange exchange) {
+    sendStream(
+        exchange,
+        PartitionRequest.newBuilder().setGetStream(GetStreamRequest.getDefaultInstance()));
+  }
+
+  private void getState(Exchange exchange) {
+    String processorId = exchange.getParameter("processor");
+    if (api.getMetadata().getConfiguration().getProcessorsList().stream()
+        .noneMatch(processor -> processor.getId().equals(processorId))) {
+      throw new ApiException(
+          404, "processor: " + Refusals.quoteValue(processorId) + " is not registered");
+    }
+    exchange.whenComplete(
+        api.pages().readState(exchange.getStream(), processorId),
+        entries ->
+            exchange.sendPage(
+                EncodedStateEntries.countBytes(entries),
+                json -> {
+                  json.writeObjectFieldStart("state");
+                  for (StateEntry entry : entries) {
+                    StoredJson.writeField(json, entry.getKey(), entry.getValueJson());
+                  }
+                  json.writeEndObject();
+                }));
+  }
+
+  private void releaseEvent(
+      Exchange exchange,
+      BiFunction<OperatorRequest.Builder, ParkedEvent, OperatorRequest.Builder> setAction) {
+    RequestFields.readFields(
+        exchange,
+        List.of("event_offset", "comment"),
+        fields -> {
+          ParkedEvent event =
+              ParkedEvent.newBuilder()
+                  .setProcessorId(exchange.getParameter("processor"))
+                  .setEventOffset(fields.getLong("event_offset", 0, Long.MAX_VALUE))
+                  .build();
+          var action = setAction.apply(ObligationRoutes.createAction(exchange, fields), event);
+          sendStream(
+              exchange,
+              PartitionRequest.newBuilder()
+                  .setOperator(action)
+                  .setDeadlineMs(exchange.getDeadlineMs()));
+        });
+  }
+
+  private void sendStream(Exchange exchange, PartitionRequest.Builder request) {
+    exchange.sendJson(
+        api.runRequest(request.setStream(exchange.getStream()).build()),
+        (json, response) -> {
+          StreamHead head = response.getStream().getHead();
+          json.writeStringField("stream", exchange.getStream());
+          json.writeNumberField("next_offset", head.getNextOffset());
+          json.writeNumberField("open_obligation_count", head.getOpenObligationCount());
+          Json.writeObjects(
+              json, "processors", head.getCheckpointsList(), StreamRoutes::writeCheckpoint);
+        });
+  }
+
+  private static void writeCheckpoint(JsonGenerator json, Checkpoint checkpoint)
+      throws IOException {
+    json.writeStringField("id", checkpoint.getProcessorId());
+    json.writeNumberField("cursor", checkpoint.getCursor());
+    json.writeBooleanField("behind", checkpoint.getCursor() < checkpoint.getPendingEnd());
+    json.writeNumberField("lag", Math.max(0, checkpoint.getPendingEnd() - checkpoint.getCursor()));
+    json.writeNumberField("state_bytes", checkpoint.getStateBytes());
+    Json.writeObject(
+        json,
+        "failure",
+        checkpoint.hasFailure(),
+        checkpoint.getFailure(),
+        StreamRoutes::writeFailure);
+  }
+
+  private static void writeFailure(JsonGenerator json, ProcessorFailure failure)
+      throws IOException {
+    json.writeNumberField("event_offset", failure.getEventOffset());
+    json.writeBooleanField("parked", failure.getParked());
+    json.writeNumberField("failure_count", failure.getFailureCount());
+    json.writeStringField("error", failure.getError());
+    Json.writeTime(json, "time", failure.getTimeMs());
+    json.writeNumberField("processor_version", failure.getProcessorVersion());
+  }
+}

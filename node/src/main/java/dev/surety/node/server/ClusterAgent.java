@@ -1,0 +1,524 @@
+package dev.surety.node.server;
+
+import dev.surety.connectors.ConfigurationFile;
+import dev.surety.core.control.ClusterController;
+import dev.surety.core.effect.Contracts;
+import dev.surety.core.metadata.Groups;
+import dev.surety.core.port.Clock;
+import dev.surety.core.port.LocalProcess;
+import dev.surety.core.schedule.IssuerLease;
+import dev.surety.core.time.ClusterClock;
+import dev.surety.node.FailureHandler;
+import dev.surety.node.MetadataService;
+import dev.surety.node.Replica;
+import dev.surety.node.RequestRouter;
+import dev.surety.node.StatusService;
+import dev.surety.node.WorkerRegistry;
+import dev.surety.node.cluster.BuildRecorder;
+import dev.surety.node.cluster.ClusterOptions;
+import dev.surety.node.cluster.ClusterView;
+import dev.surety.node.cluster.ControllerRunner;
+import dev.surety.node.cluster.FullDiskPolicy;
+import dev.surety.node.cluster.Gossiper;
+import dev.surety.node.cluster.HealthProbes;
+import dev.surety.node.cluster.MetadataClient;
+import dev.surety.node.cluster.MetadataCopy;
+import dev.surety.node.cluster.MetadataElection;
+import dev.surety.node.cluster.MetadataReplica;
+import dev.surety.node.cluster.NodeHealth;
+import dev.surety.node.cluster.ProcessorRegistrar;
+import dev.surety.node.cluster.ProviderUpdater;
+import dev.surety.node.cluster.RebuildCheck;
+import dev.surety.node.cluster.RegistrationUpdater;
+import dev.surety.node.cluster.ReplicaSet;
+import dev.surety.node.cluster.Scrubber;
+import dev.surety.node.partition.EventLoops;
+import dev.surety.node.partition.EvidenceFile;
+import dev.surety.node.partition.LocalPartitions;
+import dev.surety.node.partition.WorkerFanOut;
+import dev.surety.node.permit.PermitService;
+import dev.surety.node.recovery.AdoptionCheck;
+import dev.surety.node.recovery.ForcedRecovery;
+import dev.surety.node.recovery.MetadataReplay;
+import dev.surety.node.recovery.RecoveryMarker;
+import dev.surety.node.recovery.RestoreRecorder;
+import dev.surety.node.recovery.SoleReplicaCheck;
+import dev.surety.node.recovery.UsedRecoveryCounts;
+import dev.surety.node.routing.PartitionRouter;
+import dev.surety.node.storage.DataDirectory;
+import dev.surety.node.storage.DiskMonitor;
+import dev.surety.node.storage.RocksResources;
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.FeatureVersions;
+import dev.surety.protocol.Member;
+import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.NodeStatus;
+import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.ReplicaStatus;
+import dev.surety.protocol.WorkerStatus;
+import dev.surety.raft.RaftNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes this node a member of its cluster. The supervisor thread joins, then keeps the replicas in
+ * line with the metadata, and may block on the disk. The gossip and controller threads never block.
+ */
+public final class ClusterAgent implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterAgent.class);
+  private static final Duration GOSSIP_INTERVAL = Duration.ofMillis(200);
+  private static final Duration SUPERVISE_INTERVAL = Duration.ofMillis(100);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(20);
+
+  /** Covers several redials and status exchanges of a member that --peers does not list. */
+  private static final Duration CREATION_DELAY = Duration.ofSeconds(1);
+
+  private static final Duration HAND_OVER_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Leaves time to close the replicas before a supervisor's usual SIGKILL after 30 s. */
+  private static final Duration REPLICA_DRAIN_TIMEOUT = Duration.ofSeconds(12);
+
+  /** Added to the longest call_timeout, since a call may have started under other settings. */
+  private static final Duration CALL_DRAIN_MARGIN = Duration.ofMinutes(2);
+
+  private static final long SLOW_START_NS = TimeUnit.SECONDS.toNanos(5);
+
+  private final ClusterOptions options;
+  private final DataDirectory directory;
+  private final Clock clock;
+  private final FailureHandler failures;
+  private final EvidenceFile evidenceFile;
+  private final ScheduledExecutorService supervisorThread = createThread("supervisor");
+  private final ScheduledExecutorService gossipThread = createThread("gossip");
+  private final ScheduledExecutorService controllerThread = createThread("controller");
+  private final AtomicBoolean gossipRequested = new AtomicBoolean();
+  private final ClusterView view;
+  private final MetadataCopy copy;
+  private final ReplicaSet replicas;
+  private final Scrubber scrubber;
+  private final MetadataClient metadata;
+  private final NodeHealth health;
+  private final Gossiper gossiper;
+  private final PermitService permits;
+  private final LocalPartitions partitions;
+  private final PartitionRouter router;
+  private final SoleReplicaCheck soleReplicas;
+  private final RestoreRecorder restores;
+  private final ForcedRecovery forcedRecovery;
+  private final HealthProbes probes;
+  private final ControllerRunner controller;
+  private final RegistrationUpdater registrations;
+  private final BuildRecorder builds;
+
+  // These belong to the supervisor thread.
+  private boolean joined;
+  private CompletableFuture<Boolean> announcement = CompletableFuture.completedFuture(false);
+  private CompletableFuture<Boolean> digestRecording = CompletableFuture.completedFuture(false);
+  private @Nullable String loggedReason = "";
+  private long startNs;
+  private long nextReadinessLogNs;
+
+  /** Belongs to the thread that stops the node. */
+  private boolean handedOver;
+
+  /** Starts nothing yet. */
+  public ClusterAgent(
+      ClusterOptions options,
+      LocalProcess process,
+      DataDirectory directory,
+      RaftNode raft,
+      ClusterClock clock,
+      EventLoops loops,
+      RocksResources storage,
+      DiskMonitor disk,
+      FailureHandler failures)
+      throws IOException {
+    var marker = new RecoveryMarker(directory.getRecoveryFile(), options.isForcedRecovery());
+    this.options = options;
+    this.directory = directory;
+    this.clock = clock;
+    this.failures = failures;
+    evidenceFile = new EvidenceFile(directory.getEvidenceFile());
+    String nodeId = options.getNodeId();
+    view = new ClusterView(nodeId, raft.getNetwork()::isReachable);
+    copy =
+        new MetadataCopy(
+            nodeId,
+            directory.getMetadataFile(),
+            new AdoptionCheck(
+                options,
+                directory.getMetadataFile(),
+                marker,
+                view,
+                raft::descendsFromDisk,
+                group -> raft.getStoredGroupIds().contains(Groups.getName(group))),
+            failures);
+    if (options.isForcedRecovery() && copy.get().getVersion() == 0) {
+      copy.offerMetadata(MetadataReplay.replayLog(raft)).join();
+    }
+    var usedCounts =
+        new UsedRecoveryCounts(directory.getRecoveryFile().resolveSibling("recoveries"));
+    marker.loadStartCount(copy.get(), options.survivorIds(), usedCounts.getHighestCount());
+    NodeStatus.Builder recoveryFields =
+        NodeStatus.newBuilder()
+            .setUsedRecoveryCount(usedCounts.getHighestCount())
+            .setDiskId(raft.getDiskIdentity().getMarker().getDiskId());
+    if (options.isForcedRecovery()) {
+      recoveryFields.setRecoveringFromCount(marker.getStartCount());
+    }
+    copy.addListener(next -> raft.setClusterId(next.getConfiguration().getClusterId()));
+    copy.addListener(
+        next ->
+            raft.setRequiresRunIds(
+                FeatureVersions.getCommitted(next.getConfiguration()) >= FeatureVersions.SECOND));
+    // Each recovery uses terms and indexes again, so logs are comparable only within one history.
+    copy.addListener(next -> raft.setReplicaFilter(view.matchRecoveries(next)));
+    replicas =
+        new ReplicaSet(
+            nodeId,
+            raft,
+            this::createReplica,
+            this::requestGossip,
+            new RebuildCheck(nodeId, view, this::exchangeStatuses),
+            failures);
+    raft.setHungDiskCheck(view::hasHungDisk);
+    storage.setHungDiskCheck(replicas::isDiskHung);
+    metadata = new MetadataClient(raft.getNetwork(), view, copy, replicas);
+    scrubber = new Scrubber(nodeId, raft.getNetwork(), replicas);
+    var election = new MetadataElection(metadata, copy, replicas);
+    permits = new PermitService(nodeId, raft.getNetwork(), clock, election);
+    probes = new HealthProbes(view, raft, permits, loops);
+    health =
+        new NodeHealth(
+            options,
+            process.bootId(),
+            recoveryFields.build(),
+            view,
+            copy,
+            replicas,
+            disk,
+            scrubber,
+            probes,
+            this::countUnfinishedCalls,
+            clock);
+    forcedRecovery =
+        new ForcedRecovery(options, marker, raft, health, view, copy, metadata, replicas);
+
+    partitions =
+        new LocalPartitions(
+            new LocalPartitions.Dependencies(
+                nodeId,
+                process,
+                clock,
+                loops,
+                raft.getNetwork(),
+                permits,
+                storage,
+                evidenceFile,
+                failures));
+    // A peer judges the metadata in a gossip reply by the status that comes with it.
+    view.recordStatus(health.getLocalStatus());
+    gossiper =
+        new Gossiper(
+            options,
+            raft.getNetwork(),
+            view,
+            copy,
+            clock,
+            () -> RestoreRecorder.hasOnlyUncheckedCopies(raft));
+    router = new PartitionRouter(nodeId, partitions, view::getLeaderId, raft.getNetwork(), clock);
+    soleReplicas = new SoleReplicaCheck(options, process.bootId(), raft, view, metadata, replicas);
+    controller =
+        new ControllerRunner(options.createControllerOptions(), view, metadata, replicas, health);
+    registrations = new RegistrationUpdater(nodeId, view, metadata);
+    builds = new BuildRecorder(metadata);
+    copy.addListener(next -> partitions.applyMetadata(next, router));
+    restores = new RestoreRecorder(raft, metadata, view);
+    copy.addListener(usedCounts::recordCount);
+    copy.addListener(restores::applyMetadata);
+  }
+
+  public RequestRouter getRouter() {
+    return router;
+  }
+
+  public MetadataService getMetadata() {
+    return metadata;
+  }
+
+  public StatusService getStatus() {
+    return health;
+  }
+
+  public PermitService getPermits() {
+    return permits;
+  }
+
+  public WorkerRegistry createWorkerRegistry() {
+    var registrar = new ProcessorRegistrar(metadata, view, () -> partitions.getCount() > 0);
+    return new WorkerFanOut(partitions, registrar::registerProcessors, builds::addBuilds);
+  }
+
+  /** Starts to join in the background. */
+  public void start(
+      Supplier<List<WorkerStatus>> workers, Supplier<List<ProcessorDefinition>> registering) {
+    health.setWorkers(workers, registering);
+    startNs = clock.getMonotonicNs();
+    nextReadinessLogNs = startNs + SLOW_START_NS;
+    copy.addListener(_ -> requestGossip());
+    repeatTask(
+        gossipThread,
+        GOSSIP_INTERVAL,
+        () -> gossiper.sendStatus(health.getLocalStatus(), probes::takeSamples));
+    repeatTask(
+        gossipThread,
+        SUPERVISE_INTERVAL,
+        () -> router.setAppendRefusals(FullDiskPolicy.findAppendRefusals(copy.get(), view)));
+    repeatTask(gossipThread, RETRY_INTERVAL, router::retryRequests);
+    repeatTask(supervisorThread, SUPERVISE_INTERVAL, this::superviseNode);
+    repeatTask(controllerThread, ClusterController.INTERVAL, this::runController);
+    scrubber.start();
+  }
+
+  /**
+   * Hands leadership to other nodes, and starts no more calls. If calls stay in flight, it closes
+   * the replicas, so that they leave their seals even if the process is killed in {@link
+   * #awaitCalls}.
+   */
+  public void handOverLeadership() {
+    health.markStopping();
+    supervisorThread.close();
+    sendGossip();
+    if (!controllerThread.isShutdown()) {
+      runController();
+    }
+    handedOver =
+        controller.isHandOverPending()
+            && waitUntil(() -> !controller.isHandOverPending())
+            && replicas.listStatuses().stream().noneMatch(ReplicaStatus::getLeading);
+    partitions.stopStartingCalls();
+    if (!waitUntil(REPLICA_DRAIN_TIMEOUT, () -> partitions.getOpenCallCount() == 0)) {
+      controllerThread.close();
+      replicas.close();
+    }
+  }
+
+  /** Gives the calls in flight their call_timeout, and then time to report to the new leaders. */
+  public void awaitCalls() {
+    long longestTimeoutMs =
+        copy.get().getConfiguration().getProvidersList().stream()
+            .mapToLong(Contracts::getMaxCallMs)
+            .max()
+            .orElse(0);
+    if (partitions.getOpenCallCount() > 0) {
+      LOG.atInfo()
+          .addKeyValue("count", partitions.getOpenCallCount())
+          .log("Waiting for calls in flight");
+      waitUntil(
+          CALL_DRAIN_MARGIN.plusMillis(longestTimeoutMs), () -> partitions.getOpenCallCount() == 0);
+    }
+    if (handedOver && waitUntil(() -> countUnfinishedCalls() == 0)) {
+      // The requests that this node forwards are still on their way.
+      LockSupport.parkNanos(GOSSIP_INTERVAL.toNanos());
+    }
+  }
+
+  @Override
+  public void close() {
+    health.markStopping();
+    supervisorThread.close();
+    controllerThread.close();
+    scrubber.close();
+    replicas.close();
+    evidenceFile.close();
+    permits.close();
+    gossipThread.close();
+    copy.close();
+  }
+
+  private long countUnfinishedCalls() {
+    return partitions.getOpenCallCount() + evidenceFile.listRequests().size();
+  }
+
+  private void superviseNode() throws IOException {
+    restores.submitRestores();
+    if (!joined) {
+      joinCluster();
+    }
+    if (joined) {
+      ClusterMetadata current = copy.getAfterListeners();
+      replicas.reconcileReplicas(current, Groups.listGroups(current), view);
+      health.markJoined();
+      copy.finishStart();
+      String recoveryStep = forcedRecovery.finishRecovery();
+      if (recoveryStep == null) {
+        announceNode();
+      } else {
+        health.setStartupStep(recoveryStep);
+      }
+
+      registrations.updateRegistrations(current, clock.getMonotonicNs());
+      builds.recordBuilds(current.getConfiguration());
+    }
+    logReadiness();
+  }
+
+  private void joinCluster() throws IOException {
+    // What the peers know decides whether this disk may be used at all.
+    gossiper.sendStatus(health.getLocalStatus()).join();
+    forcedRecovery.adoptFinish();
+    String step = forcedRecovery.isInProgress() ? forcedRecovery.advanceRecovery() : advanceJoin();
+    joined = step == null;
+    health.setStartupStep(joined ? "Committing this node's addresses and configuration" : step);
+  }
+
+  /** Returns what the node waits for, or null if it may open its replicas. */
+  private @Nullable String advanceJoin() throws IOException {
+    long nowNs = clock.getMonotonicNs();
+    Duration uptime = Duration.ofNanos(nowNs - startNs);
+    if (copy.get().getVersion() == 0
+        && !options.peerAddresses().isEmpty()
+        && uptime.compareTo(CREATION_DELAY) < 0) {
+      return "This node has no data, and waits for a member of its cluster to dial it";
+    }
+    String reason = controller.runController(nowNs);
+    reason = reason != null ? reason : restores.findAwaitedMember(uptime);
+    return reason != null ? reason : soleReplicas.advanceCheck(copy.get(), uptime);
+  }
+
+  private void runController() {
+    if (health.hasJoined()) {
+      controller.runController(clock.getMonotonicNs());
+    }
+  }
+
+  private void announceNode() {
+    if (announcement.isDone() && !announcement.join()) {
+      int leaseMs = IssuerLease.getRecordedMs(copy.get().getMembersList());
+      Member.Builder member = options.member().toBuilder().setPermitLeaseMs(leaseMs);
+      announcement =
+          metadata
+              .submitUnlessApplied(MetadataCommand.newBuilder().setAnnounceMember(member).build())
+              .thenCompose(response -> applyConfigurationFile(response.hasMetadata()));
+    }
+    if (announcement.getNow(false)) {
+      health.setStartupStep(null);
+      recordFileDigests();
+    }
+  }
+
+  private CompletableFuture<Boolean> applyConfigurationFile(boolean announced) {
+    ConfigurationFile file = options.configurationFile();
+    return announced && file != null
+        ? new ProviderUpdater(metadata, router).applyFile(options.getNodeId(), file)
+        : CompletableFuture.completedFuture(announced);
+  }
+
+  /** The cluster can reach the feature version that stores them long after this node's start. */
+  private void recordFileDigests() {
+    ConfigurationFile file = options.configurationFile();
+    if (file != null
+        && digestRecording.isDone()
+        && new ProviderUpdater(metadata, router).lacksDigests(options.getNodeId(), file)) {
+      digestRecording = applyConfigurationFile(true);
+    }
+  }
+
+  /** Logs readiness at once, and a reason against it only if it lasts. */
+  private void logReadiness() {
+    String reason = health.getNotReadyReason();
+    long nowNs = clock.getMonotonicNs();
+    if (reason == null) {
+      nextReadinessLogNs = nowNs + SLOW_START_NS;
+      if (loggedReason != null) {
+        LOG.atInfo()
+            .addKeyValue("node", options.getNodeId())
+            .addKeyValue("url", options.member().getUrl())
+            .log("Ready");
+      }
+      loggedReason = null;
+    } else if (nowNs >= nextReadinessLogNs && !Objects.equals(reason, loggedReason)) {
+      nextReadinessLogNs = nowNs + SLOW_START_NS;
+      loggedReason = reason;
+      LOG.atWarn().addKeyValue("reason", reason).log("Not ready");
+    }
+  }
+
+  private Replica createReplica(int group, Replica.Observer observer) {
+    return group == Groups.METADATA
+        ? new MetadataReplica(copy, clock, observer)
+        : partitions.createReplica(
+            group, directory.getStateDirectory(Groups.getName(group)), observer);
+  }
+
+  private void requestGossip() {
+    if (gossipRequested.compareAndSet(false, true)) {
+      gossipThread.execute(this::sendGossip);
+    }
+  }
+
+  private Set<String> exchangeStatuses() {
+    return gossiper.exchangeStatuses(health.getLocalStatus());
+  }
+
+  private void sendGossip() {
+    gossipRequested.set(false);
+    gossiper.sendStatus(health.getLocalStatus());
+  }
+
+  private interface Task {
+    void run() throws IOException;
+  }
+
+  private void repeatTask(ScheduledExecutorService thread, Duration interval, Task task) {
+    thread.scheduleWithFixedDelay(
+        () -> {
+          try {
+            task.run();
+          } catch (IOException | RuntimeException | Error e) {
+            failures.failNode("The node cannot take part in the cluster", e);
+            thread.shutdown();
+          }
+        },
+        0,
+        interval.toNanos(),
+        TimeUnit.NANOSECONDS);
+  }
+
+  private boolean waitUntil(BooleanSupplier condition) {
+    return waitUntil(HAND_OVER_TIMEOUT, condition);
+  }
+
+  private boolean waitUntil(Duration timeout, BooleanSupplier condition) {
+    long deadlineNs = clock.getMonotonicNs() + timeout.toNanos();
+    do {
+      LockSupport.parkNanos(SUPERVISE_INTERVAL.toNanos());
+      if (condition.getAsBoolean()) {
+        return true;
+      }
+    } while (clock.getMonotonicNs() < deadlineNs);
+    return false;
+  }
+
+  private static ScheduledExecutorService createThread(String name) {
+    return new ScheduledThreadPoolExecutor(
+        1,
+        Thread.ofPlatform().name(name).daemon().factory(),
+        new ThreadPoolExecutor.DiscardPolicy());
+  }
+}

@@ -1,0 +1,96 @@
+package dev.surety.protocol;
+
+/**
+ * A change of how replicated commands are applied, with the feature version that introduced it. A
+ * stored log can have entries of any earlier version, so the code for both sides of a rule stays.
+ */
+public enum Rule {
+  // Streams.
+
+  /** An append is rejected if the stored events that it repeats are far larger than its own. */
+  BOUNDED_REPEATS(2),
+  /** An emitted event records the appended event from which it descends. */
+  EMIT_ROOTS(2),
+  /** Events can have encoded attributes. */
+  ENCODED_ATTRIBUTES(2),
+  /** An emitted event inherits its source's tracestate. */
+  INHERITED_TRACESTATE(2),
+  /** A large payload is stored apart from its record. */
+  SEPARATE_PAYLOADS(2),
+
+  // Processors.
+
+  /** The metadata lists builds in the order of their first connection. */
+  BUILD_ORDER(2),
+  /** A record of undeclared events says how many were imported. */
+  IMPORTED_EVENT_COUNTS(2),
+  /** An operator can bound the start offset that unversioned entries did not store. */
+  REGISTRATION_BOUNDS(2),
+  /** Reruns have request ids, scan supersede keys and track indirect outputs. */
+  RERUN_TRACKING(2),
+  /** The event types of a rolled-back version stay pending. */
+  ROLLED_BACK_TYPES(2),
+  /** Checkpoints and state entries record the code that wrote them. */
+  STATE_WRITERS(2),
+  /** A timer records the code that set it. */
+  TIMER_ORIGINS(2),
+
+  // Obligations.
+
+  /** An abort can end the doubt after a closed key window or an inconclusive reply. */
+  ABORT_AS_PROOF(2),
+  /** A prepared handle that was never sent is aborted. */
+  ABORT_OF_ABANDONED_HANDLES(2),
+  /** An attempt records its call timeout and the time before which there was no effect. */
+  ATTEMPT_BOUNDS(2),
+  /** A cancel or supersede that is too late applies once no effect is possible. */
+  DEFERRED_WITHDRAWAL(2),
+  /** A doubt that no call can end becomes outcome_unknown at once. */
+  FINAL_DOUBTS(2),
+  /** The last pending reply is retained, and restarts the watch of a doubt. */
+  PENDING_REPLIES(2),
+  /** Corrections of a provider's definition reach the obligations that pinned an older one. */
+  PINNED_CORRECTIONS(2),
+  /** A handle that was prepared with replaced settings is discarded. */
+  PREPARED_SETTINGS(2),
+
+  // Operators' commands.
+
+  /** An operator may deny an effect that the last lookup found absent. */
+  CONFIRMED_ABSENCE(2),
+  /** A resubmit and a finding consider every copy of an obligation. */
+  RESUBMIT_CHAINS(2),
+
+  // Recoveries.
+
+  /** A partition records the fingerprints of each account's secrets. */
+  CREDENTIAL_HISTORY(2),
+  /** The metadata records the recovery after which a provider was last resumed. */
+  RECORDED_RESUME(2),
+  /** A partition records the provider and processor versions from which a recovery continued. */
+  RECOVERED_VERSIONS(2),
+  /** Work from before a recovery has bounds on when a lost history may have sent it. */
+  RECOVERY_BOUNDS(2),
+
+  // Tokens and the cluster.
+
+  /** A rotation keeps the grace period of earlier secrets. */
+  EARLIER_TOKEN_SECRETS(2),
+  /** A command can forbid sending a secret to a new URL. */
+  SECRET_URL_CHECK(2),
+  /** A recovery suspends scoped tokens until an operator confirms them. */
+  TOKEN_CONFIRMATION(2),
+  /** A new cluster starts at its members' common feature version. */
+  VERSION_AT_CREATION(2);
+
+  private final int featureVersion;
+
+  Rule(int featureVersion) {
+    this.featureVersion = featureVersion;
+  }
+
+  /** Whether an entry or a cluster with {@code version} follows this rule. */
+  public boolean holdsAt(int version) {
+    return version >= featureVersion;
+  }
+}
