@@ -25,11 +25,11 @@ public final class SimulationMain {
   private SimulationMain() {}
 
   public static void main(String[] arguments) {
-    if (!String.join(" ", arguments).matches("(seeds|consensus|explore) [0-9]{1,9} [0-9]{1,9}")) {
+    if (!String.join(" ", arguments).matches("((seeds|consensus) [0-9]{1,18}|explore [0-9]{1,9}) [0-9]{1,9}")) {
       System.err.println(USAGE);
       System.exit(2);
     }
-    int first = Integer.parseInt(arguments[1]);
+    long first = Long.parseLong(arguments[1]);
     int second = Integer.parseInt(arguments[2]);
     var run = new SimulationMain();
     if (!arguments[0].equals("explore")) {
@@ -37,11 +37,11 @@ public final class SimulationMain {
           arguments[0].equals("seeds")
               ? SimulationMain::simulateCluster
               : ConsensusSimulation::runSeed;
-      LongStream.range(first, (long) first + second)
+      LongStream.range(first, first + second)
           .parallel()
           .forEach(seed -> run.runSeed(simulation, seed));
     } else {
-      var bounds = new Explorer.Bounds(first, second);
+      var bounds = new Explorer.Bounds((int) first, second);
       Explorer.listContracts().parallelStream().forEach(contract -> run.explore(contract, bounds));
     }
     System.out.println(run.violationCount + " violations; " + run.totals);
