@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class ReleaseUpgradeIT {
   @ParameterizedTest
-  @ValueSource(strings = {"f51b94a", "c278b74"})
+  @ValueSource(strings = {"f51b94a", "c278b74", "a5a306fe"})
   void keepsAllDataAndSettlesOpenWorkExactlyOnce(String release, @TempDir Path directory)
       throws IOException {
     Path fixture = Path.of("src/test/resources/releases", release);
