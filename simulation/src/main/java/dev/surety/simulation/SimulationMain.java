@@ -25,7 +25,8 @@ public final class SimulationMain {
   private SimulationMain() {}
 
   public static void main(String[] arguments) {
-    if (!String.join(" ", arguments).matches("((seeds|consensus) [0-9]{1,18}|explore [0-9]{1,9}) [0-9]{1,9}")) {
+    if (!String.join(" ", arguments)
+        .matches("((seeds|consensus) [0-9]{1,18}|explore [0-9]{1,9}) [0-9]{1,9}")) {
       System.err.println(USAGE);
       System.exit(2);
     }
