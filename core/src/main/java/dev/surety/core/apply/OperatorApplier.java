@@ -53,7 +53,8 @@ final class OperatorApplier {
       case REPIN_OFFSET -> repinObligation(request.getRepinOffset());
       case RETRY -> releaseParkedEvent(request.getRetry(), false);
       case SKIP -> releaseParkedEvent(request.getSkip(), true);
-      case ACTION_NOT_SET -> createRejection(ErrorCode.ERROR_CODE_INVALID, "action: is required");
+      case DISMISS_OFFSET, ACTION_NOT_SET ->
+          createRejection(ErrorCode.ERROR_CODE_INVALID, "action: is required");
     };
   }
 
