@@ -584,7 +584,9 @@ class Run:
                 "call_timeout": "1s",
                 "doubt_timeout": "20m" if self.options.restore else "30s",
                 "max_sender_pause": "4s",
+                "success": "protocol",
                 **settings,
+                "contract": {"lookup_retention": "30d", **settings["contract"]},
             }
             for name, settings in PROVIDERS.items()
         }

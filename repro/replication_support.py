@@ -242,7 +242,7 @@ class Cluster:
         self.workers: list[subprocess.Popen] = []
 
     def write_providers(self, providers: dict[str, Any]) -> None:
-        self.configuration_file.write_text(json.dumps({"providers": providers}))
+        self.configuration_file.write_text(blackbox.format_providers(providers))
 
     def start_nodes(self) -> None:
         for node in self.nodes:

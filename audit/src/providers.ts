@@ -51,6 +51,7 @@ export function formatConfiguration(baseUrl: string, burstBaseUrl = baseUrl): st
     name,
     {
       connector: 'http',
+      success: 'protocol',
       url: `${contract.isUnlimited ? burstBaseUrl : baseUrl}/${name}`,
       rate_limit: contract.isUnlimited ? undefined : `${RATE_LIMIT_PER_SECOND}/s`,
       call_timeout: `${CALL_TIMEOUT_MS}ms`,
@@ -62,6 +63,7 @@ export function formatConfiguration(baseUrl: string, burstBaseUrl = baseUrl): st
         request_lifetime: contract.hasLifetime && `${REQUEST_LIFETIME_MS}ms`,
         enforces_deadline: contract.enforcesDeadline,
         lookup_lag: contract.lookupLagMs === undefined ? undefined : `${contract.lookupLagMs}ms`,
+        lookup_retention: contract.lookupLagMs === undefined ? undefined : '30d',
       },
     },
   ]);

@@ -19,6 +19,7 @@ import time
 import urllib.error
 import urllib.parse
 import urllib.request
+import zipfile
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Callable, Iterator, NoReturn, Optional
 
@@ -35,6 +36,20 @@ CONTRACTS = {
     "keyless": {"lookup_lag": "500ms", "request_lifetime": "3s"},
 }
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def add_declarations(provider: dict[str, Any]) -> dict[str, Any]:
+    """Adds the mocks' success and lookup_retention to an http provider, unless the build is up to 0.3.0."""
+    library_directory = "lib" if pathlib.Path("lib/surety-sdk.jar").exists() else "cli/target/surety/lib"
+    with zipfile.ZipFile(f"{library_directory}/surety-connectors.jar") as jar:
+        if provider.get("connector") != "http" or "dev/surety/connectors/http/SuccessRule.class" not in jar.namelist():
+            return provider
+    contract = {"lookup_retention": "30d", **provider.get("contract", {})}
+    return {"success": {"statuses": [200, 201, 204]}, **provider, "contract": contract}
+
+
+def format_providers(providers: dict[str, Any]) -> str:
+    return json.dumps({"providers": {name: add_declarations(provider) for name, provider in providers.items()}})
 
 
 def finish(passed: bool, figure: str) -> NoReturn:
@@ -243,13 +258,15 @@ def start_cluster(ambiguous_share: float = 0.0) -> Iterator[tuple[Cluster, Provi
             json.dumps(
                 {
                     "providers": {
-                        name: {
-                            "connector": "http",
-                            "url": f"http://127.0.0.1:{provider.server_port}/{name}",
-                            "rate_limit": f"{RATE_LIMIT}/s",
-                            "call_timeout": f"{int(CALL_TIMEOUT_S * 1000)}ms",
-                            "contract": contract,
-                        }
+                        name: add_declarations(
+                            {
+                                "connector": "http",
+                                "url": f"http://127.0.0.1:{provider.server_port}/{name}",
+                                "rate_limit": f"{RATE_LIMIT}/s",
+                                "call_timeout": f"{int(CALL_TIMEOUT_S * 1000)}ms",
+                                "contract": contract,
+                            }
+                        )
                         for name, contract in CONTRACTS.items()
                     }
                 }

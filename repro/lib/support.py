@@ -177,7 +177,7 @@ class Deployment(blackbox.Cluster):
 
     def write_providers(self, providers: dict[str, Any], file_name: str = "providers.yaml") -> str:
         path = self.directory / file_name
-        path.write_text(json.dumps({"providers": providers}))
+        path.write_text(blackbox.format_providers(providers))
         return str(path)
 
     def start_node(self, node_id: str, api_port: int, peers: str, *options: str) -> dict[str, Any]:

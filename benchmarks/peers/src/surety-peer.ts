@@ -10,6 +10,7 @@ const CONFIGURATION = `
 providers:
   effects:
     connector: http
+    success: {statuses: [200]}
     url: http://${HOST}:${PROVIDER_PORT}/effects
     call_timeout: 2s
     contract:

@@ -41,6 +41,7 @@ export async function startFixture(): Promise<Fixture> {
     name,
     {
       connector: 'http',
+      success: { statuses: [200] },
       url: `http://127.0.0.1:${providerPort}/${name}`,
       rate_limit: '200/s',
       contract: { request_lifetime: '1h' },

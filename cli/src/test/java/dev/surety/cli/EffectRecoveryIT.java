@@ -43,10 +43,10 @@ class EffectRecoveryIT {
   private static final String PROVIDERS =
       """
       providers:
-        keyless: {connector: http, url: '%1$s/keyless', call_timeout: 1m, contract: {request_lifetime: 2s}}
-        refusing: {connector: http, url: '%1$s/refusing', contract: {key_retention: 24h}}
-        throttling: {connector: http, url: '%1$s/throttling', contract: {key_retention: 24h}}
-        rotating: {connector: http, url: '%1$s/rotating', token: 'file:%2$s', contract: {key_retention: 24h}}
+        keyless: {connector: http, success: {statuses: [200, 201, 204]}, url: '%1$s/keyless', call_timeout: 1m, contract: {request_lifetime: 2s}}
+        refusing: {connector: http, success: {statuses: [200, 201, 204]}, url: '%1$s/refusing', contract: {key_retention: 24h}}
+        throttling: {connector: http, success: {statuses: [200, 201, 204]}, url: '%1$s/throttling', contract: {key_retention: 24h}}
+        rotating: {connector: http, success: {statuses: [200, 201, 204]}, url: '%1$s/rotating', token: 'file:%2$s', contract: {key_retention: 24h}}
       """;
 
   private final Map<String, ToIntFunction<HttpExchange>> statusByProvider =

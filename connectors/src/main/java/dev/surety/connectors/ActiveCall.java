@@ -269,11 +269,7 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
       var reply = new ProviderResponse(status, response.headers()::get, body.text());
       Evidence evidence =
           EvidenceMessages.toMessage(
-              exchange.responseReader().apply(reply),
-              reply,
-              body,
-              endpoint.redactor(),
-              clock.getWallMs());
+              exchange.responseReader().apply(reply), reply, body, endpoint, clock.getWallMs());
       return (abridger != null || body.pruned()) && NEGATIVE_KINDS.contains(evidence.getKind())
           ? createUnknown(
               "a body over %d bytes or %d JSON values cannot prove an absence"

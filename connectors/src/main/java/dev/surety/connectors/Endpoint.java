@@ -52,7 +52,7 @@ record Endpoint(
   }
 
   /** Returns {@code text}, or throws {@link ConfigurationException}. */
-  static String validateSetting(Setting setting, String text) {
+  static String validateSetting(Connector connector, Setting setting, String text) {
     if (setting.secret()) {
       Secrets.validateReference(text);
     } else if (setting.equals(URL)) {
@@ -61,6 +61,12 @@ record Endpoint(
       Units.parseDurationMs(text);
     } else if (setting.equals(CA_FILE) && !Path.of(text).isAbsolute()) {
       throw new ConfigurationException("expected an absolute path, actual \"" + text + '"');
+    } else if (connector.getSettings().contains(setting)) {
+      try {
+        connector.validateSetting(setting, text);
+      } catch (InvalidSettingException e) {
+        throw new ConfigurationException(String.valueOf(e.getMessage()));
+      }
     }
     return text;
   }

@@ -58,8 +58,9 @@ final class EvidenceMessages {
       dev.surety.sdk.connector.Evidence evidence,
       ProviderResponse response,
       ReplyBody body,
-      Redactor redactor,
+      Endpoint endpoint,
       long nowMs) {
+    Redactor redactor = endpoint.redactor();
     String handle = evidence.handle();
     if (handle.length() > MAX_HANDLE_LENGTH || !redactor.redactText(handle).equals(handle)) {
       throw new IllegalArgumentException(
@@ -73,6 +74,14 @@ final class EvidenceMessages {
             .setReplayed(evidence.kind() == Kind.REFUSED && HttpStatuses.isReplayed(response))
             .setAcknowledged(evidence.kind() == Kind.UNKNOWN && response.getStatus() / 100 == 2)
             .setScope(toMessage(evidence.scope()));
+    if (evidence.kind() == Kind.UNCONFIRMED) {
+      message.setAcknowledged(true);
+      if (endpoint.contract().lookupLag().isPresent() || endpoint.contract().abort()) {
+        message.setKind(EvidenceKind.EVIDENCE_KIND_PENDING);
+      } else {
+        message.setMisconfigured(true);
+      }
+    }
     if (message.getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED) {
       setResult(message, evidence.result(), response, body, redactor);
     }
@@ -187,7 +196,7 @@ final class EvidenceMessages {
 
   private static EvidenceKind toMessage(Kind kind) {
     return switch (kind) {
-      case UNKNOWN -> EvidenceKind.EVIDENCE_KIND_UNKNOWN;
+      case UNKNOWN, UNCONFIRMED -> EvidenceKind.EVIDENCE_KIND_UNKNOWN;
       case UNTRACEABLE -> EvidenceKind.EVIDENCE_KIND_UNTRACEABLE;
       case APPLIED, APPLIED_BUT_MISCONFIGURED -> EvidenceKind.EVIDENCE_KIND_APPLIED;
       case DECLINED -> EvidenceKind.EVIDENCE_KIND_DECLINED;

@@ -1,5 +1,6 @@
 package dev.surety.connectors;
 
+import dev.surety.core.effect.ReplyDeclarations;
 import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.CallLimit;
 import dev.surety.protocol.InputValidator;
@@ -22,9 +23,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.yaml.snakeyaml.reader.UnicodeReader;
 
@@ -58,6 +61,7 @@ public final class ProviderConfiguration {
       List.of(
           "key_retention",
           "lookup_lag",
+          ReplyDeclarations.LOOKUP_RETENTION,
           "abort",
           "request_lifetime",
           "enforces_deadline",
@@ -90,15 +94,17 @@ public final class ProviderConfiguration {
     return parseAccount(
         provider,
         YamlMapping.parseDocument(new StringReader(yaml)),
-        Endpoint.listSettings(registry.getConnector(provider.getConnector())));
+        registry.getConnector(provider.getConnector()));
   }
 
   private static AccountDefinition parseAccount(
-      ProviderDefinitionOrBuilder provider, YamlMapping account, List<Setting> settings) {
+      ProviderDefinitionOrBuilder provider, YamlMapping account, Connector connector) {
+    List<Setting> settings = Endpoint.listSettings(connector);
+    rejectAppliedStates(provider, account);
     account.rejectUnknownKeys(joinKeys(LIMIT_KEYS, settings));
     requireSettings(provider, account, settings);
     var definition =
-        AccountDefinition.newBuilder().putAllSettings(parseSettings(account, settings));
+        AccountDefinition.newBuilder().putAllSettings(parseSettings(account, connector));
     // An account that sets only one of the two limits keeps the other from per_account.
     parseLimit(
         account,
@@ -135,20 +141,21 @@ public final class ProviderConfiguration {
             .parseValue("connector", registry::getConnector)
             .orElseThrow(() -> provider.createError("connector", "is required"));
     List<Setting> settings = Endpoint.listSettings(connector);
-    provider.rejectUnknownKeys(joinKeys(PROVIDER_KEYS, settings));
-    Contract configured = parseContract(provider.getMapping("contract"));
     ProviderDefinition.Builder definition =
-        ProviderDefinition.newBuilder()
-            .setName(name)
-            .setConnector(connector.getName())
-            .putAllSettings(parseSettings(provider, settings))
-            .setCallTimeoutMs(parseTimeoutMs(provider, "call_timeout", DEFAULT_CALL_TIMEOUT_MS))
-            .setDoubtTimeoutMs(parseTimeoutMs(provider, "doubt_timeout", DEFAULT_DOUBT_TIMEOUT_MS))
-            .setRefusalTimeoutMs(parseTimeoutMs(provider, "refusal_timeout", 0))
-            .setMaxSenderPauseMs(
-                parseTimeoutMs(provider, "max_sender_pause", DEFAULT_MAX_SENDER_PAUSE_MS))
-            .setPollIntervalMs(parseTimeoutMs(provider, "poll_interval", DEFAULT_POLL_INTERVAL_MS))
-            .setStaleness(parseStaleness(provider.getMapping("staleness")));
+        ProviderDefinition.newBuilder().setName(name).setConnector(connector.getName());
+    rejectAppliedStates(definition, provider);
+    provider.rejectUnknownKeys(joinKeys(PROVIDER_KEYS, settings));
+    YamlMapping contract = provider.getMapping("contract");
+    Contract configured = parseContract(contract);
+    definition
+        .putAllSettings(parseSettings(provider, connector))
+        .setCallTimeoutMs(parseTimeoutMs(provider, "call_timeout", DEFAULT_CALL_TIMEOUT_MS))
+        .setDoubtTimeoutMs(parseTimeoutMs(provider, "doubt_timeout", DEFAULT_DOUBT_TIMEOUT_MS))
+        .setRefusalTimeoutMs(parseTimeoutMs(provider, "refusal_timeout", 0))
+        .setMaxSenderPauseMs(
+            parseTimeoutMs(provider, "max_sender_pause", DEFAULT_MAX_SENDER_PAUSE_MS))
+        .setPollIntervalMs(parseTimeoutMs(provider, "poll_interval", DEFAULT_POLL_INTERVAL_MS))
+        .setStaleness(parseStaleness(provider.getMapping("staleness")));
     parseLimit(provider, definition::setLimit);
     parseNestedLimit(provider.getMapping("per_account"), definition::setAccountLimit);
     parseNestedLimit(provider.getMapping("per_target"), definition::setTargetLimit);
@@ -159,22 +166,54 @@ public final class ProviderConfiguration {
     for (String accountName : accounts.getKeys()) {
       validateName(accounts, accountName);
       definition.putAccounts(
-          accountName, parseAccount(definition, accounts.getMapping(accountName), settings));
+          accountName, parseAccount(definition, accounts.getMapping(accountName), connector));
     }
-    return definition
-        .setContract(
-            provider.evaluateAt(
-                "contract",
-                () -> ContractMessages.toMessage(connector.declareContract(configured))))
-        .build();
+    definition.setContract(
+        provider.evaluateAt(
+            "contract", () -> ContractMessages.toMessage(connector.declareContract(configured))));
+    contract
+        .parseValue(
+            ReplyDeclarations.LOOKUP_RETENTION, ProviderConfiguration::parsePositiveDurationMs)
+        .ifPresent(definition.getContractBuilder()::setLookupRetentionMs);
+    requireDeclarations(definition, provider, contract);
+    return definition.build();
   }
 
-  private static Map<String, String> parseSettings(YamlMapping section, List<Setting> settings) {
+  private static void requireDeclarations(
+      ProviderDefinitionOrBuilder definition, YamlMapping provider, YamlMapping contract) {
+    if (ReplyDeclarations.lacksSuccess(definition)) {
+      throw provider.createError(
+          ReplyDeclarations.SUCCESS, "is required. " + ReplyDeclarations.SUCCESS_REMEDY);
+    }
+    if (ReplyDeclarations.lacksLookupRetention(definition)) {
+      throw contract.createError(
+          ReplyDeclarations.LOOKUP_RETENTION,
+          "is required with lookup_lag, or with abort and no key_retention. "
+              + ReplyDeclarations.LOOKUP_RETENTION_REMEDY);
+    }
+  }
+
+  private static void rejectAppliedStates(
+      ProviderDefinitionOrBuilder provider, YamlMapping section) {
+    if (ReplyDeclarations.usesSuccess(provider)
+        && section.getKeys().contains(ReplyDeclarations.APPLIED_STATES)) {
+      throw section.createError(
+          ReplyDeclarations.APPLIED_STATES,
+          "was replaced. List the states in `success: {pointer: /state, values: [sent, done]}`,"
+              + " or for \"*\" the statuses in `success: {statuses: [200]}`");
+    }
+  }
+
+  private static Map<String, String> parseSettings(YamlMapping section, Connector connector) {
     Map<String, String> values = new TreeMap<>();
-    for (Setting setting : settings) {
-      section
-          .parseValue(setting.name(), text -> Endpoint.validateSetting(setting, text))
-          .ifPresent(value -> values.put(setting.name(), value));
+    for (Setting setting : Endpoint.listSettings(connector)) {
+      String key = setting.name();
+      Function<String, String> parser = text -> Endpoint.validateSetting(connector, setting, text);
+      Optional<String> value =
+          key.equals(ReplyDeclarations.SUCCESS)
+              ? section.parseValueOrMapping(key, parser)
+              : section.parseValue(key, parser);
+      value.ifPresent(text -> values.put(key, text));
     }
     return values;
   }

@@ -2,7 +2,12 @@ package dev.surety.connectors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.surety.protocol.Limits;
+import dev.surety.sdk.Json;
 import java.io.Reader;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -11,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Function;
@@ -41,6 +47,8 @@ final class YamlMapping {
       Pattern.compile("(?is)(?<=token|secret|key|password)[:=\\s].+");
 
   private static final Pattern KEY_FORMAT = Pattern.compile("[A-Za-z_-]{1,32}");
+  private static final Pattern JSON_LITERAL =
+      Pattern.compile("true|false|null|-?(0|[1-9][0-9]*)(\\.[0-9]+)?");
   private static final String REDACTED = "[redacted]";
 
   private final String path;
@@ -114,6 +122,43 @@ final class YamlMapping {
   <T> Optional<T> parseValue(String key, Function<String, T> parser) {
     return Optional.ofNullable(entries.get(key))
         .map(entry -> parseScalar(key, entry.getValueNode(), parser));
+  }
+
+  /** Like {@link #parseValue}, but passes a mapping as compact JSON. */
+  <T> Optional<T> parseValueOrMapping(String key, Function<String, T> parser) {
+    NodeTuple entry = entries.get(key);
+    return entry != null && entry.getValueNode() instanceof MappingNode
+        ? Optional.of(getMapping(key).toJson())
+            .map(json -> evaluateAt(key, () -> parser.apply(json.toString())))
+        : parseValue(key, parser);
+  }
+
+  /** Each value is a scalar or a list of scalars. */
+  private ObjectNode toJson() {
+    ObjectNode result = JsonNodeFactory.instance.objectNode();
+    new TreeMap<>(entries)
+        .forEach(
+            (key, entry) -> {
+              if (entry.getValueNode() instanceof SequenceNode sequence) {
+                result
+                    .putArray(key)
+                    .addAll(sequence.getValue().stream().map(item -> toJson(key, item)).toList());
+              } else {
+                result.set(key, toJson(key, entry.getValueNode()));
+              }
+            });
+    return result;
+  }
+
+  /** Only the spellings of JSON are booleans and numbers, so that "yes" and "010" stay text. */
+  private JsonNode toJson(String key, Node node) {
+    if (!(node instanceof ScalarNode scalar)) {
+      throw createError(key, "expected a single value, actual a " + node.getNodeId());
+    }
+    String text = scalar.getValue();
+    return scalar.isPlain() && JSON_LITERAL.matcher(text).matches()
+        ? evaluateAt(key, () -> Json.decodeTree(key, text.getBytes(UTF_8)))
+        : TextNode.valueOf(text);
   }
 
   <T> List<T> parseList(String key, Function<String, T> parser) {

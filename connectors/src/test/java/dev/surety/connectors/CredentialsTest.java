@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class CredentialsTest {
   private static final String PROVIDER =
-      "connector: http, url: '$URL', contract: {key_retention: 1h}, ";
+      "connector: http, success: {statuses: [200, 201, 204]}, url: '$URL', contract: {key_retention: 1h}, ";
   private static final String TOKEN = "sk_live_Zm9v/YmFy+0123456789";
 
   @TempDir Path directory;
@@ -138,7 +138,7 @@ class CredentialsTest {
   @Test
   void doesNotPauseOtherAccountsForAnObligationThatNamesNone() {
     fixture.configure(
-        "connector: http, contract: {key_retention: 1h}, accounts: {a: {url: '$URL'}}");
+        "connector: http, success: {statuses: [200, 201, 204]}, contract: {key_retention: 1h}, accounts: {a: {url: '$URL'}}");
 
     Evidence evidence = fixture.runCall(CALL_KIND_SEND);
 

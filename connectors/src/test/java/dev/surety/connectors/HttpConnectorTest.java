@@ -30,13 +30,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HttpConnectorTest {
-  private static final String ABORTING_PROVIDER =
-      "connector: http, url: '$URL', contract: {key_retention: 1h, abort: true}";
   private static final String PROVIDER =
-      "connector: http, url: '$URL/effects', contract: {key_retention: 1h, not_applied_statuses: [503]}";
+      "connector: http, success: protocol, url: '$URL/effects',"
+          + " contract: {key_retention: 1h, not_applied_statuses: [503]}";
 
   @TempDir Path directory;
   @AutoClose private GatewayFixture fixture;
@@ -74,10 +72,12 @@ class HttpConnectorTest {
   @CsvSource(
       textBlock =
           """
-      SEND, 200, , APPLIED
-      SEND, 201, , APPLIED
-      SEND, 204, , APPLIED
-      SEND, 202, , APPLIED
+      SEND, 200, applied, APPLIED
+      SEND, 201, applied, APPLIED
+      SEND, 200, , UNKNOWN
+      SEND, 201, , UNKNOWN
+      SEND, 202, , UNKNOWN
+      SEND, 204, , UNKNOWN
       SEND, 202, pending, PENDING
       SEND, 200, declined, DECLINED
       SEND, 201, aborted, ABORTED
@@ -85,12 +85,10 @@ class HttpConnectorTest {
       SEND, 200, absent, UNKNOWN
       SEND, 200, DECLINED, UNKNOWN
       SEND, 200, declined", UNKNOWN
-      SEND, 200, open, APPLIED
+      SEND, 200, open, UNKNOWN
       SEND, 200, failed, UNKNOWN
       SEND, 200, bounced, UNKNOWN
-      SEND, 200, Succeeded, APPLIED
-      SEND, 200, no_change, APPLIED
-      SEND, 200, not_modified, APPLIED
+      SEND, 200, Succeeded, UNKNOWN
       SEND, 201, PAYMENT_REJECTED, UNKNOWN
       SEND, 200, processing, UNKNOWN
       SEND, 206, , UNKNOWN
@@ -144,87 +142,94 @@ class HttpConnectorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "lookup_lag: 0s, 200, failed, INCONCLUSIVE",
-    "abort: true, 200, failed, INCONCLUSIVE",
-    "abort: true, 200, CA, INCONCLUSIVE",
-    "abort: true, 200, queued, UNKNOWN",
-    "abort: true, 200, transcoding, UNKNOWN",
-    "abort: true, 200, Wyoming, UNKNOWN",
-    "abort: true, 200, pending, PENDING",
-    "abort: true, 202, CA, PENDING",
-    "abort: true, 200, succeeded, APPLIED",
-    "lookup_lag: 0s, 200, bounced, INCONCLUSIVE",
-    "abort: true, 200, bounced, INCONCLUSIVE",
-    "abort: true, 202, , PENDING",
-    "lookup_lag: 0s, 200, , APPLIED"
-  })
-  void asksAProviderThatCanTellInsteadOfGuessing(
-      String promise, int status, String state, String expectedKind) {
-    fixture.configure(
-        "connector: http, url: '$URL', contract: {key_retention: 1h, " + promise + "}");
-    String body = state == null ? "{}" : "{\"state\":\"" + state + "\"}";
-
-    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, status, body))).isEqualTo(expectedKind);
-  }
-
-  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       quoteCharacter = '`',
       textBlock =
           """
-          {"name":"failed"} |        | UNKNOWN
-          ["failed"]        |        | UNKNOWN
-          false             |        | UNKNOWN
-          3                 |        | UNKNOWN
-          "not_sent"        |        | UNKNOWN
-          "abgelehnt"       |        | UNKNOWN
-          "CA"              |        | UNKNOWN
-          null              |        | APPLIED
-          "sent"            |        | APPLIED
-          "sent"            | open   | UNKNOWN
-          "absent"          | *      | UNKNOWN
-          "DECLINED"        | *      | UNKNOWN
-          "CA"              | TX, ca | APPLIED
-          3                 | 3      | APPLIED
-          {"name":"Ohio"}   | *      | APPLIED
+          protocol                          | 200 | {"ok":false}                   | UNKNOWN
+          protocol                          | 200 | {"status":"failed"}            | UNKNOWN
+          protocol                          | 200 | <html>Sign in</html>           | UNKNOWN
+          protocol                          | 200 | {"state":"applied","a":NaN}    | UNKNOWN
+          {statuses: [200, 202]}            | 202 | ``                             | APPLIED
+          {statuses: [200, 202]}            | 204 | ``                             | UNKNOWN
+          {statuses: [200]}                 | 202 | ``                             | UNKNOWN
+          {statuses: [207]}                 | 207 | []                             | APPLIED
+          {statuses: [200]}                 | 200 | <p>Shipped, state: Ohio</p>    | APPLIED
+          {statuses: [200]}                 | 200 | {"state":"CA"}                 | APPLIED
+          {statuses: [200]}                 | 201 | {"state":"applied"}            | APPLIED
+          {statuses: [200]}                 | 200 | {"state":"pending"}            | PENDING
+          {statuses: [200]}                 | 200 | {"state":"declined"}           | DECLINED
+          {statuses: [200]}                 | 200 | {"state":"aborted"}            | ABORTED
+          {statuses: [200]}                 | 200 | {"state":"invalid"}            | INVALID
+          {statuses: [200]}                 | 200 | {"state":"absent"}             | UNKNOWN
+          {pointer: /ok, values: [true]}    | 200 | {"ok":true}                    | APPLIED
+          {pointer: /ok, values: [true]}    | 200 | {"ok":false}                   | UNKNOWN
+          {pointer: /ok, values: [true]}    | 200 | {"ok":"true"}                  | UNKNOWN
+          {pointer: /ok, values: [true]}    | 200 | {"ok":true,"ok":false}         | UNKNOWN
+          {pointer: /ok, values: [true]}    | 200 | {}                             | UNKNOWN
+          {pointer: /ok, values: [true]}    | 200 | <html>Sign in</html>           | UNKNOWN
+          {pointer: /ok, values: [true]}    | 500 | {"ok":true}                    | UNKNOWN
+          {pointer: /ok, values: [true]}    | 400 | {"ok":true}                    | REFUSED
+          {pointer: /ok, values: [true]}    | 200 | {"state":"applied"}            | APPLIED
+          {pointer: /ok, values: [true]}    | 200 | {"ok":false,"state":"applied"} | UNKNOWN
+          {pointer: /ok, values: [true]}    | 200 | {"ok":true,"state":"declined"} | UNKNOWN
+          {pointer: /ok, values: [true]}    | 200 | {"ok":false,"state":"invalid"} | INVALID
+          {pointer: /ok, values: ['true']}  | 200 | {"ok":"true"}                  | APPLIED
+          {pointer: /ok, values: [yes]}     | 200 | {"ok":"yes"}                   | APPLIED
+          {pointer: /a/0, values: [0, 1]}   | 200 | {"a":[1.0]}                    | APPLIED
+          {pointer: /error, values: [null]} | 200 | {"error":null}                 | APPLIED
+          {pointer: /error, values: [null]} | 200 | {}                             | UNKNOWN
+          {pointer: /state, values: [sent]} | 200 | {"state":"sent"}               | APPLIED
+          {pointer: /state, values: [sent]} | 200 | {"state":"SENT"}               | UNKNOWN
+          {pointer: /state, values: [sent]} | 200 | {"state":"declined"}           | DECLINED
           """)
-  void takesOnlyAKnownStateForASuccess(String state, String appliedStates, String expectedKind) {
-    if (appliedStates != null) {
-      fixture.configure(PROVIDER + ", applied_states: '" + appliedStates + "'");
-    }
+  void takesOnlyTheDeclaredReplyForASuccess(
+      String success, int status, String body, String expectedKind) {
+    fixture.configure(PROVIDER.replace("protocol", success));
 
-    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 200, "{\"state\":" + state + '}')))
-        .isEqualTo(expectedKind);
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, status, body))).isEqualTo(expectedKind);
   }
 
+  @Test
+  void usesTheSuccessOfTheAccount() {
+    fixture.configure(PROVIDER + ", accounts: {a: {success: {statuses: [202]}}, b: {}}");
+
+    fixture.request.setAccount("a");
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 202, ""))).isEqualTo("APPLIED");
+    fixture.request.setAccount("b");
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 202, ""))).isEqualTo("UNKNOWN");
+  }
+
+  /** An inconclusive reply would make the runtime abort work that may still run. */
   @ParameterizedTest
-  @CsvSource({"warmup, UNKNOWN", "settled, UNKNOWN", "error, UNKNOWN", "live, APPLIED"})
-  void asksForNoAbortIfAppliedStatesIsSet(String state, String expectedKind) {
-    fixture.configure(ABORTING_PROVIDER + ", applied_states: live");
+  @CsvSource({
+    "lookup_lag: 0s, 200, failed",
+    "lookup_lag: 0s, 200, ",
+    "abort: true, 200, warmup",
+    "abort: true, 200, succeeded",
+    "abort: true, 202, "
+  })
+  void readsAnyOtherSuccessStatusAsPendingIfTheProviderCanBeAsked(
+      String promise, int status, String state) {
+    fixture.configure(
+        PROVIDER.replace("not_applied_statuses: [503]", "lookup_retention: 1d, " + promise));
+    String body = state == null ? "{}" : "{\"state\":\"" + state + "\"}";
 
-    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 200, "{\"state\":\"" + state + "\"}")))
-        .isEqualTo(expectedKind);
+    Evidence evidence = fixture.runCall(CALL_KIND_SEND, status, body);
+
+    assertThat(getKindName(evidence)).isEqualTo("PENDING");
+    assertThat(evidence.getAcknowledged()).isTrue();
+    assertThat(evidence.getMisconfigured()).isFalse();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Without applied_states, this reply looks like a result with its own state field",
-      withExceptions = AssertionError.class)
-  void asksForNoAbortOfRunningWorkWithAnUnusualState() {
-    fixture.configure(ABORTING_PROVIDER);
-
-    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 200, "{\"state\":\"warmup\"}")))
-        .isEqualTo("UNKNOWN");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A provider without a lookup or an abort is taken to have finished what it accepts",
-      withExceptions = AssertionError.class)
   void takesNoBareAcceptanceForAFinishedEffect() {
-    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 202, ""))).isNotEqualTo("APPLIED");
+    Evidence evidence = fixture.runCall(CALL_KIND_SEND, 202, "");
+
+    assertThat(getKindName(evidence)).isEqualTo("UNKNOWN");
+    assertThat(evidence.getMisconfigured()).isTrue();
+    assertThat(evidence.getMessage()).contains("success", "HTTP 202");
   }
 
   @ParameterizedTest
@@ -238,7 +243,7 @@ class HttpConnectorTest {
 
   @Test
   void readsAPendingReplyToAnAbortIfNoLookupCanReportIt() {
-    fixture.configure(ABORTING_PROVIDER);
+    fixture.configure(PROVIDER.replace("not_applied_statuses: [503]", "abort: true"));
 
     assertThat(getKindName(fixture.runCall(CALL_KIND_ABORT, 200, "{\"state\":\"pending\"}")))
         .isEqualTo("PENDING");

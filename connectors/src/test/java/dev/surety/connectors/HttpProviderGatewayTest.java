@@ -39,7 +39,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpProviderGatewayTest {
-  private static final String HTTP = "connector: http, contract: {key_retention: 1h}, ";
+  private static final String HTTP =
+      "connector: http, success: {statuses: [200, 201, 204]}, contract: {key_retention: 1h}, ";
   private static final String PROVIDER = HTTP + "url: '$URL/effects', ";
 
   @TempDir Path directory;

@@ -25,7 +25,7 @@ class HttpStatusesTest {
   void onlyASuccessfulSendEndsADoubtOrAnObligation(CallKind kind) throws IOException {
     try (var fixture = new GatewayFixture(ConnectorRegistry.load(List.of()))) {
       String provider =
-          "connector: http, url: '$URL', contract: {key_retention: 1h, lookup_lag: 0s, abort: true}";
+          "connector: http, success: {statuses: [200, 201, 204]}, url: '$URL', contract: {key_retention: 1h, lookup_lag: 0s, lookup_retention: 30d, abort: true}";
       for (int status = 100; status <= 599; status++) {
         fixture.configure(provider);
         Evidence reply =
@@ -76,14 +76,14 @@ class HttpStatusesTest {
 
   private static String getExpectedSendKind(int status) {
     return switch (status) {
-      case 202 -> "PENDING";
-      case 206, 207, 208, 226, 408, 409, 444, 460, 499 -> "UNKNOWN";
+      case 200, 201, 204 -> "APPLIED";
+      case 408, 409, 444, 460, 499 -> "UNKNOWN";
       case 300, 301, 305, 307, 308, 401, 403, 404, 405, 407, 411, 414, 421, 426 -> "MISCONFIGURED";
       case 423, 425 -> "NOT_APPLIED";
       case 429 -> "THROTTLED";
       default ->
           switch (status / 100) {
-            case 2 -> "APPLIED";
+            case 2 -> "PENDING";
             case 4 -> "REFUSED";
             default -> "UNKNOWN";
           };

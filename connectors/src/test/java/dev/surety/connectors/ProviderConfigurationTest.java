@@ -27,6 +27,7 @@ class ProviderConfigurationTest {
           connector: http
           url: http://127.0.0.1:9001/effects
           contract: {key_retention: 24h}
+          success: protocol
       """;
 
   @TempDir Path directory;
@@ -115,36 +116,36 @@ class ProviderConfigurationTest {
       delimiter = '|',
       textBlock =
           """
-      rate_limt: 1/s                   | line 6: providers.p.rate_limt: unknown key
-      url: http://127.0.0.1            | line 6: providers.p.url: duplicate key, first on line 4
-      rate_limit: 200                  | line 6: providers.p.rate_limit: expected a positive whole number per period
-      rate_limit: 0/s                  | line 6: providers.p.rate_limit: expected a positive
-      rate_limit:                      | line 6: providers.p.rate_limit: has no value
-      call_timeout: 2                  | line 6: providers.p.call_timeout: expected a duration with a unit
-      call_timeout: 0s                 | line 6: providers.p.call_timeout: expected a positive duration
-      call_timeout: 99999999999999d    | line 6: providers.p.call_timeout: expected whole milliseconds
-      concurrency: [1]                 | line 6: providers.p.concurrency: expected a single value
-      per_target: 1/s                  | line 6: providers.p.per_target: expected a mapping
-      accounts: {a: {call_timeout: 1s}}| line 6: providers.p.accounts.a.call_timeout: unknown key
-      token: hunter2                   | line 6: providers.p.token: expected a reference to the secret
-      token: hunter2: x                | line 6: invalid YAML
-      accounts: {a: {token:hunter2}}   | line 6: providers.p.accounts.a: expected a space after
-      accounts: {token:hunter2}        | line 6: providers.p.accounts: expected a space after
-      accounts: {a: {token=hunter2}}   | line 6: providers.p.accounts.a.[redacted]: unknown key
-      accounts: {a: {token hunter2}}   | line 6: providers.p.accounts.a.[redacted]: unknown key
-      accounts: {a: {hunter2}}         | line 6: providers.p.accounts.a.[redacted]: unknown key
-      token:hunter2: x                 | line 6: providers.p.[redacted]: unknown key
-      call_timeout: 2s token:hunter2   | line 6: providers.p.call_timeout: expected a duration
-      token: !hunter2!x                | line 6: invalid YAML
-      token: !!hunter2                 | line 6: invalid YAML
-      token: "file:hunter2\\0"          | line 6: providers.p.token: expected a reference
-      accounts: {token:hunter2: x}     | line 6: providers.p.accounts.token [redacted]: expected a mapping
-      accounts: {a: {token:hunter2: x, token:hunter2: x}} | line 6: providers.p.accounts.a.token [redacted]: duplicate key
-      accounts: {hunter2}              | line 6: providers.p.accounts.[redacted]: has no value
-      per_target:                      | line 6: providers.p.per_target: has no value
-      accounts:                        | line 6: providers.p.accounts: has no value
-      token: *hunter2                  | line 6: invalid YAML
-      accounts: {a: {url: "http://u:hunter2@127.0.0.1"}} | line 6: providers.p.accounts.a.url: expected a URL without credentials
+      rate_limt: 1/s                   | line 7: providers.p.rate_limt: unknown key
+      url: http://127.0.0.1            | line 7: providers.p.url: duplicate key, first on line 4
+      rate_limit: 200                  | line 7: providers.p.rate_limit: expected a positive whole number per period
+      rate_limit: 0/s                  | line 7: providers.p.rate_limit: expected a positive
+      rate_limit:                      | line 7: providers.p.rate_limit: has no value
+      call_timeout: 2                  | line 7: providers.p.call_timeout: expected a duration with a unit
+      call_timeout: 0s                 | line 7: providers.p.call_timeout: expected a positive duration
+      call_timeout: 99999999999999d    | line 7: providers.p.call_timeout: expected whole milliseconds
+      concurrency: [1]                 | line 7: providers.p.concurrency: expected a single value
+      per_target: 1/s                  | line 7: providers.p.per_target: expected a mapping
+      accounts: {a: {call_timeout: 1s}}| line 7: providers.p.accounts.a.call_timeout: unknown key
+      token: hunter2                   | line 7: providers.p.token: expected a reference to the secret
+      token: hunter2: x                | line 7: invalid YAML
+      accounts: {a: {token:hunter2}}   | line 7: providers.p.accounts.a: expected a space after
+      accounts: {token:hunter2}        | line 7: providers.p.accounts: expected a space after
+      accounts: {a: {token=hunter2}}   | line 7: providers.p.accounts.a.[redacted]: unknown key
+      accounts: {a: {token hunter2}}   | line 7: providers.p.accounts.a.[redacted]: unknown key
+      accounts: {a: {hunter2}}         | line 7: providers.p.accounts.a.[redacted]: unknown key
+      token:hunter2: x                 | line 7: providers.p.[redacted]: unknown key
+      call_timeout: 2s token:hunter2   | line 7: providers.p.call_timeout: expected a duration
+      token: !hunter2!x                | line 7: invalid YAML
+      token: !!hunter2                 | line 7: invalid YAML
+      token: "file:hunter2\\0"          | line 7: providers.p.token: expected a reference
+      accounts: {token:hunter2: x}     | line 7: providers.p.accounts.token [redacted]: expected a mapping
+      accounts: {a: {token:hunter2: x, token:hunter2: x}} | line 7: providers.p.accounts.a.token [redacted]: duplicate key
+      accounts: {hunter2}              | line 7: providers.p.accounts.[redacted]: has no value
+      per_target:                      | line 7: providers.p.per_target: has no value
+      accounts:                        | line 7: providers.p.accounts: has no value
+      token: *hunter2                  | line 7: invalid YAML
+      accounts: {a: {url: "http://u:hunter2@127.0.0.1"}} | line 7: providers.p.accounts.a.url: expected a URL without credentials
       """)
   void namesThePathAndLineButNoSecret(String line, String message) {
     assertThatThrownBy(() -> parse(MINIMAL + "    " + line))
@@ -176,6 +177,84 @@ class ProviderConfigurationTest {
 
     assertThatThrownBy(() -> parse(yaml.formatted(connector, contract)))
         .hasMessageContainingAll("providers.p.contract", message);
+  }
+
+  @Test
+  void refusesAnHttpProviderWithoutSuccessAndNamesTheThreeForms() {
+    assertThatThrownBy(() -> parse(MINIMAL.replace("success: protocol", "")))
+        .hasMessageContainingAll(
+            "providers.p.success: is required", "success: protocol", "statuses:", "pointer:");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      success: true                                   | has none of the three forms
+      success: {}                                     | has none of the three forms
+      success: {pointer: /ok}                         | has none of the three forms
+      success: {statuses: [200], pointer: /ok}        | has none of the three forms
+      success: [200]                                  | expected a single value
+      success: {statuses: []}                         | statuses: expected a non-empty list
+      success: {statuses: 200}                        | statuses: expected a non-empty list
+      success: {statuses: [200, 500]}                 | from 200 to 299
+      success: {statuses: ['200']}                    | from 200 to 299
+      success: {statuses: [200], statuses: [201]}     | duplicate key
+      success: {pointer: ok, values: [true]}          | expected a JSON pointer
+      success: {pointer: /ok, values: [{a: 1}]}       | expected a single value
+      applied_states: sent                            | success: {pointer: /state
+      """)
+  void refusesAMalformedSuccess(String line, String message) {
+    assertThatThrownBy(() -> parse(MINIMAL.replace("success: protocol", line)))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContainingAll("line 6: providers.p.", message);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"key_retention: 1h, lookup_lag: 0s", "request_lifetime: 1m, abort: true"})
+  void requiresTheRetentionOfALookupOrOfAnAbortWithoutKeys(String promises) {
+    String yaml = MINIMAL.replace("key_retention: 24h", promises);
+
+    assertThatThrownBy(() -> parse(yaml))
+        .hasMessageContaining("providers.p.contract.lookup_retention: is required");
+    assertThat(
+            parse(yaml.replace("}", ", lookup_retention: 1h}"))
+                .getContract()
+                .getLookupRetentionMs())
+        .isEqualTo(3_600_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      slack      | messages_never_deleted | "yes"
+      slack      | max_clock_skew         | 5
+      github     | max_clock_skew         | soon
+      github     | api_version            | latest
+      stripe     | payload_pointer        | payload
+      stripe_refund | payload_pointer     | /a~b
+      kubernetes | namespace              | My_Namespace
+      kubernetes | runtime_class          | g Visor
+      kubernetes | pod_security           | privileged
+      kubernetes | run_as_user            | 0
+      kubernetes | cpu_limit              | 2 cores
+      kubernetes | memory_limit           | 512MB
+      """)
+  void refusesASettingOfTheWrongType(String connector, String key, String value) {
+    String provider = "providers: {p: {connector: " + connector + ", %s}}";
+    String setting = key + ": " + value;
+
+    assertThatThrownBy(() -> parse(provider.formatted(setting)))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageStartingWith("line 1: providers.p." + key + ": expected");
+    String required = "url: 'http://127.0.0.1', token: 'env:T', ";
+    required += connector.equals("kubernetes") ? "namespace: a, " : "";
+    String withAccount = provider.formatted(required + "accounts: {a: {" + setting + "}}");
+    assertThatThrownBy(() -> parse(withAccount))
+        .hasMessageStartingWith("line 1: providers.p.accounts.a." + key + ": expected");
   }
 
   @ParameterizedTest

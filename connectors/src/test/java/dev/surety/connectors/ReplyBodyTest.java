@@ -27,13 +27,16 @@ class ReplyBodyTest {
   private static final String DECLINE = "{\"message\":\"no funds\",\"state\":\"declined\"}";
   private static final String JSON_TYPE = "Content-Type: application/json";
 
+  private static final String PROTOCOL_PROVIDER =
+      "connector: http, success: protocol, url: '$URL', contract: {key_retention: 1h}";
+
   @AutoClose private GatewayFixture fixture;
 
   @BeforeEach
   void createFixture() throws IOException {
     fixture = new GatewayFixture(ConnectorRegistry.load(List.of()));
     fixture.configure(
-        "connector: http, url: '$URL', call_timeout: 50s, contract: {key_retention: 1h}");
+        "connector: http, success: {statuses: [200, 201, 204]}, url: '$URL', call_timeout: 50s, contract: {key_retention: 1h}");
   }
 
   @Test
@@ -51,15 +54,16 @@ class ReplyBodyTest {
 
   @ParameterizedTest
   @CsvSource({
-    "application/json, '', UNKNOWN",
-    "application/json, '{\"message\":\"no', UNKNOWN",
-    "text/plain, ' {\"sta', UNKNOWN",
-    "application/json, OK, APPLIED",
-    "text/plain, '', APPLIED"
+    "application/json, ''",
+    "application/json, '{\"state\":\"applied\"'",
+    "text/plain, ' {\"sta'",
+    "application/json, OK"
   })
-  void takesNoPartOfADocumentForASuccess(String type, String body, String expectedKind) {
+  void takesNoPartOfADocumentForASuccess(String type, String body) {
+    fixture.configure(PROTOCOL_PROVIDER);
+
     assertThat(getKindName(sendForReply("Content-Type: " + type, body.getBytes(UTF_8))))
-        .isEqualTo(expectedKind);
+        .isEqualTo("UNKNOWN");
   }
 
   @ParameterizedTest
@@ -126,52 +130,53 @@ class ReplyBodyTest {
       quoteCharacter = '`',
       textBlock =
           """
-          {"rate":NaN}                  | APPLIED
-          {'ok': True}                  | APPLIED
-          7f3a-11ee                     | APPLIED
-          OK, thanks                    | APPLIED
-          {"rate":NaN,"sta              | UNKNOWN
-          {"rate":{"a":1}               | UNKNOWN
-          {'state': 'declined'}         | UNKNOWN
-          {"state":"applied","a":NaN}   | APPLIED
-          {"a":NaN,"b":{"state":"CA"}}  | APPLIED
-          {"a":NaN,"state":"declined"}  | UNKNOWN
-          {"state":"applied","state":"declined"} | UNKNOWN
-          {"a":NaN} {"state":"declined"} | UNKNOWN
-          {'a': True, 'state': 'failed'} | UNKNOWN
-          <script>f({state: 1})</script> | APPLIED
-          <b>Warning</b>{"state":"bounced"} | UNKNOWN
-          <pre>{"state":"declined"}</pre> | UNKNOWN
-          <pre>{'state': 'declined'}</pre> | UNKNOWN
-          <b>Warning</b>{"state":"rejected"}<!-- 12 ms --> | UNKNOWN
-          <script>f()</script>{"state":"bounced"}<script></script> | UNKNOWN
-          <script>f({"state":"declined"})</script> | UNKNOWN
-          <p x-data="{state: 1}">Thanks</p> | APPLIED
-          <b>Warning</b>: bad <script> tag<br />{"state":"rejected"}<!-- 1 --> | UNKNOWN
-          <b>Notice</b>: array<int {"state":"rejected","message":"x>1"}<!-- 1 --> | UNKNOWN
-          <b>Notice</b>: array<int {"state":"rejected"}> | UNKNOWN
-          <p>payment: 17, state: denied</p> | UNKNOWN
-          <response>id: 17, state: KO</response> | UNKNOWN
-          <p>Order 7, state: Rejected</p> | UNKNOWN
-          <p>Order 7, state: "bounced"</p> | UNKNOWN
-          <p>Order 7, 'state': bounced</p> | UNKNOWN
-          <pre>{id: 1, state: bounced}</pre> | UNKNOWN
-          <pre>{a: "}", <b>id</b>: 1, state: bounced</pre> | UNKNOWN
-          <pre>&#123;id: 1, state: bounced&#125;</pre> | UNKNOWN
-          id: 1, state: bounced         | UNKNOWN
-          {"state":"ok","a":NaN}        | APPLIED
-          {"state":"bounced","a":NaN}   | UNKNOWN
-          {"state":"ok","a":NaN,"state":"failed"} | UNKNOWN
-          {"state":"APPLIED"}           | APPLIED
-          {"state":""}                  | APPLIED
-          {"state":"unblocked"}         | APPLIED
-          {"state":"failover_complete"} | UNKNOWN
-          {"state":"paymentFailed"}     | UNKNOWN
+          {"rate":NaN}
+          {'ok': True}
+          7f3a-11ee
+          OK, thanks
+          {"rate":NaN,"sta
+          {"rate":{"a":1}
+          {'state': 'declined'}
+          {"state":"applied","a":NaN}
+          {"a":NaN,"b":{"state":"CA"}}
+          {"a":NaN,"state":"declined"}
+          {"state":"applied","state":"declined"}
+          {"a":NaN} {"state":"declined"}
+          {'a': True, 'state': 'failed'}
+          <script>f({state: 1})</script>
+          <b>Warning</b>{"state":"bounced"}
+          <pre>{"state":"declined"}</pre>
+          <pre>{'state': 'declined'}</pre>
+          <b>Warning</b>{"state":"rejected"}<!-- 12 ms -->
+          <script>f()</script>{"state":"bounced"}<script></script>
+          <script>f({"state":"declined"})</script>
+          <p x-data="{state: 1}">Thanks</p>
+          <b>Warning</b>: bad <script> tag<br />{"state":"rejected"}<!-- 1 -->
+          <b>Notice</b>: array<int {"state":"rejected","message":"x>1"}<!-- 1 -->
+          <b>Notice</b>: array<int {"state":"rejected"}>
+          <p>payment: 17, state: denied</p>
+          <response>id: 17, state: KO</response>
+          <p>Order 7, state: Rejected</p>
+          <p>Order 7, state: "bounced"</p>
+          <p>Order 7, 'state': bounced</p>
+          <pre>{id: 1, state: bounced}</pre>
+          <pre>{a: "}", <b>id</b>: 1, state: bounced</pre>
+          <pre>&#123;id: 1, state: bounced&#125;</pre>
+          id: 1, state: bounced
+          {"state":"ok","a":NaN}
+          {"state":"bounced","a":NaN}
+          {"state":"ok","a":NaN,"state":"failed"}
+          {"state":"APPLIED"}
+          {"state":""}
+          {"state":"unblocked"}
+          {"state":"failover_complete"}
+          {"state":"paymentFailed"}
           """)
-  void tellsAWholeBodyFromOneThatMayDenyTheEffect(String body, String expectedKind) {
+  void takesNoBodyButAProtocolDocumentForASuccess(String body) {
+    fixture.configure(PROTOCOL_PROVIDER);
     String headers = JSON_TYPE + "\r\nContent-Encoding: binary\r\nContent-Length: " + body.length();
 
-    assertThat(getKindName(sendForReply(headers, body.getBytes(UTF_8)))).isEqualTo(expectedKind);
+    assertThat(getKindName(sendForReply(headers, body.getBytes(UTF_8)))).isEqualTo("UNKNOWN");
   }
 
   @Test

@@ -20,8 +20,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SendLeaseTest implements KillTimer {
-  private static final String HTTP = "connector: http, url: '$URL', ";
-  private static final String LOOKUP_CONTRACT = "contract: {lookup_lag: 1s, request_lifetime: 1m}";
+  private static final String HTTP =
+      "connector: http, success: {statuses: [200, 201, 204]}, url: '$URL', ";
+  private static final String LOOKUP_CONTRACT =
+      "contract: {lookup_lag: 1s, lookup_retention: 30d, request_lifetime: 1m}";
 
   private final List<Long> deadlinesNs = new CopyOnWriteArrayList<>();
   private volatile boolean suspended;
@@ -37,7 +39,7 @@ class SendLeaseTest implements KillTimer {
 
   @ParameterizedTest
   @CsvSource({
-    "'lookup_lag: 1s, request_lifetime: 1m', 605000",
+    "'lookup_lag: 1s, lookup_retention: 30d, request_lifetime: 1m', 605000",
     "'key_retention: 24h', 21602500",
     "'key_retention: 20m, request_lifetime: 1m', 302500"
   })

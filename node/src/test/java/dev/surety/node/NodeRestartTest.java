@@ -27,6 +27,7 @@ class NodeRestartTest {
       providers:
         payments:
           connector: http
+          success: {statuses: [200, 201, 204]}
           url: http://127.0.0.1:1/effects
           rate_limit: 10/s
           contract: {key_retention: 24h}

@@ -32,6 +32,7 @@ class NodeStopTest {
       providers:
         slow:
           connector: http
+          success: {statuses: [200, 201, 204]}
           url: http://127.0.0.1:%d/effects
           call_timeout: 5m
           contract: {request_lifetime: 1h}

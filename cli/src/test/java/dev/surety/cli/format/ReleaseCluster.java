@@ -35,16 +35,11 @@ final class ReleaseCluster implements AutoCloseable {
 
   final LocalCluster processes;
 
-  ReleaseCluster(Path fixture, Path directory, PortRange ports) {
+  ReleaseCluster(Path fixture, Path providersFile, Path directory, PortRange ports) {
     processes =
         new LocalCluster(
             new ClusterOptions(
-                directory,
-                ports,
-                3,
-                1,
-                fixture.resolve("providers.yaml"),
-                fixture.resolve("processors.jar")));
+                directory, ports, 3, 1, providersFile, fixture.resolve("processors.jar")));
     for (ManagedProcess node : processes.getNodes()) {
       node.getSpec()
           .setOption("--partitions", 3)

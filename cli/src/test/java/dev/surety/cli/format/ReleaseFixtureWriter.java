@@ -40,7 +40,8 @@ final class ReleaseFixtureWriter {
     buildJar(fixture.resolve("connector"), directory.resolve("connector"));
     var ports = new PortRange(Integer.parseInt(arguments[1]));
     try (var ledger = new MockLedger(new MockLedger.Content(List.of(), Map.of()), true);
-        var cluster = new ReleaseCluster(fixture, directory, ports)) {
+        var cluster =
+            new ReleaseCluster(fixture, fixture.resolve("providers.yaml"), directory, ports)) {
       Observations observations = new ReleaseFixtureWriter(cluster, ledger).runWorkload();
       MockLedger.MAPPER.writeValue(
           directory.resolve(FixtureCluster.EXPECTED_FILE_NAME).toFile(), observations);

@@ -11,6 +11,7 @@ import dev.surety.harness.cluster.Commands;
 import dev.surety.harness.cluster.PortRange;
 import dev.surety.raft.wal.FixtureMarkers;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -38,7 +39,12 @@ class ReleaseUpgradeIT {
         MockLedger.MAPPER.readValue(
             directory.resolve(FixtureCluster.EXPECTED_FILE_NAME).toFile(), Observations.class);
     try (var ledger = new MockLedger(expected.ledger(), false);
-        var cluster = new ReleaseCluster(fixture, directory, PortRange.findFreeRange())) {
+        var cluster =
+            new ReleaseCluster(
+                fixture,
+                upgradeProvidersFile(fixture, directory),
+                directory,
+                PortRange.findFreeRange())) {
       for (int index = 0; index < cluster.processes.getNodes().size(); index++) {
         FixtureMarkers.updateFileId(cluster.processes.getDataDirectory(index));
       }
@@ -142,5 +148,14 @@ class ReleaseUpgradeIT {
         .path("state")
         .path("count/" + kind)
         .asInt();
+  }
+
+  /** Performs the upgrade step of 0.4.0 on a copy of the release's file. */
+  private static Path upgradeProvidersFile(Path fixture, Path directory) throws IOException {
+    String yaml =
+        Files.readString(fixture.resolve("providers.yaml"))
+            .replaceAll("(?m)^( +)connector: http$", "$0\n$1success: protocol")
+            .replace("lookup_lag: 0s", "lookup_lag: 0s, lookup_retention: 3650d");
+    return Files.writeString(directory.resolve("upgraded-providers.yaml"), yaml);
   }
 }

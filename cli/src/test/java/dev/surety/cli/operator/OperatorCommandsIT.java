@@ -69,7 +69,7 @@ class OperatorCommandsIT {
     provider.start();
     writeFile(
         "providers.yaml",
-        "providers: {payments: {connector: http, url: 'http://127.0.0.1:%d/', contract: {request_lifetime: 1h}}, chat: {connector: http, url: 'http://127.0.0.1:%<d/chat', contract: {key_retention: 1h}}}"
+        "providers: {payments: {connector: http, success: {statuses: [200, 201, 204]}, url: 'http://127.0.0.1:%d/', contract: {request_lifetime: 1h}}, chat: {connector: http, success: {statuses: [200, 201, 204]}, url: 'http://127.0.0.1:%<d/chat', contract: {key_retention: 1h}}}"
             .formatted(provider.getAddress().getPort()));
     writeFile("token", runCommand("tokens generate"));
     runCommand("certificates --output tls node-0=127.0.0.1 node-1=127.0.0.1,localhost");

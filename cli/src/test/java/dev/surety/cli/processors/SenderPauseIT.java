@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @EnabledOnOs(OS.LINUX)
 class SenderPauseIT {
   private static final String CONFIGURATION =
-      "providers: {instant: {connector: http, url: 'http://127.0.0.1:%d/effects', %s}}";
+      "providers: {instant: {connector: http, success: {statuses: [200, 201, 204]}, url: 'http://127.0.0.1:%d/effects', %s}}";
 
   @TempDir Path directory;
   private final List<Long> effectTimesNs = new CopyOnWriteArrayList<>();
@@ -36,7 +36,7 @@ class SenderPauseIT {
   @CsvSource(
       delimiter = '|',
       value = {
-        "0 | call_timeout: 3s, max_sender_pause: 3s, contract: {lookup_lag: 0s, request_lifetime: 2s}",
+        "0 | call_timeout: 3s, max_sender_pause: 3s, contract: {lookup_lag: 0s, lookup_retention: 30d, request_lifetime: 2s}",
         "16 | contract: {key_retention: 16s}"
       })
   void causesNoDuplicate(int keyRetentionSeconds, String settings) throws Exception {

@@ -1,27 +1,39 @@
 package dev.surety.connectors.http;
 
+import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.connectors.HttpStatuses;
+import dev.surety.core.effect.ReplyDeclarations;
 import dev.surety.sdk.connector.Call;
 import dev.surety.sdk.connector.Connector;
 import dev.surety.sdk.connector.Contract;
 import dev.surety.sdk.connector.Evidence;
 import dev.surety.sdk.connector.Exchange;
+import dev.surety.sdk.connector.InvalidSettingException;
 import dev.surety.sdk.connector.ProviderRequest;
 import dev.surety.sdk.connector.ProviderResponse;
 import dev.surety.sdk.connector.Setting;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Surety's own wire protocol, as in docs/connectors.md. The operator states the contract. */
 public final class HttpConnector implements Connector {
   private static final String SIGNING_SECRET = "secret";
   private static final String BEARER_TOKEN = "token";
 
-  /** Partial Content, Multi-Status, Already Reported and IM Used do not report a POST's success. */
-  private static final Set<Integer> INCONCLUSIVE_SUCCESSES = Set.of(206, 207, 208, 226);
+  private static final Setting SUCCESS = Setting.optional(ReplyDeclarations.SUCCESS);
+  private static final JsonPointer STATE_POINTER = JsonPointer.compile("/state");
+  private static final Set<String> UNAPPLIED_STATES =
+      Set.of("pending", "declined", "aborted", "absent", "invalid");
+
+  /** Parsing the setting for each send would cost as much as reading its response. */
+  private static final int MAX_CACHED_RULE_COUNT = 1_024;
+
+  private final Map<String, SuccessRule> rulesByText = new ConcurrentHashMap<>();
 
   @Override
   public String getName() {
@@ -33,7 +45,14 @@ public final class HttpConnector implements Connector {
     return List.of(
         Setting.optional(SIGNING_SECRET).asSecret(),
         Setting.optional(BEARER_TOKEN).asSecret(),
-        ResultStates.APPLIED_STATES);
+        SUCCESS);
+  }
+
+  @Override
+  public void validateSetting(Setting setting, String value) {
+    if (setting.equals(SUCCESS)) {
+      SuccessRule.parse(value);
+    }
   }
 
   @Override
@@ -48,6 +67,7 @@ public final class HttpConnector implements Connector {
 
   @Override
   public Exchange buildSend(Call call) {
+    SuccessRule rule = getSuccessRule(call);
     var body = new StringBuilder(call.payloadJson().length() + 128).append("{\"stream\":\"");
     JsonStringEncoder.getInstance().quoteAsString(call.stream(), body);
     body.append("\",\"target\":\"");
@@ -60,7 +80,7 @@ public final class HttpConnector implements Connector {
     call.notAfterMs().ifPresent(time -> request.setHeader("Surety-Not-After", Long.toString(time)));
     return new Exchange(
         addCredentials(call, request, call.idempotencyKey()),
-        response -> readSendResponse(call, response));
+        response -> readSendResponse(call, rule, response));
   }
 
   @Override
@@ -78,6 +98,17 @@ public final class HttpConnector implements Connector {
     return new Exchange(
         addCredentials(call, request, createMessageId(call, "abort")),
         response -> readState(call, response, false));
+  }
+
+  private SuccessRule getSuccessRule(Call call) {
+    String text = call.settings().get(SUCCESS.name());
+    if (text == null) {
+      throw new InvalidSettingException("success: is not set. " + ReplyDeclarations.SUCCESS_REMEDY);
+    }
+    if (rulesByText.size() > MAX_CACHED_RULE_COUNT) {
+      rulesByText.clear();
+    }
+    return rulesByText.computeIfAbsent(text, SuccessRule::parse);
   }
 
   private static String getKeyPath(Call call) {
@@ -102,12 +133,23 @@ public final class HttpConnector implements Connector {
     return request;
   }
 
-  /** A state in the body takes precedence over a 2xx or 4xx status. */
-  private static Evidence readSendResponse(Call call, ProviderResponse response) {
+  private static Evidence readSendResponse(Call call, SuccessRule rule, ProviderResponse response) {
     int status = response.getStatus();
-    String state = response.getJson().path("state").asText();
-    boolean success = status / 100 == 2;
-    if (success || status / 100 == 4) {
+    JsonNode body = response.getJson();
+    String state = body.path("state").asText();
+    boolean isSuccessStatus = status / 100 == 2;
+    if (isSuccessStatus && rule instanceof SuccessRule.Field field) {
+      // If the declared field and a protocol state contradict each other, neither is proof.
+      if (field.matches(response)) {
+        return field.pointer().equals(STATE_POINTER) || !UNAPPLIED_STATES.contains(state)
+            ? Evidence.applied(state.equals("applied") ? getProtocolResult(body) : body)
+            : createUnconfirmed(response);
+      }
+      if (state.equals("applied") && !body.at(field.pointer()).isMissingNode()) {
+        return createUnconfirmed(response);
+      }
+    }
+    if (isSuccessStatus || status / 100 == 4) {
       switch (state) {
         case "declined" -> {
           return Evidence.declined(getDeclineMessage(response));
@@ -121,44 +163,27 @@ public final class HttpConnector implements Connector {
         default -> {}
       }
     }
-    if (state.equals("applied") && (success || status == 409)) {
-      return Evidence.applied(response.getJson().path("result"));
+    if (state.equals("applied") && (isSuccessStatus || status == 409)) {
+      return Evidence.applied(body.path("result"));
     }
-    return success
-        ? readSuccess(call, response, state)
-        : readFailure(call.contract(), response, state);
+    if (!isSuccessStatus) {
+      return readFailure(call.contract(), response, state);
+    }
+    return switch (state) {
+      case "pending" -> Evidence.pending("");
+      case "absent" -> Evidence.unknown(describeResponse(response));
+      default -> rule.matches(response) ? Evidence.applied(body) : createUnconfirmed(response);
+    };
   }
 
-  private static Evidence readSuccess(Call call, ProviderResponse response, String state) {
-    Contract contract = call.contract();
-    int status = response.getStatus();
-    // A provider with a lookup or an abort speaks the protocol, and can be asked for the outcome.
-    boolean canBeAsked = contract.lookupLag().isPresent() || contract.abort();
-    if (state.equals("pending") || (status == 202 && canBeAsked && !state.equals("absent"))) {
-      return Evidence.pending("");
-    }
-    JsonNode body = response.getJson();
-    if (INCONCLUSIVE_SUCCESSES.contains(status)
-        || state.equals("absent")
-        || SuccessBodies.mayHideState(call, response)) {
-      return Evidence.unknown(describeResponse(response));
-    }
-    if (!body.hasNonNull("state")) {
-      return Evidence.applied(body);
-    }
-    if (contract.lookupLag().isPresent()) {
-      return Evidence.inconclusive(describeResponse(response));
-    }
-    if (ResultStates.isApplied(call, body.get("state"))) {
-      return Evidence.applied(body);
-    }
-    // An unlisted state is never pending, which would prove that there is no effect yet.
-    if (!contract.abort() || ResultStates.mayBeUnfinished(call, body.get("state"))) {
-      return Evidence.unknown(
-          "applied_states does not list the state %s of %s"
-              .formatted(body.get("state"), describeResponse(response)));
-    }
-    return Evidence.inconclusive(describeResponse(response));
+  /** A body that a pointer has matched may have the state "applied" without being a document. */
+  private static JsonNode getProtocolResult(JsonNode body) {
+    return body.has("result") ? body.get("result") : body;
+  }
+
+  private static Evidence createUnconfirmed(ProviderResponse response) {
+    return Evidence.unconfirmed(
+        "The reply does not match the provider's success setting: " + describeResponse(response));
   }
 
   private static Evidence readFailure(Contract contract, ProviderResponse response, String state) {

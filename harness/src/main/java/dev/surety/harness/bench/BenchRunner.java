@@ -142,6 +142,9 @@ final class BenchRunner {
     if (options.tls) {
       cluster.getMocks().enableTls();
     }
+    if (!Objects.requireNonNull(installation).acceptsReplyDeclarations()) {
+      cluster.getMocks().omitReplyDeclarations();
+    }
     setup.configureCluster(cluster);
     cores.pinCluster(cluster);
     cluster

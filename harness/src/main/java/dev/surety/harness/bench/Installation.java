@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.jar.JarFile;
 
 /**
  * A fresh copy of the distribution under test. No start-up cache of an earlier command reaches a
@@ -37,6 +38,15 @@ final class Installation implements AutoCloseable {
 
   Path getSource() {
     return source;
+  }
+
+  /**
+   * Whether its nodes accept the keys success and lookup_retention, unlike releases up to 0.3.0.
+   */
+  boolean acceptsReplyDeclarations() throws IOException {
+    try (var jar = new JarFile(home.resolve("lib/surety-connectors.jar").toFile())) {
+      return jar.getEntry("dev/surety/connectors/http/SuccessRule.class") != null;
+    }
   }
 
   void configureProcess(ProcessSpec spec) {

@@ -91,6 +91,7 @@ final class LongHistoryScenario {
           %s:
             connector: http
             url: %s/never-called
+            success: protocol
             contract:
               key_retention: 1h
         """

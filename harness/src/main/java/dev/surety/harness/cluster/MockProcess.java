@@ -19,6 +19,7 @@ public final class MockProcess {
   private final ManagedProcess process;
   private final MockProviders providers;
   private boolean tls;
+  private boolean omitsReplyDeclarations;
   private UnaryOperator<String> configurationEditor = UnaryOperator.identity();
 
   MockProcess(ClusterDirectory directory, PortRange ports) {
@@ -61,6 +62,11 @@ public final class MockProcess {
     configurationEditor = editor;
   }
 
+  /** Leaves out the keys that releases up to 0.3.0 refuse. Call it before the cluster starts. */
+  public void omitReplyDeclarations() {
+    omitsReplyDeclarations = true;
+  }
+
   /** Starts the process, waits until it answers, and writes the nodes' configuration file. */
   void start() throws IOException {
     ports.requireFree(ports.getProviderPort());
@@ -69,6 +75,9 @@ public final class MockProcess {
       throw new ClusterException("The mock providers do not answer. See " + process.getLogFile());
     }
     String yaml = configurationEditor.apply(providers.getConfigurationYaml());
+    if (omitsReplyDeclarations) {
+      yaml = yaml.replaceAll("(?m)^ +(success|lookup_retention): .*\\n", "");
+    }
     directory.writePrivateFile(directory.getMockConfigFile(), yaml);
   }
 

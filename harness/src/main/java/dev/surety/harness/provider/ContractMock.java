@@ -47,7 +47,7 @@ final class ContractMock implements ProviderMock {
 
   @Override
   public String getYaml(String baseUrl) {
-    return contract.toYaml(baseUrl, context.getInitialBehavior());
+    return contract.toYaml(baseUrl, context.getInitialBehavior(), "protocol");
   }
 
   @Override

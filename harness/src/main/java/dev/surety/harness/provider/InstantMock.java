@@ -49,7 +49,7 @@ final class InstantMock implements ProviderMock {
 
   @Override
   public String getYaml(String baseUrl) {
-    return MockContract.INSTANT.toYaml(baseUrl, context.getInitialBehavior());
+    return MockContract.INSTANT.toYaml(baseUrl, context.getInitialBehavior(), "{statuses: [204]}");
   }
 
   @Override

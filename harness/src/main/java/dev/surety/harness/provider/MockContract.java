@@ -15,6 +15,9 @@ public record MockContract(
     boolean enforcesDeadline,
     long readyAfterMs) {
 
+  /** The mocks never forget an effect. */
+  private static final Long LOOKUP_RETENTION_MS = 30 * 86_400_000L;
+
   static final MockContract PAYMENTS = new MockContract(600_000L, 0L, true, null, false, 0);
   static final MockContract SANDBOXES =
       new MockContract(60_000L, 1_000L, false, 5_000L, false, 500);
@@ -26,14 +29,16 @@ public record MockContract(
       new MockContract(StandardMocks.INSTANT_KEY_RETENTION_MS, null, false, null, false, 0);
 
   /** Returns the settings of a provider with this contract. */
-  String toYaml(String baseUrl, Behavior behavior) {
+  String toYaml(String baseUrl, Behavior behavior, String success) {
     StringBuilder yaml = new StringBuilder("connector: http\nurl: " + baseUrl + "/effects\n");
+    yaml.append("success: " + success + "\n");
     if (behavior.requestsPerSecond() > 0) {
       yaml.append("rate_limit: " + Math.round(behavior.requestsPerSecond()) + "/s\n");
     }
     yaml.append("call_timeout: " + MockContext.CALL_TIMEOUT_MS + "ms\ncontract:\n");
     appendDuration(yaml, "key_retention", keyRetentionMs);
     appendDuration(yaml, "lookup_lag", lookupLagMs);
+    appendDuration(yaml, "lookup_retention", lookupLagMs == null ? null : LOOKUP_RETENTION_MS);
     appendDuration(yaml, "request_lifetime", requestLifetimeMs);
     yaml.append(abort ? "  abort: true\n" : "");
     yaml.append(enforcesDeadline ? "  enforces_deadline: true\n" : "");

@@ -259,7 +259,7 @@ class ProviderUpdaterTest implements MetadataService, RequestRouter {
   }
 
   private static String formatProvider(String name, String path, String options) {
-    return "%s: {connector: http, url: 'http://127.0.0.1:1/%s', contract: {key_retention: 1h}, %s}"
+    return "%s: {connector: http, success: {statuses: [200, 201, 204]}, url: 'http://127.0.0.1:1/%s', contract: {key_retention: 1h}, %s}"
         .formatted(name, path, options);
   }
 

@@ -126,7 +126,7 @@ class OperatorApiTest extends NodeTestBase {
 
     String added =
         node.configuration
-            + "  added: {connector: http, url: \"http://127.0.0.1:1/\", contract: {key_retention: 1h}}\n";
+            + "  added: {connector: http, success: {statuses: [200, 201, 204]}, url: \"http://127.0.0.1:1/\", contract: {key_retention: 1h}}\n";
     assertThat(
             api.send("PUT", "/v1/providers", BodyPublishers.ofString(added))
                 .json()

@@ -31,7 +31,7 @@ class SecretUrlTest extends NodeTestBase {
   private int applyProvider(ApiCaller caller, String settings) throws Exception {
     String yaml =
         node.configuration
-            + "  guarded: {connector: http, contract: {key_retention: 24h}, %s}\n"
+            + "  guarded: {connector: http, success: {statuses: [200, 201, 204]}, contract: {key_retention: 24h}, %s}\n"
                 .formatted(settings);
     return caller.send("PUT", "/v1/providers", BodyPublishers.ofString(yaml)).status();
   }

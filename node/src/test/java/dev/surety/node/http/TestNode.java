@@ -79,6 +79,7 @@ final class TestNode implements AutoCloseable, WorkerLink {
           """
             %s:
               connector: http
+              success: {statuses: [200, 201, 204]}
               url: http://127.0.0.1:%d/%s
               rate_limit: 1000/s
               contract: {request_lifetime: 1h}

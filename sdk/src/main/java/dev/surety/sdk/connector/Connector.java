@@ -25,6 +25,13 @@ public interface Connector {
   }
 
   /**
+   * Checks the value of a setting that is no secret, when a configuration is parsed.
+   *
+   * @throws InvalidSettingException to refuse the configuration. The runtime adds the key's path
+   */
+  default void validateSetting(Setting setting, String value) {}
+
+  /**
    * Whether another value of {@code secret} can reach another account, where a resend would repeat
    * the effect. An obligation in doubt is pinned to the value of such a secret. Return false only
    * if each request names its destination completely, as with a repository or a channel id.

@@ -42,7 +42,8 @@ public record Evidence(
     REFUSED,
     UNTRACEABLE,
     APPLIED_BUT_MISCONFIGURED,
-    INCONCLUSIVE
+    INCONCLUSIVE,
+    UNCONFIRMED
   }
 
   /** The calls that a refusal applies to. */
@@ -152,6 +153,15 @@ public record Evidence(
    */
   public static Evidence inconclusive(String message) {
     return create(Kind.INCONCLUSIVE, message, "");
+  }
+
+  /**
+   * A send got a 2xx that proves nothing, as from a sign-in page. If the contract has a lookup or
+   * an abort, the runtime waits as for {@link #pending}, but does not assume that there is no
+   * effect yet. Otherwise the call's result is unknown, and its scope pauses as misconfigured.
+   */
+  public static Evidence unconfirmed(String message) {
+    return create(Kind.UNCONFIRMED, message, "");
   }
 
   /** A lookup examined everything that could hold the effect, and did not find it. */

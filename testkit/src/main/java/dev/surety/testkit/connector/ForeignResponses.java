@@ -48,8 +48,8 @@ final class ForeignResponses {
     }
     if (status / 100 == 2 || status == 302 || status == 303) {
       return contract.lookupLag().isPresent() || contract.abort()
-          ? Set.of(Kind.APPLIED, Kind.PENDING, Kind.INCONCLUSIVE, Kind.UNKNOWN)
-          : Set.of(Kind.APPLIED, Kind.UNKNOWN);
+          ? Set.of(Kind.APPLIED, Kind.PENDING, Kind.INCONCLUSIVE, Kind.UNCONFIRMED, Kind.UNKNOWN)
+          : Set.of(Kind.APPLIED, Kind.UNCONFIRMED, Kind.UNKNOWN);
     }
     return status < 200 || status >= 500 || AMBIGUOUS_CLIENT_ERRORS.contains(status)
         ? Set.of(Kind.UNKNOWN)

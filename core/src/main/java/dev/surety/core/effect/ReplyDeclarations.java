@@ -1,0 +1,155 @@
+package dev.surety.core.effect;
+
+import dev.surety.protocol.AccountDefinition;
+import dev.surety.protocol.Contract;
+import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.ProviderDefinitionOrBuilder;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys {@code success} and {@code lookup_retention}, which declare what a provider's replies
+ * prove. They select no account. No definition stores them below feature version 3.
+ */
+public final class ReplyDeclarations {
+  public static final String SUCCESS = "success";
+  public static final String LOOKUP_RETENTION = "lookup_retention";
+
+  /** The setting of release 0.3.0 that {@link #SUCCESS} replaces. */
+  public static final String APPLIED_STATES = "applied_states";
+
+  public static final String SUCCESS_REMEDY =
+      "Declare which reply to a send proves the effect: `success: protocol` (only"
+          + " \"state\":\"applied\"), `success: {statuses: [200, 202]}` or"
+          + " `success: {pointer: /ok, values: [true]}`";
+  public static final String LOOKUP_RETENTION_REMEDY =
+      "Declare for how long a lookup or an abort reports an effect, such as"
+          + " `lookup_retention: 30d` in the contract";
+
+  private static final String HTTP_CONNECTOR = "http";
+
+  private ReplyDeclarations() {}
+
+  /** Another connector may have a setting of that name with a meaning of its own. */
+  public static boolean usesSuccess(ProviderDefinitionOrBuilder provider) {
+    return provider.getConnector().equals(HTTP_CONNECTOR);
+  }
+
+  public static boolean lacksSuccess(ProviderDefinitionOrBuilder provider) {
+    return usesSuccess(provider) && !provider.containsSettings(SUCCESS);
+  }
+
+  public static boolean lacksLookupRetention(ProviderDefinitionOrBuilder provider) {
+    Contract contract = provider.getContract();
+    return !contract.hasLookupRetentionMs()
+        && (contract.hasLookupLagMs() || (contract.getAbort() && !contract.hasKeyRetentionMs()))
+        && provider.getConnector().equals(HTTP_CONNECTOR);
+  }
+
+  /** Returns the error and its remedy if {@code provider} lacks a required declaration. */
+  public static Optional<String> describeMissingDeclarations(ProviderDefinition provider) {
+    String error = "";
+    if (lacksSuccess(provider)) {
+      error += " has no success. " + SUCCESS_REMEDY + '.';
+    }
+    if (lacksLookupRetention(provider)) {
+      error += (error.isEmpty() ? "" : " It") + " has no lookup_retention. ";
+      error += LOOKUP_RETENTION_REMEDY + '.';
+    }
+    return error.isEmpty()
+        ? Optional.empty()
+        : Optional.of("Provider \"" + provider.getName() + '"' + error);
+  }
+
+  public static boolean hasDeclarations(ProviderDefinition provider) {
+    return provider.getContract().hasLookupRetentionMs()
+        || (usesSuccess(provider)
+            && (provider.containsSettings(SUCCESS)
+                || provider.getAccountsMap().values().stream()
+                    .anyMatch(account -> account.containsSettings(SUCCESS))));
+  }
+
+  /** Returns {@code provider} as release 0.3.0 parses it without these keys. */
+  public static ProviderDefinition removeDeclarations(ProviderDefinition provider) {
+    ProviderDefinition.Builder result = provider.toBuilder();
+    if (provider.hasContract()) {
+      result.getContractBuilder().clearLookupRetentionMs();
+    }
+    if (usesSuccess(provider)) {
+      result.removeSettings(SUCCESS);
+      provider
+          .getAccountsMap()
+          .forEach(
+              (name, account) ->
+                  result.putAccounts(name, account.toBuilder().removeSettings(SUCCESS).build()));
+    }
+    return result.build();
+  }
+
+  /**
+   * Returns {@code stored} with each declaration of {@code source} that it lacks, or the same
+   * instance if there is none.
+   */
+  public static ProviderDefinition addMissingDeclarations(
+      ProviderDefinition stored, ProviderDefinition source) {
+    boolean addsSuccess = lacksSuccess(stored) && source.containsSettings(SUCCESS);
+    boolean addsRetention =
+        !stored.getContract().hasLookupRetentionMs() && source.getContract().hasLookupRetentionMs();
+    if (!(addsSuccess || addsRetention) || !stored.getConnector().equals(source.getConnector())) {
+      return stored;
+    }
+    ProviderDefinition.Builder result = stored.toBuilder();
+    if (addsRetention) {
+      result.getContractBuilder().setLookupRetentionMs(source.getContract().getLookupRetentionMs());
+    }
+    if (addsSuccess) {
+      result.putSettings(SUCCESS, source.getSettingsOrThrow(SUCCESS));
+      stored
+          .getAccountsMap()
+          .forEach(
+              (name, account) -> {
+                String success = getAccount(source, name).getSettingsMap().get(SUCCESS);
+                if (success != null && !account.containsSettings(SUCCESS)) {
+                  result.putAccounts(
+                      name, account.toBuilder().putSettings(SUCCESS, success).build());
+                }
+              });
+    }
+    return result.build();
+  }
+
+  /**
+   * Applies the declarations of {@code current} to {@code pinned}, which has the same settings for
+   * {@code account}. A raised lookup_retention says nothing of effects that are already forgotten.
+   */
+  static void correctDeclarations(
+      ProviderDefinition.Builder pinned, ProviderDefinition current, String account) {
+    if (current.getContract().hasLookupRetentionMs()
+        && current.getContract().getLookupRetentionMs()
+            < pinned.getContract().getLookupRetentionMs()) {
+      pinned
+          .getContractBuilder()
+          .setLookupRetentionMs(current.getContract().getLookupRetentionMs());
+    }
+    String success = findSuccess(current, account);
+    if (success == null) {
+      return;
+    }
+    pinned.putSettings(SUCCESS, success);
+    if (pinned.containsAccounts(account)) {
+      pinned.putAccounts(
+          account, pinned.getAccountsOrThrow(account).toBuilder().removeSettings(SUCCESS).build());
+    }
+  }
+
+  public static @Nullable String findSuccess(ProviderDefinition provider, String account) {
+    return usesSuccess(provider)
+        ? getAccount(provider, account)
+            .getSettingsOrDefault(SUCCESS, provider.getSettingsMap().get(SUCCESS))
+        : null;
+  }
+
+  private static AccountDefinition getAccount(ProviderDefinition provider, String account) {
+    return provider.getAccountsOrDefault(account, AccountDefinition.getDefaultInstance());
+  }
+}
