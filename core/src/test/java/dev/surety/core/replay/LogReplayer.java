@@ -2,10 +2,10 @@ package dev.surety.core.replay;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.surety.core.apply.StateMachine;
 import dev.surety.core.metadata.MetadataRules;
 import dev.surety.core.replay.PinnedLog.Digests;
 import dev.surety.core.state.CommandResult;
-import dev.surety.core.state.StateMachine;
 import dev.surety.core.state.StateObserver;
 import dev.surety.core.store.BaseStore;
 import dev.surety.core.store.ChangeSet;
