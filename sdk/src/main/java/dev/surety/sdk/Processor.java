@@ -17,4 +17,14 @@ public interface Processor {
    * retried. Repeated failures park this processor on this stream.
    */
   void process(Event event, ProcessorContext context) throws Exception;
+
+  /**
+   * Converts one stream's state from a lower {@link ProcessorSpec#stateVersion}, if the processor
+   * declares {@link StateChange#MIGRATE}. It runs before the stream's next event, and its changes
+   * are committed atomically with that event's output. If either fails, nothing is committed, and
+   * both are retried.
+   */
+  default void migrateState(MigrationContext context) throws Exception {
+    throw new UnsupportedOperationException(getClass().getName() + ": must override migrateState");
+  }
 }

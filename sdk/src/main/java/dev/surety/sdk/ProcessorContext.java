@@ -1,28 +1,13 @@
 package dev.surety.sdk;
 
 import java.time.Instant;
-import java.util.Optional;
-import java.util.SortedSet;
 
 /**
  * One processor's state in one stream, and its output for one event. All of it is committed
  * atomically with the cursor after {@link Processor#process} returns, or none of it is. A context
  * is valid only during that call and is not thread-safe.
  */
-public interface ProcessorContext {
-  /**
-   * Returns a fresh copy of the value. A change to the copy takes effect only with {@link #set}.
-   */
-  <T> Optional<T> get(StateKey<T> key);
-
-  /** Throws IllegalArgumentException if {@link #get} would not return an equal value. */
-  <T> void set(StateKey<T> key, T value);
-
-  void remove(StateKey<?> key);
-
-  /** Returns a snapshot of the names of all state keys that have a value. */
-  SortedSet<String> getStateKeyNames();
-
+public interface ProcessorContext extends ProcessorState {
   /** Requests a side effect, which reaches exactly one {@link Outcome}. */
   void recordObligation(Obligation obligation);
 
@@ -36,7 +21,11 @@ public interface ProcessorContext {
   /** Appends an event to this stream. It reaches every processor that follows {@code type}. */
   void emitEvent(String type, Object data);
 
-  /** Sets a durable timer, and replaces this processor's timer with {@code name} in this stream. */
+  /**
+   * Sets a durable timer, and replaces this processor's timer with {@code name} in this stream.
+   *
+   * @param name must match {@link ProcessorSpec#timerNames}
+   */
   void setTimer(String name, Instant dueAt);
 
   /** Like {@link #setTimer(String, Instant)}, with a value for {@link Timer#data}. */

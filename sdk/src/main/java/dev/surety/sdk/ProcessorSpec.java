@@ -28,17 +28,28 @@ public @interface ProcessorSpec {
   int version() default 1;
 
   /**
-   * A changed state version, higher or lower, discards each stream's state and rebuilds it from
-   * history. The rebuild records no obligation, emits no event and changes no timer.
+   * The format of the state. A higher one needs {@link #onStateVersionChange}. After a rollback, a
+   * stream whose state has a higher one is parked.
    */
   int stateVersion() default 1;
 
+  /** What happens to a state of a lower {@link #stateVersion}. */
+  StateChange onStateVersionChange() default StateChange.UNDECLARED;
+
   /**
    * Exact event types, or prefixes that end in {@code *}. The runtime's own types, such as {@link
-   * Outcome#EVENT_TYPE}, match only a pattern that starts with {@code surety.}. The processor's own
-   * timers always arrive.
+   * Outcome#EVENT_TYPE}, match only a pattern that starts with {@code surety.}. Timers arrive
+   * whatever this lists.
    */
   String[] eventTypes() default "*";
+
+  /**
+   * The timers that this code sets and handles: exact names, or prefixes that end in {@code *}. A
+   * timer that another build has set arrives only if its name matches, and otherwise parks its
+   * stream. {@link ProcessorContext#setTimer} refuses a name that does not match. Without this
+   * element it does so only in the test kit.
+   */
+  String[] timerNames() default {};
 
   /**
    * The most events that one worker passes to this processor at once, for instance the size of its

@@ -1,38 +1,106 @@
 package dev.surety.sdk;
 
 import com.fasterxml.jackson.core.type.TypeReference;
+import dev.surety.sdk.json.FieldPath;
 import dev.surety.sdk.json.StateCodec;
 import java.lang.reflect.Type;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
-/** The name and type of one value in a processor's per-stream state. */
+/**
+ * The name and type of one value in a processor's per-stream state.
+ *
+ * <p>Another build may have stored fields that this type lacks. They stay in an unchanged object,
+ * and go with a removed one. An event that changes such an object fails, unless the key declares
+ * {@link #withRemovedFields} or {@link #withStableIdentity}.
+ */
 public final class StateKey<T> {
   private final String name;
   private final Type type;
   private final String description;
+  private final List<String> removedFields;
+  private final List<String> stableIdentities;
 
-  private StateKey(String name, Type type) {
+  private StateKey(
+      String name, Type type, List<String> removedFields, List<String> stableIdentities) {
+    this.removedFields = removedFields;
+    this.stableIdentities = stableIdentities;
     this.name = Objects.requireNonNull(name, "name");
     this.type = Objects.requireNonNull(type, "type");
     description = "state key \"" + name + "\"";
   }
 
   public static <T> StateKey<T> of(String name, Class<T> type) {
-    return new StateKey<>(name, type);
+    return new StateKey<>(name, type, List.of(), List.of());
   }
 
   /** For a generic type: {@code StateKey.of("ids", new TypeReference<List<String>>() {})}. */
   public static <T> StateKey<T> of(String name, TypeReference<T> type) {
-    return new StateKey<>(name, type.getType());
+    return new StateKey<>(name, type.getType(), List.of(), List.of());
   }
 
-  /** Returns the key {@code NAME/id} of the same type, for one value per entity. */
+  /**
+   * Returns the key {@code NAME/id} with the same type and declarations, for one value per entity.
+   */
   public StateKey<T> forId(String id) {
-    return new StateKey<>(name + '/' + Objects.requireNonNull(id, "id"), type);
+    return new StateKey<>(
+        name + '/' + Objects.requireNonNull(id, "id"), type, removedFields, stableIdentities);
+  }
+
+  /**
+   * Returns a key whose {@code set} drops these stored fields, which its type no longer has.
+   *
+   * @param paths JSON names between dots: {@code fee}, {@code address.zip}, {@code items[].note}.
+   *     {@code *} matches one name, such as a map key, and {@code **} any number of them. A
+   *     backslash escapes the next character
+   */
+  public StateKey<T> withRemovedFields(String... paths) {
+    if (paths.length == 0) {
+      throw new IllegalArgumentException("paths: expected at least one path of a field");
+    }
+    Stream.of(paths).forEach(FieldPath::parseFieldPath);
+    return new StateKey<>(name, type, appendPaths(removedFields, paths), stableIdentities);
+  }
+
+  /**
+   * Returns a key whose {@code set} keeps the unknown fields of changed objects, because the object
+   * at each path always describes the same entity.
+   *
+   * <ul>
+   *   <li>No path, or {@code ""}: the value itself, without the objects in it.
+   *   <li>{@code address}, {@code usage.*}: a nested object, or each value of a map.
+   *   <li>{@code items[]}: the element at each index of a list that is only edited in place and
+   *       appended to.
+   *   <li>{@code items[sku]}, {@code [id]}: that field identifies the entity. An object with the
+   *       same value in it keeps the unknown fields, and an object with another value gets none.
+   *   <li>The path of an unknown field keeps only that field.
+   * </ul>
+   *
+   * @param paths as in {@link #withRemovedFields}
+   */
+  public StateKey<T> withStableIdentity(String... paths) {
+    String[] objectPaths = paths.length == 0 ? new String[] {""} : paths;
+    Stream.of(objectPaths).forEach(FieldPath::parseObjectPath);
+    return new StateKey<>(name, type, removedFields, appendPaths(stableIdentities, objectPaths));
   }
 
   public String name() {
     return name;
+  }
+
+  public Type type() {
+    return type;
+  }
+
+  /** Returns the paths of {@link #withRemovedFields}. */
+  public List<String> removedFields() {
+    return removedFields;
+  }
+
+  /** Returns the paths of {@link #withStableIdentity}. */
+  public List<String> stableIdentities() {
+    return stableIdentities;
   }
 
   /**
@@ -53,5 +121,9 @@ public final class StateKey<T> {
   @Override
   public String toString() {
     return name;
+  }
+
+  private static List<String> appendPaths(List<String> declared, String[] added) {
+    return Stream.concat(declared.stream(), Stream.of(added)).toList();
   }
 }

@@ -185,7 +185,7 @@ public final class ProcessorTestKit {
   public void deploy(List<Supplier<? extends Processor>> newFactories) {
     List<LoadedProcessor> processors =
         newFactories.stream()
-            .map(factory -> LoadedProcessor.of(factory.get()))
+            .map(factory -> LoadedProcessor.of(factory.get()).withRequiredTimerNames())
             .map(loaded -> loaded.withBuildId(loaded.processor().getClass().getName().hashCode()))
             .toList();
     var runner = new HostRunner(processors, new StateCache(Long.MAX_VALUE));

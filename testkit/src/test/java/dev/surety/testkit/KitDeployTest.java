@@ -9,6 +9,7 @@ import dev.surety.sdk.Processor;
 import dev.surety.sdk.ProcessorContext;
 import dev.surety.sdk.ProcessorSpec;
 import dev.surety.sdk.StartPosition;
+import dev.surety.sdk.StateChange;
 import dev.surety.sdk.StateKey;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -60,6 +61,7 @@ class KitDeployTest {
       start = StartPosition.EARLIEST,
       version = 2,
       stateVersion = 2,
+      onStateVersionChange = StateChange.REBUILD,
       eventTypes = {"usage.recorded", "discount"})
   private static final class Earliest2 extends Billing {}
 
@@ -71,6 +73,7 @@ class KitDeployTest {
       start = StartPosition.LATEST,
       version = 2,
       stateVersion = 2,
+      onStateVersionChange = StateChange.REBUILD,
       eventTypes = {"usage.recorded", "discount"})
   private static final class Latest2 extends Billing {}
 

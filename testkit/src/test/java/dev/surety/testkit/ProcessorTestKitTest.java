@@ -12,6 +12,7 @@ import dev.surety.sdk.Processor;
 import dev.surety.sdk.ProcessorContext;
 import dev.surety.sdk.ProcessorSpec;
 import dev.surety.sdk.StartPosition;
+import dev.surety.sdk.StateChange;
 import dev.surety.sdk.StateKey;
 import dev.surety.sdk.connector.Contract;
 import java.time.Duration;
@@ -27,7 +28,7 @@ class ProcessorTestKitTest {
   private static final Instant START = ProcessorTestKit.DEFAULT_START_TIME;
   private static final StateKey<Long> COUNT = StateKey.of("count", Long.class);
 
-  @ProcessorSpec(id = "test", start = StartPosition.EARLIEST)
+  @ProcessorSpec(id = "test", start = StartPosition.EARLIEST, timerNames = "*")
   private record Version1(Processor body) implements Processor {
     @Override
     public void process(Event event, ProcessorContext context) throws Exception {
@@ -35,7 +36,13 @@ class ProcessorTestKitTest {
     }
   }
 
-  @ProcessorSpec(id = "test", start = StartPosition.EARLIEST, version = 2, stateVersion = 2)
+  @ProcessorSpec(
+      id = "test",
+      start = StartPosition.EARLIEST,
+      version = 2,
+      stateVersion = 2,
+      onStateVersionChange = StateChange.REBUILD,
+      timerNames = "*")
   private record Version2(Processor body) implements Processor {
     @Override
     public void process(Event event, ProcessorContext context) throws Exception {

@@ -33,9 +33,9 @@ final class Releases {
   @ProcessorSpec(id = ID, start = StartPosition.EARLIEST, version = 2)
   record Version2(Processor code) implements Release {}
 
-  @ProcessorSpec(id = ID, start = StartPosition.EARLIEST, version = 2, stateVersion = 2)
-  record Version2WithNewState(Processor code) implements Release {}
-
   @ProcessorSpec(id = ID, start = StartPosition.EARLIEST, version = 3)
   record Version3(Processor code) implements Release {}
+
+  @ProcessorSpec(id = ID, start = StartPosition.EARLIEST, version = 4)
+  record Version4(Processor code) implements Release {}
 }

@@ -22,7 +22,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ValueFidelityTest {
   private static final Instant START = ProcessorTestKit.DEFAULT_START_TIME;
 
-  @ProcessorSpec(id = "test", start = StartPosition.EARLIEST, eventTypes = "request")
+  @ProcessorSpec(
+      id = "test",
+      start = StartPosition.EARLIEST,
+      eventTypes = "request",
+      timerNames = "*")
   private final class TestProcessor implements Processor {
     @Override
     public void process(Event event, ProcessorContext context) throws Exception {

@@ -16,7 +16,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Uses the SDK and Jackson as typical processors do, so that a training run needs no user code. */
-@ProcessorSpec(id = "training", start = StartPosition.LATEST, eventTypes = "order.*")
+@ProcessorSpec(
+    id = "training",
+    start = StartPosition.LATEST,
+    eventTypes = "order.*",
+    timerNames = "reminder")
 public final class TrainingProcessor implements Processor {
   private static final StateKey<Long> COUNT = StateKey.of("count", Long.class);
   private static final StateKey<String> NOTE = StateKey.of("note", String.class);

@@ -41,7 +41,8 @@ public final class Worker implements AutoCloseable {
     idleTimeoutMs = options.idleTimeout().toMillis();
     drainTimeout = options.eventTimeout().plus(DRAIN_MARGIN);
     id = "worker-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
-    var runner = new HostRunner(processors, cache, MAX_UNCACHED_STATE_BYTES);
+    var runner =
+        new HostRunner(options.applyFieldOptions(processors), cache, MAX_UNCACHED_STATE_BYTES);
     executor = new DeliveryExecutor(runner, options.eventTimeout(), onFatalError);
     connections =
         new NodeConnections(
@@ -50,7 +51,6 @@ public final class Worker implements AutoCloseable {
             warmUp.handle(
                 (ignored, error) ->
                     runner.createHello(id).toBuilder()
-                        .setStartedAtMs(System.currentTimeMillis())
                         .setLimitsMemory(true)
                         .setAcceptsEncodedAttributes(true)
                         .build()),

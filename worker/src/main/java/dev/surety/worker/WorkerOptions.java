@@ -1,5 +1,7 @@
 package dev.surety.worker;
 
+import dev.surety.worker.fields.FieldOption;
+import dev.surety.worker.host.LoadedProcessor;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
@@ -21,7 +23,8 @@ public record WorkerOptions(
     Duration eventTimeout,
     Duration idleTimeout,
     long memoryBudgetBytes,
-    @Nullable InetSocketAddress healthAddress) {
+    @Nullable InetSocketAddress healthAddress,
+    Map<String, List<String>> fieldOptions) {
   static final String USAGE =
       """
       Usage: surety worker --nodes URL,... --token-file FILE --processors JAR [OPTIONS]
@@ -37,6 +40,10 @@ public record WorkerOptions(
         --memory-budget SIZE   Bounds the cached state of all hosts. Default: 256MiB.
         --health-listen HOST:PORT
                                Serves /health/live and /health/ready. Default: no port.
+        --removed-fields PROCESSOR:KEY:PATH
+                               Drops a stored state field that the code lacks. Repeatable.
+        --stable-identity PROCESSOR:KEY:PATH
+                               Keeps such fields in the object at PATH. Repeatable.
         --prepare              Builds the start-up cache and exits, for use in an image build.
       """;
 
@@ -50,6 +57,8 @@ public record WorkerOptions(
           "--idle-timeout",
           "--memory-budget",
           "--health-listen");
+  private static final List<String> REPEATABLE_NAMES =
+      List.of(FieldOption.REMOVED_FIELDS, FieldOption.STABLE_IDENTITY);
   private static final Pattern QUANTITY = Pattern.compile("(\\d{1,9}) ?([A-Za-z]+)");
   private static final Map<String, Long> TIME_UNITS =
       Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
@@ -58,7 +67,8 @@ public record WorkerOptions(
 
   /** Throws IllegalArgumentException with a message that names the option. */
   public static WorkerOptions parse(List<String> arguments) {
-    Map<String, String> values = parseValues(arguments);
+    Map<String, List<String>> repeatedValues = new HashMap<>();
+    Map<String, String> values = parseValues(arguments, repeatedValues);
     List<URI> nodeUrls = new ArrayList<>();
     for (String text : getRequired(values, "--nodes").split(",", -1)) {
       nodeUrls.add(parseNodeUrl(text.strip()));
@@ -76,12 +86,23 @@ public record WorkerOptions(
         Duration.ofMillis(parseQuantity(values, "--event-timeout", "30s", TIME_UNITS)),
         Duration.ofMillis(parseQuantity(values, "--idle-timeout", "5m", TIME_UNITS)),
         parseQuantity(values, "--memory-budget", "256MiB", SIZE_UNITS),
-        parseHealthAddress(values.get("--health-listen")));
+        parseHealthAddress(values.get("--health-listen")),
+        repeatedValues);
+  }
+
+  /** Throws IllegalArgumentException if an option is malformed, or names none of the processors. */
+  List<LoadedProcessor> applyFieldOptions(List<LoadedProcessor> processors) {
+    List<String> ids = processors.stream().map(loaded -> loaded.definition().getId()).toList();
+    List<FieldOption> parsed = new ArrayList<>();
+    fieldOptions.forEach(
+        (name, texts) ->
+            texts.forEach(text -> parsed.add(FieldOption.parseOption(name, text, ids))));
+    return processors.stream().map(loaded -> loaded.withFieldOptions(parsed)).toList();
   }
 
   /** Returns the value of --processors, or an empty list. */
   static List<Path> parseProcessorPaths(List<String> arguments) {
-    String value = parseValues(arguments).get("--processors");
+    String value = parseValues(arguments, new HashMap<>()).get("--processors");
     return value == null ? List.of() : parsePaths(value);
   }
 
@@ -129,17 +150,22 @@ public record WorkerOptions(
     return url;
   }
 
-  private static Map<String, String> parseValues(List<String> arguments) {
+  private static Map<String, String> parseValues(
+      List<String> arguments, Map<String, List<String>> repeatedValues) {
     Map<String, String> values = new HashMap<>();
     for (var iterator = arguments.iterator(); iterator.hasNext(); ) {
       String[] parts = iterator.next().split("=", 2);
-      if (!NAMES.contains(parts[0])) {
+      boolean isRepeatable = REPEATABLE_NAMES.contains(parts[0]);
+      if (!isRepeatable && !NAMES.contains(parts[0])) {
         throw new IllegalArgumentException("unknown option \"" + parts[0] + '"');
       }
       if (parts.length == 1 && !iterator.hasNext()) {
         throw new IllegalArgumentException(parts[0] + ": requires a value");
       }
-      if (values.put(parts[0], parts.length == 2 ? parts[1] : iterator.next()) != null) {
+      String value = parts.length == 2 ? parts[1] : iterator.next();
+      if (isRepeatable) {
+        repeatedValues.computeIfAbsent(parts[0], unused -> new ArrayList<>()).add(value);
+      } else if (values.put(parts[0], value) != null) {
         throw new IllegalArgumentException(parts[0] + ": is given twice");
       }
     }

@@ -29,6 +29,13 @@ final class AliasDeserializer extends DelegatingDeserializer {
   /** Returns {@code deserializer} itself if {@code bean} has no alias. */
   static JsonDeserializer<?> wrapDeserializer(
       BeanDescription bean, JsonDeserializer<?> deserializer) {
+    Map<String, String> namesByAlias = mapAliasesToNames(bean);
+    return namesByAlias.isEmpty()
+        ? deserializer
+        : new AliasDeserializer(deserializer, namesByAlias);
+  }
+
+  static Map<String, String> mapAliasesToNames(BeanDescription bean) {
     Map<String, String> namesByAlias = new HashMap<>();
     for (BeanPropertyDefinition property : bean.findProperties()) {
       AnnotatedMember member = property.getPrimaryMember();
@@ -38,9 +45,7 @@ final class AliasDeserializer extends DelegatingDeserializer {
         }
       }
     }
-    return namesByAlias.isEmpty()
-        ? deserializer
-        : new AliasDeserializer(deserializer, namesByAlias);
+    return namesByAlias;
   }
 
   @Override

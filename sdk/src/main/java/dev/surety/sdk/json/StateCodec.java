@@ -1,25 +1,40 @@
 package dev.surety.sdk.json;
 
+import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Type;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the state values of one declared type. It stores only what it can read back equal. */
 public final class StateCodec {
   private static final ObjectMapper MAPPER = JsonMappers.createStateMapper();
   private static final Map<Type, StateCodec> CODECS = new ConcurrentHashMap<>();
+  private static final ClassValue<Map<String, String>> NAMES_BY_ALIAS =
+      new ClassValue<>() {
+        @Override
+        protected Map<String, String> computeValue(Class<?> type) {
+          return AliasDeserializer.mapAliasesToNames(
+              MAPPER.getDeserializationConfig().introspect(MAPPER.constructType(type)));
+        }
+      };
 
   private final Type type;
   private final JavaType javaType;
   private final ObjectReader reader;
+  private final ObjectReader strictReader;
   private final ObjectWriter writer;
+  private final StateShape shape;
   private final boolean isLossless;
   private final RecordCopier.@Nullable Copier copier;
 
@@ -27,7 +42,9 @@ public final class StateCodec {
     this.type = type;
     javaType = MAPPER.constructType(type);
     reader = MAPPER.readerFor(javaType);
+    strictReader = reader.with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
     writer = MAPPER.writerFor(javaType);
+    shape = StateShape.classifyType(javaType, MAPPER.getTypeFactory());
     isLossless = isLossless(javaType);
     copier = isLossless ? null : RecordCopier.createCopier(type);
   }
@@ -51,6 +68,42 @@ public final class StateCodec {
     } catch (IOException e) {
       throw DataCodec.createMismatch(description, type, e);
     }
+  }
+
+  /** Returns false if the type holds no class that could lack a stored field. */
+  public boolean mayLackFields() {
+    return shape != StateShape.WITHOUT_CLASSES;
+  }
+
+  /** Returns the decoded value if decoding alone proves that it has every field, or else null. */
+  public @Nullable Object decodeCompleteValue(byte[] json) {
+    try {
+      return shape == StateShape.CUSTOM ? null : strictReader.readValue(json);
+    } catch (IOException e) {
+      return null; // decodeValue reports any error but an unknown field.
+    }
+  }
+
+  /** Encodes a value that {@link #decodeValue} has returned, without reading it back. */
+  public byte[] encodeDecodedValue(String description, Object value) {
+    return DataCodec.writeValue(description, selectWriter(value.getClass()), value);
+  }
+
+  /** Like {@link #encodeDecodedValue}, and reports the Java object of each object and array. */
+  public byte[] traceValue(Object value, BiConsumer<JsonPointer, Object> onContainer) {
+    var output = new ByteArrayOutputStream();
+    ObjectWriter valueWriter = selectWriter(value.getClass());
+    try (var generator = new ContainerRecorder(valueWriter.createGenerator(output), onContainer)) {
+      valueWriter.writeValue(generator, value);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return output.toByteArray();
+  }
+
+  /** Returns the name of the property of {@code type} that {@code alias} stands for, or null. */
+  public static @Nullable String findAliasedName(Class<?> type, String alias) {
+    return NAMES_BY_ALIAS.get(type).get(alias);
   }
 
   private Object readBackValue(String description, Object value, byte[] json) {

@@ -1,6 +1,5 @@
 package dev.surety.worker.host;
 
-import dev.surety.protocol.CodeRevision;
 import dev.surety.protocol.DeliveredEvent;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
@@ -8,7 +7,6 @@ import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.StateEntry;
-import dev.surety.sdk.Processor;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.Collection;
@@ -22,14 +20,18 @@ import org.jspecify.annotations.Nullable;
  * result.
  */
 public final class DeliveryRun {
+  private record EventResult(Map<String, StateEntry> changes, @Nullable EventOutput output) {}
+
   private final Delivery delivery;
-  private final Processor processor;
-  private final @Nullable CodeRevision rolledBackRevision;
+  private final LoadedProcessor loaded;
   private final @Nullable HostState state;
   private final Consumer<DeliveryResult> onFinished;
   private final DeliveryResult.Builder result;
   private Map<String, StateEntry> changes = Map.of();
-  private @Nullable EventContext context;
+
+  /** Of the call that is running. */
+  private @Nullable StateTransaction context;
+
   private @Nullable Throwable failure;
   private long outputBytes;
   private int outputCount;
@@ -45,11 +47,7 @@ public final class DeliveryRun {
       @Nullable HostState state,
       Consumer<DeliveryResult> onFinished) {
     this.delivery = delivery;
-    processor = loaded.processor();
-    rolledBackRevision =
-        delivery.getRolledBack()
-            ? new CodeRevision(loaded.definition().getVersion(), delivery.getBuildNumber())
-            : null;
+    this.loaded = loaded;
     this.state = state;
     this.onFinished = onFinished;
     result =
@@ -62,38 +60,32 @@ public final class DeliveryRun {
   /** Processes one event if the run can continue, and returns whether it can do so again. */
   public boolean processNextEvent() {
     DeliveredEvent event;
-    EventContext eventContext;
+    StateTransaction firstContext;
     HostState hostState = state;
     synchronized (this) {
       if (hostState == null || !hasNextEvent()) {
         return false;
       }
       event = delivery.getEvents(result.getProcessedCount());
-      boolean rebuilding =
-          event.getImported()
-              || (event.getOffset() < delivery.getRebuildUntilOffset() && !event.getRerun());
-      eventContext = new EventContext(hostState, event.getOffset(), rebuilding, rolledBackRevision);
-      context = eventContext;
+      firstContext =
+          delivery.hasMigrateFromStateVersion() && result.getProcessedCount() == 0
+              ? new StateMigration(loaded, hostState, delivery)
+              : createEventContext(hostState, event);
+      context = firstContext;
     }
-    EventOutput output;
+    EventResult eventResult;
     long eventBytes;
     try {
-      var hostEvent = new HostEvent(delivery.getStream(), event);
-      if (!event.hasNewerTimer()) {
-        processor.process(hostEvent, eventContext);
-      } else if (!new NewerTimerRun(processor, hostEvent, hostState).processTimer(eventContext)) {
-        eventContext.discardOutput();
-      }
-      eventContext.keepUnknownFields();
-      output = eventContext.buildOutput();
-      eventBytes = validateOutput(hostState, eventContext.getStateChanges().values(), output);
+      eventResult =
+          firstContext instanceof StateMigration migration
+              ? migrateAndProcessEvent(migration, hostState, event)
+              : processEvent((EventContext) firstContext, event);
+      eventBytes = validateOutput(hostState, eventResult.changes.values(), eventResult.output);
     } catch (Throwable e) { // Errors such as StackOverflowError belong to the event too.
       recordFailure(e);
       return false;
-    } finally {
-      eventContext.close();
     }
-    return acceptOutput(hostState, eventContext.getStateChanges(), output, eventBytes);
+    return acceptOutput(hostState, eventResult.changes, eventResult.output, eventBytes);
   }
 
   /** Returns what the failed event threw, or null. */
@@ -125,6 +117,46 @@ public final class DeliveryRun {
     context.close();
     setError(error);
     return takeResult();
+  }
+
+  private EventContext createEventContext(HostState hostState, DeliveredEvent event) {
+    boolean rebuilding =
+        event.getImported()
+            || (event.getOffset() < delivery.getRebuildUntilOffset() && !event.getRerun());
+    return new EventContext(loaded, hostState, event.getOffset(), rebuilding);
+  }
+
+  private EventResult processEvent(EventContext eventContext, DeliveredEvent event)
+      throws Exception {
+    try {
+      loaded.processor().process(new HostEvent(delivery.getStream(), event), eventContext);
+      return new EventResult(eventContext.finishChanges(), eventContext.buildOutput());
+    } finally {
+      eventContext.close();
+    }
+  }
+
+  /** The event runs on a copy of the state, so that its failure discards the migration too. */
+  private EventResult migrateAndProcessEvent(
+      StateMigration migration, HostState hostState, DeliveredEvent event) throws Exception {
+    Map<String, StateEntry> allChanges;
+    try {
+      loaded.processor().migrateState(migration);
+      allChanges = migration.finishChanges();
+    } finally {
+      migration.close();
+    }
+    EventContext eventContext =
+        createEventContext(hostState.copyWithChanges(allChanges.values()), event);
+    synchronized (this) {
+      if (resultTaken) {
+        throw new IllegalStateException("migrateState: returned after its event had timed out");
+      }
+      context = eventContext;
+    }
+    EventResult eventResult = processEvent(eventContext, event);
+    allChanges.putAll(eventResult.changes);
+    return new EventResult(allChanges, eventResult.output);
   }
 
   private boolean hasNextEvent() {

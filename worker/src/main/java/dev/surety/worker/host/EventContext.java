@@ -2,135 +2,38 @@ package dev.surety.worker.host;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.surety.protocol.CodeRevision;
+import dev.surety.protocol.Declarations;
 import dev.surety.protocol.Event;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.ObligationRequest;
 import dev.surety.protocol.OverduePolicy;
+import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.RoundedTime;
-import dev.surety.protocol.StateEntry;
 import dev.surety.protocol.TimerChange;
 import dev.surety.sdk.Json;
 import dev.surety.sdk.Obligation;
 import dev.surety.sdk.ProcessorContext;
-import dev.surety.sdk.StateKey;
+import dev.surety.worker.fields.UnknownFields;
 import java.time.Instant;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the output of one event. It never changes the host's state. */
-final class EventContext implements ProcessorContext {
-  private final HostState state;
-  private final long offset;
+/** Collects the output of one event. */
+final class EventContext extends StateTransaction implements ProcessorContext {
+  private final LoadedProcessor loaded;
   private final boolean rebuilding;
-  private final Map<String, StateEntry> changes = new LinkedHashMap<>(4);
-  private final @Nullable UnknownFields unknownFields;
-  private final Set<String> readNames = new LinkedHashSet<>(4);
-  private boolean hasListedKeys;
   private EventOutput.@Nullable Builder output;
-  private volatile boolean closed;
 
-  /**
-   * @param rolledBackRevision the running code, or null unless newer code may have written {@code
-   *     state}
-   */
-  EventContext(
-      HostState state, long offset, boolean rebuilding, @Nullable CodeRevision rolledBackRevision) {
-    unknownFields = rolledBackRevision == null ? null : new UnknownFields(rolledBackRevision);
-    this.state = state;
-    this.offset = offset;
+  EventContext(LoadedProcessor loaded, HostState state, long offset, boolean rebuilding) {
+    super(
+        state,
+        new UnknownFields(loaded.definition(), loaded.fieldOptions(), /* isMigration= */ false),
+        offset);
+    this.loaded = loaded;
     this.rebuilding = rebuilding;
   }
 
-  /** Makes every later call by the processor throw. Any thread may call this. */
-  void close() {
-    closed = true;
-  }
-
-  /** Forgets the state changes and the other output. */
-  void discardOutput() {
-    changes.clear();
-    output = null;
-  }
-
-  /** Adds a higher version's fields to the state changes, or throws if that could be wrong. */
-  void keepUnknownFields() {
-    if (unknownFields == null) {
-      return;
-    }
-    for (StateEntry change : List.copyOf(changes.values())) {
-      String name = change.getKey();
-      changeState(
-          name, unknownFields.mergeValue(name, state.findEntry(name), change.getValueJson()));
-    }
-    unknownFields.checkRemovedObjects();
-  }
-
-  /** By key. Once the context is closed, the caller may keep and change the map. */
-  Map<String, StateEntry> getStateChanges() {
-    return changes;
-  }
-
   @Nullable EventOutput buildOutput() {
-    if (output == null || rebuilding) {
-      return null;
-    }
-    if (output.getTimerChangesCount() > 0) {
-      SourceStates.addToTimers(output, state, hasListedKeys ? state.getKeys() : readNames);
-    }
-    return output.setIgnoresState(!hasListedKeys && readNames.isEmpty()).build();
-  }
-
-  @Override
-  public <T> Optional<T> get(StateKey<T> key) {
-    checkOpen();
-    if (unknownFields != null) {
-      unknownFields.recordGet(key);
-    }
-    readNames.add(key.name());
-    StateEntry change = changes.get(key.name());
-    ByteString value = change != null ? change.getValueJson() : getCommittedValue(key.name());
-    return value.isEmpty() ? Optional.empty() : Optional.of(key.decodeValue(value.toByteArray()));
-  }
-
-  @Override
-  public <T> void set(StateKey<T> key, T value) {
-    Objects.requireNonNull(value, "state value: must not be null. Call remove to delete a key");
-    changeState(key.name(), UnsafeByteOperations.unsafeWrap(key.encodeValue(value)));
-    if (unknownFields != null) {
-      unknownFields.recordSet(key);
-    }
-  }
-
-  @Override
-  public void remove(StateKey<?> key) {
-    changeState(key.name(), ByteString.EMPTY);
-    if (unknownFields != null) {
-      unknownFields.recordRemove(key);
-    }
-  }
-
-  @Override
-  public SortedSet<String> getStateKeyNames() {
-    checkOpen();
-    hasListedKeys = true;
-    SortedSet<String> names = new TreeSet<>(state.getKeys());
-    for (StateEntry change : changes.values()) {
-      if (change.getValueJson().isEmpty()) {
-        names.remove(change.getKey());
-      } else {
-        names.add(change.getKey());
-      }
-    }
-    return names;
+    return output == null || rebuilding ? null : output.setIgnoresState(!hasReadState()).build();
   }
 
   @Override
@@ -199,20 +102,6 @@ final class EventContext implements ProcessorContext {
     return rebuilding;
   }
 
-  private void changeState(String name, ByteString value) {
-    checkOpen();
-    if (value.equals(getCommittedValue(name))) {
-      changes.remove(name);
-    } else {
-      changes.put(name, StateEntry.newBuilder().setKey(name).setValueJson(value).build());
-    }
-  }
-
-  private ByteString getCommittedValue(String name) {
-    StateEntry entry = state.findEntry(name);
-    return entry == null ? ByteString.EMPTY : entry.getValueJson();
-  }
-
   private EventOutput.Builder getOutput() {
     checkOpen();
     if (output == null) {
@@ -221,14 +110,15 @@ final class EventContext implements ProcessorContext {
     return output;
   }
 
-  private void checkOpen() {
-    if (closed) {
-      throw new IllegalStateException(
-          "context: used after the event at offset " + offset + " ended or timed out");
+  private TimerChange.Builder createTimer(String name, Instant dueAt) {
+    ProcessorDefinition definition = loaded.definition();
+    if ((loaded.requiresTimerNames() || definition.getTimerNamesCount() > 0)
+        && !Declarations.declaresTimer(definition, name)) {
+      throw new IllegalArgumentException(
+          ("timer name: expected one of @ProcessorSpec(timerNames), which is %s, actual \"%s\"."
+                  + " Declare it there, or the timer parks its stream after the next deploy")
+              .formatted(definition.getTimerNamesList(), name));
     }
-  }
-
-  private static TimerChange.Builder createTimer(String name, Instant dueAt) {
     RoundedTime time = RoundedTime.roundUp(dueAt);
     return TimerChange.newBuilder()
         .setName(name)

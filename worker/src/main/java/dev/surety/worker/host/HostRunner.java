@@ -55,6 +55,7 @@ public final class HostRunner {
     WorkerHello.Builder hello =
         WorkerHello.newBuilder()
             .setProtocolVersion(WorkerProtocol.VERSION)
+            .setFeatureVersion(WorkerProtocol.FEATURE_VERSION)
             .setWorkerId(workerId)
             .setSupportsRerun(true)
             .setMaxUncachedStateBytes(maxUncachedStateBytes);

@@ -20,6 +20,12 @@ final class HostState {
     applyChanges(initialEntries);
   }
 
+  HostState copyWithChanges(Collection<StateEntry> changes) {
+    var copy = new HostState(entries.values());
+    copy.applyChanges(changes);
+    return copy;
+  }
+
   @Nullable StateEntry findEntry(String key) {
     return entries.get(key);
   }

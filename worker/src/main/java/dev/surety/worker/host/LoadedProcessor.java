@@ -3,20 +3,30 @@ package dev.surety.worker.host;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.StartPosition;
+import dev.surety.protocol.StateChange;
 import dev.surety.protocol.WorkerProtocol;
+import dev.surety.sdk.MigrationContext;
 import dev.surety.sdk.Processor;
 import dev.surety.sdk.ProcessorSpec;
+import dev.surety.worker.fields.FieldOption;
 import java.util.List;
 
 /**
  * A processor and its registration.
  *
  * @param buildId a hash of its code, or 0
+ * @param fieldOptions what an operator has declared about unknown state fields
+ * @param requiresTimerNames whether a processor without {@code timerNames} can set no timer
  */
 public record LoadedProcessor(
-    ProcessorDefinition definition, Processor processor, int maxConcurrency, long buildId) {
+    ProcessorDefinition definition,
+    Processor processor,
+    int maxConcurrency,
+    long buildId,
+    List<FieldOption> fieldOptions,
+    boolean requiresTimerNames) {
   public LoadedProcessor(ProcessorDefinition definition, Processor processor, int maxConcurrency) {
-    this(definition, processor, maxConcurrency, 0);
+    this(definition, processor, maxConcurrency, 0, List.of(), false);
   }
 
   public LoadedProcessor(ProcessorDefinition definition, Processor processor) {
@@ -24,7 +34,20 @@ public record LoadedProcessor(
   }
 
   public LoadedProcessor withBuildId(long id) {
-    return new LoadedProcessor(definition, processor, maxConcurrency, id);
+    return new LoadedProcessor(
+        definition, processor, maxConcurrency, id, fieldOptions, requiresTimerNames);
+  }
+
+  /** Takes those of {@code options} that are for this processor. */
+  public LoadedProcessor withFieldOptions(List<FieldOption> options) {
+    List<FieldOption> ownOptions =
+        options.stream().filter(each -> each.processorId().equals(definition.getId())).toList();
+    return new LoadedProcessor(
+        definition, processor, maxConcurrency, buildId, ownOptions, requiresTimerNames);
+  }
+
+  public LoadedProcessor withRequiredTimerNames() {
+    return new LoadedProcessor(definition, processor, maxConcurrency, buildId, fieldOptions, true);
   }
 
   /** Reads the class's annotation. Throws IllegalArgumentException if it is missing or invalid. */
@@ -45,6 +68,11 @@ public record LoadedProcessor(
       throw new IllegalArgumentException(
           className + ": maxConcurrency: expected at least 1, actual " + spec.maxConcurrency());
     }
+    if (spec.onStateVersionChange() == dev.surety.sdk.StateChange.MIGRATE
+        && !overridesMigrateState(processor.getClass())) {
+      throw new IllegalArgumentException(
+          className + ": declares StateChange.MIGRATE, so it must override migrateState");
+    }
     ProcessorDefinition definition =
         ProcessorDefinition.newBuilder()
             .setId(spec.id())
@@ -56,6 +84,13 @@ public record LoadedProcessor(
                   case LATEST -> StartPosition.START_POSITION_LATEST;
                 })
             .addAllEventTypes(List.of(spec.eventTypes()))
+            .addAllTimerNames(List.of(spec.timerNames()))
+            .setOnStateVersionChange(
+                switch (spec.onStateVersionChange()) {
+                  case UNDECLARED -> StateChange.STATE_CHANGE_UNDECLARED;
+                  case MIGRATE -> StateChange.STATE_CHANGE_MIGRATE;
+                  case REBUILD -> StateChange.STATE_CHANGE_REBUILD;
+                })
             .build();
     try {
       WorkerProtocol.validateProcessor(definition);
@@ -63,5 +98,14 @@ public record LoadedProcessor(
       throw new IllegalArgumentException(className + ": " + e.getMessage(), e);
     }
     return new LoadedProcessor(definition, processor, spec.maxConcurrency());
+  }
+
+  private static boolean overridesMigrateState(Class<?> type) {
+    try {
+      return type.getMethod("migrateState", MigrationContext.class).getDeclaringClass()
+          != Processor.class;
+    } catch (NoSuchMethodException e) {
+      return false;
+    }
   }
 }

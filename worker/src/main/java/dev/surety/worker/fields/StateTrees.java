@@ -1,4 +1,4 @@
-package dev.surety.worker.host;
+package dev.surety.worker.fields;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -12,8 +12,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.math.BigDecimal;
-import org.jspecify.annotations.Nullable;
 
 /** State values as trees. A number keeps its spelling, from which its Java class can follow. */
 final class StateTrees {
@@ -21,6 +19,7 @@ final class StateTrees {
   private static final ObjectMapper MAPPER =
       new ObjectMapper(
           JsonFactory.builder()
+              .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
               .streamReadConstraints(
                   StreamReadConstraints.builder()
                       .maxNumberLength(Integer.MAX_VALUE)
@@ -47,19 +46,9 @@ final class StateTrees {
     }
   }
 
-  /** Returns null if {@code value} is not a number. */
-  static @Nullable BigDecimal findNumber(JsonNode value) {
-    return value.isPojo() ? new BigDecimal(value.toString()) : null;
-  }
-
-  /** Whether {@code value} is missing, null, false, zero or empty. */
-  static boolean isDefaultValue(JsonNode value) {
-    BigDecimal number = findNumber(value);
-    return switch (value.getNodeType()) {
-      case STRING -> value.textValue().isEmpty();
-      case BOOLEAN -> !value.booleanValue();
-      default -> number == null ? value.isEmpty() : number.signum() == 0;
-    };
+  /** Returns a scalar that stands for {@code tree} in comparisons. */
+  static JsonNode createText(JsonNode tree) {
+    return NODES.textNode(tree.toString());
   }
 
   private static JsonNode readValue(JsonParser parser) throws IOException {

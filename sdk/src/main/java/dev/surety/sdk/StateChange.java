@@ -1,0 +1,17 @@
+package dev.surety.sdk;
+
+/** What a higher {@link ProcessorSpec#stateVersion} does to the stored state. */
+public enum StateChange {
+  /** A worker with a higher state version exits, and a rerun is refused. */
+  UNDECLARED,
+
+  /** {@link Processor#migrateState} converts each stream's state before the stream's next event. */
+  MIGRATE,
+
+  /**
+   * Declares that the state depends only on the stream's events, and on no clock, random number or
+   * database. Each stream's state is discarded and rebuilt from history, which records no
+   * obligation, emits no event and changes no timer. A rerun needs this too.
+   */
+  REBUILD
+}

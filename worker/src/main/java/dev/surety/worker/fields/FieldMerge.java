@@ -1,0 +1,374 @@
+package dev.surety.worker.fields;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides the fate of each unknown field in the values that one event changes: it is copied to the
+ * written JSON, dropped, or the event fails.
+ *
+ * <p>{@link #mergeValue} pairs each known object with the written one at its position. {@link
+ * #finishMerge} then pairs the removed objects with the added ones, across all keys.
+ */
+final class FieldMerge {
+  /**
+   * @param owner the nearest written class instance around the position, or null
+   * @param mayBeReplaced whether an enclosing object has changed elsewhere, and so may now describe
+   *     another entity
+   */
+  private record Scope(@Nullable ValueNode owner, boolean mayBeReplaced) {}
+
+  private record RemovedObject(ValueNode node, Location location, @Nullable ValueNode owner) {}
+
+  /** The field that {@code withStableIdentity("[FIELD]")} names, and its value in one object. */
+  private record Identity(Class<?> baseClass, String field, @Nullable Object value) {
+    static Identity of(ValueNode object, String field) {
+      ValueNode member = object.members.get(field);
+      return new Identity(
+          object.getBaseClass(), field, member == null ? null : member.getContent());
+    }
+  }
+
+  private final Deque<RemovedObject> removedObjects = new ArrayDeque<>();
+
+  /** The outermost class instances that have no known counterpart, with their owners. */
+  private final Map<ValueNode, @Nullable ValueNode> addedObjects = new LinkedHashMap<>();
+
+  /** Written objects that differ from the known one at their position. */
+  private final List<ValueNode> changedObjects = new ArrayList<>();
+
+  /** A null node is an absent value. */
+  void mergeValue(@Nullable ValueNode known, @Nullable ValueNode written, Location root) {
+    mergeNode(known, written, root, new Scope(null, false));
+  }
+
+  /** Call this after every changed value is merged. */
+  void finishMerge() {
+    List<RemovedObject> unpaired = new ArrayList<>();
+    while (!removedObjects.isEmpty()) {
+      unpaired.addAll(pairByIdentity());
+    }
+    var candidates = new Candidates();
+    unpaired.forEach(removed -> pairMovedObjects(removed.node, removed.location, candidates));
+    for (RemovedObject removed : unpaired) {
+      checkRemoval(removed.node, removed.location, removed.location, candidates);
+    }
+  }
+
+  private void mergeNode(
+      @Nullable ValueNode known, @Nullable ValueNode written, Location location, Scope scope) {
+    if (known == null || written == null) {
+      recordReplacement(known, written, location, scope);
+    } else if (known.isClassInstance() && written.json.isObject()) {
+      mergeObject(known, written, location, scope);
+    } else if (known.isMap() && written.json.isObject()) {
+      for (String name : listMemberNames(known, written)) {
+        Location entry = location.enterMember(known, name);
+        mergeNode(known.members.get(name), written.members.get(name), entry, scope);
+      }
+    } else if (known.json.isArray() && written.json.isArray()) {
+      mergeArray(known, written, location.enterElement(), scope);
+    } else {
+      recordReplacement(known, written, location, scope);
+    }
+  }
+
+  private void mergeObject(ValueNode known, ValueNode written, Location location, Scope scope) {
+    String identityField = location.findIdentityField(known);
+    if (identityField != null
+        && !Identity.of(known, identityField).equals(Identity.of(written, identityField))) {
+      recordReplacement(known, written, location, scope);
+      return;
+    }
+    List<String> changedNames =
+        listMemberNames(known, written).stream()
+            .filter(name -> !haveEqualMember(known, written, name))
+            .toList();
+    boolean isSameEntity =
+        identityField != null
+            || location.isStable()
+            || (changedNames.isEmpty() && (!scope.mayBeReplaced || known.isSameObject(written)));
+    if (!changedNames.isEmpty()) {
+      changedObjects.add(written);
+    }
+    known.unknownFields.forEach(
+        (name, value) -> {
+          Location field = location.enterMember(known, name);
+          if (field.isRemoved() || written.members.containsKey(name)) {
+            return;
+          }
+          if (isSameEntity || field.isStable()) {
+            written.keepField(name, value, field);
+          } else if (!value.isNull()) {
+            throw field.createFailure(
+                changedNames.isEmpty()
+                    ? "the event replaces its object, and changes an enclosing one"
+                    : "the event changes its object",
+                location.path());
+          }
+        });
+    for (String name : listMemberNames(known, written)) {
+      boolean hasOtherChange = changedNames.size() > (changedNames.contains(name) ? 1 : 0);
+      var inner = new Scope(written, !isSameEntity && (scope.mayBeReplaced || hasOtherChange));
+      Location member = location.enterMember(known, name);
+      mergeNode(known.members.get(name), written.members.get(name), member, inner);
+    }
+  }
+
+  private void mergeArray(ValueNode known, ValueNode written, Location location, Scope scope) {
+    known.lostElements.forEach(element -> refuseLostElement(element, location));
+    Map<ValueNode, ValueNode> knownByWritten = ElementPairs.pairUnchangedElements(known, written);
+    if (isEditedInPlace(known, written, knownByWritten)) {
+      for (int index = 0; index < known.elements.size(); index++) {
+        if (hasStablePosition(known.elements.get(index), location)) {
+          knownByWritten.putIfAbsent(written.elements.get(index), known.elements.get(index));
+        }
+      }
+    }
+    written.elements.forEach(each -> mergeNode(knownByWritten.get(each), each, location, scope));
+    Set<ValueNode> paired = new HashSet<>(knownByWritten.values());
+    known.elements.stream()
+        .filter(element -> !paired.contains(element))
+        .forEach(element -> recordReplacement(element, null, location, scope));
+  }
+
+  /** Whether the list has not shrunk, and each unchanged element is at its index. */
+  private static boolean isEditedInPlace(
+      ValueNode known, ValueNode written, Map<ValueNode, ValueNode> knownByWritten) {
+    return !known.isSet()
+        && written.elements.size() >= known.elements.size()
+        && IntStream.range(0, written.elements.size())
+            .allMatch(
+                index -> {
+                  ValueNode paired = knownByWritten.get(written.elements.get(index));
+                  return paired == null
+                      || (index < known.elements.size()
+                          && paired.equals(known.elements.get(index)));
+                });
+  }
+
+  private static boolean hasStablePosition(ValueNode element, Location location) {
+    return location.isStable()
+        || element.unknownFields.keySet().stream()
+            .anyMatch(name -> location.enterMember(element, name).isStable());
+  }
+
+  private void recordReplacement(
+      @Nullable ValueNode known, @Nullable ValueNode written, Location location, Scope scope) {
+    if (known != null && known.isClassInstance()) {
+      removedObjects.add(new RemovedObject(known, location, scope.owner));
+    } else if (known != null) {
+      visitChildren(known, location, (child, at) -> recordReplacement(child, null, at, scope));
+    }
+    if (written != null && written.isClassInstance()) {
+      addedObjects.put(written, scope.owner);
+    } else if (written != null) {
+      written.getChildren().forEach(child -> recordReplacement(null, child, location, scope));
+    }
+  }
+
+  /**
+   * Merges each removed object with the only added one that has its declared identity and its
+   * owner, which can remove and add further objects. Returns the others.
+   */
+  private List<RemovedObject> pairByIdentity() {
+    record Key(Identity identity, @Nullable ValueNode owner) {}
+    List<RemovedObject> removed = List.copyOf(removedObjects);
+    removedObjects.clear();
+    List<RemovedObject> unpaired = new ArrayList<>();
+    Map<Key, List<RemovedObject>> sources = new LinkedHashMap<>();
+    Set<String> fields = new HashSet<>();
+    for (RemovedObject each : removed) {
+      String field = each.location.findIdentityField(each.node);
+      if (field == null) {
+        unpaired.add(each);
+      } else {
+        fields.add(field);
+        var key = new Key(Identity.of(each.node, field), each.owner);
+        sources.computeIfAbsent(key, unused -> new ArrayList<>()).add(each);
+      }
+    }
+    Map<Key, List<ValueNode>> targets = new HashMap<>();
+    for (String field : fields) {
+      addedObjects.forEach(
+          (added, owner) ->
+              targets
+                  .computeIfAbsent(
+                      new Key(Identity.of(added, field), owner), unused -> new ArrayList<>())
+                  .add(added));
+    }
+    sources.forEach(
+        (key, objects) -> {
+          List<ValueNode> added = targets.getOrDefault(key, List.of());
+          if (objects.size() == 1 && added.size() == 1) {
+            RemovedObject source = objects.getFirst();
+            addedObjects.remove(added.getFirst());
+            mergeObject(
+                source.node, added.getFirst(), source.location, new Scope(key.owner, false));
+          } else {
+            unpaired.addAll(objects);
+          }
+        });
+    return unpaired;
+  }
+
+  /** An object that the code has passed on unchanged keeps its fields at its new position. */
+  private void pairMovedObjects(ValueNode known, Location location, Candidates candidates) {
+    List<ValueNode> moved = candidates.takeSameObjects(known);
+    moved.forEach(written -> mergeObject(known, written, location, new Scope(null, false)));
+    if (moved.isEmpty()) {
+      visitChildren(known, location, (child, at) -> pairMovedObjects(child, at, candidates));
+    }
+  }
+
+  /**
+   * Throws if a removed object with an unknown field may live on in another object.
+   *
+   * @param outermost the location of the outermost removed object around {@code known}
+   */
+  private void checkRemoval(
+      ValueNode known, Location location, Location outermost, Candidates candidates) {
+    String identityField = location.findIdentityField(known);
+    if (candidates.movedObjects.contains(known)
+        || (identityField != null && !candidates.containsIdentity(known, identityField))) {
+      return;
+    }
+    if (candidates.containsSuccessor(known, identityField != null)) {
+      refuseUnknownFields(
+          known,
+          location,
+          field ->
+              field.createFailure(
+                  "the event removes its object and adds one of that class",
+                  outermost.findIdentityField(known) == null
+                      ? outermost.formatIdentityPath()
+                      : null));
+    }
+    visitChildren(known, location, (child, at) -> checkRemoval(child, at, outermost, candidates));
+  }
+
+  private static void refuseLostElement(ValueNode lost, Location location) {
+    refuseUnknownFields(
+        lost,
+        location,
+        field ->
+            field.createFailure("reading the collection changes or merges its elements", null));
+    visitChildren(lost, location, FieldMerge::refuseLostElement);
+  }
+
+  private static void refuseUnknownFields(
+      ValueNode known, Location location, Function<Location, RuntimeException> createFailure) {
+    for (Map.Entry<String, JsonNode> unknown : known.unknownFields.entrySet()) {
+      Location field = location.enterMember(known, unknown.getKey());
+      if (!unknown.getValue().isNull() && !field.isRemoved()) {
+        throw createFailure.apply(field);
+      }
+    }
+  }
+
+  private static void visitChildren(
+      ValueNode node, Location location, BiConsumer<ValueNode, Location> visitor) {
+    node.members.forEach(
+        (name, member) -> visitor.accept(member, location.enterMember(node, name)));
+    node.elements.forEach(element -> visitor.accept(element, location.enterElement()));
+    node.lostElements.forEach(element -> visitor.accept(element, location.enterElement()));
+  }
+
+  private static Set<String> listMemberNames(ValueNode known, ValueNode written) {
+    Set<String> names = new LinkedHashSet<>(known.members.keySet());
+    names.addAll(written.members.keySet());
+    return names;
+  }
+
+  private static boolean haveEqualMember(ValueNode known, ValueNode written, String name) {
+    ValueNode member = known.members.get(name);
+    return member != null && member.hasEqualContent(written.members.get(name));
+  }
+
+  /** The written objects, at any depth, in which a removed object may live on. */
+  private final class Candidates {
+    final Set<ValueNode> movedObjects = new HashSet<>();
+    private final Set<ValueNode> added = new HashSet<>();
+    private final IdentityHashMap<Object, List<ValueNode>> byInstance = new IdentityHashMap<>();
+    private final Map<Class<?>, Integer> addedCounts = new HashMap<>();
+    private final Set<List<Object>> changedContents = new HashSet<>();
+    private final Map<String, Set<Identity>> identitiesByField = new HashMap<>();
+
+    Candidates() {
+      for (ValueNode outermost : addedObjects.keySet()) {
+        visitObjects(
+            outermost,
+            object -> {
+              added.add(object);
+              addedCounts.merge(object.getBaseClass(), 1, Integer::sum);
+              byInstance.computeIfAbsent(object.instance, unused -> new ArrayList<>()).add(object);
+            });
+      }
+      changedObjects.forEach(
+          each -> changedContents.add(List.of(each.getBaseClass(), each.getContent())));
+    }
+
+    List<ValueNode> takeSameObjects(ValueNode known) {
+      if (known.instance == null) {
+        return List.of();
+      }
+      List<ValueNode> same =
+          byInstance.getOrDefault(known.instance, List.of()).stream()
+              .filter(each -> added.contains(each) && known.isSameObject(each))
+              .toList();
+      for (ValueNode written : same) {
+        movedObjects.add(known);
+        visitObjects(
+            written,
+            object -> {
+              if (added.remove(object)) {
+                addedCounts.merge(object.getBaseClass(), -1, Integer::sum);
+              }
+            });
+      }
+      return same;
+    }
+
+    boolean containsIdentity(ValueNode known, String field) {
+      return identitiesByField
+          .computeIfAbsent(
+              field,
+              unused ->
+                  Stream.concat(added.stream(), changedObjects.stream())
+                      .map(object -> Identity.of(object, field))
+                      .collect(Collectors.toSet()))
+          .contains(Identity.of(known, field));
+    }
+
+    /** Whether an object of its class was added, or another one has changed to its content. */
+    boolean containsSuccessor(ValueNode known, boolean hasIdentityMatch) {
+      return hasIdentityMatch
+          || addedCounts.getOrDefault(known.getBaseClass(), 0) > 0
+          || changedContents.contains(List.of(known.getBaseClass(), known.getContent()));
+    }
+
+    private void visitObjects(ValueNode node, Consumer<ValueNode> visitor) {
+      if (node.isClassInstance()) {
+        visitor.accept(node);
+      }
+      node.getChildren().forEach(child -> visitObjects(child, visitor));
+    }
+  }
+}

@@ -1,0 +1,279 @@
+package dev.surety.worker.fields;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.StateEntry;
+import dev.surety.sdk.StateKey;
+import dev.surety.sdk.json.StateCodec;
+import java.lang.reflect.Type;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Protects the stored fields that the running code's classes lack, during one event or migration.
+ * Unless a stored value has such a field, it builds no tree.
+ */
+public final class UnknownFields {
+  /**
+   * @param known null if {@code type} has every stored field
+   */
+  private record Read(Type type, @Nullable ValueNode known) {}
+
+  /**
+   * @param written null for a removal, and unless the event had read an unknown field before
+   */
+  private record Write(StateKey<?> key, @Nullable ValueNode written) {}
+
+  private final ProcessorDefinition definition;
+  private final List<FieldOption> options;
+  private final boolean isMigration;
+  private final Map<String, Read> reads = new HashMap<>(4);
+  private final Map<String, Write> writes = new HashMap<>(4);
+
+  /** For each object of a repeated read, the one of the first. Null until a field is unknown. */
+  private @Nullable IdentityHashMap<Object, Object> originals;
+
+  /**
+   * @param isMigration whether a field counts as known if a key that has read it has it
+   */
+  public UnknownFields(
+      ProcessorDefinition definition, List<FieldOption> options, boolean isMigration) {
+    this.definition = definition;
+    this.options = options;
+    this.isMigration = isMigration;
+  }
+
+  /** Decodes the committed value of {@code key}. */
+  @SuppressWarnings("unchecked") // The codec is for the Type of T.
+  public <T> T decodeStoredValue(StateKey<T> key, StateEntry entry) {
+    byte[] json = entry.getValueJson().toByteArray();
+    StateCodec codec = StateCodec.forType(key.type());
+    if (!mayHaveUnknownFields(entry) || !(isMigration || codec.mayLackFields())) {
+      return key.decodeValue(json);
+    }
+    T value = (T) codec.decodeCompleteValue(json);
+    ValueNode known = null;
+    if (value == null) {
+      value = key.decodeValue(json);
+      known = findUnknownFields(key, value, json);
+    }
+    Read previous = reads.get(key.name());
+    if (previous != null
+        && previous.known != null
+        && known != null
+        && previous.type.equals(key.type())) {
+      linkCopies(previous.known, known);
+    } else if (previous == null || !isMigration || previous.known != null) {
+      reads.put(key.name(), new Read(key.type(), known));
+    }
+    if (known != null && originals == null) {
+      originals = new IdentityHashMap<>();
+    }
+    return value;
+  }
+
+  /** Decodes a value that this event has set. */
+  public <T> T decodeWrittenValue(StateKey<T> key, ByteString json) {
+    T value = key.decodeValue(json.toByteArray());
+    Write write = writes.get(key.name());
+    if (write != null && write.written != null) {
+      linkCopies(write.written, traceValue(key, value));
+    }
+    return value;
+  }
+
+  /**
+   * @param value null for a removal
+   */
+  public void recordWrite(StateKey<?> key, @Nullable Object value) {
+    if (StateCodec.forType(key.type()).mayLackFields()) {
+      ValueNode written = value == null || originals == null ? null : traceValue(key, value);
+      writes.put(key.name(), new Write(key, written));
+    } else {
+      writes.remove(key.name());
+    }
+  }
+
+  /**
+   * Returns, by key name, the changed values that have to keep unknown fields, with those fields.
+   * Throws IllegalStateException if a field would be lost or misplaced.
+   */
+  public Map<String, ByteString> mergeChanges(
+      Map<String, StateEntry> changes, Function<String, @Nullable StateEntry> findStoredEntry) {
+    if (!hasUnknownFields(changes, findStoredEntry)) {
+      return Map.of();
+    }
+    var merge = new FieldMerge();
+    Map<String, ValueNode> writtenNodes = new LinkedHashMap<>();
+    for (StateEntry change : changes.values()) {
+      Write write = writes.get(change.getKey());
+      if (write != null) {
+        ValueNode written = traceChange(write, change);
+        ValueNode known =
+            traceStoredValue(write.key, findStoredEntry.apply(change.getKey()), written);
+        merge.mergeValue(known, written, createRoot(write.key));
+        if (written != null) {
+          writtenNodes.put(change.getKey(), written);
+        }
+      }
+    }
+    merge.finishMerge();
+    Map<String, ByteString> merged = new HashMap<>();
+    writtenNodes.forEach(
+        (name, written) -> {
+          Location keptField = written.findKeptField();
+          if (keptField != null) {
+            merged.put(
+                name, encodeMergedValue(requireNonNull(writes.get(name)).key, written, keptField));
+          }
+        });
+    return merged;
+  }
+
+  private boolean hasUnknownFields(
+      Map<String, StateEntry> changes, Function<String, @Nullable StateEntry> findStoredEntry) {
+    if (writes.isEmpty() || !setsAnyValue(changes)) {
+      return false;
+    }
+    for (Write write : writes.values()) {
+      StateEntry change = changes.get(write.key.name());
+      StateEntry entry = findStoredEntry.apply(write.key.name());
+      if (change != null && entry != null && mayHaveUnknownFields(entry)) {
+        Read read = findRead(write.key);
+        if (read != null ? read.known != null : lacksStoredField(write.key, entry)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean setsAnyValue(Map<String, StateEntry> changes) {
+    for (StateEntry change : changes.values()) {
+      if (!change.getValueJson().isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the read that shows which stored fields the writing {@code key} lacks, or null. */
+  private @Nullable Read findRead(StateKey<?> key) {
+    Read read = reads.get(key.name());
+    return read != null && (read.type.equals(key.type()) || (isMigration && read.known == null))
+        ? read
+        : null;
+  }
+
+  private boolean lacksStoredField(StateKey<?> key, StateEntry entry) {
+    byte[] json = entry.getValueJson().toByteArray();
+    try {
+      return StateCodec.forType(key.type()).decodeCompleteValue(json) == null
+          && findUnknownFields(key, key.decodeValue(json), json) != null;
+    } catch (IllegalArgumentException hasOtherType) {
+      return true;
+    }
+  }
+
+  /**
+   * Returns the tree of {@code value}, which was decoded from {@code json}, if it lacks a field.
+   */
+  private @Nullable ValueNode findUnknownFields(StateKey<?> key, Object value, byte[] json) {
+    if (Arrays.equals(json, StateCodec.forType(key.type()).encodeDecodedValue(key.name(), value))) {
+      return null;
+    }
+    ValueNode known = traceValue(key, value);
+    StoredAlignment.alignNode(StateTrees.parseTree(json), known);
+    return known.containsUnknownFields() ? known : null;
+  }
+
+  private @Nullable ValueNode traceChange(Write write, StateEntry change) {
+    return write.written != null || change.getValueJson().isEmpty()
+        ? write.written
+        : traceValue(write.key, write.key.decodeValue(change.getValueJson().toByteArray()));
+  }
+
+  private @Nullable ValueNode traceStoredValue(
+      StateKey<?> key, @Nullable StateEntry entry, @Nullable ValueNode written) {
+    if (entry == null) {
+      return null;
+    }
+    Read read = findRead(key);
+    if (read != null && read.known != null) {
+      return read.known;
+    }
+    boolean isComplete = read != null || !mayHaveUnknownFields(entry);
+    byte[] json = entry.getValueJson().toByteArray();
+    Object value;
+    try {
+      value = key.decodeValue(json);
+    } catch (IllegalArgumentException hasOtherType) {
+      return isComplete ? null : StoredAlignment.projectNode(StateTrees.parseTree(json), written);
+    }
+    ValueNode known = traceValue(key, value);
+    if (!isComplete) {
+      StoredAlignment.alignNode(StateTrees.parseTree(json), known);
+    }
+    return known;
+  }
+
+  private ByteString encodeMergedValue(StateKey<?> key, ValueNode written, Location keptField) {
+    byte[] json = StateTrees.encodeTree(written.json);
+    IllegalArgumentException cause = null;
+    try {
+      if (traceValue(key, key.decodeValue(json)).hasEqualContent(written)) {
+        return UnsafeByteOperations.unsafeWrap(json);
+      }
+    } catch (IllegalArgumentException e) {
+      cause = e;
+    }
+    IllegalStateException failure =
+        keptField.createFailure("keeping it would change the value that was set", null);
+    failure.initCause(cause);
+    throw failure;
+  }
+
+  /** Release 0.3.0 marked each entry with its writer, and let a higher version drop any field. */
+  private boolean mayHaveUnknownFields(StateEntry entry) {
+    return !entry.hasWriterVersion() || entry.getWriterVersion() >= definition.getVersion();
+  }
+
+  private Location createRoot(StateKey<?> key) {
+    StateKey<?> declared = key;
+    for (FieldOption option : options) {
+      declared = option.applyToKey(declared);
+    }
+    return Location.createRoot(definition.getId(), declared);
+  }
+
+  private ValueNode traceValue(StateKey<?> key, Object value) {
+    Map<Object, Object> copies = originals == null ? Map.of() : originals;
+    return ValueNode.traceValue(
+        StateCodec.forType(key.type()),
+        value,
+        instance -> copies.isEmpty() ? instance : copies.getOrDefault(instance, instance));
+  }
+
+  private void linkCopies(ValueNode original, ValueNode copy) {
+    if (originals == null || !original.hasEqualContent(copy)) {
+      return;
+    }
+    if (original.instance != null && copy.instance != null) {
+      originals.put(copy.instance, original.instance);
+    }
+    original.members.forEach(
+        (name, member) -> linkCopies(member, requireNonNull(copy.members.get(name))));
+    for (int index = 0; index < Math.min(original.elements.size(), copy.elements.size()); index++) {
+      linkCopies(original.elements.get(index), copy.elements.get(index));
+    }
+  }
+}
