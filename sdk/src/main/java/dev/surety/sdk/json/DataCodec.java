@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Converts payloads and the data of events and timers. It implements {@code sdk.Json}. */
 public final class DataCodec {
   private static final ObjectMapper MAPPER = JsonMappers.createDataMapper();
+  private static final ObjectMapper PAYLOAD_MAPPER = JsonMappers.createPayloadMapper();
   private static final JsonFactory UNLIMITED_FACTORY = JsonMappers.createUnlimitedFactory();
   private static final JsonFactory STORED_FACTORY =
       UNLIMITED_FACTORY
@@ -33,9 +34,10 @@ public final class DataCodec {
                   .maxNestingDepth(Integer.MAX_VALUE)
                   .build())
           .build();
-  private static final ObjectReader UNIQUE_KEY_READER =
+  private static final ObjectReader READER =
       MAPPER.reader().with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
-  private static final ObjectWriter PAYLOAD_WRITER = MAPPER.writer();
+  private static final ObjectReader READ_BACK_READER = READER.withHandler(new MissingCreators());
+  private static final ObjectWriter PAYLOAD_WRITER = PAYLOAD_MAPPER.writer();
   private static final ObjectWriter DATA_WRITER =
       MAPPER.writer().with(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8.mappedFeature());
 
@@ -47,11 +49,19 @@ public final class DataCodec {
     return json;
   }
 
+  @SuppressWarnings("ReferenceEquality") // Only the root object has been written on its own.
   public static byte[] encodeData(String description, @Nullable Object value) {
-    byte[] json = SortPass.writeSorted(() -> writeValue(description, DATA_WRITER, value));
+    byte[] json = writeData(description, value);
     checkSyntax(description, json, MAPPER.getFactory());
-    ValueComparison.checkData(description, value, object -> copyValue(description, object));
+    ValueComparison.checkData(
+        description,
+        value,
+        object -> copyValue(description, object, object == value ? json : null));
     return json;
+  }
+
+  private static byte[] writeData(String description, @Nullable Object value) {
+    return SortPass.writeSorted(() -> writeValue(description, DATA_WRITER, value));
   }
 
   public static JsonNode decodeTree(String description, byte[] json) {
@@ -80,49 +90,58 @@ public final class DataCodec {
   }
 
   public static <T> T decode(String description, byte[] json, Class<T> type) {
-    if (json.length == 0) {
-      return requireValue(description, null, type);
-    }
     try {
-      return requireValue(description, UNIQUE_KEY_READER.readValue(json, type), type);
+      return requireValue(
+          description, json.length == 0 ? null : readValue(description, READER, json, type), type);
     } catch (IOException e) {
-      // Jackson itself repeats a key, for a type id that is also a property. The tree refuses only
-      // a repeated key with another value.
-      JsonNode tree = decodeTree(description, json);
-      if (!RepeatedKeyNode.occursIn(tree)) {
-        throw createMismatch(description, type, e);
-      }
-      return convertRepeatedKeys(description, json, tree, type);
+      throw createMismatch(description, type, e);
     }
   }
 
   public static <T> T convert(String description, JsonNode tree, Class<T> type) {
     try {
-      return RepeatedKeyNode.occursIn(tree)
-          ? convertRepeatedKeys(description, RepeatedKeyNode.writeOriginal(tree), tree, type)
-          : requireValue(description, MAPPER.treeToValue(tree, type), type);
+      T value =
+          RepeatedKeyNode.occursIn(tree)
+              ? readRepeatedKeys(
+                  description, READER, RepeatedKeyNode.writeOriginal(tree), tree, type)
+              : MAPPER.treeToValue(tree, type);
+      return requireValue(description, value, type);
     } catch (IOException e) {
       throw createMismatch(description, type, e);
     }
   }
 
-  /** A property can need the second copy of its key, but a record that is complete refuses it. */
-  private static <T> T convertRepeatedKeys(
-      String description, byte[] json, JsonNode tree, Class<T> type) {
+  private static <T> @Nullable T readValue(
+      String description, ObjectReader reader, byte[] json, Class<T> type) throws IOException {
     try {
-      return requireValue(description, MAPPER.readValue(json, type), type);
+      return reader.readValue(json, type);
+    } catch (IOException e) {
+      // Jackson itself repeats a key, for a type id that is also a property. The tree refuses only
+      // a repeated key with another value.
+      JsonNode tree = decodeTree(description, json);
+      if (!RepeatedKeyNode.occursIn(tree)) {
+        throw e;
+      }
+      return readRepeatedKeys(description, reader, json, tree, type);
+    }
+  }
+
+  /** A property can need the second copy of its key, but a record that is complete refuses it. */
+  private static <T> @Nullable T readRepeatedKeys(
+      String description, ObjectReader reader, byte[] json, JsonNode tree, Class<T> type)
+      throws IOException {
+    try {
+      return reader.without(StreamReadFeature.STRICT_DUPLICATE_DETECTION).readValue(json, type);
     } catch (InvalidDefinitionException failure) {
       try {
-        T value = requireValue(description, MAPPER.treeToValue(tree, type), type);
+        T value = MAPPER.treeToValue(tree, type);
         // This throws if another property has lost its value, and so differs from its type id.
         var unused = encode(description, value);
         return value;
       } catch (JsonProcessingException e) {
         failure.addSuppressed(e);
-        throw createMismatch(description, type, failure);
+        throw failure;
       }
-    } catch (IOException e) {
-      throw createMismatch(description, type, e);
     }
   }
 
@@ -173,35 +192,27 @@ public final class DataCodec {
     throw new IllegalArgumentException(description + ": expected exactly one JSON value");
   }
 
-  /** Returns whether the JSON of {@code value} is {@code tree}, however its numbers are spelled. */
+  /** Returns whether {@code tree} is the JSON of {@code value}, with or without its omissions. */
   static boolean isWrittenAs(@Nullable Object value, JsonNode tree) {
-    return decodeTree("field", encode("field", value)).equals(ValueComparison::compareLeaves, tree);
+    return decodeTree("field", encode("field", value)).equals(ValueComparison::compareLeaves, tree)
+        || writeTree(value).equals(ValueComparison::compareLeaves, tree);
   }
 
-  /** Returns whether the JSON of {@code copy} has content under a key that {@code value} omits. */
-  static boolean hasAdditionalContent(Object value, Object copy) {
-    JsonNode written = encodeProperties(value);
-    return encodeProperties(copy)
-        .propertyStream()
-        .anyMatch(member -> !written.hasNonNull(member.getKey()) && !isEmpty(member.getValue()));
-  }
-
-  /** Returns the JSON of {@code owner}, without the wrapper of its type id. */
-  static JsonNode encodeProperties(Object owner) {
-    return TypeIds.removeWrapper(owner.getClass(), decodeOwnTree("field", encode("field", owner)));
-  }
-
-  /** Returns whether the JSON of {@code value} is null, or an empty string, array or object. */
-  static boolean isWrittenEmpty(@Nullable Object value) {
+  /** Returns whether both objects are written as the same data, however numbers are spelled. */
+  static boolean haveSameJson(Object value, Object copy) {
     try {
-      return isEmpty(decodeOwnTree("field", writeValue("field", PAYLOAD_WRITER, value)));
-    } catch (IllegalArgumentException needsSerializerOfProperty) {
+      return writeTree(value).equals(ValueComparison::compareLeaves, writeTree(copy));
+    } catch (IllegalArgumentException copyCannotBeWritten) {
       return false;
     }
   }
 
-  private static boolean isEmpty(JsonNode tree) {
-    return tree.isNull() || (tree.isContainerNode() ? tree.isEmpty() : tree.asText().isEmpty());
+  private static JsonNode writeTree(@Nullable Object value) {
+    return decodeOwnTree("field", writeData("field", value));
+  }
+
+  static ObjectMapper getPayloadMapper() {
+    return PAYLOAD_MAPPER;
   }
 
   static ObjectMapper getMapper() {
@@ -212,22 +223,57 @@ public final class DataCodec {
     return MAPPER.getSerializationConfig().introspect(MAPPER.constructType(type));
   }
 
-  /** Returns null if the class is write-only. Its data is then read as a tree or another class. */
-  private static @Nullable Object copyValue(String description, Object value) {
+  /**
+   * Returns null if the class is write-only. Its data is then read as a tree or another class.
+   *
+   * @param json the JSON of {@code value}, if it has been written
+   */
+  private static @Nullable Object copyValue(
+      String description, Object value, byte @Nullable [] json) {
+    Class<?> type = value.getClass();
+    if (type.isAnonymousClass() || (type.isLocalClass() && !type.isRecord() && !type.isEnum())) {
+      return null; // Jackson has no creator for an anonymous or local class.
+    }
     try {
-      return MAPPER.readValue(MAPPER.writeValueAsBytes(value), value.getClass());
-    } catch (IOException e) {
-      if (e instanceof InvalidDefinitionException failure && TypeIds.isMissing(failure)) {
-        throw new IllegalArgumentException(
-            "%s%s: would be changed by its conversion to JSON: %s"
-                .formatted(
-                    description,
-                    formatField(e),
-                    TypeIds.describeMissingId(failure.getType().getRawClass())),
-            e);
+      return readValue(
+          description,
+          READ_BACK_READER,
+          json != null ? json : MAPPER.writeValueAsBytes(value),
+          type);
+    } catch (InvalidDefinitionException e) {
+      if (TypeIds.isMissing(e)) {
+        throw createChange(description, TypeIds.describeMissingId(e.getType().getRawClass()), e);
       }
+      return MissingCreators.isCauseOf(e) ? null : handleFailedCopy(description, type, e);
+    } catch (IOException e) {
+      return handleFailedCopy(description, type, e);
+    }
+  }
+
+  /** A JDK object, such as a Path, can have an internal class that nobody reads. */
+  private static @Nullable Object handleFailedCopy(
+      String description, Class<?> type, IOException failure) {
+    if (ValueFields.isOpaque(type)) {
       return null;
     }
+    String reason =
+        failure instanceof JsonProcessingException e ? e.getOriginalMessage() : failure.toString();
+    throw createChange(
+        description,
+        ("%s cannot read its own JSON. Box a primitive that is not both written and read, give a"
+                + " custom format a deserializer, or pass a Map or JsonNode. Cause: %s")
+            .formatted(type.getName(), reason),
+        failure);
+  }
+
+  private static IllegalArgumentException createChange(
+      String description, String reason, IOException cause) {
+    return new IllegalArgumentException(
+        description
+            + formatField(cause)
+            + ": would be changed by its conversion to JSON: "
+            + reason,
+        cause);
   }
 
   /** Jackson names the field only on a second line, which a table of failures does not show. */

@@ -3,7 +3,6 @@ package dev.surety.sdk.json;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonRawValue;
-import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonSerializable;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
@@ -33,7 +32,11 @@ final class FormatAnnotations {
     return switch (annotation) {
       case JsonSerialize serialize ->
           changesSerializer(serialize, Modifier.isFinal(type.getModifiers()) ? type : Void.class);
-      case JsonFormat format -> !isBean(getElementClass(field));
+      case JsonFormat format ->
+          !isBean(
+              ValueFields.getElementType(
+                      DataCodec.getMapper().constructType(field.getGenericType()))
+                  .getRawClass());
       case JsonProperty property ->
           property.access() == JsonProperty.Access.READ_ONLY
               || property.access() == JsonProperty.Access.WRITE_ONLY;
@@ -55,16 +58,6 @@ final class FormatAnnotations {
                 serialize.keyUsing(),
                 serialize.nullsUsing())
             .anyMatch(serializer -> serializer != JsonSerializer.None.class);
-  }
-
-  private static Class<?> getElementClass(Field field) {
-    JavaType type = DataCodec.getMapper().constructType(field.getGenericType());
-    // A user's container class can be its own content type.
-    while (type.getContentType() != null
-        && (type.isArrayType() || ValueFields.isOpaque(type.getRawClass()))) {
-      type = type.getContentType();
-    }
-    return type.getRawClass();
   }
 
   /** JsonFormat does not reach the properties of a class that is written by them. */

@@ -24,17 +24,39 @@ import java.util.Set;
 
 /** The Jackson configuration behind {@link DataCodec} and {@link StateCodec}. */
 final class JsonMappers {
+  /** These types read a JSON null as an object, so only an omission is read as a Java null. */
+  static final List<Class<?>> NULL_WRAPPERS = List.of(JsonNode.class, Optional.class);
+
   private JsonMappers() {}
 
+  /** It honors every annotation, because an omission means something to a provider. */
+  static ObjectMapper createPayloadMapper() {
+    return createSharedBuilder(SetOrder.forPayloads()).build();
+  }
+
   static ObjectMapper createDataMapper() {
+    return makeWritesLossless(
+        createSharedBuilder(SetOrder.forData())
+            .addModule(
+                new SimpleModule("unsettable-fields")
+                    .setDeserializerModifier(new UnsettableFields()))
+            .addModule(createPrimitiveCheck(false)));
+  }
+
+  /** Configures what payloads and data have in common: other programs read both. */
+  private static JsonMapper.Builder createSharedBuilder(SetOrder setOrder) {
     return createBuilder(
             JsonFactory.builder().addDecorator((factory, json) -> new RawValueCheck(json)).build())
-        .addModule(
-            new SimpleModule("unsettable-fields").setDeserializerModifier(new UnsettableFields()))
-        .addModule(createPrimitiveCheck(false))
-        .addModule(new SimpleModule("sorted-sets").setSerializerModifier(new SetOrder()))
-        .addModule(new SimpleModule("accessor-names").setSerializerModifier(new AccessorNames()))
-        .build();
+        .addModule(new SimpleModule("sorted-sets").setSerializerModifier(setOrder))
+        .addModule(new SimpleModule("accessor-names").setSerializerModifier(new AccessorNames()));
+  }
+
+  private static ObjectMapper makeWritesLossless(JsonMapper.Builder builder) {
+    ObjectMapper mapper =
+        builder
+            .addModule(new SimpleModule("shapes").setSerializerModifier(new UncheckableShapes()))
+            .build();
+    return mapper.setConfig(mapper.getSerializationConfig().with(new LosslessInclusion()));
   }
 
   /** Its parsers read numbers and keys of any length, so it is not for a producer's input. */
@@ -52,17 +74,19 @@ final class JsonMappers {
 
   /** Only Java code reads and writes state, so its JSON can keep more of a Java value. */
   static ObjectMapper createStateMapper() {
-    // These two types read a JSON null as an object, so a Java null is stored by omission.
+    JsonMapper.Builder builder = createBuilder(createUnlimitedFactory());
     var omitNull = JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, null);
-    return createBuilder(createUnlimitedFactory())
-        .withConfigOverride(JsonNode.class, it -> it.setIncludeAsProperty(omitNull))
-        .withConfigOverride(Optional.class, it -> it.setIncludeAsProperty(omitNull))
-        .addModule(
-            new SimpleModule("set-order").addAbstractTypeMapping(Set.class, LinkedHashSet.class))
-        .addModule(createPrimitiveCheck(true))
-        .addModule(UntypedNumbers.createModule())
-        .setDefaultTyping(UntypedNumbers.createTyping())
-        .build();
+    for (Class<?> type : NULL_WRAPPERS) {
+      builder.withConfigOverride(type, it -> it.setIncludeAsProperty(omitNull));
+    }
+    return makeWritesLossless(
+        builder
+            .addModule(
+                new SimpleModule("set-order")
+                    .addAbstractTypeMapping(Set.class, LinkedHashSet.class))
+            .addModule(createPrimitiveCheck(true))
+            .addModule(UntypedNumbers.createModule())
+            .setDefaultTyping(UntypedNumbers.createTyping()));
   }
 
   private static SimpleModule createPrimitiveCheck(boolean isState) {

@@ -12,10 +12,10 @@ import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerBuilder;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
+import com.fasterxml.jackson.databind.deser.impl.ObjectIdReader;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
-import com.fasterxml.jackson.databind.introspect.ObjectIdInfo;
 import dev.surety.sdk.json.ValueFields.ValueField;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -50,12 +50,26 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
       if (property != null
           && property.getType().isPrimitive()
           && isRequired(bean, definition)
-          && !isId(bean, definition.getName())
+          && !TypeIds.isTypeId(bean.getClassInfo(), definition.getName())
           && isStored(valueClass, definition)) {
         if (definition.couldSerialize()) {
           definition.getAccessor().fixAccess(false);
         }
-        builder.addOrReplaceProperty(new TrackedProperty(property, definition), true);
+        ObjectIdReader ids = builder.getObjectIdReader();
+        if (ids == null || !ids.propertyName.hasSimpleName(definition.getName())) {
+          builder.addOrReplaceProperty(new TrackedProperty(property, definition), true);
+        } else {
+          // Jackson reads an object id with this reader, and not through its property.
+          var tracker = new TrackingDeserializer(ids.getDeserializer(), definition, true);
+          builder.setObjectIdReader(
+              ObjectIdReader.construct(
+                  ids.getIdType(),
+                  ids.propertyName,
+                  ids.generator,
+                  tracker,
+                  ids.idProperty,
+                  ids.resolver));
+        }
       }
     }
     return builder;
@@ -84,6 +98,10 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
                   required.add(tracked.definition);
                 }
               });
+      ObjectIdReader ids = beanDeserializer.getObjectIdReader();
+      if (ids != null && (Object) ids.getDeserializer() instanceof TrackingDeserializer tracker) {
+        required.add(tracker.definition);
+      }
     }
     return required;
   }
@@ -108,13 +126,6 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
         || !property.getSetter().getName().matches("set\\p{Ll}.*")
         || ValueFields.getFields(valueClass).stream()
             .anyMatch(field -> ValueFields.isNameOf(property.getInternalName(), field.field()));
-  }
-
-  /** Jackson reads an object id or a type id itself, and not through its property. */
-  private static boolean isId(BeanDescription bean, String name) {
-    ObjectIdInfo objectId = bean.getObjectIdInfo();
-    return TypeIds.isTypeId(bean.getClassInfo(), name)
-        || (objectId != null && objectId.getPropertyName().hasSimpleName(name));
   }
 
   private boolean isRequired(BeanDescription bean, BeanPropertyDefinition property) {
@@ -173,7 +184,7 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
 
     @Override
     public SettableBeanProperty withValueDeserializer(JsonDeserializer<?> deserializer) {
-      return super.withValueDeserializer(new TrackingDeserializer(deserializer, definition));
+      return super.withValueDeserializer(new TrackingDeserializer(deserializer, definition, false));
     }
   }
 
@@ -183,20 +194,26 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
 
     private final transient BeanPropertyDefinition definition;
 
-    TrackingDeserializer(JsonDeserializer<?> delegate, BeanPropertyDefinition definition) {
+    /** The deserializer of an object id also reads the references to other objects. */
+    private final boolean readsReferences;
+
+    TrackingDeserializer(
+        JsonDeserializer<?> delegate, BeanPropertyDefinition definition, boolean readsReferences) {
       super(delegate);
+      this.readsReferences = readsReferences;
       this.definition = definition;
     }
 
     @Override
     protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> delegate) {
-      return new TrackingDeserializer(delegate, definition);
+      return new TrackingDeserializer(delegate, definition, readsReferences);
     }
 
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context)
         throws IOException {
-      if (context.getAttribute(Missing.class) instanceof Missing missing) {
+      if (context.getAttribute(Missing.class) instanceof Missing missing
+          && (!readsReferences || definition.getName().equals(parser.currentName()))) {
         missing.properties().remove(definition);
       }
       return _delegatee.deserialize(parser, context);
@@ -225,6 +242,11 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
       if (!readsProperties(parser)) {
         return _delegatee.deserialize(parser, context);
       }
+      if (UncheckableShapes.isInnerClass(handledType()) && !required.isEmpty()) {
+        // Jackson passes the enclosing instance only to a deserializer that is not wrapped.
+        throw createError(
+            parser, required.getFirst(), "it " + UncheckableShapes.INNER_CLASS_REMEDY);
+      }
       Object outer = context.getAttribute(Missing.class);
       var missing = new Missing(new ArrayList<>(required));
       context.setAttribute(Missing.class, missing);
@@ -232,14 +254,19 @@ final class RequiredPrimitives extends BeanDeserializerModifier {
       context.setAttribute(Missing.class, outer);
       for (BeanPropertyDefinition property : missing.properties()) {
         if (!hasDefault(property, bean)) {
-          var error =
-              JsonMappingException.from(
-                  parser,
-                  "the primitive is missing. If it is optional, use a boxed type or @JsonInclude(NON_DEFAULT)");
-          throw JsonMappingException.wrapWithPath(error, handledType(), property.getName());
+          throw createError(
+              parser,
+              property,
+              "the primitive is missing. If it is optional, use a boxed type or @JsonInclude(NON_DEFAULT)");
         }
       }
       return bean;
+    }
+
+    private JsonMappingException createError(
+        JsonParser parser, BeanPropertyDefinition property, String message) {
+      return JsonMappingException.wrapWithPath(
+          JsonMappingException.from(parser, message), handledType(), property.getName());
     }
 
     /**

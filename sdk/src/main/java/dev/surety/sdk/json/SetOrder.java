@@ -43,6 +43,23 @@ final class SetOrder extends BeanSerializerModifier {
   private static final Set<Class<?>> HASH_TABLES =
       Set.of(HashSet.class, HashMap.class, ConcurrentHashMap.class);
 
+  private final boolean isForPayloads;
+  private final transient SortKeys.KeyProvider keyProvider = new SortKeys.KeyProvider();
+
+  private SetOrder(boolean isForPayloads) {
+    this.isForPayloads = isForPayloads;
+  }
+
+  /** Sorts every set that declares no order. */
+  static SetOrder forData() {
+    return new SetOrder(false);
+  }
+
+  /** Keeps the order of a hash table that is the same in every JVM, as providers have seen it. */
+  static SetOrder forPayloads() {
+    return new SetOrder(true);
+  }
+
   @Override
   public JsonSerializer<?> modifyCollectionSerializer(
       SerializationConfig config,
@@ -57,7 +74,7 @@ final class SetOrder extends BeanSerializerModifier {
         : serializer;
   }
 
-  private static Collection<?> sortElements(
+  private Collection<?> sortElements(
       Collection<?> set, JsonSerializer<Collection<?>> serializer, SerializerProvider provider)
       throws IOException {
     if (set.size() < 2
@@ -66,7 +83,12 @@ final class SetOrder extends BeanSerializerModifier {
         || !SortPass.reportUnorderedSet()) {
       return set;
     }
-    var keys = new SortKeys(serializer, provider.getConfig());
+    var keys =
+        new SortKeys(
+            serializer,
+            keyProvider,
+            isForPayloads ? DataCodec.getPayloadMapper() : DataCodec.getMapper(),
+            provider.getConfig());
     record Entry(String sortKey, @Nullable Object element) {}
     List<Entry> entries = new ArrayList<>();
     for (Object element : set) {
@@ -82,15 +104,14 @@ final class SetOrder extends BeanSerializerModifier {
         .toList();
   }
 
-  /**
-   * Events that are already stored have a hash table's own order, which is the same in every JVM if
-   * the hash codes are. A map's views are nested in its class.
-   */
-  private static boolean hasStableOrder(Collection<?> set) {
+  /** A map's views are nested in its class. */
+  private boolean hasStableOrder(Collection<?> set) {
     Class<?> owner = set.getClass().getNestHost();
     return set.spliterator().hasCharacteristics(Spliterator.ORDERED)
         || owner == TreeMap.class
-        || (HASH_TABLES.contains(owner) && set.stream().allMatch(SetOrder::hasStableHashCode));
+        || (isForPayloads
+            && HASH_TABLES.contains(owner)
+            && set.stream().allMatch(SetOrder::hasStableHashCode));
   }
 
   private static boolean hasStableHashCode(@Nullable Object element) {
@@ -120,7 +141,7 @@ final class SetOrder extends BeanSerializerModifier {
   }
 
   /** Jackson passes the type ids of a property's elements only to a ContainerSerializer. */
-  private static final class SortingSerializer extends ContainerSerializer<Collection<?>>
+  private final class SortingSerializer extends ContainerSerializer<Collection<?>>
       implements ContextualSerializer {
     private static final long serialVersionUID = 1;
 

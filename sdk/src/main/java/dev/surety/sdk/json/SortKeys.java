@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.cfg.CacheProvider;
@@ -26,15 +27,23 @@ import org.jspecify.annotations.Nullable;
 /** Computes the sort keys of one set's elements from their JSON, whatever its order. */
 final class SortKeys {
   private static final JsonFactory FACTORY = new JsonFactory();
-  private static final KeyProvider PROTOTYPE = new KeyProvider();
 
   private final JsonSerializer<Collection<?>> setSerializer;
+  private final ObjectMapper mapper;
   private final KeyProvider provider;
 
-  /** The set's property may choose the serializer of its elements. */
-  SortKeys(JsonSerializer<Collection<?>> setSerializer, SerializationConfig config) {
+  /**
+   * @param setSerializer the set's property may have chosen the serializer of its elements
+   * @param prototype caches the serializers of {@code mapper}, and of no other mapper
+   */
+  SortKeys(
+      JsonSerializer<Collection<?>> setSerializer,
+      KeyProvider prototype,
+      ObjectMapper mapper,
+      SerializationConfig config) {
     this.setSerializer = setSerializer;
-    provider = PROTOTYPE.createInstance(config, DataCodec.getMapper().getSerializerFactory());
+    this.mapper = mapper;
+    provider = prototype.createInstance(config, mapper.getSerializerFactory());
   }
 
   /** Nested sets are not sorted for a key, which would double the time with each level. */
@@ -80,7 +89,7 @@ final class SortKeys {
   /** A custom serializer can write values through its generator instead of its provider. */
   private final class KeyGenerator extends JsonGeneratorDelegate {
     KeyGenerator(JsonGenerator json) {
-      super(json.setCodec(DataCodec.getMapper()), /* delegateCopyMethods= */ false);
+      super(json.setCodec(mapper), /* delegateCopyMethods= */ false);
     }
 
     @Override
@@ -89,7 +98,7 @@ final class SortKeys {
     }
   }
 
-  private static final class KeyProvider extends DefaultSerializerProvider {
+  static final class KeyProvider extends DefaultSerializerProvider {
     private static final long serialVersionUID = 1;
 
     private boolean isAbandoned;

@@ -3,7 +3,6 @@ package dev.surety.sdk.json;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonMappingException;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
 import com.fasterxml.jackson.databind.introspect.Annotated;
@@ -56,21 +55,5 @@ final class TypeIds {
             .orElse(step.getFieldName());
     return ValueFields.getFields(owner).stream()
         .anyMatch(field -> field.hasCustomFormat() && ValueFields.isNameOf(name, field.field()));
-  }
-
-  /** Returns the value in {@code tree} if {@code type} has a wrapper type id, or else the tree. */
-  static JsonNode removeWrapper(Class<?> type, JsonNode tree) {
-    JsonTypeInfo info =
-        DataCodec.describeWrittenClass(type).getClassAnnotations().get(JsonTypeInfo.class);
-    if (info == null
-        || info.use() == JsonTypeInfo.Id.NONE
-        || info.use() == JsonTypeInfo.Id.DEDUCTION) {
-      return tree;
-    }
-    return switch (info.include()) {
-      case WRAPPER_OBJECT -> tree.isObject() && tree.size() == 1 ? tree.elements().next() : tree;
-      case WRAPPER_ARRAY -> tree.isArray() && tree.size() == 2 ? tree.get(1) : tree;
-      default -> tree;
-    };
   }
 }

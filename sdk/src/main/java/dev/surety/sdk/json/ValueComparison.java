@@ -20,6 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SortedMap;
@@ -71,15 +74,15 @@ final class ValueComparison {
   private static final Difference NULL_WITH_DEFAULT =
       new Difference(
           "",
-          "a null is read back as another value. It needs @JsonInclude(ALWAYS), and no @JsonSetter(nulls = SKIP)");
-  private static final Difference OMITTED_WITH_DEFAULT =
-      new Difference(
-          "",
-          "it is omitted, and read back as another value. Annotate it with @JsonInclude(ALWAYS)");
+          "a null is read back as another value. Store no null, or use @JsonInclude(ALWAYS) and no @JsonSetter(nulls = SKIP) or AS_EMPTY");
   private static final Difference LOST_VALUE =
       new Difference(
           "",
-          "it is read back as null. It needs a setter, constructor parameter or builder method of its name, and @JsonInclude must not omit it");
+          "it is read back as null. It needs a setter, constructor parameter or builder method of its name");
+  private static final Difference OTHER_JSON =
+      new Difference(
+          "",
+          "it is read back as a value with other JSON. It needs a setter or constructor parameter, and a deserializer for its format");
   private static final Difference NO_PROPERTY =
       new Difference(
           "",
@@ -214,7 +217,7 @@ final class ValueComparison {
       return null;
     }
     if (value == null || copy == null) {
-      return describeClasses(value, copy);
+      return value == null ? NULL_WITH_DEFAULT : LOST_VALUE;
     }
     Class<?> type = value.getClass();
     if (type == copy.getClass() && LOSSLESS_SCALARS.contains(type)) {
@@ -282,10 +285,9 @@ final class ValueComparison {
   private @Nullable Difference compareField(ValueField field, Object owner, Object ownerCopy) {
     Object value = field.readValue(owner);
     Object copy = field.readValue(ownerCopy);
-    // Other programs read data too, so its class may choose a format and omit empty properties.
     if (dataCopier != null
         && (field.hasCustomFormat() || (field.isExposed() && (value == null || copy == null)))) {
-      return prependPath(field.field().getName(), findOmission(field, owner, ownerCopy));
+      return prependPath(field.field().getName(), compareJson(field, owner, ownerCopy));
     }
     Class<?> outerClass = enclosingClass;
     ValueField outerField = enclosingField;
@@ -299,48 +301,40 @@ final class ValueComparison {
         difference == null || field.isExposed() ? difference : NO_PROPERTY);
   }
 
-  /** Finds a field of data that is read back as null, or as its initial value. */
-  private @Nullable Difference findOmission(ValueField field, Object owner, Object ownerCopy) {
+  /**
+   * Compares a field of data as its property writes it. Other programs read data too, so its class
+   * may choose a format that drops digits, and a getter may replace a null.
+   */
+  private @Nullable Difference compareJson(ValueField field, Object owner, Object ownerCopy) {
     Object value = field.readValue(owner);
     Object copy = field.readValue(ownerCopy);
-    if (field.isReadOnly() || (value == null && copy == null)) {
+    if (field.isReadOnly() || (value == null && (copy == null || isNullWrapper(copy)))) {
       return null;
     }
-    if (copy == null) {
-      if (!field.hasCustomFormat() && WrittenFields.forType(owner.getClass()).isUnlinked(field)) {
-        return NO_PROPERTY;
-      }
-      Property property = WrittenProperties.findProperty(owner.getClass(), field);
-      return property != null
-              && !isIgnoredByOwner(property)
-              && property.isLost(owner, ownerCopy)
-              && !isDroppedOnPurpose(field, owner, property)
-          ? LOST_VALUE
-          : null;
+    if (!field.hasCustomFormat() && WrittenFields.forType(owner.getClass()).isUnlinked(field)) {
+      return NO_PROPERTY;
     }
-    boolean mayBeOmitted = "".equals(value) || holdsNothing(value);
-    if (!mayBeOmitted
-        || copy.equals(value)
-        || (field.hasCustomFormat() && !isOmitted(field, owner))
-        || !DataCodec.hasAdditionalContent(owner, ownerCopy)) {
-      return null;
-    }
-    return value == null ? NULL_WITH_DEFAULT : OMITTED_WITH_DEFAULT;
-  }
-
-  /** Returns whether {@code field} is a property that is null or missing in its owner's JSON. */
-  private static boolean isOmitted(ValueField field, Object owner) {
     Property property = WrittenProperties.findProperty(owner.getClass(), field);
-    return property != null && !DataCodec.encodeProperties(owner).hasNonNull(property.name());
+    boolean isKept =
+        property == null
+            ? WrittenProperties.hasProperties(owner.getClass())
+                || DataCodec.haveSameJson(owner, ownerCopy)
+            : property.isOnlyWritten()
+                || isIgnoredByOwner(property)
+                || property.hasSameJson(owner, ownerCopy);
+    if (isKept) {
+      return null;
+    }
+    return value == null || copy == null ? compareValues(value, copy) : OTHER_JSON;
   }
 
-  /** A serializer can write a null, and a map is omitted as empty if all its entries are. */
-  private static boolean isDroppedOnPurpose(ValueField field, Object owner, Property property) {
-    JsonNode member = DataCodec.encodeProperties(owner).path(property.name());
-    return (member.isNull() && field.hasCustomFormat())
-        || (member.isMissingNode()
-            && field.readValue(owner) instanceof Map
-            && property.mayOmitMap());
+  /** Returns whether {@code copy} is the object that its type reads for a JSON null. */
+  private static boolean isNullWrapper(Object copy) {
+    return copy instanceof JsonNode tree
+        ? tree.isNull()
+        : List.of(
+                Optional.empty(), OptionalInt.empty(), OptionalLong.empty(), OptionalDouble.empty())
+            .contains(copy);
   }
 
   private boolean isIgnoredByOwner(Property property) {
@@ -493,17 +487,11 @@ final class ValueComparison {
     return leaf.equals(copy) ? 0 : 1;
   }
 
-  private static Difference describeClasses(@Nullable Object value, @Nullable Object copy) {
-    String cause = "a " + getClassName(value) + " is read back as " + getClassName(copy);
+  private static Difference describeClasses(Object value, Object copy) {
     return new Difference(
         "",
-        value == null || copy == null
-            ? cause
-            : cause + ". Declare its exact type, or use @JsonTypeInfo");
-  }
-
-  private static String getClassName(@Nullable Object value) {
-    return value == null ? "null" : value.getClass().getName();
+        "a %s is read back as %s. Declare its exact type, or use @JsonTypeInfo"
+            .formatted(value.getClass().getName(), copy.getClass().getName()));
   }
 
   private static @Nullable Difference prependPath(

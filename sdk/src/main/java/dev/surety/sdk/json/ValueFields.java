@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonIgnoreType;
 import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.JavaType;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -54,6 +55,13 @@ final class ValueFields extends ClassValue<List<ValueFields.ValueField>> {
     return module.isNamed()
         && (module.getName().startsWith("java.")
             || !module.isOpen(type.getPackageName(), ValueFields.class.getModule()));
+  }
+
+  /** Returns the type within all arrays and JDK containers. A user's can be its own content. */
+  static JavaType getElementType(JavaType type) {
+    return type.getContentType() != null && (type.isArrayType() || isOpaque(type.getRawClass()))
+        ? getElementType(type.getContentType())
+        : type;
   }
 
   /** Returns whether {@code value} is the initial value of a primitive field. */

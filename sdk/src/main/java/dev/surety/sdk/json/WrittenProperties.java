@@ -1,17 +1,22 @@
 package dev.surety.sdk.json;
 
-import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonIncludeProperties;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import com.fasterxml.jackson.databind.ser.PropertyWriter;
 import dev.surety.sdk.json.ValueFields.ValueField;
+import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -19,38 +24,38 @@ import org.jspecify.annotations.Nullable;
 final class WrittenProperties {
   /** {@code isOnlyWritten} holds for a type id, and for a name that the class ignores in input. */
   record Property(
-      String name, String internalName, AnnotatedMember accessor, boolean isOnlyWritten) {
-    /** Returns whether the accessor has content in {@code owner} that it lacks in the copy. */
-    boolean isLost(Object owner, Object ownerCopy) {
-      Object value = accessor.getValue(owner);
-      if (isOnlyWritten || value == null || DataCodec.isWrittenEmpty(value)) {
-        return false;
-      }
-      try {
-        // A getter can compute its field lazily, or supply a default.
-        Object copy = accessor.getValue(ownerCopy);
-        return ValueComparison.isLosslessScalar(value.getClass())
-            ? !value.equals(copy)
-            : DataCodec.isWrittenEmpty(copy);
-      } catch (IllegalArgumentException getterFailure) {
-        return true;
-      }
-    }
-
-    /** Returns whether a map with entries can be missing under this property's name. */
-    boolean mayOmitMap() {
-      JsonInclude inclusion = accessor.getAnnotation(JsonInclude.class);
-      return accessor.hasAnnotation(JsonAnyGetter.class)
-          || (inclusion != null && inclusion.content() != JsonInclude.Include.ALWAYS);
+      PropertyWriter writer, String internalName, AnnotatedMember accessor, boolean isOnlyWritten) {
+    /** Returns whether this property has the same JSON in both objects. */
+    boolean hasSameJson(Object owner, Object ownerCopy) {
+      return DataCodec.haveSameJson(new Member(writer, owner), new Member(writer, ownerCopy));
     }
 
     /** Returns whether this property's annotations drop {@code nested} from its values. */
     boolean ignoresProperty(Property nested) {
+      String name = nested.writer.getName();
       JsonIgnoreProperties ignored = accessor.getAnnotation(JsonIgnoreProperties.class);
       JsonIncludeProperties included = accessor.getAnnotation(JsonIncludeProperties.class);
-      return TypeIds.isTypeId(accessor, nested.name)
-          || (ignored != null && List.of(ignored.value()).contains(nested.name))
-          || (included != null && !List.of(included.value()).contains(nested.name));
+      return TypeIds.isTypeId(accessor, name)
+          || (ignored != null && List.of(ignored.value()).contains(name))
+          || (included != null && !List.of(included.value()).contains(name));
+    }
+  }
+
+  /** It is written as an object with one property of {@code owner}. */
+  @JsonSerialize(using = MemberSerializer.class)
+  private record Member(PropertyWriter writer, Object owner) {}
+
+  private static final class MemberSerializer extends JsonSerializer<Member> {
+    @Override
+    public void serialize(Member member, JsonGenerator json, SerializerProvider provider)
+        throws IOException {
+      json.writeStartObject(member.owner());
+      try {
+        member.writer().serializeAsField(member.owner(), json, provider);
+      } catch (Exception e) {
+        throw JsonMappingException.wrapWithPath(e, member.owner(), member.writer().getName());
+      }
+      json.writeEndObject();
     }
   }
 
@@ -59,18 +64,18 @@ final class WrittenProperties {
         @Override
         protected List<Property> computeValue(Class<?> type) {
           List<Property> properties = new ArrayList<>();
-          Set<String> names = findWrittenNames(type);
+          Map<String, PropertyWriter> writers = findWriters(type);
           BeanDescription bean = DataCodec.describeWrittenClass(type);
           Set<String> ignoredNames =
               JsonIgnoreProperties.Value.from(
                       bean.getClassAnnotations().get(JsonIgnoreProperties.class))
                   .findIgnoredForDeserialization();
           for (BeanPropertyDefinition each : bean.findProperties()) {
-            if (each.couldSerialize() && (names == null || names.contains(each.getName()))) {
-              each.getAccessor().fixAccess(false);
+            PropertyWriter writer = writers == null ? null : writers.get(each.getName());
+            if (each.couldSerialize() && writer != null) {
               properties.add(
                   new Property(
-                      each.getName(),
+                      writer,
                       each.getInternalName(),
                       each.getAccessor(),
                       TypeIds.isTypeId(bean.getClassInfo(), each.getName())
@@ -83,8 +88,16 @@ final class WrittenProperties {
 
   private WrittenProperties() {}
 
+  static boolean hasProperties(Class<?> type) {
+    return !PROPERTIES.get(type).isEmpty();
+  }
+
+  /** It also serves the classes of state, which may have no valid serializer for data. */
   static boolean hasProperty(Class<?> type, String name) {
-    return PROPERTIES.get(type).stream().anyMatch(property -> property.name.equals(name));
+    Map<String, PropertyWriter> writers = findWriters(type);
+    return DataCodec.describeWrittenClass(type).findProperties().stream()
+            .anyMatch(each -> each.couldSerialize() && each.getName().equals(name))
+        && (writers == null || writers.containsKey(name));
   }
 
   /** If {@code field} has another name than its getter, any property of {@code type} counts. */
@@ -108,18 +121,16 @@ final class WrittenProperties {
         .orElse(null);
   }
 
-  /**
-   * Returns null if the class has no valid serializer for data. It may still have one for state.
-   */
-  private static @Nullable Set<String> findWrittenNames(Class<?> type) {
+  /** Returns null if the class has no valid serializer for data. */
+  private static @Nullable Map<String, PropertyWriter> findWriters(Class<?> type) {
     try {
-      Set<String> names = new HashSet<>();
+      Map<String, PropertyWriter> writers = new HashMap<>();
       DataCodec.getMapper()
           .getSerializerProviderInstance()
           .findValueSerializer(type)
           .properties()
-          .forEachRemaining(writer -> names.add(writer.getName()));
-      return names;
+          .forEachRemaining(writer -> writers.put(writer.getName(), writer));
+      return writers;
     } catch (JsonMappingException e) {
       return null;
     }

@@ -129,7 +129,7 @@ class AccessorNameTest {
     var document = new MutableDocument();
     document.setETag("");
     document.setActive(true);
-    assertThat(encodeData(document)).isEqualTo("{'active':true}");
+    assertThat(encodeData(document)).isEqualTo("{'active':true,'etag':''}");
   }
 
   private static String encodeData(Object value) {

@@ -1,5 +1,7 @@
 package dev.surety.sdk.json;
 
+import static dev.surety.sdk.json.RoundTrips.assertReadsBackEqual;
+import static dev.surety.sdk.json.RoundTrips.assertWriteIsRefused;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -7,14 +9,15 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import dev.surety.sdk.Json;
 import dev.surety.sdk.StateKey;
 import java.math.BigDecimal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The checks of a mutable class's properties, wherever its annotations and type id are. */
 class BeanPropertyTest {
@@ -52,7 +55,7 @@ class BeanPropertyTest {
   void readsAZeroThatTheAnnotationOfAPrivateFieldOmits() {
     StateKey<Account> key = StateKey.of("account", Account.class);
     assertThat(key.decodeValue(key.encodeValue(new Account())).getCents()).isZero();
-    assertThat(Json.encodeData("data", new Account())).isEqualTo(EMPTY_OBJECT);
+    assertThat(Json.encode("payload", new Account())).isEqualTo(EMPTY_OBJECT);
     assertThat(Json.decode("data", EMPTY_OBJECT, Account.class).isClosed()).isFalse();
   }
 
@@ -91,9 +94,6 @@ class BeanPropertyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A builder's property lacks the annotations of the built class's getter",
-      withExceptions = IllegalArgumentException.class)
   void readsAZeroThatTheGetterOfABuiltClassOmits() {
     byte[] json = Json.encodeData("data", new Invoice.Builder().build());
     assertThat(Json.decode("data", json, Invoice.class).getCents()).isZero();
@@ -109,12 +109,11 @@ class BeanPropertyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The primitive is not written, but is still required",
-      withExceptions = IllegalArgumentException.class)
-  void storesAZeroThatItsOwnerIgnoresOnlyForWriting() {
-    StateKey<Report> key = StateKey.of("report", Report.class);
-    assertThat(key.decodeValue(key.encodeValue(new Report())).counter.count).isZero();
+  void refusesAPrimitiveThatItsOwnerIgnoresOnlyForWriting() {
+    var report = new Report();
+    assertWriteIsRefused(report, "\"counter.count\"", "Use a boxed type");
+    report.counter = null;
+    assertWriteIsRefused(report, "\"counter.count\"", "Use a boxed type");
   }
 
   static final class Ledger {
@@ -127,20 +126,29 @@ class BeanPropertyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Jackson passes no enclosing instance through the check for missing primitives",
-      withExceptions = IllegalArgumentException.class)
-  void storesAnInnerClassWithAPrimitive() {
-    StateKey<Ledger> key = StateKey.of("ledger", Ledger.class);
-    var ledger = new Ledger();
-    ledger.balance.cents = 5;
-    assertThat(key.decodeValue(key.encodeValue(ledger)).balance.cents).isEqualTo(5);
+  void refusesAnInnerClassWithAPrimitive() {
+    assertWriteIsRefused(new Ledger(), "\"cents\"", "Make the class static");
+  }
+
+  static final class BoxedLedger {
+    public Balance balance = new Balance();
+
+    @SuppressWarnings("ClassCanBeStatic")
+    public final class Balance {
+      public Long cents = 5L;
+    }
+  }
+
+  @Test
+  void storesAnInnerClassWithABoxedType() {
+    assertReadsBackEqual(new BoxedLedger());
   }
 
   @Test
   void refusesAMissingPrimitiveOfAnInnerClass() {
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> Json.decode("data", "{\"balance\":{}}".getBytes(UTF_8), Ledger.class));
+        .isThrownBy(() -> Json.decode("data", "{\"balance\":{}}".getBytes(UTF_8), Ledger.class))
+        .withMessageContaining("Make the class static");
   }
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -159,6 +167,32 @@ class BeanPropertyTest {
 
   @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
   static final class ArrayPlan extends Plan {}
+
+  static class Limits {
+    @JsonSetter(nulls = Nulls.SKIP)
+    public Long dailyCents = 100L;
+  }
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  static final class ArrayLimits extends Limits {}
+
+  static final class Subscription {
+    @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+    public Plan plan = new Plan();
+  }
+
+  @Test
+  void refusesANullThatIsSkippedOrOmittedInAnyShape() {
+    for (Limits limits : List.of(new Limits(), new ArrayLimits())) {
+      assertReadsBackEqual(limits);
+      limits.dailyCents = null;
+      assertWriteIsRefused(limits, "field \"dailyCents\"", "nulls = SKIP");
+    }
+    var subscription = new Subscription();
+    assertReadsBackEqual(subscription);
+    subscription.plan.feeCents = null;
+    assertWriteIsRefused(subscription, "field \"plan.feeCents\"", "@JsonInclude(ALWAYS)");
+  }
 
   @Test
   void refusesAnOmittedNullWithAnInitialValueInAWrappedClass() {

@@ -232,7 +232,7 @@ class JsonRefusalTest {
         .asString(UTF_8)
         .isEqualTo(
             """
-            [{"content":{"1":[5,0.5,"1970-01-01T00:00:00Z",["a"]]}},{"cents":6},{"time":"2027-01-01 00:00"}]""");
+            [{"content":{"1":[5,0.5,"1970-01-01T00:00:00Z",["a"]]}},{"cents":6},{"time":"2027-01-01 00:00","notes":[]}]""");
   }
 
   @Test

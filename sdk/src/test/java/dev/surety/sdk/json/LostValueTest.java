@@ -1,5 +1,6 @@
 package dev.surety.sdk.json;
 
+import static dev.surety.sdk.json.RoundTrips.assertReadsBackEqual;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -11,6 +12,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonManagedReference;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonRawValue;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
@@ -27,6 +29,8 @@ import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import dev.surety.sdk.Json;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -134,8 +138,12 @@ class LostValueTest {
     public int count = 1;
   }
 
-  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-  record Limit(Long cents) {}
+  /** Its constructor changes its own result. */
+  record Limit(Long cents) {
+    Limit {
+      cents++;
+    }
+  }
 
   record Limits(
       @JsonSerialize(as = Limit.class) Limit exact,
@@ -193,7 +201,8 @@ class LostValueTest {
     var name = new Name("ada");
     assertThat(name.getLength()).isEqualTo(3);
     assertAccepted(name);
-    assertAccepted(new Blank("", Map.of(), JsonNodeFactory.instance.objectNode(), new Name("")));
+    assertReadsBackEqual(
+        new Blank("", Map.of(), JsonNodeFactory.instance.objectNode(), null));
   }
 
   @JsonTypeInfo(
@@ -238,16 +247,14 @@ class LostValueTest {
   }
 
   @Test
-  void refusesAFormattedFieldThatIsOmittedAndComesBackAsItsInitialValue() {
+  void keepsAFormattedFieldThatItsInclusionWouldOmit() {
     var fee = new Fee();
-    assertAccepted(fee);
+    assertReadsBackEqual(fee);
     fee.count = 0;
-    assertRefused(fee, "count");
-    fee.count = 1;
     fee.cents = null;
-    assertRefused(fee, "cents");
+    assertReadsBackEqual(fee);
     fee.cents = 0L;
-    assertRefused(fee, "cents");
+    assertReadsBackEqual(fee);
   }
 
   @Test
@@ -287,8 +294,9 @@ class LostValueTest {
   }
 
   @Test
-  void acceptsAMapThatItsContentInclusionEmpties() {
-    assertAccepted(new Update(Collections.singletonMap("note", null)));
+  void keepsAMapThatItsContentInclusionWouldEmpty() {
+    Map<String, String> labels = Collections.singletonMap("note", null);
+    assertReadsBackEqual(new Update(labels), new WrappedUpdate(labels), new SparseUpdate(labels));
   }
 
   @Test
@@ -330,12 +338,72 @@ class LostValueTest {
   }
 
   @Test
-  void acceptsAMapThatIsNotWrittenUnderItsName() {
-    assertAccepted(new WrappedUpdate(Collections.singletonMap("note", null)));
-    assertAccepted(new SparseUpdate(Collections.singletonMap("note", null)));
+  void refusesTheMapOfAnAnyGetterWithoutAnAnySetter() {
     var extensions = new Extensions();
     extensions.values = Map.of("daily", 100L);
-    assertAccepted(extensions);
+    assertRefused(extensions, "values");
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+  record WrappedLogin(@JsonSerialize(using = NullSerializer.class) String password) {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+  record WrappedQuota(
+      @JsonInclude(content = JsonInclude.Include.NON_NULL) Map<String, Long> limits) {
+    WrappedQuota {
+      limits = limits instanceof LinkedHashMap ? null : limits;
+    }
+  }
+
+  @Test
+  void tellsAChosenNullFromALostMapInAWrappedClass() {
+    assertAccepted(new WrappedLogin("secret"));
+    assertRefused(new WrappedQuota(Map.of("daily", 100L)), "limits");
+  }
+
+  record Sequence(@JsonProperty(access = JsonProperty.Access.READ_ONLY) long number) {}
+
+  record Secret(String name, @JsonProperty(access = JsonProperty.Access.WRITE_ONLY) int pin) {}
+
+  record Webhook(@JsonRawValue String body) {}
+
+  record Month(@JsonFormat(pattern = "yyyy-MM") LocalDate start) {}
+
+  @Test
+  void refusesDataThatItsOwnClassFailsToRead() {
+    for (Object data :
+        List.of(
+            new Sequence(1), new Secret("a", 1), new Webhook("{}"), new Month(LocalDate.EPOCH))) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> Json.encodeData("data", Map.of("nested", data)))
+          .withMessageContainingAll("cannot read its own JSON", "pass a Map or JsonNode");
+    }
+  }
+
+  record Sku(String prefix, int number) {}
+
+  record Stock(Map<Sku, Integer> quantities) {}
+
+  static final class Point {
+    @JsonValue
+    List<Integer> listCoordinates() {
+      return List.of(1, 2);
+    }
+  }
+
+  record Route(Point start, Tier tier) {}
+
+  @Test
+  void acceptsDataForWhichJacksonHasNoCreator() {
+    assertAccepted(new Stock(Map.of(new Sku("a", 1), 2)));
+    assertAccepted(new Route(new Point(), null));
+    assertAccepted(new Route(null, Tier.GOLD));
+    assertAccepted(Path.of("/invoices"));
+    assertAccepted(
+        new Customer() {
+          @SuppressWarnings("unused") // Jackson uses it.
+          public final int margin = 5;
+        });
   }
 
   record Contact(String id, String email) {}
@@ -425,7 +493,9 @@ class LostValueTest {
   @Test
   void acceptsWhatAFormatDrops() {
     var time = LocalDateTime.of(2027, 1, 1, 0, 0, 59);
-    assertAccepted(new Report(List.of(time), new Minute(time), new Reseller()));
+    assertAccepted(new Report(List.of(time), null, new Reseller()));
+    // The pattern applies to writing a Minute, but not to reading it.
+    assertRefused(new Report(null, new Minute(time), null), "minute");
     assertAccepted(Tier.GOLD);
   }
 

@@ -1,9 +1,10 @@
 package dev.surety.sdk.json;
 
+import static dev.surety.sdk.json.RoundTrips.assertReadsBackEqual;
+import static dev.surety.sdk.json.RoundTrips.createKey;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnore;
@@ -13,6 +14,7 @@ import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import dev.surety.sdk.Json;
@@ -20,12 +22,13 @@ import dev.surety.sdk.StateKey;
 import java.time.LocalDate;
 import java.util.Date;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A value that an annotation omits from the JSON comes back, or writing it throws. */
+/** An inclusion omits nothing but a null from state and data. Stored omissions stay readable. */
 class OmittedValueTest {
   private static final UUID NIL_UUID = new UUID(0, 0);
   private static final ThreadLocal<LocalDate> TODAY =
@@ -99,10 +102,7 @@ class OmittedValueTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The reader's constructor can return other values than the writer's",
-      withExceptions = IllegalArgumentException.class)
-  void readsAnOmittedPrimitiveAsTheValueOfTheConstructorWithoutParameters() {
+  void keepsAPrimitiveThatHasTheValueOfTheConstructorWithoutParameters() {
     for (var policy : List.of(new Policy(3, 0, "eur", 1L), new Policy(0, 5, null, null))) {
       assertThat(copyData(policy)).isEqualTo(policy);
       StateKey<Policy> key = StateKey.of("policy", Policy.class);
@@ -120,10 +120,9 @@ class OmittedValueTest {
   }
 
   @Test
-  void refusesAnOmittedReferenceThatHasTheValueOfTheConstructorWithoutParameters() {
+  void keepsAReferenceThatHasTheValueOfTheConstructorWithoutParameters() {
     var policy = new Policy(1, 1, "usd", 1L);
-    assertRefused(policy, "currency");
-    assertRefused(new Contract(null, List.of(policy)), "history.0.currency");
+    assertReadsBackEqual(policy, new Contract(null, List.of(policy)));
   }
 
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
@@ -134,12 +133,8 @@ class OmittedValueTest {
   }
 
   @Test
-  void refusesAnOmittedDefaultThatDependsOnTheDate() {
-    var usage = new Usage(TODAY.get(), 5);
-    assertThatIllegalArgumentException()
-        .isThrownBy(() -> StateKey.of("usage", Usage.class).encodeValue(usage))
-        .withMessageContaining("field \"day\": would be changed");
-    assertRefused(usage, "day");
+  void keepsAConstructorsDefaultThatDependsOnTheDate() {
+    assertReadsBackEqual(new Usage(TODAY.get(), 5));
   }
 
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
@@ -148,10 +143,7 @@ class OmittedValueTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The read-back runs on the date of the write",
-      withExceptions = AssertionError.class)
-  void keepsAnOmittedInitialValueThatDependsOnTheDate() {
+  void keepsAnInitialValueThatDependsOnTheDate() {
     StateKey<MutableUsage> key = StateKey.of("usage", MutableUsage.class);
     var usage = new MutableUsage();
     var json = key.encodeValue(usage);
@@ -190,23 +182,77 @@ class OmittedValueTest {
 
   @Test
   @SuppressWarnings("JavaUtilDate")
-  void refusesAnOmittedEpochOrNilUuid() {
-    assertRefused(new Grant(new Date(0), null, null, null), "expiresAt");
-    assertRefused(new Grant(null, NIL_UUID, null, null), "ownerId");
-    assertRefused(new Owner(NIL_UUID, null), "id");
-    var grant = new Grant(new Date(1), new UUID(0, 1), null, null);
-    assertThat(copyData(grant)).isEqualTo(grant);
+  void keepsTheEpochAndTheNilUuid() {
+    assertReadsBackEqual(new Grant(new Date(0), NIL_UUID, null, null), new Owner(NIL_UUID, null));
     assertThat(copyData(new Owner(null, 0L))).isEqualTo(new Owner(null, null));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Null has the same JSON, and programs of 0.2.0 write such values",
-      withExceptions = AssertionError.class)
-  void keepsOrRefusesAnOmittedEmptyStringOrList() {
-    var grant = new Grant(null, null, "", List.of());
-    if (catchThrowable(() -> Json.encodeData("data", grant)) == null) {
-      assertThat(copyData(grant)).isEqualTo(grant);
+  void keepsAnEmptyStringOrList() {
+    assertReadsBackEqual(new Grant(null, null, "", List.of()));
+  }
+
+  static final class ZeroCountsFilter {
+    @Override
+    public boolean equals(Object value) {
+      return value instanceof Map<?, ?> map && map.values().stream().allMatch(it -> it.equals(0));
+    }
+
+    @Override
+    public int hashCode() {
+      return 0;
+    }
+  }
+
+  record Counts(
+      @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = ZeroCountsFilter.class)
+          Map<String, Integer> counts) {}
+
+  @Test
+  void keepsAMapThatACustomFilterWouldOmit() {
+    assertReadsBackEqual(new Counts(Map.of("daily", 0)));
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  static final class Coupon {
+    public JsonNode details;
+    public Optional<String> code;
+
+    @JsonInclude(JsonInclude.Include.NON_ABSENT)
+    public Optional<String> note;
+  }
+
+  @Test
+  void tellsANullFromAnEmptyOptionalOrANullNode() {
+    var coupon = new Coupon();
+    assertReadsBackEqual(coupon);
+    coupon.code = Optional.empty();
+    coupon.note = Optional.empty();
+    assertReadsBackEqual(coupon);
+  }
+
+  @Test
+  void omitsFromAPayloadWhatItsAnnotationsOmit() {
+    var values =
+        List.of(new Grant(null, null, "", List.of()), new Counts(Map.of("daily", 0)), new Policy());
+    assertThat(Json.encode("payload", values)).asString(UTF_8).isEqualTo("[{},{},{}]");
+  }
+
+  @Test
+  void readsTheOmissionsThatAnEarlierReleaseStored() {
+    byte[] json = "{}".getBytes(UTF_8);
+    for (Object expected :
+        List.of(
+            new Grant(null, null, null, null),
+            new Retry(0),
+            new Counts(null),
+            new MutableUsage())) {
+      assertThat(Json.decode("data", json, expected.getClass()))
+          .usingRecursiveComparison()
+          .isEqualTo(expected);
+      assertThat(createKey(expected.getClass()).decodeValue(json))
+          .usingRecursiveComparison()
+          .isEqualTo(expected);
     }
   }
 
@@ -242,13 +288,6 @@ class OmittedValueTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> Json.encodeData("data", fee))
         .withMessageContaining("@JsonSetter(nulls = SKIP)");
-  }
-
-  private static void assertRefused(Object data, String fieldName) {
-    assertThatIllegalArgumentException()
-        .isThrownBy(() -> Json.encodeData("data", data))
-        .withMessageStartingWith("data, field \"" + fieldName + "\": would be changed")
-        .withMessageContaining("is read back as null");
   }
 
   @SuppressWarnings("unchecked")

@@ -1,5 +1,7 @@
 package dev.surety.sdk.json;
 
+import static dev.surety.sdk.json.RoundTrips.assertReadsBackEqual;
+import static dev.surety.sdk.json.RoundTrips.assertWriteIsRefused;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -92,24 +94,40 @@ class ReadBackTest {
   }
 
   @Test
-  void acceptsANullThatComesBackEmptyOrWithTheSameJson() {
-    var invoice = new Invoice();
-    invoice.notes = null;
-    assertThat(Json.encodeData("data", invoice))
+  void acceptsANullThatItsGetterReplaces() {
+    assertThat(Json.encodeData("data", new Invoice()))
         .asString(UTF_8)
-        .contains("\"currency\":\"usd\"")
-        .doesNotContain("notes");
+        .contains("\"currency\":\"usd\"");
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  static final class Ticket {
+    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+    public String status = "new";
+
+    public List<String> labels;
+    public List<String> notes = new ArrayList<>();
+  }
+
+  @Test
+  void refusesAnOmittedNullListOnlyIfItComesBackEmpty() {
+    var ticket = new Ticket();
+    ticket.status = null;
+    assertThat(Json.encodeData("data", ticket)).asString(UTF_8).isEqualTo("{\"notes\":[]}");
+    ticket.status = "new";
+    ticket.notes = null;
+    assertWriteIsRefused(ticket, "field \"notes\"", "@JsonInclude(ALWAYS)");
   }
 
   @Test
   void readsAnOmittedComponentWithNonDefaultAsZero() {
     var reminder = new Reminder(500, false);
-    byte[] json = Json.encodeData("data", reminder);
+    byte[] json = Json.encode("payload", reminder);
     assertThat(json).asString(UTF_8).isEqualTo("{\"cents\":500}");
     assertThat(Json.decode("data", json, Reminder.class)).isEqualTo(reminder);
     StateKey<Total> key = StateKey.of("total", Total.class);
     assertThat(key.decodeValue(json)).isEqualTo(new Total(500, 0));
-    assertThat(key.encodeValue(new Total(500, 0))).isEqualTo(json);
+    assertReadsBackEqual(reminder, new Total(500, 0));
   }
 
   @Test
@@ -146,26 +164,12 @@ class ReadBackTest {
       implements Compact {}
 
   @Test
-  void refusesABoxedZeroThatASupertypeOrAnAccessorOmits() {
-    for (var limit :
-        List.of(new InheritedLimit(0L), new AccessorLimit(0L), new FormattedLimit(0L))) {
-      assertThatIllegalArgumentException()
-          .as(limit.toString())
-          .isThrownBy(() -> Json.encodeData("data", limit))
-          .withMessageContaining("is read back as null");
-    }
-    assertThat(Json.encodeData("data", new InheritedLimit(1L))).isNotEmpty();
-  }
-
-  @Test
-  void refusesABoxedZeroThatComesBackAsNull() {
-    for (var discount :
-        List.of(new Discount(0L, 1, true, null), new Discount(1L, 1, false, null))) {
-      assertThatIllegalArgumentException()
-          .isThrownBy(() -> Json.encodeData("data", discount))
-          .withMessageContaining("is read back as null");
-    }
-    assertThat(Json.encodeData("data", new Discount(1L, 1, true, List.of()))).isNotEmpty();
+  void keepsABoxedZeroWhereverItsInclusionIsDeclared() {
+    assertReadsBackEqual(
+        new InheritedLimit(0L),
+        new AccessorLimit(0L),
+        new FormattedLimit(0L),
+        new Discount(0L, 0, false, List.of()));
   }
 
   @Test

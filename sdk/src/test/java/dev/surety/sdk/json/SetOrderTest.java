@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import com.fasterxml.jackson.annotation.JsonBackReference;
 import com.fasterxml.jackson.annotation.JsonIdentityInfo;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -49,6 +50,7 @@ import org.junit.jupiter.api.Test;
 /** Equal data has the same JSON in every JVM, so that a restarted producer can repeat it. */
 class SetOrderTest {
   @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+  @JsonSubTypes(@JsonSubTypes.Type(Seat.class))
   interface Item {}
 
   @JsonTypeName("seat")
@@ -98,14 +100,33 @@ class SetOrderTest {
         .isEqualTo(encodeData(EnumSet.allOf(DayOfWeek.class)))
         .startsWith("['MONDAY','TUESDAY'");
     assertThat(encodeData(new Order(Set.of(new Seat(2), new Seat(1)), Set.of())))
-        .isEqualTo("{'items':[{'@type':'seat','row':1},{'@type':'seat','row':2}]}");
+        .isEqualTo("{'items':[{'@type':'seat','row':1},{'@type':'seat','row':2}],'tags':[]}");
   }
 
   @Test
   void keepsAnOrderThatIsChosenOrWasAlwaysRepeatable() {
     assertThat(encodeData(Collections.unmodifiableSet(new LinkedHashSet<>(List.of("b", "a")))))
         .isEqualTo("['b','a']");
-    assertThat(encodeData(new HashSet<>(List.of("p", "a")))).isEqualTo("['p','a']");
+    assertThat(encodePayload(new HashSet<>(List.of("p", "a")))).isEqualTo("['p','a']");
+  }
+
+  @Test
+  void sortsEveryHashTableInData() {
+    // Both strings have one hash code, so a HashSet iterates in the order of insertion.
+    for (var names : List.of(List.of("Aa", "BB"), List.of("BB", "Aa"))) {
+      var map = new HashMap<String, Integer>();
+      names.forEach(name -> map.put(name, 1));
+      assertThat(encodeData(new HashSet<>(names))).isEqualTo("['Aa','BB']");
+      assertThat(encodeData(map.keySet())).isEqualTo("['Aa','BB']");
+      assertThat(encodeData(new Order(null, new HashSet<>(names)))).endsWith("['Aa','BB']}");
+    }
+  }
+
+  @Test
+  void sortsPayloadsAndDataEachWithTheirOwnInclusions() {
+    var orders = Set.of(new Order(null, Set.of()), new Order(null, Set.of("a")));
+    assertThat(encodeData(orders)).contains("'tags':[]");
+    assertThat(encodePayload(orders)).isEqualTo("[{'items':null,'tags':['a']},{'items':null}]");
   }
 
   @Test
@@ -172,11 +193,11 @@ class SetOrderTest {
   }
 
   @Test
-  void keepsTheOrderOfViewsThatAreTheSameInEveryJvm() {
+  void keepsInAPayloadTheOrderOfViewsThatAreTheSameInEveryJvm() {
     var map = new HashMap<>(Map.of("p", 1, "a", 2));
-    assertThat(encodeData(map.keySet())).isEqualTo("['p','a']");
-    assertThat(encodeData(new ConcurrentHashMap<>(map).keySet())).isEqualTo("['p','a']");
-    assertThat(encodeData(new HashSet<>(List.of(List.of("q"), List.of("b")))))
+    assertThat(encodePayload(map.keySet())).isEqualTo("['p','a']");
+    assertThat(encodePayload(new ConcurrentHashMap<>(map).keySet())).isEqualTo("['p','a']");
+    assertThat(encodePayload(new HashSet<>(List.of(List.of("q"), List.of("b")))))
         .isEqualTo("[['q'],['b']]");
     assertThat(Json.encode("payload", new TreeMap<>(map).descendingMap().entrySet()))
         .asString(UTF_8)
@@ -216,12 +237,12 @@ class SetOrderTest {
   }
 
   @Test
-  void keepsTheOrderOfAHashSetOfOtherStableValues() {
+  void keepsInAPayloadTheOrderOfAHashSetOfOtherStableValues() {
     List<Function<String, Object>> factories =
         List.of(URI::create, Optional::of, Set::of, text -> Map.of("key", text));
     for (var factory : factories) {
       var set = Stream.of("p", "a", "q", "b").map(factory).collect(Collectors.toSet());
-      assertThat(encodeData(set)).isEqualTo(encodeData(List.copyOf(set)));
+      assertThat(encodePayload(set)).isEqualTo(encodePayload(List.copyOf(set)));
     }
   }
 
@@ -301,7 +322,7 @@ class SetOrderTest {
 
   @Test
   void writesElementsWhoseSerializerReadsTheEnclosingObject() {
-    assertThat(encodeData(new Bucket("x/", Set.of("a", "b")))).contains("'x/a'", "'x/b'");
+    assertThat(encodePayload(new Bucket("x/", Set.of("a", "b")))).contains("'x/a'", "'x/b'");
   }
 
   @Test
@@ -330,6 +351,10 @@ class SetOrderTest {
           }
         };
     return map.keySet();
+  }
+
+  private static String encodePayload(Object value) {
+    return new String(Json.encode("payload", value), UTF_8).replace('"', '\'');
   }
 
   private static String encodeData(Object value) {

@@ -1,5 +1,8 @@
 package dev.surety.sdk.json;
 
+import static dev.surety.sdk.json.RoundTrips.assertReadsBackEqual;
+import static dev.surety.sdk.json.RoundTrips.assertWriteIsRefused;
+import static dev.surety.sdk.json.RoundTrips.createKey;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -26,7 +29,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A primitive that is 0 is not missing if its class's own JSON does not set it as a property. */
 class ZeroInStateTest {
@@ -154,9 +157,6 @@ class ZeroInStateTest {
         new PrintedAmount("0"),
         new MapAmount(Map.of("cents", 0L)),
         new ListAmount(List.of(0L)),
-        new Customer(),
-        new Referral(),
-        new Supplier(),
         new Message());
   }
 
@@ -182,15 +182,37 @@ class ZeroInStateTest {
     assertThat(copy).usingRecursiveComparison().isEqualTo(value);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Jackson replaces the property of an object id, which is then no longer tracked",
-      withExceptions = AssertionError.class)
-  void refusesAMissingObjectId() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"verified\":true}",
+        "{\"verified\":true,\"referrer\":{\"id\":1,\"verified\":true,\"referrer\":1}}"
+      })
+  void refusesAMissingObjectId(String json) {
     assertThatIllegalArgumentException()
-        .isThrownBy(
-            () -> Json.decode("data", "{\"verified\":true}".getBytes(UTF_8), Customer.class))
+        .isThrownBy(() -> Json.decode("data", json.getBytes(UTF_8), Customer.class))
         .withMessageContainingAll("field \"id\"", "the primitive is missing");
+  }
+
+  @JsonIdentityInfo(generator = ObjectIdGenerators.PropertyGenerator.class, property = "id")
+  static final class BoxedCustomer {
+    public Integer id = 0;
+    public BoxedCustomer referrer = this;
+  }
+
+  @Test
+  void refusesToWriteAPrimitiveObjectIdButReadsAStoredOne() {
+    for (Object value : List.of(new Customer(), new Referral(), new Supplier())) {
+      assertWriteIsRefused(value, "property \"id\"", "Use a boxed type");
+      byte[] stored = Json.encode("payload", value);
+      assertThat(Json.decode("data", stored, value.getClass()))
+          .usingRecursiveComparison()
+          .isEqualTo(value);
+      assertThat(createKey(value.getClass()).decodeValue(stored))
+          .usingRecursiveComparison()
+          .isEqualTo(value);
+    }
+    assertReadsBackEqual(new BoxedCustomer());
   }
 
   @Test
