@@ -201,8 +201,7 @@ class LostValueTest {
     var name = new Name("ada");
     assertThat(name.getLength()).isEqualTo(3);
     assertAccepted(name);
-    assertReadsBackEqual(
-        new Blank("", Map.of(), JsonNodeFactory.instance.objectNode(), null));
+    assertReadsBackEqual(new Blank("", Map.of(), JsonNodeFactory.instance.objectNode(), null));
   }
 
   @JsonTypeInfo(
