@@ -36,6 +36,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -217,7 +218,7 @@ final class ValueComparison {
       return null;
     }
     if (value == null || copy == null) {
-      return value == null ? NULL_WITH_DEFAULT : LOST_VALUE;
+      return value == null || isNullWrapper(value) ? NULL_WITH_DEFAULT : LOST_VALUE;
     }
     Class<?> type = value.getClass();
     if (type == copy.getClass() && LOSSLESS_SCALARS.contains(type)) {
@@ -315,26 +316,28 @@ final class ValueComparison {
       return NO_PROPERTY;
     }
     Property property = WrittenProperties.findProperty(owner.getClass(), field);
+    // An empty Optional has the JSON of a null.
+    boolean isSkippedWrapper = copy == null && isNullWrapper(value);
     boolean isKept =
         property == null
             ? WrittenProperties.hasProperties(owner.getClass())
                 || DataCodec.haveSameJson(owner, ownerCopy)
             : property.isOnlyWritten()
                 || isIgnoredByOwner(property)
-                || property.hasSameJson(owner, ownerCopy);
+                || (!isSkippedWrapper && property.hasSameJson(owner, ownerCopy));
     if (isKept) {
       return null;
     }
     return value == null || copy == null ? compareValues(value, copy) : OTHER_JSON;
   }
 
-  /** Returns whether {@code copy} is the object that its type reads for a JSON null. */
-  private static boolean isNullWrapper(Object copy) {
-    return copy instanceof JsonNode tree
+  /** Returns whether {@code value} is the object that its type reads for a JSON null. */
+  private static boolean isNullWrapper(@Nullable Object value) {
+    return value instanceof JsonNode tree
         ? tree.isNull()
-        : List.of(
+        : Stream.of(
                 Optional.empty(), OptionalInt.empty(), OptionalLong.empty(), OptionalDouble.empty())
-            .contains(copy);
+            .anyMatch(empty -> empty.equals(value));
   }
 
   private boolean isIgnoredByOwner(Property property) {

@@ -1,6 +1,7 @@
 package dev.surety.sdk.json;
 
 import static dev.surety.sdk.json.RoundTrips.assertReadsBackEqual;
+import static dev.surety.sdk.json.RoundTrips.assertWriteIsRefused;
 import static dev.surety.sdk.json.RoundTrips.createKey;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -229,6 +230,18 @@ class OmittedValueTest {
     coupon.code = Optional.empty();
     coupon.note = Optional.empty();
     assertReadsBackEqual(coupon);
+  }
+
+  static final class Referral {
+    @JsonSetter(nulls = Nulls.SKIP)
+    public Optional<String> code;
+  }
+
+  @Test
+  void refusesAnEmptyOptionalThatIsSkipped() {
+    var referral = new Referral();
+    referral.code = Optional.empty();
+    assertWriteIsRefused(referral, "field \"code\"", "nulls = SKIP");
   }
 
   @Test
