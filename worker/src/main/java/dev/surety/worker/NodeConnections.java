@@ -2,6 +2,7 @@ package dev.surety.worker;
 
 import dev.surety.protocol.NodeMessage;
 import dev.surety.protocol.WorkerHello;
+import dev.surety.protocol.WorkerProtocol;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.URI;
@@ -24,6 +25,8 @@ import java.util.function.Consumer;
 final class NodeConnections {
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
   private static final Duration REFUSAL_DELAY = Duration.ofSeconds(1);
+
+  private static final Duration FEATURE_VERSION_DELAY = Duration.ofMillis(200);
 
   /** While a listed node has no session, any URL that has none is dialed at this interval. */
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
@@ -191,6 +194,14 @@ final class NodeConnections {
     private Duration connectOnce() {
       try (NodeSocket socket = credentials.openSocket(url)) {
         nodeId = socket.getNodeId();
+        if (socket.getFeatureVersion() < WorkerProtocol.FEATURE_VERSION) {
+          // A node of release 0.3.0 would rebuild a state that the processor wants to migrate.
+          logError(
+              ("Waiting for feature version %d at %s. The cluster raises it once every node runs"
+                      + " this worker's release")
+                  .formatted(WorkerProtocol.FEATURE_VERSION, url));
+          return FEATURE_VERSION_DELAY;
+        }
         WorkerHello message = hello.join();
         var session = new NodeSession(socket, executor);
         if (addSession(nodeId, session)) {

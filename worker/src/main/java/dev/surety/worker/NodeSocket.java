@@ -21,7 +21,6 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** A blocking socket to one node, upgraded from HTTP to length-prefixed messages. */
@@ -36,6 +35,7 @@ final class NodeSocket implements AutoCloseable {
   private final byte[] readBuffer = new byte[READ_BUFFER_BYTES];
   private final WorkerFrames receivedFrames = new WorkerFrames();
   private String nodeId = "";
+  private int featureVersion;
 
   private NodeSocket(Socket tcpSocket, InputStream input, OutputStream output) {
     this.tcpSocket = tcpSocket;
@@ -108,6 +108,11 @@ final class NodeSocket implements AutoCloseable {
     return nodeId;
   }
 
+  /** Returns the cluster's feature version, or 0 if the node does not state it. */
+  int getFeatureVersion() {
+    return featureVersion;
+  }
+
   /** Throws SocketTimeoutException if the node is silent. One thread at a time may call this. */
   NodeMessage readMessage() throws IOException {
     int length = input.readInt();
@@ -165,15 +170,21 @@ final class NodeSocket implements AutoCloseable {
     if (!lines[0].startsWith("HTTP/1.1 101")) {
       throw new IOException("response: expected status 101, actual \"" + lines[0] + "\"");
     }
-    String prefix = WorkerProtocol.NODE_ID_HEADER.toLowerCase(Locale.ROOT) + ":";
-    for (String line : lines) {
-      if (line.toLowerCase(Locale.ROOT).startsWith(prefix)) {
-        nodeId = line.substring(prefix.length()).strip();
-      }
-    }
+    nodeId = findHeader(lines, WorkerProtocol.NODE_ID_HEADER, "");
+    featureVersion =
+        Integer.parseInt(findHeader(lines, WorkerProtocol.FEATURE_VERSION_HEADER, "0"));
     if (nodeId.isEmpty()) {
       throw new IOException("response: lacks the header " + WorkerProtocol.NODE_ID_HEADER);
     }
+  }
+
+  private static String findHeader(String[] lines, String name, String defaultValue) {
+    for (String line : lines) {
+      if (line.regionMatches(/* ignoreCase= */ true, 0, name + ':', 0, name.length() + 1)) {
+        return line.substring(name.length() + 1).strip();
+      }
+    }
+    return defaultValue;
   }
 
   private String readResponseHead() throws IOException {

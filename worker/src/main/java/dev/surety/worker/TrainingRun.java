@@ -111,7 +111,12 @@ public final class TrainingRun {
     while (lastBytes != 0x0d0a0d0a) {
       lastBytes = lastBytes << 8 | input.readUnsignedByte();
     }
-    String response = "HTTP/1.1 101 OK\r\n" + WorkerProtocol.NODE_ID_HEADER + ": training\r\n\r\n";
+    String response =
+        "HTTP/1.1 101 OK\r\n%s: training\r\n%s: %d\r\n\r\n"
+            .formatted(
+                WorkerProtocol.NODE_ID_HEADER,
+                WorkerProtocol.FEATURE_VERSION_HEADER,
+                WorkerProtocol.FEATURE_VERSION);
     output.write(response.getBytes(UTF_8));
     writeMessage(NodeMessage.newBuilder().setAccepted(true).putNodeUrls("training", url));
     for (int batch = 0; batch < BATCH_COUNT; batch++) {

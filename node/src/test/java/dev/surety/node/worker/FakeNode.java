@@ -7,9 +7,11 @@ import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.port.WorkerLink;
 import dev.surety.node.WorkerRegistry;
 import dev.surety.node.http.transport.HttpPort;
+import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.DeliveryStarted;
 import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.WorkerProtocol;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.ssl.SslContext;
 import io.vertx.core.Vertx;
@@ -45,6 +47,9 @@ final class FakeNode implements WorkerRegistry, AutoCloseable {
 
   final Semaphore refusals = new Semaphore(0);
 
+  /** Has a permit for each request that the gateway has answered. */
+  final Semaphore upgrades = new Semaphore(0);
+
   /** Runs on the socket's event loop. */
   volatile Consumer<WorkerLink> startedListener = worker -> {};
 
@@ -57,6 +62,7 @@ final class FakeNode implements WorkerRegistry, AutoCloseable {
 
   FakeNode(String id, Vertx vertx, SslContext tls, int requestedPort) {
     gateway = new WorkerGateway(id, this);
+    setFeatureVersion(WorkerProtocol.FEATURE_VERSION);
     try {
       server =
           new HttpPort(
@@ -70,6 +76,7 @@ final class FakeNode implements WorkerRegistry, AutoCloseable {
                   refusals.release();
                 } else if (("Bearer " + TOKEN).equals(request.headers().get("Authorization"))) {
                   gateway.handleRequest(connection, request);
+                  upgrades.release();
                 } else {
                   connection.sendResponse(401, "text/plain", Unpooled.EMPTY_BUFFER);
                 }
@@ -78,6 +85,12 @@ final class FakeNode implements WorkerRegistry, AutoCloseable {
       throw new UncheckedIOException(e);
     }
     port = server.getPort();
+  }
+
+  void setFeatureVersion(int version) {
+    ClusterMetadata.Builder metadata = ClusterMetadata.newBuilder();
+    metadata.getConfigurationBuilder().setFeatureVersion(version);
+    gateway.updateRegistrations(metadata.build());
   }
 
   @Override

@@ -260,6 +260,20 @@ class WorkerGatewayTest {
   }
 
   @Test
+  void workerSendsNoHelloBeforeItsFeatureVersion() throws Exception {
+    node.setFeatureVersion(WorkerProtocol.FEATURE_VERSION - 1);
+    startWorker(FakeNode.TOKEN, node.getUrl());
+    assertThat(node.upgrades.tryAcquire(3, 30, TimeUnit.SECONDS)).isTrue();
+    assertThat(node.gateway.listWorkers()).isEmpty();
+
+    node.setFeatureVersion(WorkerProtocol.FEATURE_VERSION);
+
+    WorkerLink link = node.takeCall(FakeNode.Added.class).worker();
+    assertThat(link.getHello().getFeatureVersion()).isEqualTo(WorkerProtocol.FEATURE_VERSION);
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  @Test
   void wrongTokenIsFatalForTheWorker() throws Exception {
     startWorker("wrong", node.getUrl());
 

@@ -38,14 +38,9 @@ final class FieldMerge {
   private record RemovedObject(ValueNode node, Location location, @Nullable ValueNode owner) {}
 
   /** The field that {@code withStableIdentity("[FIELD]")} names, and its value in one object. */
-  private record Identity(Class<?> baseClass, String field, @Nullable Object value) {
-    static Identity of(ValueNode object, String field) {
-      ValueNode member = object.members.get(field);
-      return new Identity(
-          object.getBaseClass(), field, member == null ? null : member.getContent());
-    }
-  }
+  private record Identity(Class<?> baseClass, String field, @Nullable Object value) {}
 
+  private final boolean convertsClasses;
   private final Deque<RemovedObject> removedObjects = new ArrayDeque<>();
 
   /** The outermost class instances that have no known counterpart, with their owners. */
@@ -53,6 +48,13 @@ final class FieldMerge {
 
   /** Written objects that differ from the known one at their position. */
   private final List<ValueNode> changedObjects = new ArrayList<>();
+
+  /**
+   * @param convertsClasses whether an object may live on in one of any class, as in a migration
+   */
+  FieldMerge(boolean convertsClasses) {
+    this.convertsClasses = convertsClasses;
+  }
 
   /** A null node is an absent value. */
   void mergeValue(@Nullable ValueNode known, @Nullable ValueNode written, Location root) {
@@ -93,7 +95,7 @@ final class FieldMerge {
   private void mergeObject(ValueNode known, ValueNode written, Location location, Scope scope) {
     String identityField = location.findIdentityField(known);
     if (identityField != null
-        && !Identity.of(known, identityField).equals(Identity.of(written, identityField))) {
+        && !getIdentity(known, identityField).equals(getIdentity(written, identityField))) {
       recordReplacement(known, written, location, scope);
       return;
     }
@@ -201,7 +203,7 @@ final class FieldMerge {
         unpaired.add(each);
       } else {
         fields.add(field);
-        var key = new Key(Identity.of(each.node, field), each.owner);
+        var key = new Key(getIdentity(each.node, field), each.owner);
         sources.computeIfAbsent(key, unused -> new ArrayList<>()).add(each);
       }
     }
@@ -211,7 +213,7 @@ final class FieldMerge {
           (added, owner) ->
               targets
                   .computeIfAbsent(
-                      new Key(Identity.of(added, field), owner), unused -> new ArrayList<>())
+                      new Key(getIdentity(added, field), owner), unused -> new ArrayList<>())
                   .add(added));
     }
     sources.forEach(
@@ -262,6 +264,15 @@ final class FieldMerge {
                       : null));
     }
     visitChildren(known, location, (child, at) -> checkRemoval(child, at, outermost, candidates));
+  }
+
+  private Class<?> getBaseClass(ValueNode object) {
+    return convertsClasses ? Object.class : object.getBaseClass();
+  }
+
+  private Identity getIdentity(ValueNode object, String field) {
+    ValueNode member = object.members.get(field);
+    return new Identity(getBaseClass(object), field, member == null ? null : member.getContent());
   }
 
   private static void refuseLostElement(ValueNode lost, Location location) {
@@ -317,12 +328,12 @@ final class FieldMerge {
             outermost,
             object -> {
               added.add(object);
-              addedCounts.merge(object.getBaseClass(), 1, Integer::sum);
+              addedCounts.merge(getBaseClass(object), 1, Integer::sum);
               byInstance.computeIfAbsent(object.instance, unused -> new ArrayList<>()).add(object);
             });
       }
       changedObjects.forEach(
-          each -> changedContents.add(List.of(each.getBaseClass(), each.getContent())));
+          each -> changedContents.add(List.of(getBaseClass(each), each.getContent())));
     }
 
     List<ValueNode> takeSameObjects(ValueNode known) {
@@ -339,7 +350,7 @@ final class FieldMerge {
             written,
             object -> {
               if (added.remove(object)) {
-                addedCounts.merge(object.getBaseClass(), -1, Integer::sum);
+                addedCounts.merge(getBaseClass(object), -1, Integer::sum);
               }
             });
       }
@@ -352,16 +363,16 @@ final class FieldMerge {
               field,
               unused ->
                   Stream.concat(added.stream(), changedObjects.stream())
-                      .map(object -> Identity.of(object, field))
+                      .map(object -> getIdentity(object, field))
                       .collect(Collectors.toSet()))
-          .contains(Identity.of(known, field));
+          .contains(getIdentity(known, field));
     }
 
     /** Whether an object of its class was added, or another one has changed to its content. */
     boolean containsSuccessor(ValueNode known, boolean hasIdentityMatch) {
       return hasIdentityMatch
-          || addedCounts.getOrDefault(known.getBaseClass(), 0) > 0
-          || changedContents.contains(List.of(known.getBaseClass(), known.getContent()));
+          || addedCounts.getOrDefault(getBaseClass(known), 0) > 0
+          || changedContents.contains(List.of(getBaseClass(known), known.getContent()));
     }
 
     private void visitObjects(ValueNode node, Consumer<ValueNode> visitor) {

@@ -43,7 +43,8 @@ public final class UnknownFields {
   private @Nullable IdentityHashMap<Object, Object> originals;
 
   /**
-   * @param isMigration whether a field counts as known if a key that has read it has it
+   * @param isMigration whether the key that has read a value decides which of its fields are known,
+   *     instead of the key that sets it
    */
   public UnknownFields(
       ProcessorDefinition definition, List<FieldOption> options, boolean isMigration) {
@@ -112,7 +113,7 @@ public final class UnknownFields {
     if (!hasUnknownFields(changes, findStoredEntry)) {
       return Map.of();
     }
-    var merge = new FieldMerge();
+    var merge = new FieldMerge(/* convertsClasses= */ isMigration);
     Map<String, ValueNode> writtenNodes = new LinkedHashMap<>();
     for (StateEntry change : changes.values()) {
       Write write = writes.get(change.getKey());
@@ -169,9 +170,7 @@ public final class UnknownFields {
   /** Returns the read that shows which stored fields the writing {@code key} lacks, or null. */
   private @Nullable Read findRead(StateKey<?> key) {
     Read read = reads.get(key.name());
-    return read != null && (read.type.equals(key.type()) || (isMigration && read.known == null))
-        ? read
-        : null;
+    return read != null && (isMigration || read.type.equals(key.type())) ? read : null;
   }
 
   private boolean lacksStoredField(StateKey<?> key, StateEntry entry) {
