@@ -8,6 +8,7 @@
   <description>Event streams whose processors cause side effects exactly once.</description>
 
   <modules>
+    <module>test-support</module>
     <module>protocol</module>
     <module>core</module>
     <module>sdk</module>
@@ -26,6 +27,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <test.seed>1</test.seed>
     <protobuf.version>3.25.9</protobuf.version>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-sources/.* -Xep:FutureReturnValueIgnored:OFF -Xep:MissingSummary:OFF</errorprone.options>
   </properties>
@@ -198,9 +200,9 @@
         <version>1.5.1</version>
       </dependency>
       <dependency>
-        <groupId>net.jqwik</groupId>
-        <artifactId>jqwik</artifactId>
-        <version>1.9.3</version>
+        <groupId>dev.surety</groupId>
+        <artifactId>surety-test-support</artifactId>
+        <version>${project.version}</version>
       </dependency>
     </dependencies>
   </dependencyManagement>
@@ -260,6 +262,9 @@
         <version>3.5.4</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <environmentVariables>
+            <SURETY_SEED>${test.seed}</SURETY_SEED>
+          </environmentVariables>
           <systemPropertyVariables>
             <!-- A bare placeholder would resolve to null. -->
             <test.forkNumber>+${surefire.forkNumber}</test.forkNumber>

@@ -99,6 +99,9 @@
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <!-- One test class at a time for every 8 cores. Each cluster reserves its own ports. -->
           <forkCount>0.125C</forkCount>
+          <environmentVariables>
+            <SURETY_SEED>${test.seed}</SURETY_SEED>
+          </environmentVariables>
           <systemPropertyVariables>
             <surety.home>${project.build.directory}/surety</surety.home>
           </systemPropertyVariables>

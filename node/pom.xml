@@ -78,8 +78,8 @@
       <scope>test</scope>
     </dependency>
     <dependency>
-      <groupId>net.jqwik</groupId>
-      <artifactId>jqwik</artifactId>
+      <groupId>dev.surety</groupId>
+      <artifactId>surety-test-support</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

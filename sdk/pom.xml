@@ -27,8 +27,8 @@
       <artifactId>jackson-datatype-jdk8</artifactId>
     </dependency>
     <dependency>
-      <groupId>net.jqwik</groupId>
-      <artifactId>jqwik</artifactId>
+      <groupId>dev.surety</groupId>
+      <artifactId>surety-test-support</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

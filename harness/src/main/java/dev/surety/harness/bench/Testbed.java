@@ -12,6 +12,7 @@ import dev.surety.harness.cluster.ClusterClient;
 import dev.surety.harness.cluster.ClusterException;
 import dev.surety.harness.cluster.LocalCluster;
 import dev.surety.harness.cluster.ManagedProcess;
+import dev.surety.harness.cluster.Seeds;
 import dev.surety.harness.cluster.Waits;
 import dev.surety.harness.load.EventSender;
 import dev.surety.harness.load.LoadGenerator;
@@ -41,7 +42,7 @@ public final class Testbed implements AutoCloseable {
   private final LoadGenerator generator;
   private final EffectTracker tracker;
   private final Duration initialClockLag;
-  private final SplittableRandom seeds = new SplittableRandom();
+  private final SplittableRandom seeds = Seeds.createGenerator();
   private final String streamPrefix = HexFormat.of().toHexDigits(seeds.nextInt());
 
   /**

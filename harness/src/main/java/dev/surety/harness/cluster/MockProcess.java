@@ -4,7 +4,6 @@ import dev.surety.harness.provider.MockProviders;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.UnaryOperator;
 
 /** The mock providers of a local cluster, and the configuration file that points to them. */
@@ -29,7 +28,7 @@ public final class MockProcess {
         new ProcessSpec("mock-providers")
             .setOption("--port", ports.getProviderPort())
             .setOption("--log-file", directory.getMockRequestLogFile())
-            .setOption("--seed", ThreadLocalRandom.current().nextLong(Long.MAX_VALUE));
+            .setOption("--seed", Seeds.createGenerator().nextLong(Long.MAX_VALUE));
     process = new ManagedProcess(NAME, spec, directory.getLogFile(NAME));
     providers = new MockProviders(getUrl());
   }

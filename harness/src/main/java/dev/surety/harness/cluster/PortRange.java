@@ -15,7 +15,10 @@ public record PortRange(int basePort) {
   public static final String HOST = "127.0.0.1";
   public static final int MAX_NODE_COUNT = 20;
   private static final int PORT_COUNT = 100;
-  private static final int MIN_FREE_PORT = 7500;
+
+  /** The unit tests and the scripts that bin/test runs at the same time use lower ports. */
+  private static final int MIN_FREE_PORT = 16_000;
+
   private static final int LOCK_PORT_OFFSET = PORT_COUNT / 2 - 1;
 
   /** Keeps the sockets reachable, because the garbage collector would close them. */

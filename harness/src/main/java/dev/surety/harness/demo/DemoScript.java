@@ -4,6 +4,7 @@ import dev.surety.harness.bench.Progress;
 import dev.surety.harness.bench.Testbed;
 import dev.surety.harness.cluster.LocalCluster;
 import dev.surety.harness.cluster.ManagedProcess;
+import dev.surety.harness.cluster.Seeds;
 import dev.surety.harness.cluster.Waits;
 import dev.surety.harness.load.BalsaWorkload;
 import dev.surety.harness.load.LoadRun;
@@ -11,12 +12,13 @@ import dev.surety.harness.provider.ProviderLogEntry;
 import dev.surety.harness.provider.WallClock;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.SplittableRandom;
 
 /** The Balsa workload, with a fault at the end of most of its ten equal steps. */
 final class DemoScript {
   private static final int STEP_COUNT = 10;
 
+  private final SplittableRandom random = Seeds.createGenerator();
   private final Testbed testbed;
   private final LocalCluster cluster;
   private final Progress progress;
@@ -89,7 +91,7 @@ final class DemoScript {
     effectCount += entry.isEffect() ? 1 : 0;
   }
 
-  private static ManagedProcess chooseProcess(List<ManagedProcess> processes) {
-    return processes.get(ThreadLocalRandom.current().nextInt(processes.size()));
+  private ManagedProcess chooseProcess(List<ManagedProcess> processes) {
+    return processes.get(random.nextInt(processes.size()));
   }
 }

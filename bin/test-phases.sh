@@ -1,0 +1,132 @@
+# The phases of bin/test, which sets core_count and SURETY_SEED.
+
+# Each list starts with its longest phases. Every Maven module with unit tests is a phase.
+slow_phases=(processes repro mutants package console console-firefox lint vendor-sdks audit format)
+unit_phases=(node simulation raft core)
+for pom in "$repository_root"/*/pom.xml; do
+  module=$(basename "${pom%/*}")
+  if [[ -d ${pom%/*}/src/test/java && " ${unit_phases[*]} " != *" $module "* ]]; then
+    unit_phases+=("$module")
+  fi
+done
+
+# Takes the Debian package, and other names of its command.
+install_tool() {
+  local package=$1
+  if command -v "$@" >/dev/null; then return; fi
+  if ! command -v apt-get >/dev/null; then
+    echo "surety: the tests need $package; install it" >&2
+    exit 1
+  fi
+  local install="apt-get update -q && DEBIAN_FRONTEND=noninteractive apt-get install -q -y $package"
+  if ((EUID == 0)); then sh -c "$install"; else sudo sh -c "$install"; fi
+}
+
+install_tools() {
+  if ! command -v npm >/dev/null; then
+    echo "surety: the tests need Node.js 20 or newer, with npm" >&2
+    exit 1
+  fi
+  npm ci
+  # These variables can name a browser's executable.
+  [[ -n ${SURETY_BROWSER:-} ]] || install_tool chromium chromium-browser google-chrome
+  [[ -n ${SURETY_FIREFOX:-} ]] || install_tool firefox-esr firefox
+  for tool in python3 black flake8 openssl gcc; do install_tool "$tool"; done
+}
+
+# Concurrent downloads corrupt Maven's cache, so this fetches what the test phases use offline.
+# Surefire resolves its JUnit provider only when it has a test to run.
+resolve_test_plugins() {
+  run_maven --projects sdk --also-make "${no_compilation[@]}" compile surefire:test \
+    org.apache.maven.plugins:maven-failsafe-plugin:3.5.4:integration-test \
+    -Dtest=JsonRoundTripTest -Dgroups=no-such-tag -Dsurefire.failIfNoSpecifiedTests=false
+}
+
+# Maven finds other modules' classes only after its compile phase. These make that write nothing.
+no_compilation=(-Dmaven.main.skip -Dmaven.resources.skip -Dprotoc.skip)
+
+# Takes the module, and conditions of find that select among its test classes.
+run_unit_tests() {
+  local module=$1 classes
+  shift
+  classes=$(cd "$module/src/test/java" && find . -name '*Test.java' "$@" | cut -c 3- | paste -sd , -)
+  : "${classes:?module $module has no matching test class}"
+  run_maven --offline --projects "$module" --also-make "${no_compilation[@]}" compile surefire:test \
+    "-Dtest=$classes" -Dsurefire.failIfNoSpecifiedTests=false "-Dtest.seed=$SURETY_SEED"
+}
+
+# Tests in virtual time use every core, and must not delay those with real timeouts.
+lower_priority() {
+  renice -n 15 -p "$(exec sh -c 'echo $PPID')" >/dev/null
+}
+
+# Sets work_directory, whose sources/ is like a fresh clone. The end of the phase deletes it.
+copy_sources() {
+  work_directory=$(mktemp -d)
+  trap 'rm -rf "$work_directory"' EXIT
+  mkdir "$work_directory/sources"
+  tar -cf - --exclude .git --exclude target --exclude node_modules --exclude .jqwik-database . |
+    tar -xf - -C "$work_directory/sources"
+}
+
+# The lint runs in the compiler, so it would skip classes that exist.
+run_lint() {
+  copy_sources
+  repository_root=$work_directory/sources
+  run_maven --offline --threads "$((core_count / 12 + 1))" --fail-at-end -Plint test-compile
+}
+
+# Follows docs/getting-started.md, and deletes the sources before the demo.
+test_package() {
+  copy_sources
+  mkdir "$work_directory/installation"
+  local archive
+  archive=$("$work_directory/sources/bin/package")
+  tar -xzf "$archive" -C "$work_directory/installation"
+  rm -rf "$work_directory/sources"
+  cd "$work_directory"
+  installation/surety-*/bin/surety demo
+}
+
+check_format() {
+  local status=0
+  npm run check || status=1
+  black --check --quiet --diff --line-length 120 repro || status=1
+  flake8 repro || status=1
+  run_maven --offline spotless:check --fail-at-end || status=1
+  return "$status"
+}
+
+execute_phase() {
+  case $1 in
+    compile)
+      run_maven --threads "$((core_count / 6 + 1))" test-compile
+      resolve_test_plugins
+      ;;
+    build)
+      # This downloads the linters. The lint and format phases report the result.
+      run_maven --projects test-support -Plint clean compile >/dev/null || true
+      run_maven --projects test-support spotless:check >/dev/null || true
+      run_maven --threads "$((core_count / 6 + 1))" -DskipTests clean verify
+      resolve_test_plugins
+      ;;
+    tools) install_tools ;;
+    format) check_format ;;
+    lint) lower_priority; run_lint ;;
+    processes)
+      run_maven --offline --projects cli --also-make "${no_compilation[@]}" compile \
+        org.apache.maven.plugins:maven-failsafe-plugin:3.5.4:{integration-test,verify} \
+        "-Dtest.seed=$SURETY_SEED"
+      ;;
+    # Ports 12000 to 15999 belong to the unit tests, and higher ones to PortRange.
+    repro) repro/run.py --listed --port 10000 --jobs "$((core_count > 48 ? 5 : core_count / 12 + 1))" ;;
+    console) npm run test:console ;;
+    console-firefox) npm run test:console:firefox ;;
+    vendor-sdks | audit) npm run "test:$1" ;;
+    package) test_package ;;
+    mutants) lower_priority; run_unit_tests simulation -name '*MutantTest.java' ;;
+    simulation) lower_priority; run_unit_tests simulation ! -name '*MutantTest.java' ;;
+    core) lower_priority; run_unit_tests core ;;
+    *) run_unit_tests "$1" ;;
+  esac
+}
