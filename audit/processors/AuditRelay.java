@@ -12,7 +12,7 @@ import java.time.Duration;
 import java.util.Map;
 
 /** Produces the output that each event lists, and counts its events and its fired timers. */
-@ProcessorSpec(id = "audit-relay", start = StartPosition.EARLIEST, eventTypes = "effect.requested")
+@ProcessorSpec(id = "audit-relay", start = StartPosition.EARLIEST, eventTypes = "effect.requested", timerNames = "*")
 public final class AuditRelay implements Processor {
   private static final StateKey<Long> EVENT_COUNT = StateKey.of("event_count", Long.class);
   private static final StateKey<Long> TIMER_COUNT = StateKey.of("timer_count", Long.class);

@@ -7,10 +7,15 @@ import dev.surety.sdk.Processor;
 import dev.surety.sdk.ProcessorContext;
 import dev.surety.sdk.ProcessorSpec;
 import dev.surety.sdk.StartPosition;
+import dev.surety.sdk.StateChange;
 import org.jspecify.annotations.Nullable;
 
 /** Charges the target customer. */
-@ProcessorSpec(id = "charge", start = StartPosition.EARLIEST, eventTypes = "charge.requested")
+@ProcessorSpec(
+    id = "charge",
+    start = StartPosition.EARLIEST,
+    eventTypes = "charge.requested",
+    onStateVersionChange = StateChange.REBUILD)
 public final class ChargeProcessor implements Processor {
   record Request(
       String target,

@@ -6,10 +6,15 @@ import dev.surety.sdk.Processor;
 import dev.surety.sdk.ProcessorContext;
 import dev.surety.sdk.ProcessorSpec;
 import dev.surety.sdk.StartPosition;
+import dev.surety.sdk.StateChange;
 import org.jspecify.annotations.Nullable;
 
 /** Posts a chat message to the target channel. */
-@ProcessorSpec(id = "chat", start = StartPosition.EARLIEST, eventTypes = "message.requested")
+@ProcessorSpec(
+    id = "chat",
+    start = StartPosition.EARLIEST,
+    eventTypes = "message.requested",
+    onStateVersionChange = StateChange.REBUILD)
 public final class ChatProcessor implements Processor {
   record Request(
       String target,

@@ -7,12 +7,17 @@ import dev.surety.sdk.Processor;
 import dev.surety.sdk.ProcessorContext;
 import dev.surety.sdk.ProcessorSpec;
 import dev.surety.sdk.StartPosition;
+import dev.surety.sdk.StateChange;
 import dev.surety.sdk.StateKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Records the obligations that an event lists. Benchmarks and fault tests use it. */
-@ProcessorSpec(id = "relay", start = StartPosition.EARLIEST, eventTypes = "effect.requested")
+@ProcessorSpec(
+    id = "relay",
+    start = StartPosition.EARLIEST,
+    eventTypes = "effect.requested",
+    onStateVersionChange = StateChange.REBUILD)
 public final class RelayProcessor implements Processor {
   /** Gives a host a state of a chosen size. */
   private static final StateKey<String> PADDING = StateKey.of("padding", String.class);

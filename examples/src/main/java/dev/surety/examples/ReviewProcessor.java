@@ -6,10 +6,15 @@ import dev.surety.sdk.Processor;
 import dev.surety.sdk.ProcessorContext;
 import dev.surety.sdk.ProcessorSpec;
 import dev.surety.sdk.StartPosition;
+import dev.surety.sdk.StateChange;
 import org.jspecify.annotations.Nullable;
 
 /** Opens a code review in the target repository. */
-@ProcessorSpec(id = "review", start = StartPosition.EARLIEST, eventTypes = "review.requested")
+@ProcessorSpec(
+    id = "review",
+    start = StartPosition.EARLIEST,
+    eventTypes = "review.requested",
+    onStateVersionChange = StateChange.REBUILD)
 public final class ReviewProcessor implements Processor {
   record Request(
       String target,

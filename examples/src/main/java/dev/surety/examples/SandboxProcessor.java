@@ -6,10 +6,15 @@ import dev.surety.sdk.Processor;
 import dev.surety.sdk.ProcessorContext;
 import dev.surety.sdk.ProcessorSpec;
 import dev.surety.sdk.StartPosition;
+import dev.surety.sdk.StateChange;
 import org.jspecify.annotations.Nullable;
 
 /** Provisions a sandbox for the target. */
-@ProcessorSpec(id = "sandbox", start = StartPosition.EARLIEST, eventTypes = "sandbox.requested")
+@ProcessorSpec(
+    id = "sandbox",
+    start = StartPosition.EARLIEST,
+    eventTypes = "sandbox.requested",
+    onStateVersionChange = StateChange.REBUILD)
 public final class SandboxProcessor implements Processor {
   record Request(
       String target,

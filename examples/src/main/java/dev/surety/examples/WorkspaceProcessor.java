@@ -6,6 +6,7 @@ import dev.surety.sdk.Processor;
 import dev.surety.sdk.ProcessorContext;
 import dev.surety.sdk.ProcessorSpec;
 import dev.surety.sdk.StartPosition;
+import dev.surety.sdk.StateChange;
 import dev.surety.sdk.StateKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +15,14 @@ import org.jspecify.annotations.Nullable;
  * The relay with the costs of a production processor, for benchmarks: each event decodes and
  * encodes a typed state, and may block as a call to a database does.
  */
-@ProcessorSpec(id = "workspace", start = StartPosition.EARLIEST, eventTypes = "workspace.changed")
+@ProcessorSpec(
+    id = "workspace",
+    start = StartPosition.EARLIEST,
+    eventTypes = "workspace.changed",
+    onStateVersionChange = StateChange.REBUILD)
 public final class WorkspaceProcessor implements Processor {
-  private static final StateKey<Workspace> WORKSPACE = StateKey.of("workspace", Workspace.class);
+  private static final StateKey<Workspace> WORKSPACE =
+      StateKey.of("workspace", Workspace.class).withStableIdentity("", "files[path]");
   private static final long LOADED_AT_MS = System.currentTimeMillis();
 
   /** Longer than a benchmark needs to kill the worker, and shorter than the event timeout. */

@@ -3,14 +3,49 @@ package dev.surety.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.worker.fields.FieldOption;
+import dev.surety.worker.host.LoadedProcessor;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkerOptionsTest {
+  @Test
+  void givesEachProcessorItsFieldOptions() {
+    List<LoadedProcessor> processors =
+        applyFieldOptions(
+            "--removed-fields=a:b:key:x", "--removed-fields=a:b:key:y", "--stable-identity=a:x:*:");
+
+    assertThat(processors.get(0).fieldOptions())
+        .containsExactly(new FieldOption("--stable-identity", "a", "x:*", ""));
+    assertThat(processors.get(1).fieldOptions()).map(FieldOption::path).containsExactly("x", "y");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"c:key:x", "a:x", "a::x", "a:key:", "a:key:x..y"})
+  void refusesAMalformedFieldOption(String value) {
+    assertThatThrownBy(() -> applyFieldOptions("--removed-fields", value))
+        .hasMessageStartingWith("--removed-fields: ");
+  }
+
+  private static List<LoadedProcessor> applyFieldOptions(String... options) {
+    List<String> arguments = new ArrayList<>(List.of(options));
+    arguments.addAll(List.of("--nodes=http://n:1", "--token-file=t", "--processors=p"));
+    return WorkerOptions.parse(arguments)
+        .applyFieldOptions(
+            Stream.of("a", "a:b")
+                .map(id -> ProcessorDefinition.newBuilder().setId(id).build())
+                .map(definition -> new LoadedProcessor(definition, (event, context) -> {}))
+                .toList());
+  }
+
   @Test
   void parsesUrlsAndUnits() {
     WorkerOptions options =

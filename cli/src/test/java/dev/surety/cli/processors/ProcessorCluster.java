@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 
@@ -162,7 +163,11 @@ final class ProcessorCluster implements AutoCloseable {
   private Path buildJar(Class<?> version) throws IOException {
     Path jar = directory.resolve(version.getSimpleName() + ".jar");
     try (var output = new ZipOutputStream(Files.newOutputStream(jar))) {
-      for (Class<?> type : List.of(version.getSuperclass(), version)) {
+      List<Class<?>> types = new ArrayList<>(List.of(version.getSuperclass(), version));
+      Stream.of(version.getSuperclass().getDeclaredClasses())
+          .filter(Class::isRecord)
+          .forEach(types::add);
+      for (Class<?> type : types) {
         String name = type.getName().replace('.', '/') + ".class";
         output.putNextEntry(new ZipEntry(name));
         try (InputStream input = type.getResourceAsStream('/' + name)) {

@@ -6,6 +6,7 @@ import dev.surety.sdk.Processor;
 import dev.surety.sdk.ProcessorContext;
 import dev.surety.sdk.ProcessorSpec;
 import dev.surety.sdk.StartPosition;
+import dev.surety.sdk.StateChange;
 import dev.surety.sdk.StateKey;
 import dev.surety.sdk.Timer;
 import java.nio.file.Files;
@@ -30,21 +31,33 @@ public abstract class ScriptedProcessor implements Processor {
     this.increment = increment;
   }
 
-  @ProcessorSpec(id = "scripted", start = StartPosition.EARLIEST)
+  @ProcessorSpec(
+      id = "scripted",
+      start = StartPosition.EARLIEST,
+      onStateVersionChange = StateChange.REBUILD)
   public static final class Faulty extends ScriptedProcessor {
     public Faulty() {
       super(true, 1);
     }
   }
 
-  @ProcessorSpec(id = "scripted", start = StartPosition.EARLIEST, version = 2)
+  @ProcessorSpec(
+      id = "scripted",
+      start = StartPosition.EARLIEST,
+      version = 2,
+      onStateVersionChange = StateChange.REBUILD)
   public static final class Fixed extends ScriptedProcessor {
     public Fixed() {
       super(false, 1);
     }
   }
 
-  @ProcessorSpec(id = "scripted", start = StartPosition.EARLIEST, version = 3, stateVersion = 2)
+  @ProcessorSpec(
+      id = "scripted",
+      start = StartPosition.EARLIEST,
+      version = 3,
+      stateVersion = 2,
+      onStateVersionChange = StateChange.REBUILD)
   public static final class Rebuilt extends ScriptedProcessor {
     public Rebuilt() {
       super(false, 10);

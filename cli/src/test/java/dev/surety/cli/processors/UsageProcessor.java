@@ -6,6 +6,7 @@ import dev.surety.sdk.Processor;
 import dev.surety.sdk.ProcessorContext;
 import dev.surety.sdk.ProcessorSpec;
 import dev.surety.sdk.StartPosition;
+import dev.surety.sdk.StateChange;
 import dev.surety.sdk.StateKey;
 import java.util.Map;
 
@@ -35,7 +36,8 @@ public abstract class UsageProcessor implements Processor {
       start = StartPosition.EARLIEST,
       version = 2,
       stateVersion = 2,
-      eventTypes = {"usage.recorded", "discount"})
+      eventTypes = {"usage.recorded", "discount"},
+      onStateVersionChange = StateChange.REBUILD)
   public static final class Earliest2 extends UsageProcessor {}
 
   @ProcessorSpec(id = "billing", start = StartPosition.LATEST, eventTypes = "usage.recorded")
@@ -46,7 +48,8 @@ public abstract class UsageProcessor implements Processor {
       start = StartPosition.LATEST,
       version = 2,
       stateVersion = 2,
-      eventTypes = {"usage.recorded", "discount"})
+      eventTypes = {"usage.recorded", "discount"},
+      onStateVersionChange = StateChange.REBUILD)
   public static final class Latest2 extends UsageProcessor {}
 
   @ProcessorSpec(id = "billing", start = StartPosition.EARLIEST, eventTypes = "usage.estimated")

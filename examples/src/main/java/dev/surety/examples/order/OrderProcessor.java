@@ -8,6 +8,7 @@ import dev.surety.sdk.ProcessorContext;
 import dev.surety.sdk.ProcessorSpec;
 import dev.surety.sdk.SettledObligation;
 import dev.surety.sdk.StartPosition;
+import dev.surety.sdk.StateChange;
 import dev.surety.sdk.StateKey;
 import java.time.Duration;
 import java.util.Map;
@@ -19,11 +20,15 @@ import java.util.Map;
 @ProcessorSpec(
     id = OrderProcessor.ID,
     start = StartPosition.LATEST,
-    eventTypes = {"order.placed", Outcome.EVENT_TYPE})
+    eventTypes = {"order.placed", Outcome.EVENT_TYPE},
+    onStateVersionChange = StateChange.REBUILD)
 public final class OrderProcessor implements Processor {
   static final String ID = "order";
   static final String OPERATIONS_CHANNEL = "C0BILLING";
-  static final StateKey<Progress> PROGRESS = StateKey.of("order", Progress.class);
+
+  /** Each key describes one order for good, so it can keep the fields of another release. */
+  static final StateKey<Progress> PROGRESS =
+      StateKey.of("order", Progress.class).withStableIdentity("", "order");
 
   private static final Duration CHARGE_TTL = Duration.ofHours(1);
   private static final Duration SANDBOX_TTL = Duration.ofMinutes(15);
