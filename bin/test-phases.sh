@@ -104,10 +104,11 @@ execute_phase() {
       resolve_test_plugins
       ;;
     build)
+      rm -rf ./*/target target/build.incomplete
       # This downloads the linters. The lint and format phases report the result.
-      run_maven --projects test-support -Plint clean compile >/dev/null || true
+      run_maven --projects test-support -Plint compile >/dev/null || true
       run_maven --projects test-support spotless:check >/dev/null || true
-      run_maven --threads "$((core_count / 6 + 1))" -DskipTests clean verify
+      run_maven --threads "$((core_count / 6 + 1))" -DskipTests verify
       resolve_test_plugins
       ;;
     tools) install_tools ;;
