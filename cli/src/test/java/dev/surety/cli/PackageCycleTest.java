@@ -6,6 +6,7 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,15 +32,15 @@ class PackageCycleTest {
   @Test
   void formsNoNewCycle() {
     Map<String, Set<String>> dependencies = readDependencies();
+    Set<Set<String>> cycles = new HashSet<>();
     for (String name : dependencies.keySet()) {
       Set<String> cycle = findReachable(dependencies, name);
       cycle.removeIf(other -> !findReachable(dependencies, other).contains(name));
-      if (cycle.size() > 1) {
-        assertThat(KNOWN_CYCLES)
-            .as("a known cycle that includes %s", cycle)
-            .anyMatch(known -> known.containsAll(cycle));
+      if (cycle.size() > 1 && KNOWN_CYCLES.stream().noneMatch(known -> known.containsAll(cycle))) {
+        cycles.add(cycle);
       }
     }
+    assertThat(cycles).as("new package cycles").isEmpty();
     assertThat(dependencies).containsKeys("core.state", "node.server", "worker", "sdk");
   }
 

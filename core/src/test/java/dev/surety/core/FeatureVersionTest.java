@@ -6,12 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.UnknownFieldSet;
 import dev.surety.core.apply.StateMachine;
 import dev.surety.core.partition.DeferredEntries;
+import dev.surety.core.partition.Partition;
+import dev.surety.core.port.LocalProcess;
+import dev.surety.core.port.PartitionPorts;
+import dev.surety.core.query.Responses;
 import dev.surety.core.state.StateObserver;
 import dev.surety.core.store.MemoryStore;
 import dev.surety.protocol.CommandBatch;
+import dev.surety.protocol.Event;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.NewerFeatureException;
 import java.time.Duration;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,6 +41,28 @@ class FeatureVersionTest {
     leader.configure(configuration -> configuration.setFeatureVersion(NEWER_VERSION));
 
     assertThat(leader.entries.getLast().getFeatureVersion()).isEqualTo(NEWER_VERSION);
+  }
+
+  @Test
+  void servesNothingBelowTheOldestServedVersion() {
+    var ports =
+        new PartitionPorts(
+            "node",
+            new LocalProcess(1, sender -> true),
+            leader,
+            new SplittableRandom(1),
+            leader,
+            leader,
+            leader);
+    leader.partition = new Partition(0, store, ports);
+    leader.configure(next -> next.setFeatureVersion(FeatureVersions.INITIAL));
+    leader.changeLeader();
+    Event event = PartitionFixture.createEvent("1", "target");
+
+    assertThat(leader.append("stream", event)).isEqualTo(Responses.NOT_LEADER);
+
+    leader.configure(next -> next.setFeatureVersion(FeatureVersions.OLDEST_SERVED));
+    assertThat(leader.append("stream", event).hasAppend()).isTrue();
   }
 
   @ParameterizedTest

@@ -153,6 +153,7 @@ final class PartitionFixture
   }
 
   PartitionFixture(Contract contract, PartitionSettings settings) {
+    // Tests of upgrades write data of feature version 1.
     this.settings = settings.withMinFeatureVersion(FeatureVersions.INITIAL);
     configuration =
         ClusterConfiguration.newBuilder()
@@ -411,11 +412,24 @@ final class PartitionFixture
   }
 
   @Override
-  public void propose(CommandBatch batch, Object attachment) {
+  public void propose(CommandBatch proposed, Object attachment) {
+    CommandBatch batch = removeNewerFields(proposed);
     entryCount++;
     entries.add(batch);
     (commitsStalled ? stalledCommits : tasks)
         .add(() -> partition.applyBatch(partition.getAppliedIndex() + 1, batch, attachment));
+  }
+
+  /** Makes an entry of feature version 1 as release 0.2.0 wrote it. */
+  private static CommandBatch removeNewerFields(CommandBatch batch) {
+    if (batch.getFeatureVersion() != FeatureVersions.INITIAL) {
+      return batch;
+    }
+    CommandBatch.Builder result = batch.toBuilder();
+    result.getCommandsBuilderList().stream()
+        .filter(command -> command.hasRequestRerun())
+        .forEach(command -> command.getRequestRerunBuilder().clearRequestId());
+    return result.build();
   }
 
   @Override
