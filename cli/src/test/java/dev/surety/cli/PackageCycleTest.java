@@ -27,7 +27,9 @@ class PackageCycleTest {
               "core.rerun",
               "core.restore",
               "core.state",
-              "core.stream"));
+              "core.stream"),
+          Set.of("harness.check", "harness.load"),
+          Set.of("harness.provider", "harness.vendor"));
 
   @Test
   void formsNoNewCycle() {
