@@ -15,7 +15,6 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Effects | Two waits of an idle lane, of 10 s as `throttled` and of 15 s during faults, are not traced. With a handshake of 1.75 times `call_timeout`, an abort waited over 60 s. After a backward clock step, a `pending` reply may not restart its watch |
 | Connectors | `providers apply` accepted `messages_never_deleted: "yes"`, and no post was then sent. By reading, the conformance suite refuses an ordinary send that answers `PENDING` without a lookup, and an abort of unfinished work that answers `UNKNOWN` |
 | Upgrade | A rerun before feature version 2 leaves the replaced outcome in the state until the next rebuild, as 0.2.0 does. That explains all 228 `wrong_state_in_call` of the mixed runs. A mixed run of vendor chaos reported 493 `CHANGED_REQUEST`, and only its samples were traced, to Stripe's changed confirmation body |
-| JSON | A primitive record component with `READ_ONLY` or `WRITE_ONLY` access makes `dataAs` throw; 0.2.0 throws for both too. By reading, in a class with a wrapper type id, a lost map with a `content` inclusion is excused, and a null of a custom serializer is refused |
 | Disks | Full disks were simulated by refusing writes, so the last testers did not exercise the release of the reserve |
 | SDK and client | One run of 70 kB appends was 37% slower than on 0.2.0, on a busy machine |
 

@@ -1,4 +1,6 @@
-# A map that a custom filter omits parks the stream (open)
+# A map that a custom filter omits parks the stream
+
+**[Closed in 0.4.0](../json-omits-only-nulls.md).** The map is written. `OmittedValueTest.keepsAMapThatACustomFilterWouldOmit`. The rest describes 0.3.0.
 
 - **Script:** `json__map_that_a_custom_filter_omits_parks_stream`, which is expected to fail.
 - **Found by:** the tester of the last fixes (a model). It is a regression of [the fix for lost maps](lost-map-in-a-wrapped-class-is-not-refused.md), and 0.2.0 passes.

@@ -1,4 +1,6 @@
-# A missing primitive object id is read as 0 (open)
+# A missing primitive object id is read as 0
+
+**[Closed in 0.4.0](../json-omits-only-nulls.md).** Input without the id is refused, and so is writing the class. `ZeroInStateTest.refusesAMissingObjectId`. The rest describes 0.3.0.
 
 - **Found by:** the tester of the clients (a model), in direct calls of `Json`. 0.2.0 has it too.
 - **Cause:** Jackson replaces the property of a `@JsonIdentityInfo` id, so `RequiredPrimitives` does not see whether it was set.

@@ -1,4 +1,6 @@
-# A NON_DEFAULT record with a constructor without parameters cannot be read back (open)
+# A NON_DEFAULT record with a constructor without parameters cannot be read back
+
+**[Closed in 0.4.0](../json-omits-only-nulls.md).** Every component is written. `OmittedValueTest.keepsAPrimitiveThatHasTheValueOfTheConstructorWithoutParameters`. The rest describes 0.3.0.
 
 - **Script:** `json__non_default_record_with_second_constructor_parks_stream`, expected to fail
 - **Found by:** a tester of the binding's fixes (a model). 0.2.0 has it too.

@@ -1,4 +1,6 @@
-# An omitted epoch, nil UUID, empty string or empty list came back as null (partly open)
+# An omitted epoch, nil UUID, empty string or empty list came back as null
+
+**[Closed in 0.4.0](../json-omits-only-nulls.md).** All these values are written. `OmittedValueTest.keepsAnEmptyStringOrList`. The rest describes 0.3.0.
 
 - **Found by:** a tester of the binding's fixes (a model), as a lead. It was reproduced in direct calls of `Json`, on 0.2.0 too.
 - **How it showed:** Under `NON_DEFAULT`, data with `new Date(0)`, the nil UUID, `""` or an empty list was accepted, and read with null. `NON_EMPTY` omits all but the date.

@@ -1,4 +1,6 @@
-# The repeat of a HashSet that was filled from Set.of gets 409 (open)
+# The repeat of a HashSet that was filled from Set.of gets 409
+
+**[Closed in 0.4.0](../json-omits-only-nulls.md).** Data sorts every `HashSet`. `SetOrderTest.sortsEveryHashTableInData`. The rest describes 0.3.0.
 
 - **Script:** `json__repeat_of_hash_set_copied_from_set_of_gets_409`, expected to fail
 - **Found by:** the second tester of the deploy fixes (a model).

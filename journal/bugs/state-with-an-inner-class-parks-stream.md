@@ -1,4 +1,6 @@
-# State with an inner class parks its stream (open)
+# State with an inner class parks its stream
+
+**[Closed in 0.4.0](../json-omits-only-nulls.md).** The class is refused with the remedy. `BeanPropertyTest.refusesAnInnerClassWithAPrimitive`. The rest describes 0.3.0.
 
 - **Script:** `json__state_with_an_inner_class_parks_stream`
 - **Found by:** the tester of clients and connectors (a model). For state it is a regression against 0.2.0. For data, 0.2.0 has it too.

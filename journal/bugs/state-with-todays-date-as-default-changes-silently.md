@@ -1,4 +1,6 @@
-# State whose default is today's date changed silently (partly open)
+# State whose default is today's date changed silently
+
+**[Closed in 0.4.0](../json-omits-only-nulls.md).** The date is written. `OmittedValueTest.keepsAnInitialValueThatDependsOnTheDate`. The rest describes 0.3.0.
 
 - **Script:** `json__state_with_todays_date_as_default_changes_silently`
 - **Found by:** the tester of clients and connectors (a model). It was a regression of [the defaults of omitted parameters](non-default-record-with-second-constructor-parks-stream.md). No release had it for records.

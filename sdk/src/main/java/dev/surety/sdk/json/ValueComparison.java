@@ -312,6 +312,10 @@ final class ValueComparison {
     if (field.isReadOnly() || (value == null && (copy == null || isNullWrapper(copy)))) {
       return null;
     }
+    // An equal value needs no JSON, which a serializer can vary, as one that encrypts does.
+    if (new ValueComparison(null).compareValues(value, copy) == null) {
+      return null;
+    }
     if (!field.hasCustomFormat() && WrittenFields.forType(owner.getClass()).isUnlinked(field)) {
       return NO_PROPERTY;
     }

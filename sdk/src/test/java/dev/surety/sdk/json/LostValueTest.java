@@ -26,6 +26,7 @@ import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.ser.std.NullSerializer;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import com.fasterxml.jackson.databind.util.StdConverter;
 import dev.surety.sdk.Json;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -37,6 +38,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** Data may lose only what its annotations choose to lose. */
@@ -377,6 +379,35 @@ class LostValueTest {
           .isThrownBy(() -> Json.encodeData("data", Map.of("nested", data)))
           .withMessageContainingAll("cannot read its own JSON", "pass a Map or JsonNode");
     }
+  }
+
+  static final class NonceSerializer extends JsonSerializer<String> {
+    private static final AtomicLong NONCE = new AtomicLong();
+
+    @Override
+    public void serialize(String text, JsonGenerator json, SerializerProvider provider)
+        throws IOException {
+      json.writeString(NONCE.incrementAndGet() + ":" + text);
+    }
+  }
+
+  static final class NonceRemover extends StdConverter<String, String> {
+    @Override
+    public String convert(String text) {
+      return text.substring(text.indexOf(':') + 1);
+    }
+  }
+
+  record Token(
+      @JsonSerialize(using = NonceSerializer.class) @JsonDeserialize(converter = NonceRemover.class)
+          String text) {}
+
+  record OneWayToken(@JsonSerialize(using = NonceSerializer.class) String text) {}
+
+  @Test
+  void acceptsAFormatThatVariesOnlyIfItIsReadBackEqual() {
+    assertReadsBackEqual(new Token("a"));
+    assertRefused(new OneWayToken("a"), "text");
   }
 
   record Sku(String prefix, int number) {}
