@@ -1023,7 +1023,7 @@ class Run:
         }
 
     async def follow_tail(self, name, stream):
-        last_offset = None
+        last_offset = last_id = None
         while self.is_following:
             node, writer, start = self.random.choice(self.node_indexes), None, time.time()
             entry = {"name": name, "stream": stream, "node": node, "t0": start, "after": last_offset, "status": 0}
@@ -1037,7 +1037,7 @@ class Run:
                         b"",
                         {
                             "Accept": "text/event-stream",
-                            **({} if last_offset is None else {"Last-Event-ID": last_offset}),
+                            **({} if last_offset is None else {"Last-Event-ID": last_id}),
                         },
                     )
                 while entry["status"] == 200 and time.time() < end_time and self.is_following:
@@ -1050,7 +1050,8 @@ class Run:
                     for message in messages:
                         fields = dict(line.split(b":", 1) for line in message.split(b"\n") if b":" in line)
                         if b"data" in fields:
-                            last_offset = int(fields[b"id"])
+                            last_id = fields[b"id"].decode().strip()
+                            last_offset = int(last_id.partition("-")[0])
                             records.append(
                                 [
                                     *self.observe_records(stream, [parse_json(fields[b"data"])])[0],

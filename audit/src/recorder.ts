@@ -205,11 +205,13 @@ export class Recorder {
     while (!this.#isStopped) {
       try {
         const response = await this.#client.openRequest(`${getStreamPath(stream)}/events?from=0`, headers);
+        let id = '';
         for await (const line of createInterface({ input: response })) {
+          if (line.startsWith('id:')) id = line.slice('id:'.length).trim();
           if (!line.startsWith('data:')) continue;
           const record: StreamRecord = JSON.parse(line.slice('data:'.length));
           this.#log({ kind: 'tail', stream, ...digestRecord(record) });
-          headers['last-event-id'] = String(record.offset);
+          headers['last-event-id'] = id;
         }
       } catch {
         // A fault or the client's timeout cut the connection. The next one resumes after the last record.

@@ -1,7 +1,6 @@
 package dev.surety.client;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Detects that a restore has removed records that a reader has seen, and reused their offsets. */
 final class RecordContinuity {
@@ -9,23 +8,17 @@ final class RecordContinuity {
 
   /** Throws a SuretyException with status 409 unless {@code stream} still has {@code seen}. */
   static void requireRecord(Transport transport, String stream, StreamRecord seen) {
-    StreamRecord stored = findRecord(transport, stream, seen.offset());
-    // The text of a runtime record can differ between releases, so it is not compared.
-    if (stored == null
-        || !stored.committedAt().equals(seen.committedAt())
-        || !stored.id().equals(seen.id())) {
-      throw createConflict(stream, seen.offset());
-    }
-  }
-
-  /** Returns null if {@code stream} has no record at {@code offset} yet. */
-  static @Nullable StreamRecord findRecord(Transport transport, String stream, long offset) {
     Request request =
         Request.createForStream("GET", stream, "events")
-            .withQuery("from", offset)
+            .withQuery("from", seen.offset())
             .withQuery("limit", 1);
     List<StreamRecord> stored = RecordPage.parsePage(transport.fetchText(request)).records();
-    return stored.isEmpty() ? null : stored.getFirst();
+    // The text of a runtime record can differ between releases, so it is not compared.
+    if (stored.isEmpty()
+        || !stored.getFirst().committedAt().equals(seen.committedAt())
+        || !stored.getFirst().id().equals(seen.id())) {
+      throw createConflict(stream, seen.offset());
+    }
   }
 
   static SuretyException createConflict(String stream, long offset) {

@@ -27,6 +27,7 @@ public final class Tail implements AutoCloseable {
 
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(400);
 
+  private static final String ID_PREFIX = "id: ";
   private static final String DATA_PREFIX = "data: ";
   private static final long RECONNECT_DELAY_MS = 100;
 
@@ -84,7 +85,10 @@ public final class Tail implements AutoCloseable {
   private final Transport transport;
   private final String stream;
   private long nextOffset;
-  private @Nullable StreamRecord lastRecord;
+
+  /** The id of the record before {@code nextOffset}, which the node compares with its own. */
+  private @Nullable String lastEventId;
+
   private volatile Connection connection;
   private volatile Future<?> reconnection = new CompletableFuture<>();
   private volatile boolean closed;
@@ -106,7 +110,6 @@ public final class Tail implements AutoCloseable {
       try {
         StreamRecord record = readRecord(connection.lines);
         nextOffset = record.offset() + 1;
-        lastRecord = record;
         return record;
       } catch (IOException e) {
         discardConnection();
@@ -172,22 +175,12 @@ public final class Tail implements AutoCloseable {
     // Unlike "from", Last-Event-ID is refused if the stream has lost that record in a restore.
     Transport.Response<InputStream> response =
         transport.openStream(
-            lastRecord != null
-                ? request.withHeader("last-event-id", Long.toString(nextOffset - 1))
+            lastEventId != null
+                ? request.withHeader("last-event-id", lastEventId)
                 : request.withQuery("from", nextOffset));
     // A negative offset is relative to the end, which moves before a reconnection.
     nextOffset = response.headers().firstValueAsLong("surety-first-offset").orElse(nextOffset);
-    try {
-      if (lastRecord != null) {
-        RecordContinuity.requireRecord(transport, stream, lastRecord);
-      } else if (nextOffset > 0) {
-        // A restore that removes the preceding record gives skipped offsets to new records.
-        lastRecord = RecordContinuity.findRecord(transport, stream, nextOffset - 1);
-      }
-    } catch (SuretyException e) {
-      Transport.closeBody(response.body());
-      throw e;
-    }
+    lastEventId = response.headers().firstValue("surety-last-event-id").orElse(lastEventId);
     var body = new MonitoredInputStream(response.url(), response.body());
     body.scheduleCheck();
     return new Connection(
@@ -195,15 +188,20 @@ public final class Tail implements AutoCloseable {
   }
 
   /** An event counts only after its closing blank line, so a truncated one is read again. */
-  private static StreamRecord readRecord(BufferedReader lines) throws IOException {
+  private StreamRecord readRecord(BufferedReader lines) throws IOException {
+    String id = null;
     String data = null;
     for (String line; (line = lines.readLine()) != null; ) {
-      if (line.startsWith(DATA_PREFIX)) {
+      if (line.startsWith(ID_PREFIX)) {
+        id = line.substring(ID_PREFIX.length());
+      } else if (line.startsWith(DATA_PREFIX)) {
         data = line.substring(DATA_PREFIX.length());
       } else if (line.isEmpty() && data != null) {
         try (JsonParser parser = ClientJson.RESPONSE_FACTORY.createParser(data)) {
           parser.nextToken();
-          return StreamRecord.readRecord(parser, data);
+          StreamRecord record = StreamRecord.readRecord(parser, data);
+          lastEventId = id;
+          return record;
         } catch (IOException e) {
           throw ClientJson.createUnreadable(e);
         }

@@ -24,6 +24,7 @@ final class TailReader {
   private final ClusterClient client;
   private final ReadHistory history;
   private volatile long nextOffset;
+  private String lastEventId = "";
 
   TailReader(ClusterClient client, ReadHistory history) {
     this.client = client;
@@ -55,17 +56,21 @@ final class TailReader {
     connection.setReadTimeout(READ_TIMEOUT_MS);
     connection.setRequestProperty("Authorization", "Bearer " + client.getToken());
     connection.setRequestProperty("Accept", "text/event-stream");
-    if (nextOffset > 0) {
-      connection.setRequestProperty("Last-Event-ID", Long.toString(nextOffset - 1));
+    if (!lastEventId.isEmpty()) {
+      connection.setRequestProperty("Last-Event-ID", lastEventId);
     }
     try {
       var reader = new BufferedReader(new InputStreamReader(connection.getInputStream(), UTF_8));
+      String id = "";
       String data = "";
       for (String line; running.getAsBoolean() && (line = reader.readLine()) != null; ) {
-        if (line.startsWith("data:")) {
+        if (line.startsWith("id:")) {
+          id = line.substring("id:".length()).strip();
+        } else if (line.startsWith("data:")) {
           data = line.substring("data:".length());
         } else if (line.isEmpty() && !data.isEmpty()) {
           nextOffset = history.checkRecord("tail on " + nodeUrl, nextOffset, JSON.readTree(data));
+          lastEventId = id;
           data = "";
         }
       }
