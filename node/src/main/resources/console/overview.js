@@ -13,7 +13,7 @@ import {
   formatCount,
 } from './dom.js';
 
-/** @import { Cluster, Provider, Providers } from "./types.js" */
+/** @import { Cluster, Figure, Provider, Providers } from "./types.js" */
 
 /** @type {(Providers & {timeMs: number})[]} */
 let samples = [];
@@ -39,16 +39,16 @@ export async function renderOverview() {
  */
 function createTiles(cluster, { providers, complete }) {
   const exact = complete && cluster.complete;
-  /** @param {number} count */
+  /** @param {Figure} count */
   const formatTotal = (count) => formatPartialCount(count, exact);
   /** @param {"open_count" | "outcome_unknown_count"} field */
-  const sumField = (field) => providers.reduce((sum, provider) => sum + provider[field], 0);
-  const attentionCount = sumField('outcome_unknown_count') + cluster.parked_host_count;
+  const sumField = (field) => providers.reduce((sum, provider) => sum + (provider[field] ?? 0), 0);
+  const attentionCount = sumField('outcome_unknown_count') + (cluster.parked_host_count ?? 0);
   const attention = createElement('span', attentionCount > 0 || !exact ? 'bad' : 'good', formatTotal(attentionCount));
   const tiles = {
     'Nodes ready': createFraction(cluster.nodes.map((node) => node.ready)),
     'Partitions available': createFraction(cluster.partitions.map((partition) => partition.available)),
-    Workers: createElement('span', cluster.workers.length > 0 ? '' : 'bad', formatCount(cluster.workers.length)),
+    Workers: createElement('span', cluster.workers.length > 0 ? '' : 'bad', formatPartialCount(cluster.workers.length, cluster.workers_complete !== false)),
     'Hosts behind': formatTotal(cluster.behind_host_count),
     'Open obligations': createLink(formatTotal(sumField('open_count')), 'obligations'),
     'Needs attention': createLink(attention, 'attention'),
@@ -63,11 +63,17 @@ function createTiles(cluster, { providers, complete }) {
 }
 
 /**
- * @param {number} count
- * @param {boolean} complete whether every partition is counted
+ * @param {Figure} count
+ * @param {boolean} complete whether every partition or node is counted
  */
-function formatPartialCount(count, complete) {
-  return complete ? formatCount(count) : count > 0 ? `at least ${formatCount(count)}` : 'unknown';
+function formatPartialCount(count, complete, formatValue = formatCount) {
+  if (count === null || (count === 0 && !complete)) return 'unknown';
+  return complete ? formatValue(count) : `at least ${formatValue(count)}`;
+}
+
+/** @param {number} durationMs */
+function formatDurationMs(durationMs) {
+  return formatDuration(durationMs / 1000);
 }
 
 /** @param {boolean[]} flags */
@@ -79,13 +85,15 @@ function createFraction(flags) {
 /** @param {Provider} provider */
 function createProviderPanel(provider) {
   const totals = [
-    `${formatCount(provider.fulfilled_count)} fulfilled`,
-    `${formatCount(provider.expired_count)} expired`,
-    `${formatCount(provider.failed_count)} failed`,
-    `${formatCount(provider.outcome_unknown_count)} unknown`,
-    ...(provider.oldest_open_age_ms < 1000
+    ...Object.entries({
+      fulfilled: provider.fulfilled_count,
+      expired: provider.expired_count,
+      failed: provider.failed_count,
+      'unknown outcomes': provider.outcome_unknown_count,
+    }).map(([label, count]) => `${label}: ${formatPartialCount(count, provider.complete)}`),
+    ...((provider.oldest_open_age_ms ?? 0) < 1000
       ? []
-      : [`oldest open: ${formatDuration(provider.oldest_open_age_ms / 1000)}`]),
+      : [`oldest open: ${formatPartialCount(provider.oldest_open_age_ms, provider.complete, formatDurationMs)}`]),
     `charts: last ${formatDuration(((samples.at(-1)?.timeMs ?? 0) - (samples[0]?.timeMs ?? 0)) / 1000)}`,
   ];
   return createElement(
@@ -112,7 +120,7 @@ function createCharts(provider) {
       return { timeMs, value: sample && complete ? getValue(sample) : null };
     });
   /**
-   * @param {number} count
+   * @param {Figure} count
    * @param {string} state
    */
   const linkCount = (count, state) =>
@@ -127,7 +135,7 @@ function createCharts(provider) {
     }),
     createChart({
       title: `Calls/s, limit ${provider.limit.rate ?? 'none'}`,
-      current: formatCount(provider.calls_per_second),
+      current: formatPartialCount(provider.calls_per_second, true),
       points: listPoints((sample) => sample.calls_per_second),
       limits: listPoints((sample) => sample.effective_limit_per_second ?? sample.limit.per_second),
       formatValue: formatCount,
@@ -140,7 +148,7 @@ function createCharts(provider) {
     }),
     createChart({
       title: 'Time to drain',
-      current: provider.complete ? drainTime : 'unknown',
+      current: provider.complete && provider.calls_per_second !== null ? drainTime : 'unknown',
       points: listPoints((sample) => sample.drain_seconds),
       formatValue: formatDuration,
     }),
@@ -154,6 +162,7 @@ function createConditions(provider) {
     provider.removed && createBadge('removed', 'muted'),
     provider.paused && createBadge('paused', 'warning'),
     provider.breaker_state === 'open' && createBadge('circuit open', 'bad'),
+    provider.breaker_state === null && createBadge('circuit unknown', 'warning'),
     !provider.complete && createBadge('counts incomplete', 'warning'),
     ...Object.entries({
       'failing targets': provider.failing_target_count,
@@ -161,9 +170,9 @@ function createConditions(provider) {
       'outdated settings': provider.outdated_settings_count,
       unanswered: provider.unanswered_count,
       'failing cleanups': provider.failing_cleanup_count,
-    }).map(([label, count]) => count > 0 && createBadge(`${label}: ${formatCount(count)}`, 'bad')),
-    provider.in_doubt_count > 0 && createBadge(`in doubt: ${formatCount(provider.in_doubt_count)}`, 'warning'),
-    provider.retry_after_ms > 0 &&
+    }).map(([label, count]) => Boolean(count) && createBadge(`${label}: ${formatPartialCount(count, provider.complete)}`, 'bad')),
+    Boolean(provider.in_doubt_count) && createBadge(`in doubt: ${formatPartialCount(provider.in_doubt_count, provider.complete)}`, 'warning'),
+    provider.retry_after_ms !== null && provider.retry_after_ms > 0 &&
       createBadge(`Retry-After: ${formatCount(Math.ceil(provider.retry_after_ms / 1000))} s`, 'warning'),
     limit < 0.99 * (provider.limit.per_second ?? Infinity) &&
       createBadge(`throttled to ${formatCount(limit)}/s`, 'warning'),
@@ -193,7 +202,7 @@ function describeHealth(cluster, node) {
 /** @param {Cluster['nodes'][number]} node */
 function describeClock(node) {
   if ((node.clock_uncertainty_ms ?? 0) > 1000) return createBadge('clocks disagree', 'bad');
-  const offset = node.clock_offset_ms === null ? '' : `${String(node.clock_offset_ms)} ms`;
+  const offset = node.clock_offset_ms === null ? 'unknown' : `${String(node.clock_offset_ms)} ms`;
   return node.clock_outlier ? createBadge(offset, 'warning') : offset;
 }
 
@@ -204,8 +213,8 @@ function createNodePanel(cluster) {
     describeHealth(cluster, node),
     node.state,
     node.url,
-    `${String(node.leader_count)} of ${String(node.replica_count)}`,
-    `${formatCount(node.stored_bytes / 2 ** 20)} MiB`,
+    node.reachable ? `${String(node.leader_count)} of ${String(node.replica_count)}` : 'unknown',
+    formatPartialCount(node.stored_bytes, node.reachable, (byteCount) => `${formatCount(byteCount / 2 ** 20)} MiB`),
     describeClock(node),
   ]);
   return createPanel('Nodes', createTable(['Node', 'Health', 'State', 'URL', 'Leads', 'Stored', 'Clock'], rows, ''));
@@ -213,12 +222,13 @@ function createNodePanel(cluster) {
 
 /** @param {Cluster} cluster */
 function createProcessorPanel(cluster) {
+  const workersComplete = cluster.workers_complete !== false;
   const rows = cluster.processors.map((processor) => [
     processor.id,
     String(processor.version),
     createBadge(processor.state, processor.state === 'active' ? 'good' : 'warning'),
-    processor.worker_count > 0 ? String(processor.worker_count) : createBadge('no worker', 'bad'),
-    cluster.complete ? formatDuration(processor.lag_ms / 1000) : 'unknown',
+    processor.worker_count ? formatPartialCount(processor.worker_count, workersComplete) : createBadge(workersComplete ? 'no worker' : 'unknown', 'bad'),
+    formatPartialCount(processor.lag_ms, cluster.complete, formatDurationMs),
   ]);
   return createPanel(
     'Processors',

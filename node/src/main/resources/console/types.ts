@@ -1,5 +1,8 @@
 // The parts of /openapi.json that the console reads.
 
+/** Null if the partitions or nodes that did not answer leave it unknown. */
+export type Figure = number | null;
+
 export interface Provider {
   name: string;
   connector: string;
@@ -9,23 +12,23 @@ export interface Provider {
   misconfigured_accounts: string[];
   limit: { rate: string | null; per_second: number | null };
   effective_limit_per_second: number | null;
-  breaker_state: 'closed' | 'open';
-  failing_target_count: number;
-  refused_count: number;
-  outdated_settings_count: number;
-  retry_after_ms: number;
-  unanswered_count: number;
-  failing_cleanup_count: number;
-  oldest_open_age_ms: number;
+  breaker_state: 'closed' | 'open' | null;
+  failing_target_count: Figure;
+  refused_count: Figure;
+  outdated_settings_count: Figure;
+  retry_after_ms: Figure;
+  unanswered_count: Figure;
+  failing_cleanup_count: Figure;
+  oldest_open_age_ms: Figure;
   complete: boolean;
-  calls_per_second: number;
+  calls_per_second: Figure;
   drain_seconds: number | null;
-  open_count: number;
-  in_doubt_count: number;
-  outcome_unknown_count: number;
-  fulfilled_count: number;
-  expired_count: number;
-  failed_count: number;
+  open_count: Figure;
+  in_doubt_count: Figure;
+  outcome_unknown_count: Figure;
+  fulfilled_count: Figure;
+  expired_count: Figure;
+  failed_count: Figure;
 }
 
 export interface Providers {
@@ -44,19 +47,20 @@ export interface Cluster {
     ready: boolean;
     not_ready_reason: string | null;
     sick_reason: string | null;
-    disk_full: boolean;
-    leader_count: number;
+    disk_full: boolean | null;
+    leader_count: Figure;
     replica_count: number;
-    stored_bytes: number;
+    stored_bytes: Figure;
     clock_offset_ms: number | null;
     clock_uncertainty_ms: number | null;
-    clock_outlier: boolean;
+    clock_outlier: boolean | null;
   }[];
   partitions: { available: boolean; replicas: { node: string; damage: string | null }[] }[];
   workers: { id: string }[];
-  processors: { id: string; version: number; state: string; worker_count: number; lag_ms: number }[];
-  behind_host_count: number;
-  parked_host_count: number;
+  workers_complete?: boolean;
+  processors: { id: string; version: number; state: string; worker_count: Figure; lag_ms: Figure }[];
+  behind_host_count: Figure;
+  parked_host_count: Figure;
   complete: boolean;
 }
 

@@ -1,5 +1,6 @@
 package dev.surety.cli.operator;
 
+import static dev.surety.cli.operator.Output.createCountColumn;
 import static dev.surety.cli.operator.Output.createColumn;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -33,10 +34,10 @@ public final class ClusterCommand {
           createColumn("NODE", "id"),
           createColumn("URL", "url"),
           createColumn("STATE", "state"),
-          createColumn("LEADS", "leader_count"),
+          createReportedColumn("LEADS", node -> node.path("leader_count").asText()),
           createColumn("REPLICAS", "replica_count"),
-          new Column<>("MIB", node -> Long.toString(node.path("stored_bytes").asLong() >> 20)),
-          createColumn("CLOCK MS", "clock_offset_ms"),
+          createReportedColumn("MIB", node -> Long.toString(node.path("stored_bytes").asLong() >> 20)),
+          createReportedColumn("CLOCK MS", node -> node.path("clock_offset_ms").asText()),
           new Column<>(
               "HEALTH",
               node ->
@@ -107,9 +108,9 @@ public final class ClusterCommand {
             createColumn("Cluster", "cluster_id"),
             new Column<>(
                 "Partitions", c -> availableCount + " of " + partitions.size() + " available"),
-            new Column<>("Workers", c -> Integer.toString(c.path("workers").size())),
-            new Column<>("Hosts behind", c -> formatCount(c, "behind_host_count")),
-            new Column<>("Hosts parked", c -> formatCount(c, "parked_host_count"))));
+            new Column<>("Workers", c -> Output.formatCount(c.path("workers").size(), c.path("workers_complete").asBoolean(true))),
+            createCountColumn("Hosts behind", "behind_host_count", "complete"),
+            createCountColumn("Hosts parked", "parked_host_count", "complete")));
     output.printSection(cluster.path("nodes"), NODE_COLUMNS);
     output.printSection(
         cluster.path("workers"),
@@ -124,13 +125,12 @@ public final class ClusterCommand {
         PARTITION_COLUMNS);
   }
 
-  /** A count lacks the partitions that have not answered. */
-  private static String formatCount(JsonNode cluster, String field) {
-    long count = cluster.path(field).asLong();
-    if (cluster.path("complete").asBoolean()) {
-      return Long.toString(count);
-    }
-    return count == 0 ? "unknown" : "at least " + count;
+  /** Returns a column with a figure that only the node itself can report. */
+  private static Column<JsonNode> createReportedColumn(
+      String heading, Function<JsonNode, String> formatCell) {
+    return new Column<>(
+        heading,
+        node -> node.path("reachable").asBoolean() ? formatCell.apply(node) : Output.UNKNOWN);
   }
 
   private static boolean needsAttention(JsonNode partition) {

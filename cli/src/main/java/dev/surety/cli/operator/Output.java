@@ -22,6 +22,8 @@ final class Output {
 
   record Column<T>(String heading, Function<T, String> formatCell) {}
 
+  static final String UNKNOWN = "unknown";
+
   /** A table is printed in blocks, so that a long one needs no memory and starts at once. */
   private static final int BLOCK_ROW_COUNT = 1000;
 
@@ -52,6 +54,22 @@ final class Output {
   /** Returns a column with the value at {@code path}, whose parts are separated by "/". */
   static Column<JsonNode> createColumn(String heading, String path) {
     return new Column<>(heading, row -> formatValue(row.at("/" + path)));
+  }
+
+  /**
+   * Returns a column with a count, which is a lower bound unless the row's {@code completeField} is
+   * true.
+   */
+  static Column<JsonNode> createCountColumn(String heading, String field, String completeField) {
+    return new Column<>(
+        heading, row -> formatCount(row.path(field).asLong(), row.path(completeField).asBoolean()));
+  }
+
+  static String formatCount(long count, boolean complete) {
+    if (complete) {
+      return Long.toString(count);
+    }
+    return count == 0 ? UNKNOWN : "at least " + count;
   }
 
   static String formatValue(JsonNode value) {

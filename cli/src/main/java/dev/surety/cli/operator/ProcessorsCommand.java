@@ -44,17 +44,19 @@ public final class ProcessorsCommand {
   @Command(name = "list", description = "List the registered processors.")
   void listProcessors(@Mixin Connection connection) throws IOException {
     connection.runQuery(
-        (client, output) ->
+        (client, output) -> {
+          JsonNode cluster = client.getAdmin().getCluster();
+          boolean complete = cluster.path("workers_complete").asBoolean(true);
             output.printTable(
-                client.getAdmin().getCluster().path("processors").iterator(),
+                cluster.path("processors").iterator(),
                 List.of(
                     createColumn("PROCESSOR", "id"),
                     createColumn("VERSION", "version"),
-                    createColumn("WORKERS", "worker_count"),
+                    new Column<>("WORKERS", row -> Output.formatCount(row.path("worker_count").asLong(), complete)),
                     createColumn("STATE", "state"),
                     createColumn("START", "start_position"),
                     createColumn("EVENT TYPES", "event_types")),
-                "No processors"));
+                "No processors");});
   }
 
   @Command(name = "status", description = "Show each processor's cursor in one stream.")

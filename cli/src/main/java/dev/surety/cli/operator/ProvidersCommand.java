@@ -1,5 +1,6 @@
 package dev.surety.cli.operator;
 
+import static dev.surety.cli.operator.Output.createCountColumn;
 import static dev.surety.cli.operator.Output.createColumn;
 import static dev.surety.protocol.TerminalText.neutralizeText;
 
@@ -65,15 +66,15 @@ public final class ProvidersCommand {
   private static final List<Column<JsonNode>> ACTIVITY_COLUMNS =
       List.of(
           createColumn("PROVIDER", "name"),
-          createColumn("OPEN", "open_count"),
-          createColumn("IN DOUBT", "in_doubt_count"),
-          createColumn("UNKNOWN", "outcome_unknown_count"),
-          createColumn("FULFILLED", "fulfilled_count"),
-          createColumn("EXPIRED", "expired_count"),
-          createColumn("FAILED", "failed_count"),
+          createCountColumn("OPEN", "open_count", "complete"),
+          createCountColumn("IN DOUBT", "in_doubt_count", "complete"),
+          createCountColumn("UNKNOWN", "outcome_unknown_count", "complete"),
+          createCountColumn("FULFILLED", "fulfilled_count", "complete"),
+          createCountColumn("EXPIRED", "expired_count", "complete"),
+          createCountColumn("FAILED", "failed_count", "complete"),
           new Column<>("CALLS/S", row -> formatRate(row.path("calls_per_second"))),
           new Column<>("LIMIT", row -> formatLimit(row.path("limit"))),
-          createColumn("DRAIN (S)", "drain_seconds"),
+          new Column<>("DRAIN (S)", ProvidersCommand::formatDrainTime),
           new Column<>("STATUS", ProvidersCommand::formatStatus));
 
   @Command(name = "list", description = "Show each provider's backlog, rate and status.")
@@ -286,7 +287,13 @@ public final class ProvidersCommand {
   }
 
   private static String formatRate(JsonNode rate) {
-    return String.format(Locale.ROOT, "%.1f", rate.asDouble());
+    return rate.isNumber() ? String.format(Locale.ROOT, "%.1f", rate.asDouble()) : Output.UNKNOWN;
+  }
+
+  private static String formatDrainTime(JsonNode provider) {
+    return provider.path("complete").asBoolean() && provider.hasNonNull("calls_per_second")
+        ? Output.formatValue(provider.path("drain_seconds"))
+        : Output.UNKNOWN;
   }
 
   private static String formatStatus(JsonNode provider) {
@@ -298,6 +305,8 @@ public final class ProvidersCommand {
     }
     if (provider.path("breaker_state").asText().equals("open")) {
       conditions.add("circuit open");
+    } else if (provider.path("breaker_state").isNull()) {
+      conditions.add("circuit unknown");
     }
     if (provider.path("failing_target_count").asLong() > 0) {
       conditions.add("failing targets: " + provider.get("failing_target_count"));
