@@ -140,11 +140,14 @@ test('a doubt is released as unknown, listed for attention, and resolved', async
     await page.getByRole('row', { name: 'failed: outcome unknown' }).getByRole('link').first().click();
     await confirmAction(page, 'Resolve', 1);
     await page.getByText('Later finding, decided by root').waitFor();
+    await page.getByText('fulfilled found by root; recorded as outcome unknown').waitFor();
     assert.equal(await page.getByRole('button', { name: 'Resubmit' }).count(), 0);
+    await page.evaluate('location.hash = "#/outcomes?outcome=fulfilled&prefix=doubt"');
+    await page.getByRole('row', { name: /fulfilled found by root.*Later finding/ }).waitFor();
   });
 });
 
-test('resubmitting warns of a duplicate after a finding that settled nothing, and a later finding is recorded', async () => {
+test('resubmitting warns of a duplicate after a dismissal, and a later finding is recorded', async () => {
   await appendEvent('undecided', 'charge.requested', '{"target":"other","amount_cents":100,"currency":"usd"}');
   await usePage(async (page) => {
     await openStream(page, 'undecided');
@@ -152,8 +155,9 @@ test('resubmitting warns of a duplicate after a finding that settled nothing, an
     await page.getByText('It waits for proof').waitFor();
     await confirmAction(page, 'Resolve', 4);
     await page.getByText('Outcome, decided by root').waitFor();
-    await confirmAction(page, 'Resolve', 4);
-    await page.getByText('Later finding, decided by root').waitFor();
+    await confirmAction(page, 'Dismiss');
+    await page.getByText('Decision by root: dismiss').waitFor();
+    assert.equal(await page.getByRole('button', { name: 'Dismiss' }).count(), 0);
     assert.match((await page.getByRole('button', { name: 'Resubmit' }).getAttribute('title')) ?? '', /can duplicate/);
     await page.getByRole('button', { name: 'Resolve' }).click();
     await page.getByLabel('Finding').selectOption({ index: 1 });

@@ -13,6 +13,11 @@ const FINDINGS = {
   'Fulfilled: the provider observed the effect': { outcome: 'fulfilled' },
   'Expired: it never did, and never will': { outcome: 'expired' },
   'Failed: the provider declined it': { outcome: 'failed', reason: 'declined' },
+};
+
+/** @type {Record<string, object>} */
+const OPEN_FINDINGS = {
+  ...FINDINGS,
   'Unknown: release the lane without an answer': { outcome: 'failed', reason: 'outcome_unknown' },
 };
 
@@ -43,7 +48,11 @@ export function createObligationActions(obligation) {
   const buttons = [];
   if (obligation.in_doubt || obligation.accepted || obligation.accepts_finding) {
     const detail = `Look up the key ${obligation.idempotency_key} at the provider, and record what you found.`;
-    buttons.push(createDecision('Resolve', 'resolve', detail, { findings: FINDINGS }));
+    buttons.push(createDecision('Resolve', 'resolve', detail, { findings: open ? OPEN_FINDINGS : FINDINGS }));
+  }
+  if (obligation.needs_attention) {
+    const detail = 'It leaves the list of what needs attention. No finding is recorded, and no processor is told.';
+    buttons.push(createDecision('Dismiss', 'dismiss', detail));
   }
   if (open && obligation.withdrawn === null) {
     buttons.push(createDecision('Cancel obligation', 'cancel', 'It expires unless it has already taken effect.'));

@@ -41,7 +41,11 @@ export function createChart({ title, current, points, limits = [], formatValue }
     '',
     createElement('figcaption', 'muted small', title, createElement('div', 'figure', current)),
     svg,
-    createElement('div', 'muted small', `peak ${points.some((point) => point.value !== null) ? formatValue(peak) : 'unknown'}`),
+    createElement(
+      'div',
+      'muted small',
+      `peak ${points.some((point) => point.value !== null) ? formatValue(peak) : 'unknown'}`,
+    ),
   );
 }
 

@@ -14,7 +14,7 @@ import {
   formatCount,
   formatName,
 } from './dom.js';
-import { createStateBadge } from './obligation.js';
+import { createObligationState } from './obligation.js';
 
 /** @import { FailurePage, Obligation, ObligationPage, OutcomePage, Providers, StreamPage } from "./types.js" */
 
@@ -81,11 +81,15 @@ export async function renderOutcomes(parameters) {
   if (page.outcomes.length === 0) {
     await requireProvider(parameters.get('provider'));
   }
-  const rows = page.outcomes.map((obligation) => [
-    ...createObligationCells(obligation),
-    obligation.settled_at && createTime(obligation.settled_at),
-    obligation.message ?? null,
-  ]);
+  const rows = page.outcomes.map((obligation) => {
+    const finding = obligation.entry === 'finding' ? obligation.finding : null;
+    const time = finding?.time ?? obligation.settled_at;
+    return [
+      ...createObligationCells(obligation),
+      time && createTime(time),
+      finding ? 'Later finding' : (obligation.message ?? null),
+    ];
+  });
   const table = createPagedTable(
     [...OBLIGATION_HEADINGS, 'Settled', 'Message'],
     rows,
@@ -124,7 +128,11 @@ async function renderAttentionPanels(failurePageToken) {
   return [
     createPanel(
       'Unknown outcomes',
-      createElement('p', 'muted', 'The provider observed each of these at most once. Check there, then resolve it.'),
+      createElement(
+        'p',
+        'muted',
+        'The provider observed each of these at most once. Check there, then resolve or dismiss it.',
+      ),
       ...unknown,
     ),
     createPanel(
@@ -188,7 +196,7 @@ function createObligationCells(obligation) {
     createLink(createName(obligation.stream), 'stream', { name: obligation.stream }),
     obligation.provider,
     createName(obligation.target),
-    createStateBadge(obligation),
+    createObligationState(obligation),
   ];
 }
 

@@ -38,7 +38,7 @@ export async function renderObligation(parameters) {
       createElement(
         'div',
         'row',
-        createStateBadge(obligation),
+        createObligationState(obligation),
         obligation.waiting_detail,
         createElement('div', 'row end', ...createObligationActions(obligation)),
       ),
@@ -46,6 +46,20 @@ export async function renderObligation(parameters) {
     ),
     createPanel('History', createElement('ol', 'story', ...steps)),
   ];
+}
+
+/**
+ * Shows a later finding first, and then the recorded outcome.
+ * @param {Obligation} obligation
+ */
+export function createObligationState(obligation) {
+  const { finding, outcome, reason, cause } = obligation;
+  if (!finding) {
+    return createStateBadge(obligation);
+  }
+  const source = finding.operator === undefined ? 'proved by the provider' : `found by ${finding.operator}`;
+  const detail = ` ${source}; recorded as ${formatName(reason ?? cause ?? outcome ?? '')}`;
+  return createElement('span', '', createStateBadge(finding), createElement('span', 'muted small', detail));
 }
 
 /** @param {Outcome & {in_doubt?: boolean}} state */

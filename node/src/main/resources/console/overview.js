@@ -48,7 +48,11 @@ function createTiles(cluster, { providers, complete }) {
   const tiles = {
     'Nodes ready': createFraction(cluster.nodes.map((node) => node.ready)),
     'Partitions available': createFraction(cluster.partitions.map((partition) => partition.available)),
-    Workers: createElement('span', cluster.workers.length > 0 ? '' : 'bad', formatPartialCount(cluster.workers.length, cluster.workers_complete !== false)),
+    Workers: createElement(
+      'span',
+      cluster.workers.length > 0 ? '' : 'bad',
+      formatPartialCount(cluster.workers.length, cluster.workers_complete !== false),
+    ),
     'Hosts behind': formatTotal(cluster.behind_host_count),
     'Open obligations': createLink(formatTotal(sumField('open_count')), 'obligations'),
     'Needs attention': createLink(attention, 'attention'),
@@ -170,9 +174,14 @@ function createConditions(provider) {
       'outdated settings': provider.outdated_settings_count,
       unanswered: provider.unanswered_count,
       'failing cleanups': provider.failing_cleanup_count,
-    }).map(([label, count]) => Boolean(count) && createBadge(`${label}: ${formatPartialCount(count, provider.complete)}`, 'bad')),
-    Boolean(provider.in_doubt_count) && createBadge(`in doubt: ${formatPartialCount(provider.in_doubt_count, provider.complete)}`, 'warning'),
-    provider.retry_after_ms !== null && provider.retry_after_ms > 0 &&
+    }).map(
+      ([label, count]) =>
+        Boolean(count) && createBadge(`${label}: ${formatPartialCount(count, provider.complete)}`, 'bad'),
+    ),
+    Boolean(provider.in_doubt_count) &&
+      createBadge(`in doubt: ${formatPartialCount(provider.in_doubt_count, provider.complete)}`, 'warning'),
+    provider.retry_after_ms !== null &&
+      provider.retry_after_ms > 0 &&
       createBadge(`Retry-After: ${formatCount(Math.ceil(provider.retry_after_ms / 1000))} s`, 'warning'),
     limit < 0.99 * (provider.limit.per_second ?? Infinity) &&
       createBadge(`throttled to ${formatCount(limit)}/s`, 'warning'),
@@ -227,7 +236,9 @@ function createProcessorPanel(cluster) {
     processor.id,
     String(processor.version),
     createBadge(processor.state, processor.state === 'active' ? 'good' : 'warning'),
-    processor.worker_count ? formatPartialCount(processor.worker_count, workersComplete) : createBadge(workersComplete ? 'no worker' : 'unknown', 'bad'),
+    processor.worker_count
+      ? formatPartialCount(processor.worker_count, workersComplete)
+      : createBadge(workersComplete ? 'no worker' : 'unknown', 'bad'),
     formatPartialCount(processor.lag_ms, cluster.complete, formatDurationMs),
   ]);
   return createPanel(

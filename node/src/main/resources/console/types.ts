@@ -102,7 +102,10 @@ export interface Obligation extends Outcome {
   evidence: { time: string; call: string; kind: string; attempt: number | null; message: string | null }[];
   notes: (Outcome & { time: string })[];
   decisions: { time: string; action: string; operator: string; comment: string | null }[];
+  finding?: (Outcome & { time: string }) | null;
   accepts_finding: boolean;
+  needs_attention?: boolean;
+  entry?: 'outcome' | 'finding';
   replaced_by_rerun: boolean;
 }
 

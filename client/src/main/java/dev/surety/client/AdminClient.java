@@ -73,6 +73,11 @@ public final class AdminClient {
     return decideObligation(id, "resolve", finding.fields.deepCopy().put("comment", comment));
   }
 
+  /** Takes an unknown outcome off the list of those that need an operator. It stays unknown. */
+  public ObligationStatus dismissObligation(String id, String comment) {
+    return decideObligation(id, "dismiss", Map.of("comment", comment));
+  }
+
   /**
    * Lets an obligation use its provider's current settings. Unless they reach the same account as
    * its earlier calls did, the effect can be repeated.

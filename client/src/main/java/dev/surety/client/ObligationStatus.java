@@ -53,6 +53,19 @@ public record ObligationStatus(JsonNode json) {
     return findText("reason").equals(Optional.of("outcome_unknown"));
   }
 
+  /**
+   * Returns fulfilled, expired or failed, if an operator or the provider has since resolved an
+   * unknown outcome or corrected an operator's. {@link #outcome} stays as it was recorded.
+   */
+  public Optional<String> finding() {
+    return Optional.ofNullable(json.at("/finding/outcome").textValue());
+  }
+
+  /** Whether the outcome feed repeats the obligation with this item, to report a finding. */
+  public boolean isFindingEntry() {
+    return findText("entry").equals(Optional.of("finding"));
+  }
+
   private Optional<String> findText(String field) {
     return Optional.ofNullable(json.path(field).textValue());
   }

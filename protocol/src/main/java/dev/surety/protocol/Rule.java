@@ -58,6 +58,10 @@ public enum Rule {
 
   /** An operator may deny an effect that the last lookup found absent. */
   CONFIRMED_ABSENCE(2),
+  /** Only a dismissal, and no second outcome_unknown, takes an unknown outcome off the list. */
+  DISMISSALS(3),
+  /** A note identifies its obligation, says what it changes, and enters the outcome feed. */
+  REPORTED_FINDINGS(3),
   /** A resubmit and a finding consider every copy of an obligation. */
   RESUBMIT_CHAINS(2),
 

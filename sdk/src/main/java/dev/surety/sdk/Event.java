@@ -56,6 +56,14 @@ public interface Event {
         : Optional.empty();
   }
 
+  /**
+   * Returns the finding if the type is {@link Finding#EVENT_TYPE}, unless the event only confirms
+   * what was already known.
+   */
+  default Optional<Finding> finding() {
+    return type().equals(Finding.EVENT_TYPE) ? RuntimeEvents.parseFinding(data()) : Optional.empty();
+  }
+
   /** Returns the timer if the type is {@link Timer#EVENT_TYPE}. */
   default Optional<Timer> timer() {
     return type().equals(Timer.EVENT_TYPE)

@@ -1,5 +1,6 @@
 package dev.surety.sdk;
 
+import java.util.Optional;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import java.time.Instant;
@@ -39,6 +40,19 @@ final class RuntimeEvents {
           throw new IllegalArgumentException(
               "outcome: expected fulfilled, expired or failed, actual \"" + outcome + "\"");
     };
+  }
+
+  static Optional<Finding> parseFinding(JsonNode data) {
+    String kind = data.path("kind").asText();
+    if (!kind.equals("resolution") && !kind.equals("correction")) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Finding(
+            parseOutcome(data),
+            kind.equals("correction"),
+            Optional.ofNullable(data.path("operator").textValue()),
+            Optional.ofNullable(data.path("resubmitted_as").textValue())));
   }
 
   static Timer parseTimer(JsonNode data) {

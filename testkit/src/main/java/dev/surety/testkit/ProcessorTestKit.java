@@ -1,5 +1,11 @@
 package dev.surety.testkit;
 
+import dev.surety.sdk.SettledObligation;
+import dev.surety.sdk.Finding;
+import dev.surety.protocol.ResolveDoubt;
+import dev.surety.protocol.ObligationId;
+import dev.surety.protocol.OutcomeKind;
+import dev.surety.protocol.Cause;
 import com.google.protobuf.ByteString;
 import dev.surety.core.metadata.MetadataRules;
 import dev.surety.core.metadata.RegistrationPolicy;
@@ -249,6 +255,34 @@ public final class ProcessorTestKit {
     return getEvents(stream).stream().flatMap(event -> event.outcome().stream()).toList();
   }
 
+  /** Returns the findings of a stream, in the order in which they were recorded. */
+  public List<Finding> getFindings(String stream) {
+    return getEvents(stream).stream().flatMap(event -> event.finding().stream()).toList();
+  }
+
+  /** Reports, as an operator would, that an obligation with an unknown outcome took effect. */
+  public void resolveAsFulfilled(SettledObligation obligation, Object result) {
+    resolveOutcome(
+        obligation,
+        dev.surety.protocol.Outcome.newBuilder()
+            .setKind(OutcomeKind.OUTCOME_KIND_FULFILLED)
+            .setResultJson(ByteString.copyFrom(Json.encode("result", result))));
+  }
+
+  /** Reports, as an operator would, that it never took effect and never will. */
+  public void resolveAsExpired(SettledObligation obligation) {
+    resolveOutcome(
+        obligation,
+        dev.surety.protocol.Outcome.newBuilder().setKind(OutcomeKind.OUTCOME_KIND_EXPIRED).setCause(Cause.CAUSE_CANCELLED));
+  }
+
+  /** Reports, as an operator would, that the provider declined it. */
+  public void resolveAsDeclined(SettledObligation obligation) {
+    resolveOutcome(
+        obligation,
+        dev.surety.protocol.Outcome.newBuilder().setKind(OutcomeKind.OUTCOME_KIND_FAILED).setCause(Cause.CAUSE_DECLINED));
+  }
+
   /** Returns the events that processors are retrying or are parked at. */
   public List<ProcessorFailure> getFailures() {
     List<ProcessorFailure> failures = new ArrayList<>();
@@ -281,6 +315,13 @@ public final class ProcessorTestKit {
     node.sendRequest(
         createRequest(failure.stream())
             .setOperator(OperatorRequest.newBuilder().setOperator("test").setSkip(event)));
+  }
+
+  private void resolveOutcome(SettledObligation obligation, dev.surety.protocol.Outcome.Builder finding) {
+    ObligationId id = ObligationId.parse(obligation.id());
+    var resolve = ResolveDoubt.newBuilder().setOffset(id.offset()).setOutcome(finding);
+    node.sendRequest(createRequest(id.stream()).setOperator(OperatorRequest.newBuilder().setOperator("test").setResolve(resolve)));
+    checkFailures();
   }
 
   private void registerProcessors(List<ProcessorDefinition> definitions) {

@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
 /** Lists and explains obligations, and records an operator's decisions. */
 @Command(
     name = "obligations",
-    description = "List, explain, cancel, resolve, repin or resubmit obligations.")
+    description = "List, explain, cancel, resolve, dismiss, repin or resubmit obligations.")
 public final class ObligationsCommand {
   /** The obligation that a decision is about, and the reason for the record. */
   static final class Decision {
@@ -174,6 +174,17 @@ public final class ObligationsCommand {
   }
 
   @Command(
+      name = "dismiss",
+      description = "Take an unknown outcome off the list without a finding. It stays unknown.")
+  void dismissObligation(@Mixin Connection connection, @Mixin Decision decision)
+      throws IOException {
+    connection.runCommand(
+        (client, output) ->
+            printObligation(
+                output, client.getAdmin().dismissObligation(decision.id, decision.comment)));
+  }
+
+  @Command(
       name = "repin",
       description =
           "Confirm that the provider's current settings reach the same account as an obligation's earlier calls.")
@@ -236,12 +247,21 @@ public final class ObligationsCommand {
     if (!obligation.hasNonNull("outcome")) {
       return obligation.path("in_doubt").asBoolean() ? "in_doubt" : "open";
     }
+    return obligation.hasNonNull("finding")
+        ? formatOutcome(obligation.get("finding")) + ", recorded as " + formatOutcome(obligation)
+        : formatOutcome(obligation);
+  }
+
+  private static String formatOutcome(JsonNode obligation) {
     String late = obligation.path("late").asBoolean() ? "late" : "";
     String detail = obligation.path("reason").asText(obligation.path("cause").asText(late));
     return obligation.path("outcome").asText() + (detail.isEmpty() ? "" : " (" + detail + ")");
   }
 
   private static String formatResult(JsonNode obligation) {
+    if (obligation.hasNonNull("finding")) {
+      return formatResult(obligation.get("finding"));
+    }
     if (obligation.has("abridged_result")) {
       return obligation.get("abridged_result") + " (abridged)";
     }

@@ -28,7 +28,12 @@ public final class OutcomesCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
   private static final List<Output.Column<JsonNode>> COLUMNS =
       List.of(
-          createColumn("SETTLED", "settled_at"),
+          new Output.Column<>(
+              "SETTLED",
+              row ->
+                  row.at(new ObligationStatus(row).isFindingEntry() ? "/finding/time" : "/settled_at")
+                      .asText()),
+          new Output.Column<>("ENTRY", row -> row.path("entry").asText("outcome")),
           createColumn("ID", "obligation_id"),
           createColumn("STREAM", "stream"),
           createColumn("PROVIDER", "provider"),

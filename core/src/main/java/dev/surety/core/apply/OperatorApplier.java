@@ -53,7 +53,8 @@ final class OperatorApplier {
       case REPIN_OFFSET -> repinObligation(request.getRepinOffset());
       case RETRY -> releaseParkedEvent(request.getRetry(), false);
       case SKIP -> releaseParkedEvent(request.getSkip(), true);
-      case DISMISS_OFFSET, ACTION_NOT_SET ->
+      case DISMISS_OFFSET -> dismissObligation(request.getDismissOffset());
+      case ACTION_NOT_SET ->
           createRejection(ErrorCode.ERROR_CODE_INVALID, "action: is required");
     };
   }
@@ -91,6 +92,12 @@ final class OperatorApplier {
           || !OutcomeResolutions.acceptsFinding(stream.state, stream.keys, offset)) {
         return rejectUnlessObligation(offset, "The obligation has no doubt left to resolve");
       }
+      if (outcome.getCause() == Cause.CAUSE_OUTCOME_UNKNOWN
+          && stream.state.isApplying(Rule.DISMISSALS)) {
+        return rejectAsConflict(
+            "outcome_unknown is no finding for a settled obligation. Record what happened, or"
+                + " dismiss the obligation to take it off the list");
+      }
       if (!stream.state.isApplyingUnversionedEntry()
           && OutcomeResolutions.isDisproved(stream, getRecorded(offset), outcome)) {
         return rejectAsConflict(
@@ -115,6 +122,19 @@ final class OperatorApplier {
       appendAction(createAction("resolve").setObligationOffset(offset));
       ObligationWriter.settleObligation(stream, offset, obligation, outcome);
     }
+    return new CommandResult.Applied(List.of(offset));
+  }
+
+  private CommandResult dismissObligation(long offset) {
+    if (!stream.state.isApplying(Rule.DISMISSALS)) {
+      return rejectAsConflict("A dismissal needs feature version 3. Finish upgrading the nodes");
+    }
+    if (!OutcomeResolutions.requiresManualResolution(stream.state, stream.keys, offset)) {
+      return rejectUnlessObligation(offset, "The obligation is not listed under outcome_unknown");
+    }
+    appendAction(createAction("dismiss").setObligationOffset(offset));
+    OutcomeResolutions.finishManualResolution(
+        stream, offset, getRecorded(offset).getRequest().getProvider());
     return new CommandResult.Applied(List.of(offset));
   }
 

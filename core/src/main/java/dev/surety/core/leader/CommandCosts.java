@@ -46,6 +46,7 @@ public final class CommandCosts {
       case CANCEL_OFFSET -> request.getCancelOffset();
       case RESUBMIT_OFFSET -> request.getResubmitOffset();
       case REPIN_OFFSET -> request.getRepinOffset();
+      case DISMISS_OFFSET -> request.getDismissOffset();
       case RESOLVE -> request.getResolve().getOffset();
       default -> -1;
     };

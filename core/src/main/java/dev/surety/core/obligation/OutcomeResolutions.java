@@ -1,5 +1,6 @@
 package dev.surety.core.obligation;
 
+import dev.surety.protocol.NoteKind;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.EvidenceRules;
 import dev.surety.core.effect.ForgottenAttempts;
@@ -38,7 +39,7 @@ public final class OutcomeResolutions {
   /** Whether a settled obligation's outcome is disproved, or nothing is known about its effect. */
   public static boolean acceptsFinding(PartitionState state, StreamKeys keys, long offset) {
     var stream = new StreamWriter(state, keys.getStream(), StateObserver.NONE, 0);
-    return requiresManualResolution(stream, offset)
+    return requiresManualResolution(stream.state, stream.keys, offset)
         || (!state.isApplyingUnversionedEntry()
             && listFindings(stream, state.getRecord(keys, offset).getObligationRecorded()).stream()
                 .allMatch(finding -> finding.getCause() == Cause.CAUSE_OUTCOME_UNKNOWN));
@@ -62,7 +63,7 @@ public final class OutcomeResolutions {
       return CommandResult.STALE;
     }
     if (!stream.state.isApplyingUnversionedEntry()
-        && !requiresManualResolution(stream, offset)
+        && !requiresManualResolution(stream.state, stream.keys, offset)
         && listFindings(stream, recorded).stream()
             .anyMatch(finding -> contradictsProof(finding, proof))) {
       requireManualResolution(stream, offset, recorded.getRequest().getProvider());
@@ -72,9 +73,25 @@ public final class OutcomeResolutions {
   }
 
   /** Whether the outcome is unknown or disproved, and no operator has dealt with it since. */
-  static boolean requiresManualResolution(StreamWriter stream, long offset) {
-    Key key = stream.keys.createKey(Table.UNKNOWN_OUTCOMES, offset);
-    return stream.store.get(key, OffsetValue.parser()) != null;
+  public static boolean requiresManualResolution(PartitionState state, StreamKeys keys, long offset) {
+    return state.store.get(keys.createKey(Table.UNKNOWN_OUTCOMES, offset), OffsetValue.parser()) != null;
+  }
+
+  /** Returns the last of {@code notes} that resolved or corrected what was known. */
+  public static @Nullable StreamRecord findEffectiveNote(Outcome recorded, List<StreamRecord> notes) {
+    StreamRecord effective = null;
+    Outcome known = recorded;
+    boolean isProven = isProof(recorded);
+    for (StreamRecord note : notes) {
+      Outcome finding = note.getObligationNote().getFinding();
+      // Unversioned entries accepted an operator's finding against a proof.
+      if (classifyNote(known, finding) != NoteKind.NOTE_KIND_CONFIRMATION && (isProof(finding) || !isProven)) {
+        effective = note;
+        known = finding;
+      }
+      isProven |= isProof(finding);
+    }
+    return effective;
   }
 
   static void requireManualResolution(StreamWriter stream, long offset, String provider) {
@@ -85,7 +102,7 @@ public final class OutcomeResolutions {
   }
 
   public static void finishManualResolution(StreamWriter stream, long offset, String provider) {
-    if (requiresManualResolution(stream, offset)) {
+    if (requiresManualResolution(stream.state, stream.keys, offset)) {
       stream.store.delete(stream.keys.createKey(Table.UNKNOWN_OUTCOMES, offset));
       ProviderCounts.Builder counts = stream.state.editCounts(provider);
       counts.setOutcomeUnknownCount(counts.getOutcomeUnknownCount() - 1);
@@ -130,16 +147,54 @@ public final class OutcomeResolutions {
 
   /** Appends what was learned about a settled obligation. Its outcome stays as it is. */
   public static void appendNote(StreamWriter stream, long offset, Outcome finding) {
+    StreamRecord.Builder record = stream.state.getRecord(stream.keys, offset).toBuilder();
     ObligationNote.Builder note =
         ObligationNote.newBuilder().setObligationOffset(offset).setFinding(finding);
-    long noteOffset = stream.appendRecord(stream.createRecord().setObligationNote(note).build());
-    StreamRecord.Builder record = stream.state.getRecord(stream.keys, offset).toBuilder();
+    long noteOffset =
+        stream.state.isApplying(Rule.REPORTED_FINDINGS)
+            ? reportFinding(stream, record.build(), note)
+            : stream.appendRecord(stream.createRecord().setObligationNote(note).build());
     record.getObligationRecordedBuilder().addNoteOffsets(noteOffset);
     stream.replaceRecord(offset, record);
     if (stream.state.isApplying(Rule.RESUBMIT_CHAINS)
         && isKnownToBeFulfilled(stream, record.getObligationRecorded())) {
       withdrawOpenCopy(stream, offset);
     }
+  }
+
+  /** Completes and appends {@code note}, adds it to the outcome feed, and returns its offset. */
+  private static long reportFinding(StreamWriter stream, StreamRecord obligation, ObligationNote.Builder note) {
+    ObligationRecorded recorded = obligation.getObligationRecorded();
+    ObligationSettled settled = getSettled(stream, recorded);
+    StreamRecord previous = findEffectiveNote(settled.getOutcome(), listNotes(stream, recorded));
+    Outcome known = previous == null ? settled.getOutcome() : previous.getObligationNote().getFinding();
+    note.setKind(classifyNote(known, note.getFinding()))
+        .setIdempotencyKey(settled.getIdempotencyKey())
+        .setProcessorId(settled.getProcessorId())
+        .setProvider(settled.getProvider())
+        .setTarget(settled.getTarget())
+        .setTag(settled.getTag())
+        .setRecordedRecoveryCount(stream.state.getConfiguration().getRecoveryCount());
+    if (recorded.hasResubmittedAsOffset()) {
+      note.setResubmittedAsOffset(recorded.getResubmittedAsOffset());
+    }
+    if (note.getKind() != NoteKind.NOTE_KIND_CONFIRMATION) {
+      List<Cause> earlierCauses = listFindings(stream, recorded).stream().map(Outcome::getCause).distinct().toList();
+      stream.state.getOutcomeLog().appendFinding(
+          stream.keys.getStream(), settled.toBuilder().setOutcome(note.getFinding()).build(), earlierCauses, stream.nowMs);
+    }
+    // A lost history may have followed up the same obligation, so the note descends from it.
+    return stream.appendRecord(stream.createRecord(obligation.getRecoveryCount()).setObligationNote(note).build());
+  }
+
+  private static NoteKind classifyNote(Outcome known, Outcome finding) {
+    if (finding.getCause() == Cause.CAUSE_OUTCOME_UNKNOWN) {
+      return NoteKind.NOTE_KIND_CONFIRMATION;
+    }
+    if (known.getCause() == Cause.CAUSE_OUTCOME_UNKNOWN) {
+      return NoteKind.NOTE_KIND_RESOLUTION;
+    }
+    return isFulfilled(known) == isFulfilled(finding) ? NoteKind.NOTE_KIND_CONFIRMATION : NoteKind.NOTE_KIND_CORRECTION;
   }
 
   /** The last resubmitted copy of an obligation that took effect would duplicate it. */
@@ -187,18 +242,23 @@ public final class OutcomeResolutions {
   /** Returns the latest finding that rests on the provider's evidence. */
   private static @Nullable Outcome findProof(StreamWriter stream, ObligationRecorded recorded) {
     return listFindings(stream, recorded).reversed().stream()
-        .filter(finding -> finding.getOperator().isEmpty())
-        .filter(finding -> finding.getCause() != Cause.CAUSE_OUTCOME_UNKNOWN)
+        .filter(OutcomeResolutions::isProof)
         .findFirst()
         .orElse(null);
   }
 
   private static List<Outcome> listFindings(StreamWriter stream, ObligationRecorded recorded) {
     List<Outcome> findings = new ArrayList<>(List.of(getSettled(stream, recorded).getOutcome()));
-    for (long offset : recorded.getNoteOffsetsList()) {
-      findings.add(stream.state.getRecord(stream.keys, offset).getObligationNote().getFinding());
-    }
+    listNotes(stream, recorded).forEach(note -> findings.add(note.getObligationNote().getFinding()));
     return findings;
+  }
+
+  private static List<StreamRecord> listNotes(StreamWriter stream, ObligationRecorded recorded) {
+    return recorded.getNoteOffsetsList().stream().map(offset -> stream.state.getRecord(stream.keys, offset)).toList();
+  }
+
+  private static boolean isProof(Outcome finding) {
+    return finding.getOperator().isEmpty() && finding.getCause() != Cause.CAUSE_OUTCOME_UNKNOWN;
   }
 
   public static ObligationSettled getSettled(StreamWriter stream, ObligationRecorded recorded) {

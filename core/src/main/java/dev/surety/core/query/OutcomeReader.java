@@ -1,5 +1,9 @@
 package dev.surety.core.query;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Collections;
+import dev.surety.protocol.Cause;
+import dev.surety.protocol.FindingEntry;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.state.OutcomeLog;
 import dev.surety.core.state.StreamKeys;
@@ -57,13 +61,14 @@ final class OutcomeReader {
         && page.getObligationsCount() < limit
         && byteCount < Responses.MAX_PAGE_BYTES) {
       int index = (int) (position % OutcomeLog.CHUNK_SIZE);
-      if (matchesFilter(request, chunk, index)) {
+      FindingEntry finding = findFinding(chunk, index);
+      if (matchesFilter(request, chunk, index) && matchesCause(request, chunk.getCauses(index), finding)) {
         ObligationView view =
             obligations
                 .getObligation(
                     new StreamKeys(chunk.getStreams(index)), chunk.getObligationOffsets(index))
                 .getObligation();
-        page.addObligations(view);
+        page.addObligations(finding == null ? view : view.toBuilder().setFindingEntry(true).build());
         byteCount += view.getSerializedSize();
       }
       if (++position % OutcomeLog.CHUNK_SIZE == 0) {
@@ -88,7 +93,7 @@ final class OutcomeReader {
                     counts.getFulfilledCount() + counts.getExpiredCount() + counts.getFailedCount())
             .sum();
     return hasRange
-        && settledCount > log.getOutcomeCount()
+        && settledCount > log.getOutcomeCount() - log.getFindingCount()
         && request.getSinceMs() < getUpgradeBoundMs()
         && (log.getOutcomeCount() == 0 || request.getSinceMs() < log.getChunk(0).getBaseTimeMs());
   }
@@ -106,10 +111,24 @@ final class OutcomeReader {
     long timeMs = chunk.getBaseTimeMs() + chunk.getTimeDeltasMs(index);
     return timeMs >= request.getSinceMs()
         && timeMs < request.getUntilMs()
-        && request.getCausesValueList().contains(chunk.getCausesValue(index))
         && matchesName(request.getProvider(), chunk.getNames(chunk.getProviderIndexes(index)))
         && matchesName(request.getProcessorId(), chunk.getNames(chunk.getProcessorIndexes(index)))
         && chunk.getStreams(index).startsWith(request.getStreamPrefix());
+  }
+
+  /** A finding also goes to the readers who got the outcome that it supersedes. */
+  private static boolean matchesCause(ReadOutcomesRequest request, Cause cause, @Nullable FindingEntry finding) {
+    return request.getCausesList().contains(cause)
+        || (finding != null && !Collections.disjoint(request.getCausesList(), finding.getEarlierCausesList()));
+  }
+
+  private static @Nullable FindingEntry findFinding(OutcomeChunkOrBuilder chunk, int index) {
+    for (int position = 0; position < chunk.getFindingsCount(); position++) {
+      if (chunk.getFindings(position).getIndex() == index) {
+        return chunk.getFindings(position);
+      }
+    }
+    return null;
   }
 
   private static boolean matchesName(String expected, String actual) {

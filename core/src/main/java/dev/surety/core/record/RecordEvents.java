@@ -1,5 +1,7 @@
 package dev.surety.core.record;
 
+import dev.surety.protocol.ObligationNote;
+import dev.surety.protocol.NoteKind;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
@@ -106,7 +108,8 @@ public final class RecordEvents {
       case OBLIGATION_RECORDED -> "recorded-" + record.getObligationRecorded().getIdempotencyKey();
       case OBLIGATION_SETTLED -> "settled-" + record.getObligationSettled().getIdempotencyKey();
       case TIMER_FIRED -> "timer-" + record.getTimerFired().getEventId();
-      case OBLIGATION_NOTE, PROCESSOR_PARKED, OPERATOR_ACTION, BODY_NOT_SET ->
+      case OBLIGATION_NOTE -> new ObligationId(stream, offset) + "." + (record.getObligationNote().hasRecordedRecoveryCount() ? record.getObligationNote().getRecordedRecoveryCount() : record.getRecoveryCount());
+      case PROCESSOR_PARKED, OPERATOR_ACTION, BODY_NOT_SET ->
           new ObligationId(stream, offset) + "." + record.getRecoveryCount();
     };
   }
@@ -117,10 +120,7 @@ public final class RecordEvents {
       case OBLIGATION_RECORDED ->
           writeRecorded(json, stream, offset, record.getObligationRecorded());
       case OBLIGATION_SETTLED -> writeSettled(json, stream, record.getObligationSettled());
-      case OBLIGATION_NOTE -> {
-        writeId(json, "obligation_id", stream, record.getObligationNote().getObligationOffset());
-        writeOutcome(json, record.getObligationNote().getFinding());
-      }
+      case OBLIGATION_NOTE -> writeNote(json, stream, record.getObligationNote());
       case TIMER_FIRED -> writeTimer(json, record.getTimerFired());
       case PROCESSOR_PARKED -> {
         json.writeStringField("processor", record.getProcessorParked().getProcessorId());
@@ -181,6 +181,23 @@ public final class RecordEvents {
     json.writeStringField("provider", settled.getProvider());
     json.writeStringField("target", settled.getTarget());
     writeUnlessEmpty(json, "tag", settled.getTag());
+  }
+
+  private static void writeNote(JsonGenerator json, String stream, ObligationNote note) throws IOException {
+    writeId(json, "obligation_id", stream, note.getObligationOffset());
+    writeOutcome(json, note.getFinding());
+    if (note.getKind() == NoteKind.NOTE_KIND_UNSPECIFIED) {
+      return;
+    }
+    json.writeStringField("kind", WireNames.getName(note.getKind()));
+    json.writeStringField("idempotency_key", note.getIdempotencyKey());
+    json.writeStringField("processor", note.getProcessorId());
+    json.writeStringField("provider", note.getProvider());
+    json.writeStringField("target", note.getTarget());
+    writeUnlessEmpty(json, "tag", note.getTag());
+    if (note.hasResubmittedAsOffset()) {
+      writeId(json, "resubmitted_as", stream, note.getResubmittedAsOffset());
+    }
   }
 
   /** Writes the fields of {@code outcome} into the current object. */

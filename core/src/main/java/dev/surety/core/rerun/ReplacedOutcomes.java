@@ -1,5 +1,7 @@
 package dev.surety.core.rerun;
 
+import dev.surety.core.obligation.OutcomeResolutions;
+import dev.surety.protocol.NoteKind;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.StreamWriter;
@@ -23,6 +25,9 @@ public final class ReplacedOutcomes {
    * feature version 2, a rerun stored that only in the mark of the obligation's source event.
    */
   public static boolean isReplaced(PartitionState state, StreamKeys keys, StreamRecord record) {
+    if (isDenyingNote(record)) {
+      return isReplaced(state, keys, state.getRecord(keys, getSettledOffset(state, keys, record)));
+    }
     ObligationSettled settled = record.getObligationSettled();
     if (settled.getReplaced()
         || !record.hasObligationSettled()
@@ -38,12 +43,18 @@ public final class ReplacedOutcomes {
   }
 
   static boolean isOutcomeOf(String processorId, StreamRecord record) {
-    return record.hasObligationSettled()
-        && record.getObligationSettled().getProcessorId().equals(processorId);
+    return isDenyingNote(record)
+        ? record.getObligationNote().getProcessorId().equals(processorId)
+        : record.hasObligationSettled() && record.getObligationSettled().getProcessorId().equals(processorId);
   }
 
   /** Marks {@code source} if it is an outcome that a rerun could replace, and has consequences. */
   public static void recordFollowUp(StreamWriter stream, StreamRecord source, EventOutput output) {
+    long settledOffset = output.getSourceOffset();
+    if (isDenyingNote(source)) {
+      settledOffset = getSettledOffset(stream.state, stream.keys, source);
+      source = stream.state.getRecord(stream.keys, settledOffset);
+    }
     if (source.hasObligationSettled()
         && source.getObligationSettled().getOutcome().getKind()
             != OutcomeKind.OUTCOME_KIND_FULFILLED
@@ -53,7 +64,7 @@ public final class ReplacedOutcomes {
             || output.getTimerChangesList().stream().anyMatch(timer -> timer.hasDueAtMs()))) {
       StreamRecord.Builder record = source.toBuilder();
       record.getObligationSettledBuilder().setFollowedUp(true);
-      stream.replaceRecord(output.getSourceOffset(), record);
+      stream.replaceRecord(settledOffset, record);
     }
   }
 
@@ -71,5 +82,15 @@ public final class ReplacedOutcomes {
       }
       offset = recorded.getResubmittedAsOffset();
     }
+  }
+
+  /** A finding that denies the effect invites the same retry as a failed outcome. */
+  private static boolean isDenyingNote(StreamRecord record) {
+    return record.getObligationNote().getKind() != NoteKind.NOTE_KIND_UNSPECIFIED
+        && OutcomeResolutions.deniesEffect(record.getObligationNote().getFinding());
+  }
+
+  private static long getSettledOffset(PartitionState state, StreamKeys keys, StreamRecord note) {
+    return state.getRecord(keys, note.getObligationNote().getObligationOffset()).getObligationRecorded().getSettledOffset();
   }
 }

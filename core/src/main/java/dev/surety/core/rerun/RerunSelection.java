@@ -81,7 +81,7 @@ public final class RerunSelection {
 
   private long getSourceOffset(StreamRecord outcome) {
     return state
-        .getRecord(keys, outcome.getObligationSettled().getObligationOffset())
+        .getRecord(keys, outcome.hasObligationNote() ? outcome.getObligationNote().getObligationOffset() : outcome.getObligationSettled().getObligationOffset())
         .getObligationRecorded()
         .getSourceOffset();
   }

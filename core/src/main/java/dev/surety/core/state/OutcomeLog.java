@@ -1,5 +1,8 @@
 package dev.surety.core.state;
 
+import java.util.List;
+import dev.surety.protocol.Cause;
+import dev.surety.protocol.FindingEntry;
 import dev.surety.core.store.BufferedStore;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.ObligationSettled;
@@ -8,7 +11,7 @@ import dev.surety.protocol.OutcomeChunkOrBuilder;
 import java.util.Objects;
 
 /**
- * The order in which a partition's obligations settled. Outcomes are stored in chunks of a fixed
+ * The order in which a partition's obligations settled, or got a finding. Outcomes are stored in chunks of a fixed
  * count, so that none has a key of its own and the keys do not depend on when a replica flushes.
  */
 public final class OutcomeLog {
@@ -24,6 +27,11 @@ public final class OutcomeLog {
 
   public long getOutcomeCount() {
     return lastChunk.getNumber() * CHUNK_SIZE + lastChunk.getStreamsCount();
+  }
+
+  /** Returns how many of the entries report a finding. */
+  public long getFindingCount() {
+    return lastChunk.getTotalFindingCount();
   }
 
   public OutcomeChunkOrBuilder getChunk(long number) {
@@ -73,8 +81,17 @@ public final class OutcomeLog {
           OutcomeChunk.newBuilder()
               .setNumber(lastChunk.getNumber() + 1)
               .setMaxTimeMs(maxTimeMs)
+              .setTotalFindingCount(getFindingCount())
               .setMaxTimeRegressionMs(lastChunk.getMaxTimeRegressionMs());
     }
+  }
+
+  /** {@code finding} has the finding as its outcome. */
+  public void appendFinding(String stream, ObligationSettled finding, List<Cause> earlierCauses, long timeMs) {
+    lastChunk
+        .addFindings(FindingEntry.newBuilder().setIndex(lastChunk.getStreamsCount()).addAllEarlierCauses(earlierCauses))
+        .setTotalFindingCount(getFindingCount() + 1);
+    appendOutcome(stream, finding, timeMs);
   }
 
   void writeLastChunk() {

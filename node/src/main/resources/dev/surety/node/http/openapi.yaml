@@ -256,6 +256,9 @@ components:
         message: {type: string}
         operator: {type: string}
         notes: {type: array, items: {$ref: "#/components/schemas/Note"}}
+        finding: {oneOf: [{$ref: "#/components/schemas/Note"}, {type: "null"}], description: The last note that resolved an unknown outcome or corrected an operator}
+        needs_attention: {type: boolean, description: It is listed under outcome_unknown}
+        entry: {enum: [outcome, finding], description: Only in the outcome feed. A finding repeats the obligation}
         accepts_finding: {type: boolean, description: It is settled and resolving it adds a note}
         replaced_by_rerun: {type: boolean, description: A rerun of its event has replaced it and it cannot be resubmitted}
         decisions:
@@ -706,6 +709,9 @@ paths:
   /v1/obligations/{obligation}/cancel:
     parameters: *obligation
     post: {operationId: cancelObligation, summary: Withdraw an obligation. 409 if that is too late, x-scope: admin, requestBody: &comment {$ref: "#/components/requestBodies/Comment"}, responses: *obligationResponses}
+  /v1/obligations/{obligation}/dismiss:
+    parameters: *obligation
+    post: {operationId: dismissObligation, summary: Take an unknown outcome off the list without a finding, x-scope: admin, requestBody: *comment, responses: *obligationResponses}
   /v1/obligations/{obligation}/repin:
     parameters: *obligation
     post: {operationId: repinObligation, summary: Let a pinned obligation use its provider's current settings, x-scope: admin, requestBody: *comment, responses: *obligationResponses}
@@ -716,7 +722,7 @@ paths:
     parameters: *obligation
     post:
       operationId: resolveDoubt
-      summary: Settle an obligation in doubt, or add a note to an unknown outcome
+      summary: Settle an obligation in doubt, or record a finding for an unknown outcome
       x-scope: admin
       requestBody:
         required: true
@@ -729,7 +735,7 @@ paths:
                 outcome: {enum: [fulfilled, expired, failed]}
                 result: {description: For fulfilled}
                 cause: {enum: [cancelled, deadline, superseded], default: cancelled, description: For expired}
-                reason: {enum: [declined, invalid, outcome_unknown], description: Required for failed}
+                reason: {enum: [declined, invalid, outcome_unknown], description: "Required for failed. outcome_unknown only while the obligation is open"}
                 comment: {type: string, maxLength: 4096}
       responses: *obligationResponses
   /v1/providers:

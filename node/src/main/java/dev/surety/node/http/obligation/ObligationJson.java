@@ -49,17 +49,22 @@ final class ObligationJson {
     } else {
       json.writeNullField("outcome");
     }
+    Json.writeObject(json, "finding", view.hasFinding(), view.getFinding(), ObligationJson::writeNote);
+    json.writeBooleanField("needs_attention", view.getNeedsAttention());
     json.writeBooleanField("accepts_finding", view.getAcceptsFinding());
     json.writeBooleanField("replaced_by_rerun", view.getReplacedByRerun());
     Json.writeObjects(json, "decisions", view.getDecisionsList(), ObligationJson::writeDecision);
-    Json.writeObjects(
-        json,
-        "notes",
-        view.getNotesList(),
-        (output, note) -> {
-          Json.writeTime(output, "time", note.getTimeMs());
-          RecordEvents.writeOutcome(output, note.getObligationNote().getFinding());
-        });
+    Json.writeObjects(json, "notes", view.getNotesList(), ObligationJson::writeNote);
+  }
+
+  static void writeFeedEntry(JsonGenerator json, ObligationView view) throws IOException {
+    json.writeStringField("entry", view.getFindingEntry() ? "finding" : "outcome");
+    writeObligation(json, view);
+  }
+
+  private static void writeNote(JsonGenerator json, StreamRecord note) throws IOException {
+    Json.writeTime(json, "time", note.getTimeMs());
+    RecordEvents.writeOutcome(json, note.getObligationNote().getFinding());
   }
 
   private static void writeRequest(JsonGenerator json, ObligationView view) throws IOException {

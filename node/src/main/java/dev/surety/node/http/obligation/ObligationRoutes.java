@@ -95,6 +95,7 @@ public final class ObligationRoutes {
         Route.get(PATH, Access.READ, this::getObligation),
         Route.post(PATH + "/cancel", Access.ADMIN, this::cancelObligation),
         Route.post(PATH + "/resolve", Access.ADMIN, this::resolveDoubt),
+        Route.post(PATH + "/dismiss", Access.ADMIN, this::dismissObligation),
         Route.post(PATH + "/repin", Access.ADMIN, this::repinObligation),
         Route.post(PATH + "/resubmit", Access.ADMIN, this::resubmitObligation));
   }
@@ -144,6 +145,15 @@ public final class ObligationRoutes {
         fields ->
             runAction(
                 exchange, createAction(exchange, fields).setResubmitOffset(getOffset(exchange))));
+  }
+
+  private void dismissObligation(Exchange exchange) {
+    RequestFields.readFields(
+        exchange,
+        List.of("comment"),
+        fields ->
+            runAction(
+                exchange, createAction(exchange, fields).setDismissOffset(getOffset(exchange))));
   }
 
   private void repinObligation(Exchange exchange) {

@@ -123,7 +123,7 @@ final class OutcomeFeed {
       exchange.sendPage(
           byteCount + 1024L * items.size(),
           json -> {
-            Json.writeObjects(json, "outcomes", items, ObligationJson::writeObligation);
+            Json.writeObjects(json, "outcomes", items, ObligationJson::writeFeedEntry);
             json.writeStringField("cursor", token.encodeToken(listingKey));
             json.writeBooleanField("caught_up", caughtUp);
           });
