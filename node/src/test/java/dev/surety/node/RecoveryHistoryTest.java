@@ -1,5 +1,6 @@
 package dev.surety.node;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -219,7 +220,6 @@ class RecoveryHistoryTest {
   }
 
   @Test
-  @ExpectedToFail("Last-Event-ID has only an offset, which a restore gives to another record")
   void plainEventStreamGetsAConflictIfTheStreamHasGrownBack() throws Exception {
     cluster.startNodes("a");
     cluster.stopAll();
@@ -250,6 +250,33 @@ class RecoveryHistoryTest {
       response.body().close();
       assertThat(response.statusCode()).isEqualTo(409);
     }
+  }
+
+  @Test
+  void tailIdResumesOnlyAfterTheRecordThatItIdentifies() throws Exception {
+    cluster.startNodes("a");
+    cluster.appendEvents("a", 12);
+    String keptId = resumeTail("-1");
+    cluster.stopAll();
+    cluster.runScript("cp -a a copy");
+    Runnable forgetLaterEvents = cluster.markAcknowledgedEvents();
+    cluster.startNodes("a");
+    cluster.appendEvents("a", 24);
+    String lostId = resumeTail(keptId);
+    assertThat(lostId).matches("1-[0-9a-f]{16}").isEqualTo(resumeTail("0"));
+    cluster.stopAll();
+    cluster.runScript("rm -r a && mv copy a");
+    forgetLaterEvents.run();
+    cluster.startNodes("a");
+    cluster.appendEvents("a", 36);
+
+    assertThat(resumeTail(lostId)).isEqualTo("status 409");
+    String newId = resumeTail(keptId);
+    assertThat(newId).startsWith("1-").isNotEqualTo(lostId);
+    assertThat(resumeTail(newId)).startsWith("2-");
+    assertThat(resumeTail("-1")).isEqualTo(keptId);
+    assertThat(List.of("x", "-2", "0-", "0-abc", keptId + "0"))
+        .allSatisfy(id -> assertThat(resumeTail(id)).isEqualTo("status 400"));
   }
 
   @Test
@@ -616,6 +643,26 @@ class RecoveryHistoryTest {
     String cursor = readOutcomes(query).body().replaceAll("(?s).*\"cursor\":\"([^\"]+)\".*", "$1");
     String clusterId = getMetadata("a").getConfiguration().getClusterId();
     return query + "&cursor=" + FeedCursors.editCursor(clusterId, cursor, edit);
+  }
+
+  /** Returns the id of the event after {@code lastEventId}, or the status of a refusal. */
+  private String resumeTail(String lastEventId) throws Exception {
+    URI uri =
+        URI.create("http://127.0.0.1:" + cluster.apiPorts.get("a") + "/v1/streams/stream-0/events");
+    HttpRequest request =
+        HttpRequest.newBuilder(uri)
+            .header("authorization", "Bearer test-token")
+            .header("accept", "text/event-stream")
+            .header("last-event-id", lastEventId)
+            .build();
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      var response = client.send(request, HttpResponse.BodyHandlers.ofLines());
+      try (Stream<String> lines = response.body()) {
+        return response.statusCode() == 200
+            ? lines.filter(line -> line.startsWith("id: ")).findFirst().orElseThrow().substring(4)
+            : "status " + response.statusCode();
+      }
+    }
   }
 
   private HttpResponse<String> readOutcomes(String query) throws Exception {

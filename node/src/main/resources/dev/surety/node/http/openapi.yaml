@@ -499,7 +499,7 @@ paths:
       parameters:
         - {name: from, in: query, description: A negative offset counts from the end, schema: {type: integer, default: 0}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
-        - {name: Last-Event-ID, in: header, description: A live tail resumes after this offset. 409 if the stream has no such record, schema: {type: integer}}
+        - {name: Last-Event-ID, in: header, description: "A live tail resumes after the event with this id. 409 if the stream no longer has that record, and for a bare offset after a restore or forced recovery", schema: {type: string}}
       responses:
         "200":
           description: Records
@@ -512,7 +512,7 @@ paths:
                   records: {type: array, items: {$ref: "#/components/schemas/Record"}}
                   next_offset: {type: integer}
                   end_offset: {type: integer, description: The stream's length}
-            text/event-stream: {schema: {type: string, description: Each event's id is the offset and its data is a Record}}
+            text/event-stream: {schema: {type: string, description: Each event's id is OFFSET-HASH and its data is a Record}}
         default: *problem
   /v1/streams/{stream}:
     parameters: [*stream]

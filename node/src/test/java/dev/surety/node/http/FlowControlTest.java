@@ -35,10 +35,10 @@ class FlowControlTest extends NodeTestBase {
     try (Socket tail =
         api.openSocket("GET /v1/streams/tail/events?from=0", ACCEPT, "last-event-id: 0")) {
       assertThat(ApiCaller.readUntil(tail, "}\n\n"))
-          .contains("id: 1\ndata: {\"offset\":1,")
+          .containsPattern("id: 1-[0-9a-f]{16}\ndata: \\{\"offset\":1,")
           .doesNotContain("id: 0");
       api.append("tail", createEvent("c", "2")).json();
-      assertThat(ApiCaller.readUntil(tail, "}\n\n")).contains("id: 2\ndata: {\"offset\":2,");
+      assertThat(ApiCaller.readUntil(tail, "}\n\n")).containsPattern("id: 2-[0-9a-f]{16}\ndata: \\{\"offset\":2,");
     }
   }
 
@@ -70,8 +70,8 @@ class FlowControlTest extends NodeTestBase {
       ApiCaller.readUntil(tail, ": connected");
       api.append("large", "[" + createEvent("a", "0") + "," + createEvent("b", data) + "]").json();
 
-      assertThat(ApiCaller.readUntil(tail, "}\n\n")).contains("id: 0\n");
-      assertThat(ApiCaller.readUntil(tail, "}\n\n")).contains("id: 1\n", data);
+      assertThat(ApiCaller.readUntil(tail, "}\n\n")).contains("id: 0-");
+      assertThat(ApiCaller.readUntil(tail, "}\n\n")).contains("id: 1-", data);
       assertThat(waitingReadBytes.get()).isLessThan(1000);
     }
   }
@@ -105,7 +105,7 @@ class FlowControlTest extends NodeTestBase {
         api.append("outage", createEvent("e" + index, "1")).json();
         assertThat(ApiCaller.readUntil(tail, "}\n\n"))
             .containsOnlyOnce("id: ")
-            .contains("id: " + index + "\n");
+            .contains("id: " + index + "-");
       }
     }
   }
@@ -149,10 +149,10 @@ class FlowControlTest extends NodeTestBase {
       try (Socket large = connect(server).openSocket("GET /v1/streams/refused/events", ACCEPT);
           Socket small = connect(server).openSocket("GET /v1/streams/small/events", ACCEPT)) {
         api.append("small", createEvent("a", "0")).json();
-        assertThat(ApiCaller.readUntil(small, "}\n\n")).contains("id: 0\n");
+        assertThat(ApiCaller.readUntil(small, "}\n\n")).contains("id: 0-");
 
         slow.close();
-        assertThat(ApiCaller.readUntil(large, "}\n\n")).contains("id: 0\n");
+        assertThat(ApiCaller.readUntil(large, "}\n\n")).contains("id: 0-");
       }
     }
   }

@@ -173,25 +173,13 @@ public final class EventRoutes {
   }
 
   private void startTail(Exchange exchange, long fromOffset, int limit) {
-    String lastEventId = exchange.getRequest().headers().get("last-event-id");
-    boolean resumes = lastEventId != null && !lastEventId.isEmpty();
-    long startOffset =
-        resumes ? Exchange.parseLong("last-event-id", lastEventId, -1, MAX_OFFSET) + 1 : fromOffset;
-    // An empty read fixes a negative offset, and lets an outage be answered with a status.
-    PartitionRequest request =
-        PartitionRequest.newBuilder()
-            .setStream(exchange.getStream())
-            .setRead(ReadRequest.newBuilder().setFromOffset(startOffset))
-            .build();
+    String header = exchange.getRequest().headers().get(TailId.HEADER);
+    TailId lastId = header == null || header.isEmpty() ? null : TailId.parseId(header);
     exchange.whenComplete(
-        api.runRequest(request),
-        response -> {
-          long endOffset = response.getRead().getEndOffset();
-          if (resumes && startOffset > endOffset) {
-            throw new ApiException(
-                409,
-                "last-event-id: expected an offset below %d, actual %s. The stream may have been restored from a backup"
-                    .formatted(endOffset, lastEventId));
+        TailStart.locateOffset(api, exchange.getStream(), lastId == null ? fromOffset : lastId.offset() + 1),
+        start -> {
+          if (lastId != null) {
+            start.requirePreviousRecord(lastId, api.getMetadata().getConfiguration());
           }
           tailShares.reserveAmount(exchange.getPrincipal(), 1);
           if (!tailPermits.tryAcquire()) {
@@ -201,7 +189,7 @@ public final class EventRoutes {
           }
           exchange.whenClosed(tailPermits::release);
           exchange.whenClosed(() -> tailShares.releaseAmount(exchange.getPrincipal(), 1));
-          new LiveTail(api, exchange, limit).startStreaming(response.getRead());
+          new LiveTail(api, exchange, limit).startStreaming(start);
         });
   }
 }

@@ -53,7 +53,7 @@ final class LiveTail {
   private final String stream;
   private final RecordWriter writer;
   private final int pageSize;
-  private final int recoveryCount;
+  private int recoveryCount;
   private long nextOffset;
   private long endOffset;
   private long lastPageNs = System.nanoTime();
@@ -70,21 +70,24 @@ final class LiveTail {
     this.api = api;
     this.exchange = exchange;
     this.pageSize = pageSize;
-    recoveryCount = getRecoveryCount(api);
     connection = exchange.getConnection();
     lastWrite = connection.getChannel().newSucceededFuture();
     stream = exchange.getStream();
     writer = new RecordWriter(stream);
   }
 
-  void startStreaming(ReadResponse position) {
-    nextOffset = position.getFirstOffset();
-    endOffset = position.getEndOffset();
+  void startStreaming(TailStart start) {
+    nextOffset = start.firstOffset();
+    endOffset = start.endOffset();
+    recoveryCount = start.recoveryCount();
     exchange.startSession();
     exchange
         .addHeader("cache-control", "no-store")
         .addHeader("x-accel-buffering", "no")
         .addHeader("surety-first-offset", Long.toString(nextOffset));
+    if (start.previousId() != null) {
+      exchange.addHeader("surety-last-event-id", formatId(start.previousId()));
+    }
     connection.startStream(MEDIA_TYPE);
     continueAfter(writeLines(Json.renderContent(json -> json.writeRaw(": connected\n\n"))));
     sendLineIfSilent();
@@ -133,7 +136,7 @@ final class LiveTail {
       return;
     }
     if (getRecoveryCount(api) != recoveryCount) {
-      // The offsets may have been used again, which the client checks when it reconnects.
+      // The offsets may have been used again, which is checked when the client reconnects.
       endStream();
       return;
     }
@@ -215,11 +218,16 @@ final class LiveTail {
           }
           for (int index = 0; index < page.getRecordsCount(); index++) {
             long offset = page.getFirstOffset() + index;
-            json.writeRaw("id: " + offset + "\ndata: ");
+            TailId id = TailId.createId(stream, offset, page.getRecords(index));
+            json.writeRaw("id: " + formatId(id) + "\ndata: ");
             writer.writeRecord(json, offset, page.getRecords(index));
             json.writeRaw("\n\n");
           }
         });
+  }
+
+  private String formatId(TailId id) {
+    return TailStart.usesHashes(api.getMetadata().getConfiguration()) ? id.toString() : Long.toString(id.offset());
   }
 
   private void retryLater() {

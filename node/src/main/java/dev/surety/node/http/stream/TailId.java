@@ -1,0 +1,55 @@
+package dev.surety.node.http.stream;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.surety.core.record.RecordEvents;
+import dev.surety.node.http.event.Refusals;
+import dev.surety.protocol.StreamRecord;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The id of a live tail's event, OFFSET-HASH. A recovery can give an offset to another record, so
+ * the hash covers the record's commit time, source and id. Clients store ids: it can never change.
+ *
+ * @param hash 16 hexadecimal digits, or empty for a bare offset
+ */
+record TailId(long offset, String hash) {
+  static final String HEADER = "last-event-id";
+
+  private static final Pattern FORMAT = Pattern.compile("(\\d{1,18})(?:-([0-9a-f]{16}))?");
+
+  static TailId parseId(String text) {
+    if (text.equals("-1")) {
+      return new TailId(-1, "");
+    }
+    Matcher matcher = FORMAT.matcher(text);
+    if (!matcher.matches()) {
+      throw Refusals.createUnexpected(HEADER, "the id of an event, as OFFSET-HASH", text);
+    }
+    return new TailId(Long.parseLong(matcher.group(1)), matcher.group(2) == null ? "" : matcher.group(2));
+  }
+
+  static TailId createId(String stream, long offset, StreamRecord record) {
+    byte[] source = RecordEvents.getSource(record).getBytes(UTF_8);
+    MessageDigest digest;
+    try {
+      digest = MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("Every Java platform has SHA-256", e);
+    }
+    digest.update(ByteBuffer.allocate(Long.BYTES + Integer.BYTES).putLong(record.getTimeMs()).putInt(source.length).array());
+    digest.update(source);
+    digest.update(RecordEvents.getId(stream, offset, record).getBytes(UTF_8));
+    return new TailId(offset, HexFormat.of().formatHex(digest.digest(), 0, Long.BYTES));
+  }
+
+  @Override
+  public String toString() {
+    return hash.isEmpty() ? Long.toString(offset) : offset + "-" + hash;
+  }
+}
