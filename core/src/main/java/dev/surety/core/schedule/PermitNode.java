@@ -129,7 +129,7 @@ public final class PermitNode {
             : BreakerState.CLOSED,
         List.copyOf(totals.getMisconfiguredAccountsList()),
         totals.getFailingTargetCount(),
-        Math.ceilDiv(totals.getRetryAfterUs(), 1000));
+        Math.ceilDiv(totals.getRetryAfterUs(), 1000), provider.totals != null);
   }
 
   private ProviderTotals createLocalTotals(Scope provider) {

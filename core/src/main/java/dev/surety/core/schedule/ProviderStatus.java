@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param misconfiguredAccounts accounts that get probes only; "" is the default account
  * @param failingTargetCount targets that get probes only, while the breaker may be closed
  * @param retryAfterMs what remains of the longest Retry-After in any scope
+ * @param clusterWide false while the node has no totals from the issuer, and reports only its own
  */
 public record ProviderStatus(
     String provider,
@@ -24,7 +25,8 @@ public record ProviderStatus(
     BreakerState breakerState,
     List<String> misconfiguredAccounts,
     long failingTargetCount,
-    long retryAfterMs) {
+    long retryAfterMs,
+    boolean clusterWide) {
   /** The state of the provider's circuit breaker. */
   public enum BreakerState {
     CLOSED,

@@ -307,28 +307,28 @@ components:
             abort: {type: boolean}
             request_lifetime_ms: {type: [integer, "null"]}
             enforces_deadline: {type: boolean}
-        open_count: {type: integer}
-        in_doubt_count: {type: integer}
-        refused_count: {type: integer}
-        outdated_settings_count: {type: integer}
-        unanswered_count: {type: integer, description: Obligations whose last call got no answer or a server error}
-        failing_cleanup_count: {type: integer}
-        oldest_open_age_ms: {type: integer, description: As of the last pass over the open obligations}
-        complete: {type: boolean, description: The counts include every partition}
-        retry_after_ms: {type: integer, description: What remains of the longest Retry-After of the provider or one of its accounts or targets}
-        in_flight_count: {type: integer}
-        waiting_lane_count: {type: integer}
-        outcome_unknown_count: {type: integer, description: Neither resolved nor resubmitted}
-        fulfilled_count: {type: integer}
-        expired_count: {type: integer}
-        missed_deadline_count: {type: integer, description: Expired by their TTL}
-        failed_count: {type: integer}
-        attempt_count: {type: integer}
-        calls_per_second: {type: number}
+        open_count: {type: [integer, "null"]}
+        in_doubt_count: {type: [integer, "null"]}
+        refused_count: {type: [integer, "null"]}
+        outdated_settings_count: {type: [integer, "null"]}
+        unanswered_count: {type: [integer, "null"], description: Obligations whose last call got no answer or a server error}
+        failing_cleanup_count: {type: [integer, "null"]}
+        oldest_open_age_ms: {type: [integer, "null"], description: As of the last pass over the open obligations}
+        complete: {type: boolean, description: "The counts include every partition. Otherwise each is a lower bound, or null if nothing is known"}
+        retry_after_ms: {type: [integer, "null"], description: What remains of the longest Retry-After of the provider or one of its accounts or targets}
+        in_flight_count: {type: [integer, "null"]}
+        waiting_lane_count: {type: [integer, "null"]}
+        outcome_unknown_count: {type: [integer, "null"], description: "Not resolved, dismissed or resubmitted"}
+        fulfilled_count: {type: [integer, "null"]}
+        expired_count: {type: [integer, "null"]}
+        missed_deadline_count: {type: [integer, "null"], description: Expired by their TTL}
+        failed_count: {type: [integer, "null"]}
+        attempt_count: {type: [integer, "null"]}
+        calls_per_second: {type: [number, "null"]}
         effective_limit_per_second: {type: [number, "null"], description: Below the limit after throttled calls}
-        breaker_state: {enum: [closed, open]}
+        breaker_state: {enum: [closed, open, null]}
         misconfigured_accounts: {$ref: "#/components/schemas/Strings"}
-        failing_target_count: {type: integer, description: Targets that get only probes}
+        failing_target_count: {type: [integer, "null"], description: Targets that get only probes}
         drain_seconds: {type: [integer, "null"], description: open_count divided by calls_per_second}
     Node:
       type: object
@@ -346,16 +346,16 @@ components:
         sick_reason: {type: [string, "null"], description: Why the node should lead nothing}
         feature_version: {type: integer, description: The newest version that the node can apply}
         started_at: {$ref: "#/components/schemas/Time"}
-        replica_count: {type: integer}
-        leader_count: {type: integer}
-        stored_bytes: {type: integer}
+        replica_count: {type: integer, description: "For an unreachable node, the replicas that are placed on it"}
+        leader_count: {type: [integer, "null"]}
+        stored_bytes: {type: [integer, "null"]}
         clock_offset_ms: {type: [integer, "null"], description: How far its wall clock is ahead of the confirmed time.}
         clock_uncertainty_ms: {type: [integer, "null"], description: By how much the clocks disagree without a majority.}
-        clock_outlier: {type: boolean, description: A majority contradicts its wall clock by over a second.}
+        clock_outlier: {type: [boolean, "null"], description: A majority contradicts its wall clock by over a second.}
         disk_free_bytes: {type: [integer, "null"]}
-        disk_full: {type: boolean, description: The disk has too little space for appends}
+        disk_full: {type: [boolean, "null"], description: The disk has too little space for appends}
         scrubbed_at: {$ref: "#/components/schemas/Time"}
-        rebuild_count: {type: integer, description: Damaged replicas that this process discarded}
+        rebuild_count: {type: [integer, "null"], description: Damaged replicas that this process discarded}
     Cluster:
       type: object
       required: [cluster_id, nodes, partitions, workers, processors]
@@ -375,7 +375,7 @@ components:
               leader: {type: [string, "null"]}
               available: {type: boolean}
               recovered: {type: boolean, description: Its leader has read its indexes}
-              recovery_read_count: {type: integer}
+              recovery_read_count: {type: [integer, "null"]}
               moving_to: {$ref: "#/components/schemas/Strings"}
               replicas:
                 type: array
@@ -407,11 +407,12 @@ components:
               start_position: {enum: [earliest, latest]}
               event_types: {$ref: "#/components/schemas/Strings"}
               state: {enum: [active, paused, removed]}
-              worker_count: {type: integer}
-              lag_ms: {type: integer, description: The age of an unprocessed event in the streams that have waited longest}
-        behind_host_count: {type: integer}
-        parked_host_count: {type: integer}
-        complete: {type: boolean}
+              worker_count: {type: [integer, "null"]}
+              lag_ms: {type: [integer, "null"], description: The age of an unprocessed event in the streams that have waited longest}
+        behind_host_count: {type: [integer, "null"]}
+        parked_host_count: {type: [integer, "null"]}
+        complete: {type: boolean, description: "The host counts and lags include every partition. Otherwise each is a lower bound, or null if nothing is known"}
+        workers_complete: {type: boolean, description: "Every node has reported its workers. Otherwise workers and worker_count are lower bounds"}
     Scopes: {type: array, minItems: 1, items: {enum: [append, read, worker, admin]}}
     Token:
       type: object

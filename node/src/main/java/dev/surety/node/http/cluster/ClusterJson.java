@@ -48,11 +48,10 @@ record ClusterJson(
         "processors",
         metadata.getConfiguration().getProcessorsList(),
         (output, processor) -> writeProcessor(output, processor, workers));
-    json.writeNumberField(
-        "behind_host_count", statistics.sumPartitions(PartitionStatistics::getBehindHostCount));
-    json.writeNumberField(
-        "parked_host_count", statistics.sumPartitions(PartitionStatistics::getParkedHostCount));
+    Json.writeLowerBound(json, "behind_host_count", statistics.isComplete(), statistics.sumPartitions(PartitionStatistics::getBehindHostCount));
+    Json.writeLowerBound(json, "parked_host_count", statistics.isComplete(), statistics.sumPartitions(PartitionStatistics::getParkedHostCount));
     json.writeBooleanField("complete", statistics.isComplete());
+    json.writeBooleanField("workers_complete", isEveryNodeReachable());
   }
 
   static void writeMember(JsonGenerator json, Member member) throws IOException {
@@ -76,16 +75,14 @@ record ClusterJson(
     Json.writeNumber(json, "clock_offset_ms", status.getReachable(), status.getClockOffsetMs());
     Json.writeNumber(
         json, "clock_uncertainty_ms", status.getReachable(), status.getClockUncertaintyMs());
-    json.writeBooleanField("clock_outlier", status.getClockOutlier());
-    json.writeNumberField("replica_count", replicas.size());
-    json.writeNumberField(
-        "leader_count", replicas.stream().filter(ReplicaStatus::getLeading).count());
-    json.writeNumberField(
-        "stored_bytes", replicas.stream().mapToLong(ReplicaStatus::getStoredBytes).sum());
+    Json.writeFlag(json, "clock_outlier", status.getReachable(), status.getClockOutlier());
+    json.writeNumberField("replica_count", status.getReachable() ? replicas.size() : countPlacements(member.getId()));
+    Json.writeNumber(json, "leader_count", status.getReachable(), replicas.stream().filter(ReplicaStatus::getLeading).count());
+    Json.writeNumber(json, "stored_bytes", status.getReachable(), replicas.stream().mapToLong(ReplicaStatus::getStoredBytes).sum());
     Json.writeNumber(json, "disk_free_bytes", status.getReachable(), status.getDiskFreeBytes());
-    json.writeBooleanField("disk_full", status.getDiskFull());
+    Json.writeFlag(json, "disk_full", status.getReachable(), status.getDiskFull());
     Json.writeTime(json, "scrubbed_at", status.getScrubbedAtMs());
-    json.writeNumberField("rebuild_count", status.getRebuildCount());
+    Json.writeNumber(json, "rebuild_count", status.getReachable(), status.getRebuildCount());
   }
 
   private void writePartition(JsonGenerator json, int index) throws IOException {
@@ -96,7 +93,7 @@ record ClusterJson(
     json.writeStringField("leader", router.getLeaderId(index));
     json.writeBooleanField("available", statistics.partitions().containsKey(index));
     json.writeBooleanField("recovered", figures.getRecovered());
-    json.writeNumberField("recovery_read_count", figures.getRecoveryReadCount());
+    Json.writeNumber(json, "recovery_read_count", statistics.partitions().containsKey(index), figures.getRecoveryReadCount());
     Json.writeStrings(json, "moving_to", placement.getTargetIdsList());
     Json.writeObjects(
         json,
@@ -142,9 +139,8 @@ record ClusterJson(
     json.writeNumberField("state_version", processor.getStateVersion());
     json.writeStringField("start_position", WireNames.getName(processor.getStartPosition()));
     Json.writeStrings(json, "event_types", processor.getEventTypesList());
-    json.writeNumberField("lag_ms", statistics.getLagMs(processor.getId()));
-    json.writeNumberField(
-        "worker_count",
+    Json.writeLowerBound(json, "lag_ms", statistics.isComplete(), statistics.getLagMs(processor.getId()));
+    Json.writeLowerBound(json, "worker_count", isEveryNodeReachable(),
         workers.stream()
             .flatMap(worker -> worker.status().getProcessorsList().stream())
             .filter(hosted -> hosted.getId().equals(processor.getId()))
@@ -163,6 +159,14 @@ record ClusterJson(
       }
     }
     return List.copyOf(workers.values());
+  }
+
+  private boolean isEveryNodeReachable() {
+    return metadata.getMembersList().stream().allMatch(member -> getStatus(member.getId()).getReachable());
+  }
+
+  private long countPlacements(String nodeId) {
+    return metadata.getPartitionsList().stream().filter(placement -> placement.getReplicaIdsList().contains(nodeId)).count();
   }
 
   private NodeStatus getStatus(String nodeId) {

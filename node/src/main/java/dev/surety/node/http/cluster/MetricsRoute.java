@@ -1,5 +1,6 @@
 package dev.surety.node.http.cluster;
 
+import java.util.function.ToDoubleFunction;
 import dev.surety.core.obligation.EffectLatency;
 import dev.surety.core.schedule.ProviderStatus;
 import dev.surety.node.http.ApiContext;
@@ -185,15 +186,15 @@ public final class MetricsRoute {
     addGauge(
         "behind.hosts",
         "Pairs of stream and processor with unprocessed events",
-        () -> statistics.sumPartitions(PartitionStatistics::getBehindHostCount));
+        () -> omitUnknownZero(statistics.sumPartitions(PartitionStatistics::getBehindHostCount)));
     addGauge(
         "parked.hosts",
         "Pairs of stream and processor that are parked",
-        () -> statistics.sumPartitions(PartitionStatistics::getParkedHostCount));
+        () -> omitUnknownZero(statistics.sumPartitions(PartitionStatistics::getParkedHostCount)));
     addGauge(
         "undeclared.events",
         "Events that were passed over because only a replaced version declared their type",
-        () -> statistics.sumPartitions(PartitionStatistics::getUndeclaredEventCount));
+        () -> omitUnknownZero(statistics.sumPartitions(PartitionStatistics::getUndeclaredEventCount)));
     addGauge("http.request.bytes", "Bytes held for requests", api.requestBudget()::getUsed);
     addGauge("http.response.bytes", "Bytes held for responses", api.responseBudget()::getUsed);
   }
@@ -227,22 +228,22 @@ public final class MetricsRoute {
         "provider.breaker.open",
         "1 if only probes are sent",
         tags,
-        () -> scheduling.get().breakerState() == ProviderStatus.BreakerState.CLOSED ? 0 : 1);
+        () -> omitLocalZero(name, status -> status.breakerState() == ProviderStatus.BreakerState.CLOSED ? 0 : 1));
     addGauge(
         "provider.misconfigured.accounts",
         "Accounts whose credentials or URL the provider rejects",
         tags,
-        () -> scheduling.get().misconfiguredAccounts().size());
+        () -> omitLocalZero(name, status -> status.misconfiguredAccounts().size()));
     addGauge(
         "provider.failing.targets",
         "Targets that get only probes",
         tags,
-        () -> scheduling.get().failingTargetCount());
+        () -> omitLocalZero(name, ProviderStatus::failingTargetCount));
     addGauge(
         "provider.calls.per.second",
         "Calls started in the last second",
         tags,
-        () -> scheduling.get().grantedPerSecond());
+        () -> omitLocalZero(name, ProviderStatus::grantedPerSecond));
     addGauge(
         "provider.limit.per.second",
         "The rate limit in effect, or NaN if there is none",
@@ -256,17 +257,17 @@ public final class MetricsRoute {
         "processor.lag.seconds",
         "The age of an unprocessed event in the streams that have waited longest",
         tags,
-        () -> statistics.getLagMs(id) / 1e3);
+        () -> omitUnknownZero(statistics.getLagMs(id) / 1e3));
     addGauge(
         "processor.behind.streams",
         "Streams with unprocessed events",
         tags,
-        () -> statistics.listProcessorFigures(id, ProcessorStatistics::getBehindHostCount).sum());
+        () -> omitUnknownZero(statistics.listProcessorFigures(id, ProcessorStatistics::getBehindHostCount).sum()));
     addGauge(
         "processor.parked.streams",
         "Streams in which the processor is parked",
         tags,
-        () -> statistics.listProcessorFigures(id, ProcessorStatistics::getParkedHostCount).sum());
+        () -> omitUnknownZero(statistics.listProcessorFigures(id, ProcessorStatistics::getParkedHostCount).sum()));
     addGauge(
         "processor.workers",
         "Workers with the processor that are connected to this node and not draining",
@@ -306,6 +307,18 @@ public final class MetricsRoute {
               .build());
     }
     return histogram.build();
+  }
+
+  /** Returns NaN for a zero that lacks a partition, which has never answered this node. */
+  private double omitUnknownZero(double value) {
+    return value == 0 && !statistics.listMissingPartitions().isEmpty() ? Double.NaN : value;
+  }
+
+  /** Returns NaN for a zero that covers only this node. */
+  private double omitLocalZero(String provider, ToDoubleFunction<ProviderStatus> getFigure) {
+    ProviderStatus scheduling = ProviderJson.findStatus(provider, providerStatuses);
+    double value = getFigure.applyAsDouble(scheduling);
+    return value == 0 && !scheduling.clusterWide() ? Double.NaN : value;
   }
 
   private long countReplicas(Predicate<ReplicaStatus> condition) {

@@ -38,27 +38,35 @@ public final class ProviderJson {
   static void writeActivity(
       JsonGenerator json, String name, ClusterStatistics statistics, List<ProviderStatus> statuses)
       throws IOException {
+    boolean complete = statistics.isComplete();
     for (ProviderFigure figure : ProviderFigure.values()) {
-      json.writeNumberField(figure.getName() + "_count", figure.sumFigure(statistics, name));
+      Json.writeLowerBound(json, figure.getName() + "_count", complete, figure.sumFigure(statistics, name));
     }
-    json.writeBooleanField("complete", statistics.isComplete());
-    json.writeNumberField("oldest_open_age_ms", statistics.getOldestOpenAgeMs(name));
+    json.writeBooleanField("complete", complete);
+    Json.writeLowerBound(json, "oldest_open_age_ms", complete, statistics.getOldestOpenAgeMs(name));
     ProviderStatus status = findStatus(name, statuses);
-    json.writeNumberField("calls_per_second", status.grantedPerSecond());
-    json.writeObjectField("effective_limit_per_second", status.effectiveLimitPerSecond());
-    json.writeStringField("breaker_state", status.breakerState().name().toLowerCase(Locale.ROOT));
-    Json.writeStrings(json, "misconfigured_accounts", status.misconfiguredAccounts());
-    json.writeNumberField("failing_target_count", status.failingTargetCount());
-    json.writeNumberField("retry_after_ms", status.retryAfterMs());
+    writeScheduling(json, status);
     long openCount = ProviderFigure.OPEN.sumFigure(statistics, name);
     Json.writeNumber(
         json,
         "drain_seconds",
-        openCount == 0 || status.grantedPerSecond() > 0,
+        complete && (openCount == 0 || (status.clusterWide() && status.grantedPerSecond() > 0)),
         (long) Math.ceil(openCount / Math.max(status.grantedPerSecond(), Double.MIN_NORMAL)));
   }
 
-  /** The scheduler has no status for a provider that was never called. */
+  private static void writeScheduling(JsonGenerator json, ProviderStatus status) throws IOException {
+    boolean known = status.clusterWide();
+    json.writeObjectField("calls_per_second", known ? status.grantedPerSecond() : null);
+    json.writeObjectField("effective_limit_per_second", status.effectiveLimitPerSecond());
+    json.writeStringField(
+        "breaker_state",
+        known || status.breakerState() == ProviderStatus.BreakerState.OPEN ? status.breakerState().name().toLowerCase(Locale.ROOT) : null);
+    Json.writeStrings(json, "misconfigured_accounts", status.misconfiguredAccounts());
+    Json.writeNumber(json, "failing_target_count", known, status.failingTargetCount());
+    Json.writeNumber(json, "retry_after_ms", known, status.retryAfterMs());
+  }
+
+  /** The scheduler has no status for a provider until it has applied the configuration. */
   public static ProviderStatus findStatus(String name, List<ProviderStatus> statuses) {
     return statuses.stream()
         .filter(status -> status.provider().equals(name))
@@ -66,7 +74,7 @@ public final class ProviderJson {
         .orElseGet(
             () ->
                 new ProviderStatus(
-                    name, 0, null, 0, 0, ProviderStatus.BreakerState.CLOSED, List.of(), 0, 0));
+                    name, 0, null, 0, 0, ProviderStatus.BreakerState.CLOSED, List.of(), 0, 0, false));
   }
 
   private static void writeLimit(JsonGenerator json, CallLimit limit) throws IOException {
