@@ -1080,7 +1080,11 @@ class Run:
                 name=name,
                 filters=filters,
                 caught_up=reply.get("caught_up"),
-                items=list(map(self.summarize_obligation, reply.get("outcomes", []))),
+                items=[
+                    self.summarize_obligation(item)
+                    for item in reply.get("outcomes", [])
+                    if item.get("entry") != "finding"
+                ],
             )
             cursor = reply.get("cursor", cursor)
             if reply.get("caught_up") and is_last_pass:
@@ -1103,7 +1107,7 @@ class Run:
                 "GET",
                 "/v1/outcomes?" + urllib.parse.urlencode({**filters, **({"cursor": page["cursor"]} if page else {})}),
             )
-            items += [item["obligation_id"] for item in page["outcomes"]]
+            items += [item["obligation_id"] for item in page["outcomes"] if item.get("entry") != "finding"]
         self.write_entry("feed_query", filters=filters, items=items)
 
     async def send_decision(self, action, obligation_id, body=None, **fields):

@@ -86,6 +86,20 @@ public final class Json {
     json.writeStringField(field, timeMs == 0 ? null : Instant.ofEpochMilli(timeMs).toString());
   }
 
+  /**
+   * Writes a figure that is a lower bound unless it is {@code complete}. A lower bound of zero says
+   * nothing, so it is written as null.
+   */
+  public static void writeLowerBound(JsonGenerator json, String field, boolean complete, long value)
+      throws IOException {
+    writeNumber(json, field, complete || value > 0, value);
+  }
+
+  public static void writeFlag(JsonGenerator json, String field, boolean present, boolean value)
+      throws IOException {
+    json.writeObjectField(field, present ? value : null);
+  }
+
   public static void writeNumber(JsonGenerator json, String field, boolean present, long value)
       throws IOException {
     if (present) {

@@ -53,8 +53,34 @@ class OperatorApiTest extends NodeTestBase {
     assertThat(api.getMetric("surety_provider_outcome_unknown{provider=\"ambiguous\"}"))
         .isEqualTo(1);
 
+    String query = "/v1/outcomes?prefix=doubt&reason=outcome_unknown";
+    String cursor = api.get(query).json().get("cursor").asText();
+    api.post(path, "{\"outcome\":\"failed\",\"reason\":\"outcome_unknown\"}").problem(409);
+    assertThat(listIds("state=outcome_unknown")).containsExactly(id);
+
     JsonNode noted = api.post(path, "{\"outcome\":\"fulfilled\",\"result\":{\"id\":1}}").json();
     assertThat(noted.at("/notes/0/result/id").asInt()).isEqualTo(1);
+    assertThat(listIds("state=outcome_unknown")).isEmpty();
+    JsonNode entries = api.get(query + "&cursor=" + cursor).json().get("outcomes");
+    assertThat(entries).hasSize(1);
+    assertThat(entries.at("/0/entry").asText()).isEqualTo("finding");
+    assertThat(entries.at("/0/reason").asText()).isEqualTo("outcome_unknown");
+    assertThat(entries.at("/0/finding/outcome").asText()).isEqualTo("fulfilled");
+    assertThat(api.get("/v1/streams/doubt/obligations?state=settled").json().at("/obligations/0/finding/result/id").asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void dismissesAnUnknownOutcome() throws Exception {
+    String id = node.recordObligation("dismissed", "ambiguous");
+    String path = "/v1/obligations/" + id;
+    waitForField(id, "waiting_reason", "in_doubt");
+    api.post(path + "/dismiss", "").problem(409);
+    api.post(path + "/resolve", "{\"outcome\":\"failed\",\"reason\":\"outcome_unknown\"}").json();
+
+    JsonNode dismissed = api.post(path + "/dismiss", "{\"comment\":\"a test charge\"}").json();
+
+    assertThat(dismissed.at("/decisions/1/action").asText()).isEqualTo("dismiss");
+    assertThat(dismissed.get("finding").isNull()).isTrue();
     assertThat(listIds("state=outcome_unknown")).isEmpty();
   }
 

@@ -1,5 +1,7 @@
 package dev.surety.node.http.stream;
 
+import dev.surety.node.http.ApiException;
+import dev.surety.node.http.ApiContext;
 import dev.surety.protocol.FeatureVersions;
 import java.util.Optional;
 import dev.surety.protocol.ClusterConfiguration;
