@@ -180,7 +180,7 @@ public final class Tail implements AutoCloseable {
                 : request.withQuery("from", nextOffset));
     // A negative offset is relative to the end, which moves before a reconnection.
     nextOffset = response.headers().firstValueAsLong("surety-first-offset").orElse(nextOffset);
-    lastEventId = response.headers().firstValue("surety-last-event-id").orElse(lastEventId);
+    lastEventId = response.headers().firstValue("surety-previous-event").orElse(lastEventId);
     var body = new MonitoredInputStream(response.url(), response.body());
     body.scheduleCheck();
     return new Connection(

@@ -1,24 +1,24 @@
 package dev.surety.core;
 
-import dev.surety.core.record.RecordEvents;
-import dev.surety.protocol.StreamRecord;
-import dev.surety.protocol.ReadOutcomesRequest;
-import dev.surety.protocol.RecordEvidence;
-import dev.surety.protocol.PartitionRequest;
-import dev.surety.protocol.Evidence;
-import dev.surety.protocol.NoteKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.core.record.RecordEvents;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.NoteKind;
 import dev.surety.protocol.ObligationView;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.Outcome;
 import dev.surety.protocol.OutcomeKind;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.ReadOutcomesRequest;
+import dev.surety.protocol.RecordEvidence;
 import dev.surety.protocol.ResolveDoubt;
+import dev.surety.protocol.StreamRecord;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -117,21 +117,36 @@ class LaterFindingTest extends EffectTestBase {
   void onlyADismissalTakesAnUnknownOutcomeOffTheListWithoutAFinding() {
     recordUnknownOutcome();
 
-    assertThat(fixture.operate("s", createFinding(OutcomeKind.OUTCOME_KIND_FAILED, Cause.CAUSE_OUTCOME_UNKNOWN)).getError().getMessage())
+    assertThat(
+            fixture
+                .operate(
+                    "s",
+                    createFinding(OutcomeKind.OUTCOME_KIND_FAILED, Cause.CAUSE_OUTCOME_UNKNOWN))
+                .getError()
+                .getMessage())
         .contains("dismiss");
     assertThat(getStatistics().getCounts().getOutcomeUnknownCount()).isOne();
     assertThat(fixture.getObligation("s", 1).getNeedsAttention()).isTrue();
 
-    ObligationView view = fixture.operate("s", OperatorRequest.newBuilder().setDismissOffset(1)).getObligation();
+    ObligationView view =
+        fixture.operate("s", OperatorRequest.newBuilder().setDismissOffset(1)).getObligation();
 
     assertThat(getStatistics().getCounts().getOutcomeUnknownCount()).isZero();
     assertThat(view.getNeedsAttention()).isFalse();
     assertThat(view.getNotesList()).isEmpty();
     assertThat(view.getDecisions(0).getOperatorAction().getAction()).isEqualTo("dismiss");
     assertThat(listFeedEntries(Cause.CAUSE_OUTCOME_UNKNOWN)).containsExactly("outcome");
-    assertThat(fixture.operate("s", OperatorRequest.newBuilder().setDismissOffset(1)).getError().getCode())
+    assertThat(
+            fixture
+                .operate("s", OperatorRequest.newBuilder().setDismissOffset(1))
+                .getError()
+                .getCode())
         .isEqualTo(ErrorCode.ERROR_CODE_CONFLICT);
-    assertThat(fixture.operate("s", OperatorRequest.newBuilder().setDismissOffset(0)).getError().getCode())
+    assertThat(
+            fixture
+                .operate("s", OperatorRequest.newBuilder().setDismissOffset(0))
+                .getError()
+                .getCode())
         .isEqualTo(ErrorCode.ERROR_CODE_NOT_FOUND);
   }
 
@@ -139,18 +154,26 @@ class LaterFindingTest extends EffectTestBase {
   void reportsEachChangeOnceToEveryReaderOfAnEarlierResult() {
     recordUnknownOutcome();
 
-    fixture.operate("s", createFinding(OutcomeKind.OUTCOME_KIND_EXPIRED, Cause.CAUSE_CANCELLED).setOperator("root"));
+    fixture.operate(
+        "s",
+        createFinding(OutcomeKind.OUTCOME_KIND_EXPIRED, Cause.CAUSE_CANCELLED).setOperator("root"));
     sendLateEvidence(EvidenceKind.EVIDENCE_KIND_APPLIED);
-    fixture.operate("s", createFinding(OutcomeKind.OUTCOME_KIND_FULFILLED, Cause.CAUSE_NONE).setOperator("root"));
+    fixture.operate(
+        "s",
+        createFinding(OutcomeKind.OUTCOME_KIND_FULFILLED, Cause.CAUSE_NONE).setOperator("root"));
     fixture.restart();
 
     ObligationView view = fixture.getObligation("s", 1);
     assertThat(getState("s")).isEqualTo(UNKNOWN);
     assertThat(view.getNotesList())
         .extracting(note -> note.getObligationNote().getKind())
-        .containsExactly(NoteKind.NOTE_KIND_RESOLUTION, NoteKind.NOTE_KIND_CORRECTION, NoteKind.NOTE_KIND_CONFIRMATION);
+        .containsExactly(
+            NoteKind.NOTE_KIND_RESOLUTION,
+            NoteKind.NOTE_KIND_CORRECTION,
+            NoteKind.NOTE_KIND_CONFIRMATION);
     assertThat(view.getFinding()).isEqualTo(view.getNotes(1));
-    assertThat(listFeedEntries(Cause.CAUSE_OUTCOME_UNKNOWN)).containsExactly("outcome", "finding", "finding");
+    assertThat(listFeedEntries(Cause.CAUSE_OUTCOME_UNKNOWN))
+        .containsExactly("outcome", "finding", "finding");
     assertThat(listFeedEntries(Cause.CAUSE_CANCELLED)).containsExactly("finding", "finding");
     assertThat(listFeedEntries(Cause.CAUSE_NONE)).containsExactly("finding");
     assertThat(listFeedEntries(Cause.CAUSE_DECLINED)).isEmpty();
@@ -159,9 +182,11 @@ class LaterFindingTest extends EffectTestBase {
   @Test
   void proofThatConfirmsAnOperatorIsNotReportedAgain() {
     recordUnknownOutcome();
-    fixture.operate("s", createFinding(OutcomeKind.OUTCOME_KIND_FAILED, Cause.CAUSE_DECLINED).setOperator("root"));
+    fixture.operate(
+        "s",
+        createFinding(OutcomeKind.OUTCOME_KIND_FAILED, Cause.CAUSE_DECLINED).setOperator("root"));
 
-    sendLateEvidence(EvidenceKind.EVIDENCE_KIND_DECLINED);
+    sendLateEvidence(EvidenceKind.EVIDENCE_KIND_ABORTED);
 
     assertThat(fixture.getObligation("s", 1).getNotesList())
         .extracting(note -> note.getObligationNote().getKind())
@@ -174,7 +199,9 @@ class LaterFindingTest extends EffectTestBase {
     recordUnknownOutcome();
     fixture.configure(next -> next.setRecoveryCount(1));
 
-    fixture.operate("s", createFinding(OutcomeKind.OUTCOME_KIND_FULFILLED, Cause.CAUSE_NONE).setOperator("root"));
+    fixture.operate(
+        "s",
+        createFinding(OutcomeKind.OUTCOME_KIND_FULFILLED, Cause.CAUSE_NONE).setOperator("root"));
 
     StreamRecord note = fixture.getObligation("s", 1).getFinding();
     assertThat(note.getRecoveryCount()).isZero();
@@ -182,7 +209,10 @@ class LaterFindingTest extends EffectTestBase {
   }
 
   private void recordUnknownOutcome() {
-    startPartition(Contract.getDefaultInstance(), EvidenceKind.EVIDENCE_KIND_UNKNOWN, EvidenceKind.EVIDENCE_KIND_UNKNOWN);
+    startPartition(
+        Contract.getDefaultInstance(),
+        EvidenceKind.EVIDENCE_KIND_UNKNOWN,
+        EvidenceKind.EVIDENCE_KIND_UNKNOWN);
     recordObligation("s");
     advanceSeconds(300);
     assertThat(getState("s")).isEqualTo(UNKNOWN);
@@ -190,12 +220,20 @@ class LaterFindingTest extends EffectTestBase {
 
   private void sendLateEvidence(EvidenceKind kind) {
     var evidence = Evidence.newBuilder().setKind(kind).setAttemptNumber(1);
-    fixture.send(PartitionRequest.newBuilder().setStream("s").setLateEvidence(RecordEvidence.newBuilder().setOffset(1).setEvidence(evidence)));
+    fixture.send(
+        PartitionRequest.newBuilder()
+            .setStream("s")
+            .setLateEvidence(RecordEvidence.newBuilder().setOffset(1).setEvidence(evidence)));
   }
 
   private List<String> listFeedEntries(Cause cause) {
-    var request = ReadOutcomesRequest.newBuilder().setLimit(10).setUntilMs(Long.MAX_VALUE).addCauses(cause);
-    return fixture.send(PartitionRequest.newBuilder().setReadOutcomes(request)).getOutcomes().getObligationsList().stream()
+    var request =
+        ReadOutcomesRequest.newBuilder().setLimit(10).setUntilMs(Long.MAX_VALUE).addCauses(cause);
+    return fixture
+        .send(PartitionRequest.newBuilder().setReadOutcomes(request))
+        .getOutcomes()
+        .getObligationsList()
+        .stream()
         .map(view -> view.getFindingEntry() ? "finding" : "outcome")
         .toList();
   }

@@ -61,7 +61,9 @@ public interface Event {
    * what was already known.
    */
   default Optional<Finding> finding() {
-    return type().equals(Finding.EVENT_TYPE) ? RuntimeEvents.parseFinding(data()) : Optional.empty();
+    return type().equals(Finding.EVENT_TYPE)
+        ? RuntimeEvents.parseFinding(data())
+        : Optional.empty();
   }
 
   /** Returns the timer if the type is {@link Timer#EVENT_TYPE}. */

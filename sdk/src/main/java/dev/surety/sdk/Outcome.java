@@ -54,7 +54,10 @@ public sealed interface Outcome {
   record Failed(SettledObligation obligation, FailureReason reason, String message)
       implements Outcome {}
 
-  /** The effect took place at most once. Neither repeat it nor compensate: escalate to a person, whose answer arrives as a {@link Finding}. */
+  /**
+   * The effect took place at most once. Neither repeat it nor compensate: escalate to a person,
+   * whose answer arrives as a {@link Finding}.
+   */
   record Unknown(SettledObligation obligation, String message) implements Outcome {}
 
   /** Why an obligation expired. */

@@ -1,10 +1,10 @@
 package dev.surety.sdk;
 
-import java.util.Optional;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import java.time.Instant;
 import java.util.Locale;
+import java.util.Optional;
 
 /** Parses the data of the runtime's own events. */
 final class RuntimeEvents {

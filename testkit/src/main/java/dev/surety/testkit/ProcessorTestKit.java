@@ -1,16 +1,11 @@
 package dev.surety.testkit;
 
-import dev.surety.sdk.SettledObligation;
-import dev.surety.sdk.Finding;
-import dev.surety.protocol.ResolveDoubt;
-import dev.surety.protocol.ObligationId;
-import dev.surety.protocol.OutcomeKind;
-import dev.surety.protocol.Cause;
 import com.google.protobuf.ByteString;
 import dev.surety.core.metadata.MetadataRules;
 import dev.surety.core.metadata.RegistrationPolicy;
 import dev.surety.core.record.RecordEvents;
 import dev.surety.protocol.AppendRequest;
+import dev.surety.protocol.Cause;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.DeliveredEvent;
@@ -22,17 +17,22 @@ import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.ListFailuresRequest;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.MetadataResponse;
+import dev.surety.protocol.ObligationId;
 import dev.surety.protocol.OperatorRequest;
+import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.ParkedEvent;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ReadRequest;
 import dev.surety.protocol.ReadResponse;
+import dev.surety.protocol.ResolveDoubt;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.sdk.Event;
+import dev.surety.sdk.Finding;
 import dev.surety.sdk.Json;
 import dev.surety.sdk.Outcome;
 import dev.surety.sdk.Processor;
+import dev.surety.sdk.SettledObligation;
 import dev.surety.sdk.StateKey;
 import dev.surety.sdk.connector.Contract;
 import dev.surety.worker.host.HostEvent;
@@ -273,14 +273,18 @@ public final class ProcessorTestKit {
   public void resolveAsExpired(SettledObligation obligation) {
     resolveOutcome(
         obligation,
-        dev.surety.protocol.Outcome.newBuilder().setKind(OutcomeKind.OUTCOME_KIND_EXPIRED).setCause(Cause.CAUSE_CANCELLED));
+        dev.surety.protocol.Outcome.newBuilder()
+            .setKind(OutcomeKind.OUTCOME_KIND_EXPIRED)
+            .setCause(Cause.CAUSE_CANCELLED));
   }
 
   /** Reports, as an operator would, that the provider declined it. */
   public void resolveAsDeclined(SettledObligation obligation) {
     resolveOutcome(
         obligation,
-        dev.surety.protocol.Outcome.newBuilder().setKind(OutcomeKind.OUTCOME_KIND_FAILED).setCause(Cause.CAUSE_DECLINED));
+        dev.surety.protocol.Outcome.newBuilder()
+            .setKind(OutcomeKind.OUTCOME_KIND_FAILED)
+            .setCause(Cause.CAUSE_DECLINED));
   }
 
   /** Returns the events that processors are retrying or are parked at. */
@@ -317,10 +321,13 @@ public final class ProcessorTestKit {
             .setOperator(OperatorRequest.newBuilder().setOperator("test").setSkip(event)));
   }
 
-  private void resolveOutcome(SettledObligation obligation, dev.surety.protocol.Outcome.Builder finding) {
+  private void resolveOutcome(
+      SettledObligation obligation, dev.surety.protocol.Outcome.Builder finding) {
     ObligationId id = ObligationId.parse(obligation.id());
     var resolve = ResolveDoubt.newBuilder().setOffset(id.offset()).setOutcome(finding);
-    node.sendRequest(createRequest(id.stream()).setOperator(OperatorRequest.newBuilder().setOperator("test").setResolve(resolve)));
+    node.sendRequest(
+        createRequest(id.stream())
+            .setOperator(OperatorRequest.newBuilder().setOperator("test").setResolve(resolve)));
     checkFailures();
   }
 

@@ -18,15 +18,26 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class FindingTest {
-  @ProcessorSpec(id = "billing", start = StartPosition.EARLIEST, eventTypes = {"order", Finding.EVENT_TYPE})
+  @ProcessorSpec(
+      id = "billing",
+      start = StartPosition.EARLIEST,
+      eventTypes = {"order", Finding.EVENT_TYPE})
   private static final class BillingProcessor implements Processor {
     @Override
     public void process(Event event, ProcessorContext context) {
       if (event.type().equals("order")) {
         context.recordObligation(Obligation.of("p", "charge", Map.of()).withTag("order-7"));
       }
-      event.finding().map(Finding::outcome).ifPresent(outcome ->
-          context.recordObligation(Obligation.of("p", outcome instanceof Outcome.Fulfilled ? "receipt" : "retry", Map.of())));
+      event
+          .finding()
+          .map(Finding::outcome)
+          .ifPresent(
+              outcome ->
+                  context.recordObligation(
+                      Obligation.of(
+                          "p",
+                          outcome instanceof Outcome.Fulfilled ? "receipt" : "retry",
+                          Map.of())));
     }
   }
 
@@ -41,7 +52,9 @@ class FindingTest {
 
   private final List<String> auditLog = new ArrayList<>();
   private final ProcessorTestKit kit =
-      ProcessorTestKit.create(ProcessorTestKit.DEFAULT_START_TIME, List.of(BillingProcessor::new, () -> new AuditProcessor(auditLog)));
+      ProcessorTestKit.create(
+          ProcessorTestKit.DEFAULT_START_TIME,
+          List.of(BillingProcessor::new, () -> new AuditProcessor(auditLog)));
   private final FakeProvider provider = kit.addProvider("p");
   private SettledObligation charge;
 
@@ -59,19 +72,24 @@ class FindingTest {
 
     Finding finding = kit.getFindings("s").getFirst();
     assertThat(finding.outcome().obligation()).isEqualTo(charge);
-    assertThat(((Outcome.Fulfilled) finding.outcome()).result().path("id").asText()).isEqualTo("ch_1");
+    assertThat(((Outcome.Fulfilled) finding.outcome()).result().path("id").asText())
+        .isEqualTo("ch_1");
     assertThat(finding.operator()).contains("test");
     assertThat(finding.isCorrection()).isFalse();
     assertThat(finding.resubmittedAs()).isEmpty();
     assertThat(kit.getOutcomes("s").getFirst()).isInstanceOf(Outcome.Unknown.class);
-    assertThat(provider.getEffects()).extracting(Effect::target).containsExactly("charge", "receipt");
+    assertThat(provider.getEffects())
+        .extracting(Effect::target)
+        .containsExactly("charge", "receipt");
   }
 
   @Test
   void processorGetsAnExpiry() {
     kit.resolveAsExpired(charge);
 
-    assertThat(kit.getFindings("s")).extracting(Finding::outcome).containsExactly(new Outcome.Expired(charge, Outcome.ExpiryCause.CANCELLED));
+    assertThat(kit.getFindings("s"))
+        .extracting(Finding::outcome)
+        .containsExactly(new Outcome.Expired(charge, Outcome.ExpiryCause.CANCELLED));
     assertThat(provider.getEffects().getLast().target()).isEqualTo("retry");
   }
 

@@ -1,7 +1,7 @@
 package dev.surety.cli.operator;
 
-import static dev.surety.cli.operator.Output.createCountColumn;
 import static dev.surety.cli.operator.Output.createColumn;
+import static dev.surety.cli.operator.Output.createCountColumn;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.cli.operator.Output.Column;
@@ -36,7 +36,8 @@ public final class ClusterCommand {
           createColumn("STATE", "state"),
           createReportedColumn("LEADS", node -> node.path("leader_count").asText()),
           createColumn("REPLICAS", "replica_count"),
-          createReportedColumn("MIB", node -> Long.toString(node.path("stored_bytes").asLong() >> 20)),
+          createReportedColumn(
+              "MIB", node -> Long.toString(node.path("stored_bytes").asLong() >> 20)),
           createReportedColumn("CLOCK MS", node -> node.path("clock_offset_ms").asText()),
           new Column<>(
               "HEALTH",
@@ -108,7 +109,11 @@ public final class ClusterCommand {
             createColumn("Cluster", "cluster_id"),
             new Column<>(
                 "Partitions", c -> availableCount + " of " + partitions.size() + " available"),
-            new Column<>("Workers", c -> Output.formatCount(c.path("workers").size(), c.path("workers_complete").asBoolean(true))),
+            new Column<>(
+                "Workers",
+                c ->
+                    Output.formatCount(
+                        c.path("workers").size(), c.path("workers_complete").asBoolean(true))),
             createCountColumn("Hosts behind", "behind_host_count", "complete"),
             createCountColumn("Hosts parked", "parked_host_count", "complete")));
     output.printSection(cluster.path("nodes"), NODE_COLUMNS);

@@ -31,7 +31,10 @@ public final class OutcomesCommand implements Callable<Integer> {
           new Output.Column<>(
               "SETTLED",
               row ->
-                  row.at(new ObligationStatus(row).isFindingEntry() ? "/finding/time" : "/settled_at")
+                  row.at(
+                          new ObligationStatus(row).isFindingEntry()
+                              ? "/finding/time"
+                              : "/settled_at")
                       .asText()),
           new Output.Column<>("ENTRY", row -> row.path("entry").asText("outcome")),
           createColumn("ID", "obligation_id"),

@@ -47,16 +47,19 @@ public final class ProcessorsCommand {
         (client, output) -> {
           JsonNode cluster = client.getAdmin().getCluster();
           boolean complete = cluster.path("workers_complete").asBoolean(true);
-            output.printTable(
-                cluster.path("processors").iterator(),
-                List.of(
-                    createColumn("PROCESSOR", "id"),
-                    createColumn("VERSION", "version"),
-                    new Column<>("WORKERS", row -> Output.formatCount(row.path("worker_count").asLong(), complete)),
-                    createColumn("STATE", "state"),
-                    createColumn("START", "start_position"),
-                    createColumn("EVENT TYPES", "event_types")),
-                "No processors");});
+          output.printTable(
+              cluster.path("processors").iterator(),
+              List.of(
+                  createColumn("PROCESSOR", "id"),
+                  createColumn("VERSION", "version"),
+                  new Column<>(
+                      "WORKERS",
+                      row -> Output.formatCount(row.path("worker_count").asLong(), complete)),
+                  createColumn("STATE", "state"),
+                  createColumn("START", "start_position"),
+                  createColumn("EVENT TYPES", "event_types")),
+              "No processors");
+        });
   }
 
   @Command(name = "status", description = "Show each processor's cursor in one stream.")

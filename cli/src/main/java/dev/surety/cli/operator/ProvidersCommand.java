@@ -1,7 +1,7 @@
 package dev.surety.cli.operator;
 
-import static dev.surety.cli.operator.Output.createCountColumn;
 import static dev.surety.cli.operator.Output.createColumn;
+import static dev.surety.cli.operator.Output.createCountColumn;
 import static dev.surety.protocol.TerminalText.neutralizeText;
 
 import com.fasterxml.jackson.databind.JsonNode;

@@ -1,6 +1,5 @@
 package dev.surety.core.obligation;
 
-import dev.surety.protocol.NoteKind;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.EvidenceRules;
 import dev.surety.core.effect.ForgottenAttempts;
@@ -10,11 +9,11 @@ import dev.surety.core.state.StateObserver;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.core.state.Table;
-import dev.surety.core.store.Key;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.NoteKind;
 import dev.surety.protocol.ObligationNote;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ObligationSettled;
@@ -73,19 +72,23 @@ public final class OutcomeResolutions {
   }
 
   /** Whether the outcome is unknown or disproved, and no operator has dealt with it since. */
-  public static boolean requiresManualResolution(PartitionState state, StreamKeys keys, long offset) {
-    return state.store.get(keys.createKey(Table.UNKNOWN_OUTCOMES, offset), OffsetValue.parser()) != null;
+  public static boolean requiresManualResolution(
+      PartitionState state, StreamKeys keys, long offset) {
+    return state.store.get(keys.createKey(Table.UNKNOWN_OUTCOMES, offset), OffsetValue.parser())
+        != null;
   }
 
   /** Returns the last of {@code notes} that resolved or corrected what was known. */
-  public static @Nullable StreamRecord findEffectiveNote(Outcome recorded, List<StreamRecord> notes) {
+  public static @Nullable StreamRecord findEffectiveNote(
+      Outcome recorded, List<StreamRecord> notes) {
     StreamRecord effective = null;
     Outcome known = recorded;
     boolean isProven = isProof(recorded);
     for (StreamRecord note : notes) {
       Outcome finding = note.getObligationNote().getFinding();
       // Unversioned entries accepted an operator's finding against a proof.
-      if (classifyNote(known, finding) != NoteKind.NOTE_KIND_CONFIRMATION && (isProof(finding) || !isProven)) {
+      if (classifyNote(known, finding) != NoteKind.NOTE_KIND_CONFIRMATION
+          && (isProof(finding) || !isProven)) {
         effective = note;
         known = finding;
       }
@@ -163,11 +166,13 @@ public final class OutcomeResolutions {
   }
 
   /** Completes and appends {@code note}, adds it to the outcome feed, and returns its offset. */
-  private static long reportFinding(StreamWriter stream, StreamRecord obligation, ObligationNote.Builder note) {
+  private static long reportFinding(
+      StreamWriter stream, StreamRecord obligation, ObligationNote.Builder note) {
     ObligationRecorded recorded = obligation.getObligationRecorded();
     ObligationSettled settled = getSettled(stream, recorded);
     StreamRecord previous = findEffectiveNote(settled.getOutcome(), listNotes(stream, recorded));
-    Outcome known = previous == null ? settled.getOutcome() : previous.getObligationNote().getFinding();
+    Outcome known =
+        previous == null ? settled.getOutcome() : previous.getObligationNote().getFinding();
     note.setKind(classifyNote(known, note.getFinding()))
         .setIdempotencyKey(settled.getIdempotencyKey())
         .setProcessorId(settled.getProcessorId())
@@ -179,12 +184,20 @@ public final class OutcomeResolutions {
       note.setResubmittedAsOffset(recorded.getResubmittedAsOffset());
     }
     if (note.getKind() != NoteKind.NOTE_KIND_CONFIRMATION) {
-      List<Cause> earlierCauses = listFindings(stream, recorded).stream().map(Outcome::getCause).distinct().toList();
-      stream.state.getOutcomeLog().appendFinding(
-          stream.keys.getStream(), settled.toBuilder().setOutcome(note.getFinding()).build(), earlierCauses, stream.nowMs);
+      List<Cause> earlierCauses =
+          listFindings(stream, recorded).stream().map(Outcome::getCause).distinct().toList();
+      stream
+          .state
+          .getOutcomeLog()
+          .appendFinding(
+              stream.keys.getStream(),
+              settled.toBuilder().setOutcome(note.getFinding()).build(),
+              earlierCauses,
+              stream.nowMs);
     }
     // A lost history may have followed up the same obligation, so the note descends from it.
-    return stream.appendRecord(stream.createRecord(obligation.getRecoveryCount()).setObligationNote(note).build());
+    return stream.appendRecord(
+        stream.createRecord(obligation.getRecoveryCount()).setObligationNote(note).build());
   }
 
   private static NoteKind classifyNote(Outcome known, Outcome finding) {
@@ -194,7 +207,9 @@ public final class OutcomeResolutions {
     if (known.getCause() == Cause.CAUSE_OUTCOME_UNKNOWN) {
       return NoteKind.NOTE_KIND_RESOLUTION;
     }
-    return isFulfilled(known) == isFulfilled(finding) ? NoteKind.NOTE_KIND_CONFIRMATION : NoteKind.NOTE_KIND_CORRECTION;
+    return isFulfilled(known) == isFulfilled(finding)
+        ? NoteKind.NOTE_KIND_CONFIRMATION
+        : NoteKind.NOTE_KIND_CORRECTION;
   }
 
   /** The last resubmitted copy of an obligation that took effect would duplicate it. */
@@ -249,12 +264,15 @@ public final class OutcomeResolutions {
 
   private static List<Outcome> listFindings(StreamWriter stream, ObligationRecorded recorded) {
     List<Outcome> findings = new ArrayList<>(List.of(getSettled(stream, recorded).getOutcome()));
-    listNotes(stream, recorded).forEach(note -> findings.add(note.getObligationNote().getFinding()));
+    listNotes(stream, recorded)
+        .forEach(note -> findings.add(note.getObligationNote().getFinding()));
     return findings;
   }
 
   private static List<StreamRecord> listNotes(StreamWriter stream, ObligationRecorded recorded) {
-    return recorded.getNoteOffsetsList().stream().map(offset -> stream.state.getRecord(stream.keys, offset)).toList();
+    return recorded.getNoteOffsetsList().stream()
+        .map(offset -> stream.state.getRecord(stream.keys, offset))
+        .toList();
   }
 
   private static boolean isProof(Outcome finding) {

@@ -181,12 +181,15 @@ final class ObligationQueries {
           view.getNotesCount() == 0
               && settled.getObligationSettled().getOutcome().getCause()
                   != Cause.CAUSE_OUTCOME_UNKNOWN;
-      StreamRecord finding = OutcomeResolutions.findEffectiveNote(settled.getObligationSettled().getOutcome(), view.getNotesList());
+      StreamRecord finding =
+          OutcomeResolutions.findEffectiveNote(
+              settled.getObligationSettled().getOutcome(), view.getNotesList());
       if (finding != null) {
         view.setFinding(finding);
       }
       return view.setSettled(settled.getObligationSettled())
-          .setNeedsAttention(!isFinal && OutcomeResolutions.requiresManualResolution(state, keys, offset))
+          .setNeedsAttention(
+              !isFinal && OutcomeResolutions.requiresManualResolution(state, keys, offset))
           .setAcceptsFinding(!isFinal && OutcomeResolutions.acceptsFinding(state, keys, offset))
           .setReplacedByRerun(
               settled.getObligationSettled().getOutcome().getKind()

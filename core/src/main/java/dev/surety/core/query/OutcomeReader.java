@@ -1,19 +1,19 @@
 package dev.surety.core.query;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Collections;
-import dev.surety.protocol.Cause;
-import dev.surety.protocol.FindingEntry;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.state.OutcomeLog;
 import dev.surety.core.state.StreamKeys;
+import dev.surety.protocol.Cause;
 import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.FindingEntry;
 import dev.surety.protocol.ObligationView;
 import dev.surety.protocol.OutcomeChunkOrBuilder;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ReadOutcomesRequest;
 import dev.surety.protocol.ReadOutcomesResponse;
 import java.time.Instant;
+import java.util.Collections;
+import org.jspecify.annotations.Nullable;
 
 /** Reads pages of the outcome log. Only an outcome that matches costs a read of its records. */
 final class OutcomeReader {
@@ -62,13 +62,15 @@ final class OutcomeReader {
         && byteCount < Responses.MAX_PAGE_BYTES) {
       int index = (int) (position % OutcomeLog.CHUNK_SIZE);
       FindingEntry finding = findFinding(chunk, index);
-      if (matchesFilter(request, chunk, index) && matchesCause(request, chunk.getCauses(index), finding)) {
+      if (matchesFilter(request, chunk, index)
+          && matchesCause(request, chunk.getCauses(index), finding)) {
         ObligationView view =
             obligations
                 .getObligation(
                     new StreamKeys(chunk.getStreams(index)), chunk.getObligationOffsets(index))
                 .getObligation();
-        page.addObligations(finding == null ? view : view.toBuilder().setFindingEntry(true).build());
+        page.addObligations(
+            finding == null ? view : view.toBuilder().setFindingEntry(true).build());
         byteCount += view.getSerializedSize();
       }
       if (++position % OutcomeLog.CHUNK_SIZE == 0) {
@@ -117,9 +119,11 @@ final class OutcomeReader {
   }
 
   /** A finding also goes to the readers who got the outcome that it supersedes. */
-  private static boolean matchesCause(ReadOutcomesRequest request, Cause cause, @Nullable FindingEntry finding) {
+  private static boolean matchesCause(
+      ReadOutcomesRequest request, Cause cause, @Nullable FindingEntry finding) {
     return request.getCausesList().contains(cause)
-        || (finding != null && !Collections.disjoint(request.getCausesList(), finding.getEarlierCausesList()));
+        || (finding != null
+            && !Collections.disjoint(request.getCausesList(), finding.getEarlierCausesList()));
   }
 
   private static @Nullable FindingEntry findFinding(OutcomeChunkOrBuilder chunk, int index) {

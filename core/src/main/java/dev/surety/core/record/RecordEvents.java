@@ -1,13 +1,13 @@
 package dev.surety.core.record;
 
-import dev.surety.protocol.ObligationNote;
-import dev.surety.protocol.NoteKind;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
 import dev.surety.protocol.EncodedAttributes;
 import dev.surety.protocol.Event;
+import dev.surety.protocol.NoteKind;
 import dev.surety.protocol.ObligationId;
+import dev.surety.protocol.ObligationNote;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ObligationRequest;
 import dev.surety.protocol.ObligationSettled;
@@ -108,7 +108,12 @@ public final class RecordEvents {
       case OBLIGATION_RECORDED -> "recorded-" + record.getObligationRecorded().getIdempotencyKey();
       case OBLIGATION_SETTLED -> "settled-" + record.getObligationSettled().getIdempotencyKey();
       case TIMER_FIRED -> "timer-" + record.getTimerFired().getEventId();
-      case OBLIGATION_NOTE -> new ObligationId(stream, offset) + "." + (record.getObligationNote().hasRecordedRecoveryCount() ? record.getObligationNote().getRecordedRecoveryCount() : record.getRecoveryCount());
+      case OBLIGATION_NOTE ->
+          new ObligationId(stream, offset)
+              + "."
+              + (record.getObligationNote().hasRecordedRecoveryCount()
+                  ? record.getObligationNote().getRecordedRecoveryCount()
+                  : record.getRecoveryCount());
       case PROCESSOR_PARKED, OPERATOR_ACTION, BODY_NOT_SET ->
           new ObligationId(stream, offset) + "." + record.getRecoveryCount();
     };
@@ -183,7 +188,8 @@ public final class RecordEvents {
     writeUnlessEmpty(json, "tag", settled.getTag());
   }
 
-  private static void writeNote(JsonGenerator json, String stream, ObligationNote note) throws IOException {
+  private static void writeNote(JsonGenerator json, String stream, ObligationNote note)
+      throws IOException {
     writeId(json, "obligation_id", stream, note.getObligationOffset());
     writeOutcome(json, note.getFinding());
     if (note.getKind() == NoteKind.NOTE_KIND_UNSPECIFIED) {

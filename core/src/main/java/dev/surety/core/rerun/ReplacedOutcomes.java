@@ -1,11 +1,11 @@
 package dev.surety.core.rerun;
 
 import dev.surety.core.obligation.OutcomeResolutions;
-import dev.surety.protocol.NoteKind;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.protocol.EventOutput;
+import dev.surety.protocol.NoteKind;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ObligationSettled;
 import dev.surety.protocol.OutcomeKind;
@@ -45,7 +45,8 @@ public final class ReplacedOutcomes {
   static boolean isOutcomeOf(String processorId, StreamRecord record) {
     return isDenyingNote(record)
         ? record.getObligationNote().getProcessorId().equals(processorId)
-        : record.hasObligationSettled() && record.getObligationSettled().getProcessorId().equals(processorId);
+        : record.hasObligationSettled()
+            && record.getObligationSettled().getProcessorId().equals(processorId);
   }
 
   /** Marks {@code source} if it is an outcome that a rerun could replace, and has consequences. */
@@ -91,6 +92,9 @@ public final class ReplacedOutcomes {
   }
 
   private static long getSettledOffset(PartitionState state, StreamKeys keys, StreamRecord note) {
-    return state.getRecord(keys, note.getObligationNote().getObligationOffset()).getObligationRecorded().getSettledOffset();
+    return state
+        .getRecord(keys, note.getObligationNote().getObligationOffset())
+        .getObligationRecorded()
+        .getSettledOffset();
   }
 }

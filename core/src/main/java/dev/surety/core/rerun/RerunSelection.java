@@ -81,7 +81,11 @@ public final class RerunSelection {
 
   private long getSourceOffset(StreamRecord outcome) {
     return state
-        .getRecord(keys, outcome.hasObligationNote() ? outcome.getObligationNote().getObligationOffset() : outcome.getObligationSettled().getObligationOffset())
+        .getRecord(
+            keys,
+            outcome.hasObligationNote()
+                ? outcome.getObligationNote().getObligationOffset()
+                : outcome.getObligationSettled().getObligationOffset())
         .getObligationRecorded()
         .getSourceOffset();
   }

@@ -129,7 +129,8 @@ public final class PermitNode {
             : BreakerState.CLOSED,
         List.copyOf(totals.getMisconfiguredAccountsList()),
         totals.getFailingTargetCount(),
-        Math.ceilDiv(totals.getRetryAfterUs(), 1000), provider.totals != null);
+        Math.ceilDiv(totals.getRetryAfterUs(), 1000),
+        provider.totals != null);
   }
 
   private ProviderTotals createLocalTotals(Scope provider) {

@@ -1,18 +1,19 @@
 package dev.surety.core.state;
 
-import java.util.List;
-import dev.surety.protocol.Cause;
-import dev.surety.protocol.FindingEntry;
 import dev.surety.core.store.BufferedStore;
 import dev.surety.core.store.Key;
+import dev.surety.protocol.Cause;
+import dev.surety.protocol.FindingEntry;
 import dev.surety.protocol.ObligationSettled;
 import dev.surety.protocol.OutcomeChunk;
 import dev.surety.protocol.OutcomeChunkOrBuilder;
+import java.util.List;
 import java.util.Objects;
 
 /**
- * The order in which a partition's obligations settled, or got a finding. Outcomes are stored in chunks of a fixed
- * count, so that none has a key of its own and the keys do not depend on when a replica flushes.
+ * The order in which a partition's obligations settled, or got a finding. Outcomes are stored in
+ * chunks of a fixed count, so that none has a key of its own and the keys do not depend on when a
+ * replica flushes.
  */
 public final class OutcomeLog {
   public static final int CHUNK_SIZE = 256;
@@ -87,9 +88,13 @@ public final class OutcomeLog {
   }
 
   /** {@code finding} has the finding as its outcome. */
-  public void appendFinding(String stream, ObligationSettled finding, List<Cause> earlierCauses, long timeMs) {
+  public void appendFinding(
+      String stream, ObligationSettled finding, List<Cause> earlierCauses, long timeMs) {
     lastChunk
-        .addFindings(FindingEntry.newBuilder().setIndex(lastChunk.getStreamsCount()).addAllEarlierCauses(earlierCauses))
+        .addFindings(
+            FindingEntry.newBuilder()
+                .setIndex(lastChunk.getStreamsCount())
+                .addAllEarlierCauses(earlierCauses))
         .setTotalFindingCount(getFindingCount() + 1);
     appendOutcome(stream, finding, timeMs);
   }

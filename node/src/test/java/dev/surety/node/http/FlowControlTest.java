@@ -38,7 +38,8 @@ class FlowControlTest extends NodeTestBase {
           .containsPattern("id: 1-[0-9a-f]{16}\ndata: \\{\"offset\":1,")
           .doesNotContain("id: 0");
       api.append("tail", createEvent("c", "2")).json();
-      assertThat(ApiCaller.readUntil(tail, "}\n\n")).containsPattern("id: 2-[0-9a-f]{16}\ndata: \\{\"offset\":2,");
+      assertThat(ApiCaller.readUntil(tail, "}\n\n"))
+          .containsPattern("id: 2-[0-9a-f]{16}\ndata: \\{\"offset\":2,");
     }
   }
 

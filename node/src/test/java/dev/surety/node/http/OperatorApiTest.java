@@ -66,7 +66,12 @@ class OperatorApiTest extends NodeTestBase {
     assertThat(entries.at("/0/entry").asText()).isEqualTo("finding");
     assertThat(entries.at("/0/reason").asText()).isEqualTo("outcome_unknown");
     assertThat(entries.at("/0/finding/outcome").asText()).isEqualTo("fulfilled");
-    assertThat(api.get("/v1/streams/doubt/obligations?state=settled").json().at("/obligations/0/finding/result/id").asInt()).isEqualTo(1);
+    assertThat(
+            api.get("/v1/streams/doubt/obligations?state=settled")
+                .json()
+                .at("/obligations/0/finding/result/id")
+                .asInt())
+        .isEqualTo(1);
   }
 
   @Test

@@ -48,8 +48,16 @@ record ClusterJson(
         "processors",
         metadata.getConfiguration().getProcessorsList(),
         (output, processor) -> writeProcessor(output, processor, workers));
-    Json.writeLowerBound(json, "behind_host_count", statistics.isComplete(), statistics.sumPartitions(PartitionStatistics::getBehindHostCount));
-    Json.writeLowerBound(json, "parked_host_count", statistics.isComplete(), statistics.sumPartitions(PartitionStatistics::getParkedHostCount));
+    Json.writeLowerBound(
+        json,
+        "behind_host_count",
+        statistics.isComplete(),
+        statistics.sumPartitions(PartitionStatistics::getBehindHostCount));
+    Json.writeLowerBound(
+        json,
+        "parked_host_count",
+        statistics.isComplete(),
+        statistics.sumPartitions(PartitionStatistics::getParkedHostCount));
     json.writeBooleanField("complete", statistics.isComplete());
     json.writeBooleanField("workers_complete", isEveryNodeReachable());
   }
@@ -76,9 +84,18 @@ record ClusterJson(
     Json.writeNumber(
         json, "clock_uncertainty_ms", status.getReachable(), status.getClockUncertaintyMs());
     Json.writeFlag(json, "clock_outlier", status.getReachable(), status.getClockOutlier());
-    json.writeNumberField("replica_count", status.getReachable() ? replicas.size() : countPlacements(member.getId()));
-    Json.writeNumber(json, "leader_count", status.getReachable(), replicas.stream().filter(ReplicaStatus::getLeading).count());
-    Json.writeNumber(json, "stored_bytes", status.getReachable(), replicas.stream().mapToLong(ReplicaStatus::getStoredBytes).sum());
+    json.writeNumberField(
+        "replica_count", status.getReachable() ? replicas.size() : countPlacements(member.getId()));
+    Json.writeNumber(
+        json,
+        "leader_count",
+        status.getReachable(),
+        replicas.stream().filter(ReplicaStatus::getLeading).count());
+    Json.writeNumber(
+        json,
+        "stored_bytes",
+        status.getReachable(),
+        replicas.stream().mapToLong(ReplicaStatus::getStoredBytes).sum());
     Json.writeNumber(json, "disk_free_bytes", status.getReachable(), status.getDiskFreeBytes());
     Json.writeFlag(json, "disk_full", status.getReachable(), status.getDiskFull());
     Json.writeTime(json, "scrubbed_at", status.getScrubbedAtMs());
@@ -93,7 +110,11 @@ record ClusterJson(
     json.writeStringField("leader", router.getLeaderId(index));
     json.writeBooleanField("available", statistics.partitions().containsKey(index));
     json.writeBooleanField("recovered", figures.getRecovered());
-    Json.writeNumber(json, "recovery_read_count", statistics.partitions().containsKey(index), figures.getRecoveryReadCount());
+    Json.writeNumber(
+        json,
+        "recovery_read_count",
+        statistics.partitions().containsKey(index),
+        figures.getRecoveryReadCount());
     Json.writeStrings(json, "moving_to", placement.getTargetIdsList());
     Json.writeObjects(
         json,
@@ -139,8 +160,12 @@ record ClusterJson(
     json.writeNumberField("state_version", processor.getStateVersion());
     json.writeStringField("start_position", WireNames.getName(processor.getStartPosition()));
     Json.writeStrings(json, "event_types", processor.getEventTypesList());
-    Json.writeLowerBound(json, "lag_ms", statistics.isComplete(), statistics.getLagMs(processor.getId()));
-    Json.writeLowerBound(json, "worker_count", isEveryNodeReachable(),
+    Json.writeLowerBound(
+        json, "lag_ms", statistics.isComplete(), statistics.getLagMs(processor.getId()));
+    Json.writeLowerBound(
+        json,
+        "worker_count",
+        isEveryNodeReachable(),
         workers.stream()
             .flatMap(worker -> worker.status().getProcessorsList().stream())
             .filter(hosted -> hosted.getId().equals(processor.getId()))
@@ -162,11 +187,14 @@ record ClusterJson(
   }
 
   private boolean isEveryNodeReachable() {
-    return metadata.getMembersList().stream().allMatch(member -> getStatus(member.getId()).getReachable());
+    return metadata.getMembersList().stream()
+        .allMatch(member -> getStatus(member.getId()).getReachable());
   }
 
   private long countPlacements(String nodeId) {
-    return metadata.getPartitionsList().stream().filter(placement -> placement.getReplicaIdsList().contains(nodeId)).count();
+    return metadata.getPartitionsList().stream()
+        .filter(placement -> placement.getReplicaIdsList().contains(nodeId))
+        .count();
   }
 
   private NodeStatus getStatus(String nodeId) {

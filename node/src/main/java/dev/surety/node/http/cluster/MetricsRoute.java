@@ -1,6 +1,5 @@
 package dev.surety.node.http.cluster;
 
-import java.util.function.ToDoubleFunction;
 import dev.surety.core.obligation.EffectLatency;
 import dev.surety.core.schedule.ProviderStatus;
 import dev.surety.node.http.ApiContext;
@@ -40,6 +39,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 
 /**
  * Serves Prometheus metrics. Configuration adds only the names of providers and processors as
@@ -194,7 +194,9 @@ public final class MetricsRoute {
     addGauge(
         "undeclared.events",
         "Events that were passed over because only a replaced version declared their type",
-        () -> omitUnknownZero(statistics.sumPartitions(PartitionStatistics::getUndeclaredEventCount)));
+        () ->
+            omitUnknownZero(
+                statistics.sumPartitions(PartitionStatistics::getUndeclaredEventCount)));
     addGauge("http.request.bytes", "Bytes held for requests", api.requestBudget()::getUsed);
     addGauge("http.response.bytes", "Bytes held for responses", api.responseBudget()::getUsed);
   }
@@ -228,7 +230,10 @@ public final class MetricsRoute {
         "provider.breaker.open",
         "1 if only probes are sent",
         tags,
-        () -> omitLocalZero(name, status -> status.breakerState() == ProviderStatus.BreakerState.CLOSED ? 0 : 1));
+        () ->
+            omitLocalZero(
+                name,
+                status -> status.breakerState() == ProviderStatus.BreakerState.CLOSED ? 0 : 1));
     addGauge(
         "provider.misconfigured.accounts",
         "Accounts whose credentials or URL the provider rejects",
@@ -262,12 +267,20 @@ public final class MetricsRoute {
         "processor.behind.streams",
         "Streams with unprocessed events",
         tags,
-        () -> omitUnknownZero(statistics.listProcessorFigures(id, ProcessorStatistics::getBehindHostCount).sum()));
+        () ->
+            omitUnknownZero(
+                statistics
+                    .listProcessorFigures(id, ProcessorStatistics::getBehindHostCount)
+                    .sum()));
     addGauge(
         "processor.parked.streams",
         "Streams in which the processor is parked",
         tags,
-        () -> omitUnknownZero(statistics.listProcessorFigures(id, ProcessorStatistics::getParkedHostCount).sum()));
+        () ->
+            omitUnknownZero(
+                statistics
+                    .listProcessorFigures(id, ProcessorStatistics::getParkedHostCount)
+                    .sum()));
     addGauge(
         "processor.workers",
         "Workers with the processor that are connected to this node and not draining",

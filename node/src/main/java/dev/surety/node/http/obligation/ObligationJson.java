@@ -49,7 +49,8 @@ final class ObligationJson {
     } else {
       json.writeNullField("outcome");
     }
-    Json.writeObject(json, "finding", view.hasFinding(), view.getFinding(), ObligationJson::writeNote);
+    Json.writeObject(
+        json, "finding", view.hasFinding(), view.getFinding(), ObligationJson::writeNote);
     json.writeBooleanField("needs_attention", view.getNeedsAttention());
     json.writeBooleanField("accepts_finding", view.getAcceptsFinding());
     json.writeBooleanField("replaced_by_rerun", view.getReplacedByRerun());

@@ -40,7 +40,8 @@ public final class ProviderJson {
       throws IOException {
     boolean complete = statistics.isComplete();
     for (ProviderFigure figure : ProviderFigure.values()) {
-      Json.writeLowerBound(json, figure.getName() + "_count", complete, figure.sumFigure(statistics, name));
+      Json.writeLowerBound(
+          json, figure.getName() + "_count", complete, figure.sumFigure(statistics, name));
     }
     json.writeBooleanField("complete", complete);
     Json.writeLowerBound(json, "oldest_open_age_ms", complete, statistics.getOldestOpenAgeMs(name));
@@ -54,13 +55,16 @@ public final class ProviderJson {
         (long) Math.ceil(openCount / Math.max(status.grantedPerSecond(), Double.MIN_NORMAL)));
   }
 
-  private static void writeScheduling(JsonGenerator json, ProviderStatus status) throws IOException {
+  private static void writeScheduling(JsonGenerator json, ProviderStatus status)
+      throws IOException {
     boolean known = status.clusterWide();
     json.writeObjectField("calls_per_second", known ? status.grantedPerSecond() : null);
     json.writeObjectField("effective_limit_per_second", status.effectiveLimitPerSecond());
     json.writeStringField(
         "breaker_state",
-        known || status.breakerState() == ProviderStatus.BreakerState.OPEN ? status.breakerState().name().toLowerCase(Locale.ROOT) : null);
+        known || status.breakerState() == ProviderStatus.BreakerState.OPEN
+            ? status.breakerState().name().toLowerCase(Locale.ROOT)
+            : null);
     Json.writeStrings(json, "misconfigured_accounts", status.misconfiguredAccounts());
     Json.writeNumber(json, "failing_target_count", known, status.failingTargetCount());
     Json.writeNumber(json, "retry_after_ms", known, status.retryAfterMs());
@@ -74,7 +78,16 @@ public final class ProviderJson {
         .orElseGet(
             () ->
                 new ProviderStatus(
-                    name, 0, null, 0, 0, ProviderStatus.BreakerState.CLOSED, List.of(), 0, 0, false));
+                    name,
+                    0,
+                    null,
+                    0,
+                    0,
+                    ProviderStatus.BreakerState.CLOSED,
+                    List.of(),
+                    0,
+                    0,
+                    false));
   }
 
   private static void writeLimit(JsonGenerator json, CallLimit limit) throws IOException {

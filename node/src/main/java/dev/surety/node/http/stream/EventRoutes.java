@@ -176,7 +176,8 @@ public final class EventRoutes {
     String header = exchange.getRequest().headers().get(TailId.HEADER);
     TailId lastId = header == null || header.isEmpty() ? null : TailId.parseId(header);
     exchange.whenComplete(
-        TailStart.locateOffset(api, exchange.getStream(), lastId == null ? fromOffset : lastId.offset() + 1),
+        TailStart.locateOffset(
+            api, exchange.getStream(), lastId == null ? fromOffset : lastId.offset() + 1),
         start -> {
           if (lastId != null) {
             start.requirePreviousRecord(lastId, api.getMetadata().getConfiguration());

@@ -86,7 +86,7 @@ final class LiveTail {
         .addHeader("x-accel-buffering", "no")
         .addHeader("surety-first-offset", Long.toString(nextOffset));
     if (start.previousId() != null) {
-      exchange.addHeader("surety-last-event-id", formatId(start.previousId()));
+      exchange.addHeader("surety-previous-event", formatId(start.previousId()));
     }
     connection.startStream(MEDIA_TYPE);
     continueAfter(writeLines(Json.renderContent(json -> json.writeRaw(": connected\n\n"))));
@@ -227,7 +227,9 @@ final class LiveTail {
   }
 
   private String formatId(TailId id) {
-    return TailStart.usesHashes(api.getMetadata().getConfiguration()) ? id.toString() : Long.toString(id.offset());
+    return TailStart.usesHashes(api.getMetadata().getConfiguration())
+        ? id.toString()
+        : Long.toString(id.offset());
   }
 
   private void retryLater() {

@@ -31,7 +31,8 @@ record TailId(long offset, String hash) {
     if (!matcher.matches()) {
       throw Refusals.createUnexpected(HEADER, "the id of an event, as OFFSET-HASH", text);
     }
-    return new TailId(Long.parseLong(matcher.group(1)), matcher.group(2) == null ? "" : matcher.group(2));
+    return new TailId(
+        Long.parseLong(matcher.group(1)), matcher.group(2) == null ? "" : matcher.group(2));
   }
 
   static TailId createId(String stream, long offset, StreamRecord record) {
@@ -42,7 +43,11 @@ record TailId(long offset, String hash) {
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("Every Java platform has SHA-256", e);
     }
-    digest.update(ByteBuffer.allocate(Long.BYTES + Integer.BYTES).putLong(record.getTimeMs()).putInt(source.length).array());
+    digest.update(
+        ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
+            .putLong(record.getTimeMs())
+            .putInt(source.length)
+            .array());
     digest.update(source);
     digest.update(RecordEvents.getId(stream, offset, record).getBytes(UTF_8));
     return new TailId(offset, HexFormat.of().formatHex(digest.digest(), 0, Long.BYTES));

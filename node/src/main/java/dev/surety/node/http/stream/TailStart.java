@@ -1,14 +1,14 @@
 package dev.surety.node.http.stream;
 
-import dev.surety.node.http.ApiException;
 import dev.surety.node.http.ApiContext;
-import dev.surety.protocol.FeatureVersions;
-import java.util.Optional;
+import dev.surety.node.http.ApiException;
 import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ReadRequest;
 import dev.surety.protocol.ReadResponse;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,13 @@ record TailStart(long firstOffset, long endOffset, @Nullable TailId previousId, 
         .thenCompose(
             position ->
                 findPreviousId(api, stream, position)
-                    .thenApply(id -> new TailStart(position.getFirstOffset(), position.getEndOffset(), id.orElse(null), recoveryCount)));
+                    .thenApply(
+                        id ->
+                            new TailStart(
+                                position.getFirstOffset(),
+                                position.getEndOffset(),
+                                id.orElse(null),
+                                recoveryCount)));
   }
 
   /** A node of release 0.3.0 refuses an id with a hash. */
@@ -47,27 +53,45 @@ record TailStart(long firstOffset, long endOffset, @Nullable TailId previousId, 
       return;
     }
     if (previousId == null) {
-      throw createConflict("expected an offset below %d, actual %s. The stream may have been restored from a backup".formatted(endOffset, lastId));
+      throw createConflict(
+          "expected an offset below %d, actual %s. The stream may have been restored from a backup"
+              .formatted(endOffset, lastId));
     }
     if (!lastId.hash().isEmpty() && !lastId.equals(previousId)) {
-      throw createConflict("%s is not the record that the stream has at offset %d. A restore or forced recovery has removed it".formatted(lastId, lastId.offset()));
+      throw createConflict(
+          "%s is not the record that the stream has at offset %d. A restore or forced recovery has removed it"
+              .formatted(lastId, lastId.offset()));
     }
-    if (lastId.hash().isEmpty() && configuration.getRecoveryCount() > 0 && usesHashes(configuration)) {
-      throw createConflict("the bare offset %s identifies no record, because the cluster has had a restore or forced recovery. Send the event's whole id".formatted(lastId));
+    if (lastId.hash().isEmpty()
+        && configuration.getRecoveryCount() > 0
+        && usesHashes(configuration)) {
+      throw createConflict(
+          "the bare offset %s identifies no record, because the cluster has had a restore or forced recovery. Send the event's whole id"
+              .formatted(lastId));
     }
   }
 
-  private static CompletableFuture<Optional<TailId>> findPreviousId(ApiContext api, String stream, ReadResponse position) {
+  private static CompletableFuture<Optional<TailId>> findPreviousId(
+      ApiContext api, String stream, ReadResponse position) {
     long offset = position.getFirstOffset() - 1;
     if (offset < 0 || offset >= position.getEndOffset()) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     return api.pages()
         .readRecords(stream, offset, 1)
-        .thenApply(page -> page.getRecordsList().stream().findFirst().map(record -> TailId.createId(stream, offset, record)));
+        .thenApply(
+            page ->
+                page.getRecordsList().stream()
+                    .findFirst()
+                    .map(record -> TailId.createId(stream, offset, record)));
   }
 
   private static ApiException createConflict(String problem) {
-    return new ApiException(409, TailId.HEADER + ": " + problem + ". To start again, omit the header and choose an offset with ?from=");
+    return new ApiException(
+        409,
+        TailId.HEADER
+            + ": "
+            + problem
+            + ". To start again, omit the header and choose an offset with ?from=");
   }
 }
