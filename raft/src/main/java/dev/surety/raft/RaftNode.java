@@ -66,7 +66,6 @@ public final class RaftNode implements AutoCloseable {
 
   private final Map<String, Replica> replicas = new ConcurrentHashMap<>();
   private volatile String clusterId = "";
-  private volatile boolean requiresRunIds;
   private volatile Predicate<String> hasHungDisk = _ -> false;
   private volatile RestoreRecord restores = RestoreRecord.NONE;
   private final Path snapshotsDirectory;
@@ -125,7 +124,6 @@ public final class RaftNode implements AutoCloseable {
         new ReplicaContext(
             options,
             System.currentTimeMillis(),
-            () -> requiresRunIds,
             () -> clusterId,
             () -> restores,
             nodeId -> hasHungDisk.test(nodeId),
@@ -166,11 +164,6 @@ public final class RaftNode implements AutoCloseable {
   /** Tells a stopping replica which peers could not answer its next disk check. */
   public void setHungDiskCheck(Predicate<String> check) {
     hasHungDisk = check;
-  }
-
-  /** If {@code isRequired}, the replicas ignore every process of a release without run ids. */
-  public void setRequiresRunIds(boolean isRequired) {
-    requiresRunIds = isRequired;
   }
 
   /** Names the cluster that this node's data belongs to. Disk checks fail between clusters. */

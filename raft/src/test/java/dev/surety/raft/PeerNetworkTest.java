@@ -1,13 +1,13 @@
 package dev.surety.raft;
 
 import static dev.surety.raft.TestCluster.waitUntil;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.surety.raft.net.PeerTransport;
 import dev.surety.raft.proto.HandshakeMessage;
+import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -29,6 +29,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PeerNetworkTest {
@@ -151,19 +153,37 @@ class PeerNetworkTest {
   @Test
   void refusesUnknownFormatVersionWithoutRevealingTheSecret() throws IOException {
     startTransport(createServerOptions());
+    assertThat(sendGreeting(99, "newer").getRefusal())
+        .contains("unknown peer format version 99")
+        .doesNotContain(SECRET);
+  }
+
+  /** Release 0.1.0 reads only the first message, so that has to be the refusal. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void refusesAReleaseWithoutRunIdsAndNamesTheRemedy(int formatVersion) throws IOException {
+    startTransport(createServerOptions());
+    assertThat(sendGreeting(formatVersion, "older").getRefusal())
+        .contains("node older runs release 0.1.0 or 0.2.0", "stop all nodes");
+  }
+
+  /** Sends a greeting without a run id, and returns the only message before the server closes. */
+  private HandshakeMessage sendGreeting(int formatVersion, String nodeId) throws IOException {
     try (var socket = new Socket(serverAddress.getAddress(), serverAddress.getPort())) {
       byte[] greeting =
           HandshakeMessage.newBuilder()
-              .setFormatVersion(99)
-              .setNodeId("newer")
+              .setFormatVersion(formatVersion)
+              .setNodeId(nodeId)
               .build()
               .toByteArray();
       var output = new DataOutputStream(socket.getOutputStream());
       output.writeInt(greeting.length);
       output.write(greeting);
-      assertThat(new String(socket.getInputStream().readAllBytes(), ISO_8859_1))
-          .contains("unknown peer format version 99")
-          .doesNotContain(SECRET);
+      var input = new DataInputStream(socket.getInputStream());
+      var reply = HandshakeMessage.parseFrom(input.readNBytes(input.readInt()));
+      assertThat(input.readAllBytes()).isEmpty();
+      assertThat(reply.getProof()).isEmpty();
+      return reply;
     }
   }
 

@@ -25,9 +25,10 @@ import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Authenticates a new connection. Both sides send a greeting; the dialer then proves that it knows
- * the secret, and only then the acceptor does, so an unauthenticated dialer learns nothing. The
- * proofs cover both greetings.
+ * Authenticates a new connection. The acceptor answers the dialer's greeting with its own, or with
+ * a refusal, which every release logs. The dialer then proves that it knows the secret, and only
+ * then the acceptor does, so an unauthenticated dialer learns nothing. The proofs cover both
+ * greetings.
  */
 final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
   static final int FORMAT_VERSION = 2;
@@ -78,7 +79,9 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    sendMessage(context, greeting);
+    if (dialedId != null) {
+      sendMessage(context, greeting);
+    }
     var timeout =
         context
             .executor()
@@ -111,7 +114,13 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
   private void acceptGreeting(ChannelHandlerContext context, HandshakeMessage message)
       throws GeneralSecurityException {
     peerGreeting = message;
-    if (message.getFormatVersion() != FORMAT_VERSION) {
+    if (message.getFormatVersion() <= FORMAT_VERSION && message.getRunId() == 0) {
+      refuseConnection(
+          context,
+          ("node %s runs release 0.1.0 or 0.2.0, which cannot run beside the release of node %s;"
+                  + " stop all nodes, and then start all of them with the new release")
+              .formatted(message.getNodeId(), greeting.getNodeId()));
+    } else if (message.getFormatVersion() != FORMAT_VERSION) {
       refuseConnection(
           context,
           "unknown peer format version "
@@ -126,6 +135,8 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
       refuseConnection(context, "the address of " + dialedId + " belongs to another node");
     } else if (dialedId != null) {
       sendProof(context, message);
+    } else {
+      sendMessage(context, greeting);
     }
   }
 

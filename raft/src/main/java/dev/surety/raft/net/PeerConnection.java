@@ -69,8 +69,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private int ticksSinceRead;
 
   PeerConnection(Channel channel, Route route, Handshake handshake, PeerTransport transport) {
-    peerRunId =
-        handshake.getPeerRunId() > 0 ? handshake.getPeerRunId() : transport.createConnectionId();
+    peerRunId = handshake.getPeerRunId();
     provedSecret = handshake.getProvedSecret();
     this.channel = channel;
     this.route = route;
@@ -82,7 +81,6 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
             .scheduleWithFixedDelay(this::runTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  /** If the peer has no run id, returns a negative id of this connection. */
   long getPeerRunId() {
     return peerRunId;
   }
@@ -162,7 +160,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     byte kind = payload.readByte();
     long requestId = payload.readLong();
     if (kind == MESSAGES) {
-      transport.receiveMessages(route, peerRunId, payload);
+      transport.receiveMessages(peerId, peerRunId, payload);
       return;
     }
     byte[] body = ByteBufUtil.getBytes(payload);
@@ -178,7 +176,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
       }
       default ->
           transport
-              .serveRequest(peerId, peerRunId, kind, body)
+              .serveRequest(peerId, kind, body)
               .whenComplete((reply, error) -> writeReply(requestId, reply, error));
     }
   }

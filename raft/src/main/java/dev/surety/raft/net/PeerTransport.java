@@ -27,7 +27,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
@@ -38,7 +37,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongPredicate;
@@ -62,14 +60,6 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
   public interface MessageReader {
     void readMessage(String senderId, long senderRunId, ByteBuf input);
   }
-
-  /** Like {@link Handler}. See {@link PeerConnection#getPeerRunId} for {@code senderRunId}. */
-  public interface InternalHandler {
-    CompletableFuture<byte[]> handleRequest(String senderId, long senderRunId, byte[] request);
-  }
-
-  /** See {@link PeerConnection#getPeerRunId} for {@code runId}. */
-  public record Reply(long runId, ByteBuffer body) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
   private static final int FIRST_PUBLIC_SERVICE_ID = 16;
@@ -95,7 +85,6 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
   }
 
   private final long runId = (DiskIdentity.drawId() >>> 1) | 1;
-  private final AtomicLong lastConnectionId = new AtomicLong();
   private final RaftNodeOptions options;
   private final Executor blockingExecutor;
   private final ConnectionListener connectionListener;
@@ -103,8 +92,7 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
   private volatile Predicate<String> replicaFilter = _ -> true;
   private final Map<Route, Link> links = new ConcurrentHashMap<>();
   private final Set<Integer> controlServiceIds = ConcurrentHashMap.newKeySet();
-  private final AtomicReferenceArray<InternalHandler> handlers =
-      new AtomicReferenceArray<>(SERVICE_COUNT);
+  private final AtomicReferenceArray<Handler> handlers = new AtomicReferenceArray<>(SERVICE_COUNT);
   private final @Nullable PeerTlsContexts tlsContexts;
 
   /** By peer, when its bulk lane last carried nothing although its control lane did. */
@@ -340,35 +328,19 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
     }
   }
 
-  long createConnectionId() {
-    return lastConnectionId.decrementAndGet();
-  }
-
-  /**
-   * Entries from a process without a run id count as coming from the control lane's connection,
-   * which gets their acknowledgements. Any leader's entries are safe to store.
-   */
-  void receiveMessages(Route route, long connectedRunId, ByteBuf input) {
-    String senderId = route.peerId();
-    PeerConnection control =
-        connectedRunId < 0 && route.lane() == Lane.BULK
-            ? findConnection(new Route(senderId, Lane.CONTROL))
-            : null;
-    long senderRunId =
-        control != null && control.getPeerRunId() < 0 ? control.getPeerRunId() : connectedRunId;
+  void receiveMessages(String senderId, long senderRunId, ByteBuf input) {
     while (input.isReadable()) {
       messageReader.readMessage(senderId, senderRunId, input);
     }
   }
 
-  CompletableFuture<byte[]> serveRequest(
-      String senderId, long senderRunId, int serviceId, byte[] request) {
+  CompletableFuture<byte[]> serveRequest(String senderId, int serviceId, byte[] request) {
     try {
-      InternalHandler handler = handlers.get(serviceId);
+      Handler handler = handlers.get(serviceId);
       if (handler == null) {
         throw new IOException("service " + serviceId + " is not running on " + options.nodeId());
       }
-      return handler.handleRequest(senderId, senderRunId, request);
+      return handler.handleRequest(senderId, request);
     } catch (IOException | RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -402,18 +374,12 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
 
   @Override
   public void registerHandler(int serviceId, Handler handler) {
-    registerInternalHandler(
-        requirePublicId(serviceId),
-        Lane.BULK,
-        (senderId, _, request) -> handler.handleRequest(senderId, request));
+    registerInternalHandler(requirePublicId(serviceId), Lane.BULK, handler);
   }
 
   @Override
   public void registerControlHandler(int serviceId, Handler handler) {
-    registerInternalHandler(
-        requirePublicId(serviceId),
-        Lane.CONTROL,
-        (senderId, _, request) -> handler.handleRequest(senderId, request));
+    registerInternalHandler(requirePublicId(serviceId), Lane.CONTROL, handler);
   }
 
   private static int requirePublicId(int serviceId) {
@@ -424,7 +390,7 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
   }
 
   /** Like {@link #registerHandler}, for the ids below 16. This node's requests use {@code lane}. */
-  public void registerInternalHandler(int serviceId, Lane lane, InternalHandler handler) {
+  public void registerInternalHandler(int serviceId, Lane lane, Handler handler) {
     handlers.set(serviceId, handler);
     if (lane == Lane.CONTROL) {
       controlServiceIds.add(serviceId);
@@ -466,7 +432,7 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
       String nodeId, int serviceId, byte[] request, Duration timeout) {
     Objects.checkIndex(serviceId, SERVICE_COUNT);
     if (nodeId.equals(options.nodeId())) {
-      return serveRequest(nodeId, runId, serviceId, request)
+      return serveRequest(nodeId, serviceId, request)
           .copy()
           .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
     }
@@ -475,18 +441,6 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
     return connection == null
         ? failUnconnectedRequest(route)
         : connection.sendRequest(serviceId, request, timeout);
-  }
-
-  /** Like {@link #sendRequest} to another node, but the reply also names the process. */
-  public CompletableFuture<Reply> sendControlRequest(
-      String nodeId, int serviceId, byte[] request, Duration timeout) {
-    var route = new Route(nodeId, Lane.CONTROL);
-    PeerConnection connection = findConnection(route);
-    return connection == null
-        ? failUnconnectedRequest(route)
-        : connection
-            .sendRequest(serviceId, request, timeout)
-            .thenApply(body -> new Reply(connection.getPeerRunId(), ByteBuffer.wrap(body)));
   }
 
   private <T> CompletableFuture<T> failUnconnectedRequest(Route route) {

@@ -3,10 +3,8 @@ package dev.surety.raft.replica;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.surety.raft.RestoreRecord;
 import dev.surety.raft.consensus.VoteFloor;
-import dev.surety.raft.net.PeerTransport;
 import dev.surety.raft.proto.DiskReport;
 import dev.surety.raft.proto.DiskReportRequest;
-import dev.surety.raft.proto.KnownRuns;
 import dev.surety.raft.proto.ReplicaState;
 import dev.surety.raft.trust.DiskCheckPorts;
 import dev.surety.raft.trust.NodeDisk;
@@ -59,11 +57,6 @@ record NodeDiskPorts(
   }
 
   @Override
-  public boolean requiresRunIds() {
-    return context.requiresRunIds().getAsBoolean();
-  }
-
-  @Override
   public Set<Long> listCheckedDiskIds() {
     Set<Long> diskIds = new HashSet<>(storage.store().listCheckedDiskIds());
     diskIds.addAll(storage.store().getIdentity().getMarker().getEarlierDiskIdsList());
@@ -110,7 +103,7 @@ record NodeDiskPorts(
       String nodeId, DiskReportRequest.Builder request, Consumer<@Nullable DiskReport> onReport) {
     context
         .network()
-        .sendControlRequest(
+        .sendRequest(
             nodeId,
             ReplicaService.DISK_REPORT,
             request.setGroupId(storage.log().getGroupId()).build().toByteArray(),
@@ -121,14 +114,9 @@ record NodeDiskPorts(
         .whenComplete((report, _) -> replicaThread.execute(() -> onReport.accept(report)));
   }
 
-  private static DiskReport parseReport(PeerTransport.Reply reply) {
+  private static DiskReport parseReport(byte[] reply) {
     try {
-      DiskReport report = DiskReport.parseFrom(reply.body());
-      return reply.runId() > 0
-          ? report
-          : report.toBuilder()
-              .setKnownRuns(KnownRuns.newBuilder().setConnectionId(reply.runId()))
-              .build();
+      return DiskReport.parseFrom(reply);
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }

@@ -193,19 +193,7 @@ public final class Replica implements ReplicatedLog {
   }
 
   CompletableFuture<DiskReport> answerReportRequest(String senderId, DiskReportRequest request) {
-    return startCall(
-        result ->
-            check.answerRequest(
-                senderId,
-                request,
-                report -> {
-                  if (report == null) {
-                    result.completeExceptionally(
-                        new IOException("this process of " + senderId + " is not admitted"));
-                  } else {
-                    result.complete(report);
-                  }
-                }));
+    return startCall(result -> check.answerRequest(senderId, request, result::complete));
   }
 
   public void onConnectionChange(String nodeId, boolean isConnected) {

@@ -5,7 +5,6 @@ import dev.surety.raft.RestoreRecord;
 import dev.surety.raft.net.PeerTransport;
 import dev.surety.raft.snapshot.Throttle;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -17,7 +16,6 @@ import java.util.function.Supplier;
 public record ReplicaContext(
     RaftNodeOptions options,
     long startTimeMs,
-    BooleanSupplier requiresRunIds,
     Supplier<String> clusterId,
     Supplier<RestoreRecord> restores,
     Predicate<String> hasHungDisk,

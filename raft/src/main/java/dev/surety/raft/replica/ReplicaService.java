@@ -6,7 +6,6 @@ import dev.surety.raft.net.Lane;
 import dev.surety.raft.net.PeerTransport;
 import dev.surety.raft.proto.DiskReport;
 import dev.surety.raft.proto.DiskReportRequest;
-import dev.surety.raft.proto.KnownRuns;
 import dev.surety.raft.proto.SnapshotRequest;
 import dev.surety.raft.snapshot.Throttle;
 import io.netty.buffer.ByteBuf;
@@ -46,13 +45,13 @@ public final class ReplicaService {
     transport.registerInternalHandler(
         DISK_REPORT,
         Lane.CONTROL,
-        (senderId, senderRunId, bytes) ->
+        (senderId, bytes) ->
             transport.acceptsReplicasOf(senderId)
-                ? serveReport(senderId, senderRunId, bytes)
+                ? serveReport(senderId, bytes)
                 : CompletableFuture.failedFuture(
                     new IllegalStateException("node " + senderId + " may have another history")));
     transport.registerInternalHandler(
-        SNAPSHOT_CHUNK, Lane.BULK, (_, _, bytes) -> callBlocking(() -> serveSnapshot(bytes)));
+        SNAPSHOT_CHUNK, Lane.BULK, (_, bytes) -> callBlocking(() -> serveSnapshot(bytes)));
   }
 
   private void readMessage(
@@ -64,15 +63,9 @@ public final class ReplicaService {
     }
   }
 
-  private CompletableFuture<byte[]> serveReport(String senderId, long senderRunId, byte[] bytes) {
+  private CompletableFuture<byte[]> serveReport(String senderId, byte[] bytes) {
     try {
       DiskReportRequest request = DiskReportRequest.parseFrom(bytes);
-      if (senderRunId < 0) {
-        request =
-            request.toBuilder()
-                .setKnownRuns(KnownRuns.newBuilder().setConnectionId(senderRunId))
-                .build();
-      }
       if (request.getAcceptsAbsence() && !replicas.containsKey(request.getGroupId())) {
         DiskReport absence = describeAbsence.apply(request.getGroupId());
         if (absence != null) {

@@ -90,22 +90,23 @@ public final class DiskCheck {
         new RunFence(
             nodeId, ports, /* isAdded= */ ports.getState() == null && expectedVoterIds.isEmpty());
     boolean isResumed = mode == StartMode.RESUMED && getCondition() == DiskCondition.INTACT;
-    tokens = new TokenExchange(nodeId, ports, isResumed, fence, this::mergeReport);
+    tokens = new TokenExchange(nodeId, ports, isResumed, fence, this::mergeRuns);
     recoveryTerm = mode == StartMode.FORCED ? core.joinForcedRecovery() : 0;
     // The log alone cannot show that there is no other voter, because it may be an old copy.
     isSoleVoter =
         isOnlyVoterOf(core.getVoters())
             && expectedVoterIds.stream().allMatch(nodeId::equals)
             && !LogPositions.isOlder(core.getLog().getLastPosition(), knownCommit);
-    boolean hasNobodyToAsk =
+    boolean hasNoPeerVoters =
         isSoleVoter && (mode == StartMode.CHECKED || mode == StartMode.RESUMED);
-    if (hasNobodyToAsk && getCondition() == DiskCondition.DAMAGED) {
+    if (hasNoPeerVoters && getCondition() == DiskCondition.DAMAGED) {
       throw new UncheckedIOException(
           new IOException(
               "the data of group %s is damaged and has no other replica; restore it, or force a recovery"
                   .formatted(groupId)));
     }
-    if ((hasNobodyToAsk && getCondition() != DiskCondition.COPIED) || mode == StartMode.UNCHECKED) {
+    if ((hasNoPeerVoters && getCondition() != DiskCondition.COPIED)
+        || mode == StartMode.UNCHECKED) {
       passCheck(DiskVerdict.UNCHECKED, nowNs);
     } else if (isResumed) {
       passCheck(DiskVerdict.resumeInTerm(core.getTerm()), nowNs);
@@ -138,8 +139,7 @@ public final class DiskCheck {
     if (senderId.equals(nodeId) || fence.acceptsMessages(senderId, runId)) {
       core.handleMessage(senderId, message, nowNs);
     } else {
-      // A process without a run id repeats its token only for a peer that is in its check.
-      tokens.requestReport(senderId, /* hasPassed= */ runId > 0, _ -> {});
+      tokens.requestReport(senderId, /* hasPassed= */ true, _ -> {});
     }
   }
 
@@ -157,24 +157,10 @@ public final class DiskCheck {
     nextRequestNs = Long.MIN_VALUE;
   }
 
-  /**
-   * Answers once the sender's token, and everything that the report names, is durable. Answers with
-   * null if the sender has no run id and is not admitted.
-   */
+  /** Answers once the sender's token, and everything that the report names, is durable. */
   public void answerRequest(
-      String senderId, DiskReportRequest request, Consumer<@Nullable DiskReport> onReport) {
-    KnownRuns runs = request.getKnownRuns();
-    mergeRuns(senderId, runs);
-    if (fence.addLegacyRequest(senderId, request)) {
-      handleLegacyRun(senderId);
-    }
-    if (RunFence.isLegacy(runs) && !fence.isFromNewestRun(senderId, runs)) {
-      onReport.accept(null);
-      if (fence.needsReport(senderId, runs)) {
-        tokens.requestReport(senderId, passedVerdict != null, _ -> {});
-      }
-      return;
-    }
+      String senderId, DiskReportRequest request, Consumer<DiskReport> onReport) {
+    mergeRuns(senderId, request.getKnownRuns());
     HeldToken heldToken = tokens.storeToken(senderId, request);
     DiskReport report = createReport().setHeldToken(heldToken).build();
     ports.runAfterWrites(() -> onReport.accept(report));
@@ -236,19 +222,6 @@ public final class DiskCheck {
       throw new SupersededRunException(nodeId, senderId);
     }
     fence.mergeRuns(senderId, other).forEach(this::forgetEarlierRun);
-  }
-
-  private void mergeReport(String senderId, DiskReport report) {
-    mergeRuns(senderId, report.getKnownRuns());
-    if (fence.addLegacyReport(senderId, report)) {
-      handleLegacyRun(senderId);
-    }
-  }
-
-  /** A process without a run id does not make its peers agree on its run. */
-  private void handleLegacyRun(String peerId) {
-    forgetEarlierRun(peerId);
-    tokens.forgetHolders();
   }
 
   private void forgetEarlierRun(String peerId) {

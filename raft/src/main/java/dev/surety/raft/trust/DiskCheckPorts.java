@@ -23,9 +23,6 @@ public interface DiskCheckPorts {
   /** Reads the clock of {@link #getStartTimeMs}. */
   long getWallClockMs();
 
-  /** Returns whether every member has run a release with run ids. Thread-safe. */
-  boolean requiresRunIds();
-
   /**
    * Returns the term and the end of the log with which this process last suspended the replica, or
    * null. See {@link DiskCheck#findVoteFloor}.
@@ -55,10 +52,7 @@ public interface DiskCheckPorts {
    */
   boolean hasHungDisk(String nodeId);
 
-  /**
-   * Calls {@code onReport} once, with null if the request fails. The report of a process without a
-   * run id names its connection.
-   */
+  /** Calls {@code onReport} once, with null if the request fails. */
   void requestReport(
       String nodeId, DiskReportRequest.Builder request, Consumer<@Nullable DiskReport> onReport);
 

@@ -99,16 +99,12 @@ public final class DiskProofs {
           .addAllCheckedDiskIds(diskIds.subList(firstIndex, diskIds.size()))
           .addCheckedDiskIds(marker.getDiskId());
     }
-    return state
-        .setToken(token)
-        .setFencedToken(token)
-        .setTokenWitnessId(marker.getWitnessId())
-        .setTokenFloor(logFloor);
+    return state.setToken(token).setTokenWitnessId(marker.getWitnessId()).setTokenFloor(logFloor);
   }
 
   /** Requires that a peer holds {@code seal}, and that the replica has stopped for good. */
   static ReplicaState.Builder recordSeal(ReplicaState.Builder state, long seal) {
-    return state.setToken(seal).setFencedToken(seal).clearTokenWitnessId();
+    return state.setToken(seal).clearTokenWitnessId();
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.surety.raft.trust;
 
 import dev.surety.raft.proto.DiskMarker;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,7 @@ public final class MarkerRules {
     }
   }
 
-  private static final int MAX_EARLIER_DISK_ID_COUNT = 64;
+  private static final int MAX_ID_COUNT = 64;
 
   private MarkerRules() {}
 
@@ -42,12 +43,19 @@ public final class MarkerRules {
             || (witness != null && (logEnd < witness.logEnd() || isOfOtherCopy(witness, stored)));
     if (isSuspect || stored.getDiskId() == 0) {
       marker.setDiskId(drawId.getAsLong()).setIsCopy(isSuspect);
-      recordEarlierDiskId(marker, stored);
+      if (stored.getDiskId() != 0) {
+        marker
+            .clearEarlierDiskIds()
+            .addAllEarlierDiskIds(appendId(stored.getEarlierDiskIdsList(), stored.getDiskId()));
+      }
     }
     if (isSuspect || witness == null || witness.witnessId() != stored.getWitnessId()) {
       marker.setWitnessId(drawId.getAsLong());
     }
-    return marker.build();
+    return marker
+        .clearStartIds()
+        .addAllStartIds(appendId(stored.getStartIdsList(), drawId.getAsLong()))
+        .build();
   }
 
   /** Returns whether the directory of {@code marker} has, or once had, {@code diskId}. */
@@ -60,14 +68,10 @@ public final class MarkerRules {
     return witness.diskId() != 0 && !hasHadDiskId(stored, witness.diskId());
   }
 
-  private static void recordEarlierDiskId(DiskMarker.Builder marker, DiskMarker stored) {
-    if (stored.getDiskId() != 0) {
-      List<Long> ids = stored.getEarlierDiskIdsList();
-      int firstIndex = Math.max(0, ids.size() + 1 - MAX_EARLIER_DISK_ID_COUNT);
-      marker
-          .clearEarlierDiskIds()
-          .addAllEarlierDiskIds(ids.subList(firstIndex, ids.size()))
-          .addEarlierDiskIds(stored.getDiskId());
-    }
+  /** Drops the oldest ids beyond {@link #MAX_ID_COUNT}. */
+  private static List<Long> appendId(List<Long> ids, long id) {
+    List<Long> result = new ArrayList<>(ids);
+    result.add(id);
+    return result.subList(Math.max(0, result.size() - MAX_ID_COUNT), result.size());
   }
 }

@@ -1,19 +1,15 @@
 package dev.surety.raft.trust;
 
 import dev.surety.raft.proto.DiskMarker;
-import dev.surety.raft.proto.DiskReport;
-import dev.surety.raft.proto.DiskReportRequest;
 import dev.surety.raft.proto.KnownRuns;
 import dev.surety.raft.proto.ReplicaRun;
 import dev.surety.raft.proto.ReplicaState;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the earlier processes of a node id out of the group, since they may only be suspended.
@@ -25,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A generation is at least the start time of its process. That orders two processes that no peer
  * has seen in turn. A wrong clock can only make the wrong one of them exit.
- *
- * <p>In place of a run id, a process of a release without run ids has the negative id of its
- * connection. {@link LegacyFence} admits it until {@link DiskCheckPorts#requiresRunIds} holds.
  */
 final class RunFence {
   private static final Comparator<ReplicaRun> ORDER =
@@ -37,7 +30,6 @@ final class RunFence {
 
   private final String nodeId;
   private final DiskCheckPorts ports;
-  private final LegacyFence legacyFence;
   private final boolean isAdded;
 
   /** Also read by {@link #isNewestRun} on other threads. */
@@ -54,13 +46,8 @@ final class RunFence {
     this.nodeId = nodeId;
     this.ports = ports;
     ReplicaState state = ports.getState();
-    legacyFence = new LegacyFence(nodeId, state);
     if (state != null) {
       runs.putAll(state.getRunsMap());
-      if (LegacyFence.hasLegacyReleaseRun(state)) {
-        // That release did not record the disks that were replaced meanwhile.
-        runs.replaceAll((_, run) -> run.toBuilder().clearDiskId().build());
-      }
     }
     advancePast(getRun(nodeId));
   }
@@ -75,9 +62,7 @@ final class RunFence {
 
   /** Thread-safe. */
   boolean isNewestRun(String peerId, long runId) {
-    return runId > 0
-        ? runId == getRun(peerId).getRunId()
-        : !ports.requiresRunIds() && legacyFence.isAdmitted(peerId, runId);
+    return runId == getRun(peerId).getRunId();
   }
 
   /**
@@ -85,7 +70,7 @@ final class RunFence {
    * messages count, and thereby before it becomes a voter.
    */
   boolean acceptsMessages(String peerId, long runId) {
-    return isNewestRun(peerId, runId) && (runId < 0 || informedIds.contains(peerId));
+    return isNewestRun(peerId, runId) && informedIds.contains(peerId);
   }
 
   void resetInformedPeers(Set<String> voterIds) {
@@ -102,41 +87,7 @@ final class RunFence {
 
   /** Returns whether {@code other} comes from the newest known run of {@code peerId}. */
   boolean isFromNewestRun(String peerId, KnownRuns other) {
-    return isNewestRun(
-        peerId, isLegacy(other) ? other.getConnectionId() : getRun(other, peerId).getRunId());
-  }
-
-  /** Returns whether the sender of {@code other} has no run id. */
-  static boolean isLegacy(KnownRuns other) {
-    return other.getConnectionId() < 0;
-  }
-
-  /** Returns whether only a report can decide on the sender of {@code other}. */
-  boolean needsReport(String peerId, KnownRuns other) {
-    return !ports.requiresRunIds() && !legacyFence.hasReport(peerId, other.getConnectionId());
-  }
-
-  /** Returns whether {@code request} admits a new run without a run id. */
-  boolean addLegacyRequest(String peerId, DiskReportRequest request) {
-    return isLegacy(request.getKnownRuns())
-        && !ports.requiresRunIds()
-        && adoptLegacyRun(peerId, legacyFence.addRequest(peerId, getRun(peerId), request));
-  }
-
-  /** Returns whether {@code report} admits a new run without a run id. */
-  boolean addLegacyReport(String peerId, DiskReport report) {
-    return isLegacy(report.getKnownRuns())
-        && !ports.requiresRunIds()
-        && !isForeign(report.getClusterId())
-        && adoptLegacyRun(peerId, legacyFence.addReport(peerId, getRun(peerId), report));
-  }
-
-  private boolean adoptLegacyRun(String peerId, @Nullable ReplicaRun run) {
-    if (run != null) {
-      putPeerRun(peerId, run);
-      storeRuns();
-    }
-    return run != null;
+    return isNewestRun(peerId, getRun(other, peerId).getRunId());
   }
 
   private void putPeerRun(String peerId, ReplicaRun run) {
@@ -144,16 +95,9 @@ final class RunFence {
     runs.put(peerId, run.toBuilder().setFirstSeenAtMs(seenAtMs).build());
   }
 
-  /** Requires that {@code token} comes from the newest run of {@code peerId}. */
-  void recordToken(String peerId, long token) {
-    if (!ports.requiresRunIds() && legacyFence.recordToken(peerId, token)) {
-      storeRuns();
-    }
-  }
-
   /** Returns whether the sender of {@code other} refuses the earlier runs of this node. */
   boolean isHeldBy(KnownRuns other) {
-    return isLegacy(other) || ORDER.compare(getRun(other, nodeId), getRun(nodeId)) == 0;
+    return ORDER.compare(getRun(other, nodeId), getRun(nodeId)) == 0;
   }
 
   /** Returns whether {@code other} names a newer run of this node, in this node's history. */
@@ -168,8 +112,8 @@ final class RunFence {
    * Makes this run newer than the one in {@code other}. Returns false if it already is. Throws a
    * {@link SupersededRunException} if that run has started since this process did. A generation in
    * the future comes from a wrong clock, and must not bar every start. An added replica may meet
-   * one only after its time has come, so it also passes a run on its own disk, and one that a peer
-   * had heard of before this process started.
+   * one only after its time has come, so it also passes a run that its disk has recorded, and one
+   * that a peer had heard of before this process started.
    */
   boolean advanceOwnRun(String senderId, KnownRuns other) {
     ReplicaRun held = getRun(other, nodeId);
@@ -177,7 +121,7 @@ final class RunFence {
       return false;
     }
     boolean isEarlierRun =
-        held.getDiskId() == getRun(nodeId).getDiskId()
+        ports.getDisk().marker().getStartIdsList().contains(held.getStartId())
             || held.getFirstSeenAtMs() < ports.getStartTimeMs();
     if (isSupersededIn(other)
         && held.getGeneration() <= ports.getWallClockMs()
@@ -199,7 +143,6 @@ final class RunFence {
                   id.equals(senderId) ? !isForeign(other.getClusterId()) : sharesHistory(other);
               if (isRelevant && !id.equals(nodeId) && isOlder(getRun(id), run)) {
                 putPeerRun(id, run);
-                legacyFence.forgetConnection(id);
                 changedIds.add(id);
               }
             });
@@ -212,13 +155,7 @@ final class RunFence {
   /** A replica without a state has to keep counting as empty. It asks again after a restart. */
   void storeRuns() {
     if (ports.getState() != null) {
-      ports.updateState(
-          state -> {
-            legacyFence.writeTo(state.putAllRuns(runs));
-            return ports.requiresRunIds()
-                ? state
-                : LegacyFence.recordOwnRun(state, ports.getRunId());
-          });
+      ports.updateState(state -> state.putAllRuns(runs));
     }
   }
 
@@ -226,8 +163,6 @@ final class RunFence {
   private void advancePast(ReplicaRun earlier) {
     long runId = ports.getRunId();
     DiskMarker marker = ports.getDisk().marker();
-    ReplicaState state =
-        Objects.requireNonNullElse(ports.getState(), ReplicaState.getDefaultInstance());
     long generation =
         Math.max(
             ports.getStartTimeMs(),
@@ -238,7 +173,7 @@ final class RunFence {
             .setGeneration(generation)
             .setRunId(runId)
             .setDiskId(marker.getDiskId())
-            .setToken(DiskProofs.deriveNextToken(state, marker))
+            .setStartId(marker.getStartIdsList().getLast())
             .build());
     storeRuns();
   }

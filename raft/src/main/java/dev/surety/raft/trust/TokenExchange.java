@@ -5,11 +5,10 @@ import dev.surety.raft.proto.DiskMarker;
 import dev.surety.raft.proto.DiskReport;
 import dev.surety.raft.proto.DiskReportRequest;
 import dev.surety.raft.proto.HeldToken;
+import dev.surety.raft.proto.KnownRuns;
 import dev.surety.raft.proto.ReplicaState;
 import dev.surety.raft.proto.Voters;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -24,25 +23,22 @@ final class TokenExchange {
   private final long token;
   private final RunFence fence;
 
-  /** Gets every report, before the caller that asked for it. */
-  private final BiConsumer<String, DiskReport> onEveryReport;
+  /** Gets the runs of every report, before the caller that asked for it gets the report. */
+  private final BiConsumer<String, KnownRuns> onKnownRuns;
 
   private final Set<String> pendingIds = new HashSet<>();
 
   /** The peers that hold {@link #token}. */
   private final Set<String> holderIds = new HashSet<>();
 
-  /** By disk id, the token that {@link #token} first replaced at a peer without run ids. */
-  private final Map<Long, Long> replacedTokens = new HashMap<>();
-
   TokenExchange(
       String nodeId,
       DiskCheckPorts ports,
       boolean isResumed,
       RunFence fence,
-      BiConsumer<String, DiskReport> onEveryReport) {
+      BiConsumer<String, KnownRuns> onKnownRuns) {
     this.fence = fence;
-    this.onEveryReport = onEveryReport;
+    this.onKnownRuns = onKnownRuns;
     this.nodeId = nodeId;
     this.ports = ports;
     DiskMarker marker = ports.getDisk().marker();
@@ -74,8 +70,7 @@ final class TokenExchange {
           if (report != null && report.getIsAbsent()) {
             onReport.accept(report);
           } else if (report != null) {
-            checkReplacedToken(peerId, report);
-            onEveryReport.accept(peerId, report);
+            onKnownRuns.accept(peerId, report.getKnownRuns());
             fence.recordInformedPeer(peerId, report.getKnownRuns());
             if (report.getHeldToken().getToken() == token
                 && fence.isFromNewestRun(peerId, report.getKnownRuns())) {
@@ -89,20 +84,6 @@ final class TokenExchange {
     } else {
       // The generation is durable first, so that the next run on this disk has a higher one.
       ports.runAfterWrites(() -> ports.requestReport(peerId, request, onReply));
-    }
-  }
-
-  /**
-   * A peer without run ids stores the token of any process. Throws a {@link SupersededRunException}
-   * if it has stored a new one since this run's. A peer that has dropped its tokens reports 0.
-   */
-  private void checkReplacedToken(String peerId, DiskReport report) {
-    HeldToken held = report.getHeldToken();
-    if (RunFence.isLegacy(report.getKnownRuns()) && held.getToken() == token) {
-      Long earlier = replacedTokens.putIfAbsent(report.getDiskId(), held.getReplacedToken());
-      if (earlier != null && held.getReplacedToken() != 0 && earlier != held.getReplacedToken()) {
-        throw new SupersededRunException(nodeId, peerId);
-      }
     }
   }
 
@@ -125,7 +106,6 @@ final class TokenExchange {
       holderIds.remove(senderId);
     }
     if (fence.isFromNewestRun(senderId, request.getKnownRuns())) {
-      fence.recordToken(senderId, request.getToken());
       updateExistingState(state -> DiskProofs.replaceHeldToken(state, senderId, request));
     }
     return getStateOrDefault().getHeldTokensOrDefault(senderId, HeldToken.getDefaultInstance());
@@ -134,11 +114,6 @@ final class TokenExchange {
   /** A peer that reconnects may have restarted without its tokens. */
   void forgetHolder(String peerId) {
     holderIds.remove(peerId);
-  }
-
-  /** Makes {@link #distributeToken} tell every voter the known runs. */
-  void forgetHolders() {
-    holderIds.clear();
   }
 
   /** Requires that the replica has passed its check, and will never vote or acknowledge again. */

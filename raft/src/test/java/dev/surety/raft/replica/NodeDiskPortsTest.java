@@ -26,7 +26,6 @@ class NodeDiskPortsTest {
           new ReplicaContext(
               options,
               0,
-              () -> true,
               () -> "",
               () -> RestoreRecord.NONE,
               _ -> false,

@@ -26,7 +26,7 @@ final class ConsensusFaults {
   private final long maxDurationMs;
   private int diskFaultCount;
   private int discardedLogCount;
-  private int releaseSwitchCount;
+  private int replacementCount;
 
   ConsensusFaults(SimulatedGroup group, GroupOwner owner) {
     this.group = group;
@@ -55,10 +55,7 @@ final class ConsensusFaults {
             _ -> owner.startRandomMove());
     allKinds.stream().filter(_ -> timeline.drawChance(0.55)).forEach(kinds::add);
     kinds.add(_ -> group.network.restoreLinks());
-    group.isUpgrading = timeline.drawChance(0.3);
-    if (group.isUpgrading) {
-      group.listMachines().forEach(machine -> machine.hasLegacyRelease = timeline.drawChance(0.6));
-      kinds.add(this::switchRelease);
+    if (timeline.drawChance(0.3)) {
       kinds.add(this::replaceRunningMachine);
     }
   }
@@ -71,8 +68,8 @@ final class ConsensusFaults {
     return discardedLogCount;
   }
 
-  int getReleaseSwitchCount() {
-    return releaseSwitchCount;
+  int getReplacementCount() {
+    return replacementCount;
   }
 
   void injectFault() {
@@ -111,15 +108,9 @@ final class ConsensusFaults {
     timeline.schedule(timeline.drawNs(maxDurationMs), () -> owner.startReplica(machine));
   }
 
-  private void switchRelease(Machine machine) {
-    releaseSwitchCount++;
-    machine.hasLegacyRelease = timeline.drawChance(0.4);
-    group.ifRunning(machine.nodeId, ReplicaProcess::stopCleanly);
-  }
-
   private void reopenReplica(Machine machine) {
     ReplicaProcess process = machine.process;
-    if (process != null && !process.isLegacy()) {
+    if (process != null) {
       owner.reopenReplica(process, /* discardsLog= */ false);
     }
   }
@@ -134,10 +125,7 @@ final class ConsensusFaults {
             .map(machine -> machine.process)
             .filter(process -> process != null && process.getQuarantineReason() == null)
             .toList();
-    if (!mayLoseDisk()
-        || group.isUpgrading
-        || processes.size() < 2
-        || owner.getReplicaIds().size() < 3) {
+    if (!mayLoseDisk() || processes.size() < 2 || owner.getReplicaIds().size() < 3) {
       return;
     }
     // The only peer that still has its runs may be a replaced process.
@@ -233,7 +221,6 @@ final class ConsensusFaults {
   private void startDiskFault(Machine machine) {
     diskFaultCount++;
     group.checker.faultyDiskId = machine.nodeId;
-    group.removeFencingPeer(machine);
     List<Machine> peers =
         owner.getReplicaIds().stream()
             .filter(id -> !id.equals(machine.nodeId))
@@ -251,39 +238,16 @@ final class ConsensusFaults {
       return;
     }
     startDiskFault(machine);
+    replacementCount++;
     process.pause(timeline.drawNs(3_000));
     Machine replacement = group.replaceMachine(machine);
-    replacement.hasUncheckedPredecessor = process.getQuarantineReason() != null;
-    replacement.hasLegacyRelease &= timeline.drawChance(0.5);
-    boolean isImage = timeline.drawChance(0.3);
-    if (isImage) {
+    replacement.hasUncheckedPredecessor =
+        group.hasStoppedClocks && process.getQuarantineReason() != null;
+    if (timeline.drawChance(0.3)) {
       replacement.disk = machine.disk.copy();
       replacement.hasCopiedFiles = timeline.drawChance(0.5);
     }
-    boolean isChecked = process.getQuarantineReason() == null;
-    for (String peerId : owner.getReplicaIds()) {
-      Machine peer = group.getMachine(peerId);
-      if (!canRefuse(peer, process)) {
-        continue;
-      }
-      // A process of release 0.2.0 differs from a run on its image by its token, or by a run id.
-      if (!(isImage && process.isLegacy())
-          || (isChecked && peer.disk.receivedTokens.contains(process.getSentToken()))) {
-        replacement.fencingPeerIds.add(peerId);
-      } else if (isChecked || machine.disk.getLastIndex() > 0) {
-        replacement.fencingPeerIds.add(peerId);
-        replacement.runIdFencingPeerIds.add(peerId);
-      }
-    }
     owner.startReplica(replacement);
-  }
-
-  /** Release 0.2.0 refuses no process, and a replica that is no voter can miss a replacement. */
-  private boolean canRefuse(Machine peer, ReplicaProcess replaced) {
-    return !owner.isMoving()
-        && owner.isPlaced(replaced.machine)
-        && peer.process != null
-        && !peer.process.isLegacy();
   }
 
   private void reconnectPredecessor(Machine machine) {

@@ -14,6 +14,9 @@ import java.util.function.BooleanSupplier;
  * Then the faults stop, and the group has to commit on every voter and keep its leader.
  */
 public final class ConsensusSimulation {
+  /** From this seed on, every wall clock has stopped. */
+  public static final long FIRST_STOPPED_CLOCK_SEED = 100_000_000;
+
   private static final List<String> NODE_IDS = List.of("a", "b", "c", "d", "e");
   private static final long FAULT_DURATION_MS = 20_000;
   private static final long RECOVERY_TIMEOUT_MS = 60_000;
@@ -36,7 +39,12 @@ public final class ConsensusSimulation {
 
   private ConsensusSimulation(long seed) {
     timeline = new Timeline(seed);
-    group = new SimulatedGroup(timeline, NODE_IDS, timeline.drawItem(List.of(0, 0, 0, 20, 150)));
+    group =
+        new SimulatedGroup(
+            timeline,
+            NODE_IDS,
+            timeline.drawItem(List.of(0, 0, 0, 20, 150)),
+            /* hasStoppedClocks= */ seed >= FIRST_STOPPED_CLOCK_SEED);
     checker = group.checker;
     owner = new GroupOwner(group, NODE_IDS.subList(0, timeline.drawItem(List.of(1, 3, 3, 3, 5))));
     faults = new ConsensusFaults(group, owner);
@@ -86,8 +94,8 @@ public final class ConsensusSimulation {
             (long) owner.getFinishedMoveCount(),
             "discarded logs",
             (long) faults.getDiscardedLogCount(),
-            "release switches",
-            (long) faults.getReleaseSwitchCount(),
+            "replaced machines",
+            (long) faults.getReplacementCount(),
             "disk faults",
             (long) faults.getDiskFaultCount()));
   }

@@ -125,7 +125,6 @@ final class GroupOwner {
     if (!isPlaced(machine) && !isMoving()) {
       machine.process = null;
       machine.disk.clearReplica(null);
-      group.removeFencingPeer(machine);
     }
   }
 }

@@ -8,10 +8,8 @@ import dev.surety.raft.proto.LogPosition;
 import dev.surety.raft.proto.ReplicaState;
 import dev.surety.raft.proto.Voters;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +26,6 @@ final class LogDisk {
   /** Grows with each write, like the position in a write-ahead log. */
   long logEnd;
 
-  /** The tokens that this release has confirmed, or found on the disk. Only faults read them. */
-  final Set<Long> receivedTokens = new HashSet<>();
-
   private final List<LogEntry> entries = new ArrayList<>();
   private long firstIndex = 1;
 
@@ -41,7 +36,6 @@ final class LogDisk {
     copy.marker = marker;
     copy.damageCount = damageCount;
     copy.logEnd = logEnd;
-    copy.receivedTokens.addAll(receivedTokens);
     copy.entries.addAll(entries);
     copy.firstIndex = firstIndex;
     return copy;
@@ -83,7 +77,6 @@ final class LogDisk {
 
   void clearReplica(@Nullable ReplicaState newState) {
     state = newState;
-    receivedTokens.clear();
     snapshot = null;
     resetLog(1);
   }

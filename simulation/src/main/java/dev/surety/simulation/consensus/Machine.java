@@ -16,9 +16,6 @@ final class Machine {
   /** The disk's files are copies, which the next start can tell. */
   boolean hasCopiedFiles;
 
-  /** The next process runs release 0.2.0. */
-  boolean hasLegacyRelease;
-
   long maxSyncMs = 2;
   @Nullable ReplicaProcess process;
 
@@ -28,13 +25,9 @@ final class Machine {
   /** The peers whose connections go to {@link #predecessor}. */
   final Set<String> predecessorPeerIds = new HashSet<>();
 
-  /** During an upgrade, the peers that {@link #predecessor} may reach. */
-  final Set<String> fencingPeerIds = new HashSet<>();
-
-  /** Those of {@link #fencingPeerIds} that need a run id from this machine's process. */
-  final Set<String> runIdFencingPeerIds = new HashSet<>();
-
-  /** {@link #predecessor} was in its disk check, so it may still become the newest run. */
+  /**
+   * {@link #predecessor} was in its disk check, and no clock keeps it from becoming the newest run.
+   */
   boolean hasUncheckedPredecessor;
 
   Machine(String nodeId) {

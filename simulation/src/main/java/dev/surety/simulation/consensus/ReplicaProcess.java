@@ -1,5 +1,7 @@
 package dev.surety.simulation.consensus;
 
+import static dev.surety.simulation.consensus.ConsensusChecker.require;
+
 import dev.surety.raft.KnownVoters;
 import dev.surety.raft.RestoreRecord;
 import dev.surety.raft.StartMode;
@@ -9,8 +11,6 @@ import dev.surety.raft.consensus.RaftMessage;
 import dev.surety.raft.consensus.VoteFloor;
 import dev.surety.raft.proto.DiskReport;
 import dev.surety.raft.proto.DiskReportRequest;
-import dev.surety.raft.proto.HeldToken;
-import dev.surety.raft.proto.KnownRuns;
 import dev.surety.raft.proto.ReplicaState;
 import dev.surety.raft.trust.DiskCheck;
 import dev.surety.raft.trust.DiskCheckPorts;
@@ -44,13 +44,9 @@ final class ReplicaProcess implements DiskCheckPorts {
   private final long clockOffsetNs;
 
   private final long runId;
-  private final boolean isLegacy;
+  private final long startTimeMs;
   private final @Nullable VoteFloor suspendedFloor;
 
-  /** The runs that the last request of a process of release 0.2.0 would have named. */
-  private KnownRuns unsentRuns = KnownRuns.getDefaultInstance();
-
-  private long sentToken;
   private long wakeNs = Long.MAX_VALUE;
   private long resumeNs;
   private boolean isStopping;
@@ -72,14 +68,9 @@ final class ReplicaProcess implements DiskCheckPorts {
     timeline = group.timeline;
     clockOffsetNs = timeline.drawNs(1_000_000);
     runId = suspended == null ? (drawId() >>> 1) | 1 : suspended.runId;
+    startTimeMs = suspended == null ? group.recordProcessStart() : suspended.startTimeMs;
     disk = suspended == null ? openDisk() : suspended.disk;
-    isLegacy = suspended == null && machine.hasLegacyRelease;
     suspendedFloor = suspended == null ? null : suspended.check.findVoteFloor();
-    if (!isLegacy && machine.disk.state != null) {
-      for (HeldToken held : machine.disk.state.getHeldTokensMap().values()) {
-        machine.disk.receivedTokens.add(held.getToken());
-      }
-    }
     storage = new SimulatedStorage(this, machine);
     snapshots = new SimulatedSnapshots(this, machine, listener);
     if (machine.disk.snapshot != null) {
@@ -160,36 +151,6 @@ final class ReplicaProcess implements DiskCheckPorts {
         });
   }
 
-  boolean isLegacy() {
-    return isLegacy;
-  }
-
-  /** Returns the token of this process's last request, or 0. */
-  long getSentToken() {
-    return sentToken;
-  }
-
-  /** Returns the run id by which this process knows {@code peer}. */
-  private long identifyPeer(ReplicaProcess peer) {
-    if (isLegacy) {
-      return LegacyRelease.PEER_RUN_ID;
-    }
-    return peer.isLegacy
-        ? Long.MIN_VALUE
-            | (peer.runId + group.countConnections(machine.nodeId, peer.machine.nodeId))
-        : peer.runId;
-  }
-
-  /** Returns what the disk check gets in place of the runs that {@code peer} has sent. */
-  private KnownRuns receiveRuns(ReplicaProcess peer, KnownRuns sent) {
-    if (isLegacy) {
-      return LegacyRelease.createPeerRuns(peer.machine.nodeId, unsentRuns);
-    }
-    return peer.isLegacy
-        ? KnownRuns.newBuilder().setConnectionId(identifyPeer(peer)).build()
-        : sent;
-  }
-
   void handleConnectionChange(String peerId, boolean isConnected) {
     submitInput(
         isConnected
@@ -213,10 +174,8 @@ final class ReplicaProcess implements DiskCheckPorts {
         recipientId,
         () -> {
           ReplicaProcess recipient = group.findConnectedProcess(machine, recipientId);
-          if (recipient != null
-              && (isLegacy
-                  || check.maySendMessage(recipientId, identifyPeer(recipient), message))) {
-            recipient.receiveMessage(machine.nodeId, recipient.identifyPeer(this), message);
+          if (recipient != null && check.maySendMessage(recipientId, recipient.runId, message)) {
+            recipient.receiveMessage(machine.nodeId, runId, message);
           }
         });
   }
@@ -236,6 +195,11 @@ final class ReplicaProcess implements DiskCheckPorts {
     try {
       task.run();
     } catch (SupersededRunException e) {
+      require(
+          group.getMachine(machine.nodeId) != machine || group.hasStoppedClocks,
+          "wrong exit: %s was not replaced: %s",
+          this,
+          e.getMessage());
       group.killProcess(machine);
       return;
     }
@@ -274,21 +238,14 @@ final class ReplicaProcess implements DiskCheckPorts {
     return runId;
   }
 
-  /** The clock has stopped, because safety must not depend on it. */
   @Override
   public long getStartTimeMs() {
-    return 0;
+    return startTimeMs;
   }
 
   @Override
   public long getWallClockMs() {
-    return getStartTimeMs();
-  }
-
-  /** Release 0.2.0 writes nothing for the fence, and sees a run id for every peer. */
-  @Override
-  public boolean requiresRunIds() {
-    return isLegacy || !group.isUpgrading;
+    return group.getWallClockMs();
   }
 
   @Override
@@ -314,16 +271,12 @@ final class ReplicaProcess implements DiskCheckPorts {
 
   @Override
   public @Nullable ReplicaState getState() {
-    ReplicaState state = storage.getState();
-    return isLegacy && state != null ? LegacyRelease.hideUnknownFields(state) : state;
+    return storage.getState();
   }
 
   @Override
   public void updateState(UnaryOperator<ReplicaState.Builder> update) {
-    storage.updateState(
-        isLegacy
-            ? state -> LegacyRelease.keepUnknownFields(state.build(), update.apply(state))
-            : update);
+    storage.updateState(update);
   }
 
   @Override
@@ -347,13 +300,8 @@ final class ReplicaProcess implements DiskCheckPorts {
       String nodeId, DiskReportRequest.Builder request, Consumer<@Nullable DiskReport> onReport) {
     var reply = new CompletableFuture<@Nullable DiskReport>();
     reply.thenAccept(report -> schedule(0, () -> onReport.accept(report)));
-    sentToken = request.getToken();
     ReplicaProcess peer = group.findConnectedProcess(machine, nodeId);
     timeline.schedule(peer == null ? 0 : REQUEST_TIMEOUT_NS, () -> reply.complete(null));
-    if (isLegacy) {
-      unsentRuns = request.getKnownRuns();
-      LegacyRelease.removeNewFields(request);
-    }
     if (peer != null) {
       group.network.sendInOrder(
           machine.nodeId, nodeId, () -> peer.answerRequest(this, request, reply));
@@ -365,29 +313,9 @@ final class ReplicaProcess implements DiskCheckPorts {
       DiskReportRequest.Builder request,
       CompletableFuture<@Nullable DiskReport> reply) {
     String senderId = sender.machine.nodeId;
-    Consumer<@Nullable DiskReport> sendReply =
-        report -> {
-          if (report != null && !isLegacy && machine.disk.state != null) {
-            machine.disk.receivedTokens.add(request.getToken());
-          }
-          group.network.sendMessage(
-              machine.nodeId,
-              senderId,
-              () -> reply.complete(report == null ? null : sender.receiveReport(this, report)));
-        };
-    request.setKnownRuns(receiveRuns(sender, request.getKnownRuns()));
-    if (isLegacy) {
-      request.clearIsSeal();
-    }
+    Consumer<DiskReport> sendReply =
+        report -> group.network.sendMessage(machine.nodeId, senderId, () -> reply.complete(report));
     submitInput(() -> check.answerRequest(senderId, request.build(), sendReply));
-  }
-
-  private DiskReport receiveReport(ReplicaProcess peer, DiskReport sent) {
-    DiskReport.Builder report = sent.toBuilder();
-    if (isLegacy || peer.isLegacy) {
-      report.clearDiscardedLog();
-    }
-    return report.setKnownRuns(receiveRuns(peer, sent.getKnownRuns())).build();
   }
 
   @Override
@@ -399,7 +327,7 @@ final class ReplicaProcess implements DiskCheckPorts {
   public String toString() {
     return "%s(term %d, leader %s, entries %d to %d, committed %d, delivered %d, voters %s%s, %s)"
         .formatted(
-            machine.nodeId + (isLegacy ? " on 0.2.0" : ""),
+            machine.nodeId,
             core.getTerm(),
             core.getLeaderId(),
             core.getLog().getBaseIndex() + 1,

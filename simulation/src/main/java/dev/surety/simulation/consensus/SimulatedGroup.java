@@ -5,7 +5,6 @@ import dev.surety.raft.RaftNodeOptions;
 import dev.surety.raft.consensus.Timeouts;
 import dev.surety.simulation.cluster.Timeline;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,18 +22,33 @@ final class SimulatedGroup {
   final int windowBytes;
   final boolean hasWitnesses;
 
-  /** Processes of release 0.2.0 may run. */
-  boolean isUpgrading;
+  /**
+   * Safety must not depend on the wall clocks. Only they order two runs that no peer has seen in
+   * turn, so with stopped clocks the later process can be the one that exits.
+   */
+  final boolean hasStoppedClocks;
 
   private final Map<String, Machine> machines = new LinkedHashMap<>();
-  private final Map<String, Integer> connectionCounts = new HashMap<>();
+  private long processStartCount;
 
-  SimulatedGroup(Timeline timeline, List<String> nodeIds, long minLatencyMs) {
+  SimulatedGroup(
+      Timeline timeline, List<String> nodeIds, long minLatencyMs, boolean hasStoppedClocks) {
+    this.hasStoppedClocks = hasStoppedClocks;
     this.timeline = timeline;
     network = new SimulatedNetwork(timeline, minLatencyMs);
     windowBytes = timeline.drawItem(List.of(2 << 10, 8 << 10, 1 << 20));
     hasWitnesses = timeline.drawChance(0.8);
     nodeIds.forEach(nodeId -> machines.put(nodeId, new Machine(nodeId)));
+  }
+
+  long getWallClockMs() {
+    return hasStoppedClocks ? 0 : timeline.getNowNs() / Timeline.NS_PER_MS + processStartCount;
+  }
+
+  /** Returns the start time of a new process. Each start takes 1 ms on the wall clock. */
+  long recordProcessStart() {
+    processStartCount++;
+    return getWallClockMs();
   }
 
   Machine getMachine(String nodeId) {
@@ -60,17 +74,11 @@ final class SimulatedGroup {
     return findConnectedMachine(nodeId, sender.nodeId) == sender ? recipient.process : null;
   }
 
-  /** Returns a number that changes when either node connects again. */
-  int countConnections(String firstId, String secondId) {
-    return connectionCounts.getOrDefault(firstId, 0) + connectionCounts.getOrDefault(secondId, 0);
-  }
-
   private Machine findConnectedMachine(String senderId, String nodeId) {
     Machine machine = getMachine(nodeId);
     return machine.predecessor != null
             && machine.predecessor.process != null
             && machine.predecessorPeerIds.contains(senderId)
-            && (!isUpgrading || machine.fencingPeerIds.contains(senderId))
         ? machine.predecessor
         : machine;
   }
@@ -80,7 +88,6 @@ final class SimulatedGroup {
     var machine = new Machine(replaced.nodeId);
     stopPredecessor(replaced);
     machine.predecessor = replaced;
-    machine.hasLegacyRelease = replaced.hasLegacyRelease;
     machines.put(machine.nodeId, machine);
     return machine;
   }
@@ -102,11 +109,6 @@ final class SimulatedGroup {
       machine.hasUncheckedPredecessor = false;
       killProcess(machine);
     }
-  }
-
-  /** Keeps every replaced process away from {@code peer}, which may no longer recognize it. */
-  void removeFencingPeer(Machine peer) {
-    machines.values().forEach(machine -> machine.fencingPeerIds.remove(peer.nodeId));
   }
 
   void ifRunning(String nodeId, Consumer<ReplicaProcess> action) {
@@ -131,10 +133,6 @@ final class SimulatedGroup {
   }
 
   void startProcess(Machine machine, KnownVoters voters) {
-    if (machine.hasLegacyRelease) {
-      removeFencingPeer(machine);
-      machine.fencingPeerIds.removeAll(machine.runIdFencingPeerIds);
-    }
     machine.process = new ReplicaProcess(this, machine, voters);
     announceConnection(machine.nodeId, true);
   }
@@ -151,7 +149,6 @@ final class SimulatedGroup {
   }
 
   private void announceConnection(String nodeId, boolean isConnected) {
-    connectionCounts.merge(nodeId, 1, Integer::sum);
     for (ReplicaProcess peer : listProcesses()) {
       if (!peer.machine.nodeId.equals(nodeId)) {
         network.sendMessage(

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sequences that few seeds reach. The group's invariants are checked after every step here too. */
 class ConsensusScenarioTest {
@@ -25,7 +24,8 @@ class ConsensusScenarioTest {
   private static final long HUNG_SYNC_MS = 1_000_000_000;
 
   private final Timeline timeline = new Timeline(1);
-  private final SimulatedGroup group = new SimulatedGroup(timeline, NODE_IDS, 0);
+  private final SimulatedGroup group =
+      new SimulatedGroup(timeline, NODE_IDS, 0, /* hasStoppedClocks= */ true);
   private final GroupOwner owner = new GroupOwner(group, List.of("a", "b", "c"));
   private long proposalCount;
 
@@ -163,199 +163,15 @@ class ConsensusScenarioTest {
     verifyRecovery();
   }
 
-  @ParameterizedTest
-  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
-  void replacedProcessOfThePreviousReleaseFormsNoSecondQuorum(
-      boolean isReplacementLegacy, boolean isImage) {
-    verifyFenceOfLegacyProcess(isReplacementLegacy, isImage);
-  }
-
   @Test
-  void replacedProcessOfThePreviousReleaseIsRefusedByItsToken() {
-    verifyFenceOfLegacyProcess(/* isReplacementLegacy= */ true, /* isImage= */ true);
-  }
-
-  @Test
-  void replacedProcessOfThePreviousReleaseIsRefusedByItsDisk() {
-    verifyFenceOfUnseenLegacyProcess(/* isImage= */ false);
-  }
-
-  @Test
-  void unseenProcessOfThePreviousReleaseIsRefusedAfterAReplacementOnItsImage() {
-    verifyFenceOfUnseenLegacyProcess(/* isImage= */ true);
-  }
-
-  /** No disk and no peer has the token of the replaced process when its replacement starts. */
-  @Test
-  void unseenProcessOfThePreviousReleaseIsRefusedAfterAReplacementOnAnOlderImage() {
-    switchRelease("b", /* isLegacy= */ true);
-    LogDisk image = group.getMachine("a").disk.copy();
-    cutLinks("c", "ab");
-    restartReplica("a", /* isLegacy= */ true);
-    group.cutPower(group.getMachine("b"));
-    Machine replaced = replaceMachine("a", /* isLegacy= */ false, image);
-    commitWithoutC();
-
-    resumeBeside(replaced, "c");
-
-    assertThat(getCore("c").getLeaderId()).isNull();
-  }
-
-  @Test
-  void replacementOnAnImageRestartsAndGoesBackWhileAPeerIsDown() {
-    switchRelease("b", /* isLegacy= */ true);
-    replaceMachine("a", /* isLegacy= */ false, group.getMachine("a").disk.copy());
-    group.stopPredecessor(group.getMachine("a"));
-    group.killProcess(group.getMachine("c"));
-    restartReplica("a", /* isLegacy= */ false);
-    restartReplica("a", /* isLegacy= */ true);
-    verifyRecovery();
-
-    group.killProcess(group.getMachine("b"));
-
-    commitEntry("ac");
-  }
-
-  private void verifyFenceOfUnseenLegacyProcess(boolean isImage) {
-    switchRelease("b", /* isLegacy= */ true);
-    cutLinks("c", "ab");
-    restartReplica("a", /* isLegacy= */ true);
-    LogDisk disk = isImage ? group.getMachine("a").disk.copy() : new LogDisk();
-    Machine replaced = replaceMachine("a", /* isLegacy= */ false, disk);
-    commitWithoutC();
-
-    resumeBeside(replaced, "c");
-
-    assertThat(getCore("c").getLeaderId()).isNull();
-  }
-
-  @Test
-  void replacedProcessIsRefusedByAPeerThatWasUpgradedAfterTheReplacement() {
-    switchRelease("c", /* isLegacy= */ true);
-    switchRelease("a", /* isLegacy= */ true);
-    Machine replaced = replaceMachine("a", /* isLegacy= */ true, new LogDisk());
-    commitWithoutC();
-    restartReplica("c", /* isLegacy= */ false);
-
-    resumeBeside(replaced, "c");
-
-    assertThat(getCore("c").getLeaderId()).isNull();
-  }
-
-  /**
-   * Without the entry, this is a replacement whose dead predecessor was the last to start a check.
-   */
-  @Test
-  void processOfThePreviousReleaseThatWasReplacedDuringItsCheckCannotPassIt() {
-    switchRelease("b", /* isLegacy= */ true);
-    cutLinks("a", "b");
-    replaceDisk("a", new LogDisk());
-    restartReplica("a", /* isLegacy= */ true);
-    Machine replaced = replaceMachine("a", /* isLegacy= */ true, new LogDisk());
-    LogDisk image = group.getMachine("c").disk.copy();
-    cutLinks("b", "ac");
-    commitEntry("ac");
-    replaceDisk("c", image);
-
-    group.network.restoreLinks();
-    group.getMachine("a").fencingPeerIds.addAll(List.of("b", "c"));
-    group.connectPredecessor(group.getMachine("a"), List.of("b", "c"));
-    startReplicas();
-    timeline.runFor(30_000);
-
-    assertThat(replaced.process.getQuarantineReason()).contains("waiting for c");
-    assertThat(getQuarantineReason("c")).contains("waiting for a");
-    group.stopPredecessor(group.getMachine("a"));
-    verifyRecovery();
-  }
-
-  @Test
-  void replacedProcessExitsBesideAPeerOfThePreviousRelease() {
-    switchRelease("c", /* isLegacy= */ true);
-    switchRelease("a", /* isLegacy= */ false);
-    Machine replaced = replaceMachine("a", /* isLegacy= */ false, new LogDisk());
+  void replacedProcessIsRefusedAfterAReplacementOnItsImage() {
+    Machine replaced = replaceMachine("a", group.getMachine("a").disk.copy());
     commitWithoutC();
 
     resumeBeside(replaced, "c");
 
     assertThat(replaced.process).isNull();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The peer reports a new replaced token, as it does after a later start",
-      withExceptions = AssertionError.class)
-  void restartedReplacementOutlivesAResumedProcessOfThePreviousRelease() {
-    switchRelease("c", /* isLegacy= */ true);
-    switchRelease("a", /* isLegacy= */ true);
-    Machine replaced = replaceMachine("a", /* isLegacy= */ false, new LogDisk());
-    switchRelease("a", /* isLegacy= */ false);
-    timeline.runFor(20_000);
-    ReplicaProcess replacement = group.getMachine("a").process;
-    group.getMachine("a").fencingPeerIds.add("c");
-    group.connectPredecessor(group.getMachine("a"), List.of("c"));
-    replaced.process.handleConnectionChange("c", /* isConnected= */ true);
-    timeline.runFor(300);
-
-    group.killProcess(replaced);
-    replacement.handleConnectionChange("c", /* isConnected= */ true);
-    timeline.runFor(1_000);
-
-    assertThat(group.getMachine("a").process).isSameAs(replacement);
-  }
-
-  @Test
-  void nodeGoesBackWhileAPeerIsDown() {
-    switchRelease("b", /* isLegacy= */ true);
-    group.killProcess(group.getMachine("c"));
-    restartReplica("a", /* isLegacy= */ true);
-    verifyRecovery();
-
-    group.killProcess(group.getMachine("b"));
-
-    commitEntry("ac");
-  }
-
-  @Test
-  void diskThatWasReplacedDuringARollbackIsAdmittedAfterTheNextUpgrade() {
-    List.of("a", "b", "c").forEach(id -> switchRelease(id, /* isLegacy= */ true));
-    replaceDisk("a", new LogDisk());
-    verifyRecovery();
-    switchRelease("c", /* isLegacy= */ false);
-
-    group.killProcess(group.getMachine("b"));
-
-    commitEntry("ac");
-  }
-
-  private void verifyFenceOfLegacyProcess(boolean isReplacementLegacy, boolean isImage) {
-    switchRelease("a", /* isLegacy= */ true);
-    switchRelease("c", /* isLegacy= */ false);
-    LogDisk disk = isImage ? group.getMachine("a").disk.copy() : new LogDisk();
-    Machine replaced = replaceMachine("a", isReplacementLegacy, disk);
-    commitWithoutC();
-
-    resumeBeside(replaced, "c");
-
     assertThat(getCore("c").getLeaderId()).isNull();
-    group.stopPredecessor(group.getMachine("a"));
-    verifyRecovery();
-    group.killProcess(group.getMachine("b"));
-    commitEntry("ac");
-  }
-
-  private void restartReplica(String nodeId, boolean isLegacy) {
-    group.isUpgrading = true;
-    Machine machine = group.getMachine(nodeId);
-    machine.hasLegacyRelease = isLegacy;
-    group.killProcess(machine);
-    timeline.runFor(10);
-    owner.startReplica(machine);
-    timeline.runFor(3_000);
-  }
-
-  private void switchRelease(String nodeId, boolean isLegacy) {
-    restartReplica(nodeId, isLegacy);
     verifyRecovery();
   }
 
@@ -374,18 +190,17 @@ class ConsensusScenarioTest {
 
   /** Returns the old machine of a, whose process is paused. */
   private Machine replaceLeaderAndCommitWithoutC() {
-    Machine replaced = replaceMachine("a", /* isLegacy= */ false, new LogDisk());
+    Machine replaced = replaceMachine("a", new LogDisk());
     commitWithoutC();
     return replaced;
   }
 
   /** Returns the old machine, whose process is paused. */
-  private Machine replaceMachine(String nodeId, boolean isLegacy, LogDisk disk) {
+  private Machine replaceMachine(String nodeId, LogDisk disk) {
     Machine replaced = group.getMachine(nodeId);
     replaced.process.pause(20_000 * Timeline.NS_PER_MS);
     group.checker.faultyDiskId = nodeId;
     Machine replacement = group.replaceMachine(replaced);
-    replacement.hasLegacyRelease = isLegacy;
     replacement.disk = disk;
     verifyRecovery();
     return replaced;
@@ -408,7 +223,6 @@ class ConsensusScenarioTest {
   private void resumeBeside(Machine replaced, String peerId) {
     group.network.restoreLinks();
     cutLinks(peerId, "b");
-    group.getMachine(replaced.nodeId).fencingPeerIds.add(peerId);
     group.connectPredecessor(group.getMachine(replaced.nodeId), List.of(peerId));
     timeline.runFor(30_000);
   }

@@ -6,42 +6,20 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConsensusSimulationTest {
-  @Test
-  void keepsEveryInvariantAndRecovers() {
+  @ParameterizedTest
+  @ValueSource(longs = {0, ConsensusSimulation.FIRST_STOPPED_CLOCK_SEED})
+  void keepsEveryInvariantAndRecovers(long firstSeed) {
     Map<String, Long> totals =
-        LongStream.range(0, 1_500)
+        LongStream.range(firstSeed, firstSeed + 1_500)
             .parallel()
             .mapToObj(ConsensusSimulation::runSeed)
             .flatMap(counts -> counts.entrySet().stream())
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Long::sum));
     assertThat(totals).allSatisfy((name, count) -> assertThat(count).as(name).isGreaterThan(500));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A replaced process also has a disk id other than the stored one",
-      withExceptions = AssertionError.class)
-  void admitsLegacyProcessAfterMissingItsDiskReplacement() {
-    assertThat(ConsensusSimulation.runSeed(47_736).get("entries")).isPositive();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A process that was replaced from an image also sends an earlier token",
-      withExceptions = AssertionError.class)
-  void admitsLegacyProcessThatRepeatsATokenAfterAMove() {
-    assertThat(ConsensusSimulation.runSeed(42_257).get("entries")).isPositive();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A process that was replaced during its check sends the same requests",
-      withExceptions = AssertionError.class)
-  void admitsLegacyReplacementThatItsPredecessorSuperseded() {
-    assertThat(ConsensusSimulation.runSeed(24_709).get("entries")).isPositive();
   }
 
   @Test

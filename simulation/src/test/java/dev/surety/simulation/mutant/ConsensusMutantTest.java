@@ -131,43 +131,6 @@ class ConsensusMutantTest extends MutantTest {
             "true",
             simulate(LOSS + "|" + TWO_LEADERS + "|stale read")),
         new Mutant(
-            "ADMITS_A_REPLACED_DISK",
-            "raft.trust.LegacyFence",
-            "newest.getDiskId() == 0",
-            "true",
-            runScenario("replacedProcessOfThePreviousReleaseIsRefusedByItsDisk")),
-        new Mutant(
-            "ADMITS_THE_SOURCE_OF_AN_IMAGE",
-            "raft.trust.LegacyFence",
-            "hasId(report, newest.getRunId())",
-            "true",
-            runScenario(
-                "unseenProcessOfThePreviousReleaseIsRefusedAfterAReplacementOnAnOlderImage")),
-        new Mutant(
-            "ADMITS_EVERY_PROCESS_IN_ITS_CHECK",
-            "raft.trust.LegacyFence",
-            "!hasNewestDisk && !hasNewestToken",
-            "false",
-            runScenario("processOfThePreviousReleaseThatWasReplacedDuringItsCheckCannotPassIt")),
-        new Mutant(
-            "ADMITS_A_REPLACED_TOKEN",
-            "raft.trust.LegacyFence",
-            "!tokens.contains(request.getToken())",
-            "true",
-            runScenario("replacedProcessOfThePreviousReleaseIsRefusedByItsToken")),
-        new Mutant(
-            "ADMITS_EVERY_PROCESS_WITHOUT_A_RUN_ID",
-            "raft.trust.RunFence",
-            "legacyFence.isAdmitted(peerId, runId)",
-            "true",
-            simulate(LOSS + "|" + TWO_LEADERS + "|stale read")),
-        new Mutant(
-            "IGNORES_A_LATER_TOKEN_AT_A_PEER",
-            "raft.trust.TokenExchange",
-            "checkReplacedToken(peerId, report);",
-            "",
-            runScenario("replacedProcessExitsBesideAPeerOfThePreviousRelease")),
-        new Mutant(
             "FORGETS_THE_TOKEN_BEFORE_A_SEAL",
             "raft.trust.DiskProofs",
             "|| held.getTokenBeforeSeal() == token",
