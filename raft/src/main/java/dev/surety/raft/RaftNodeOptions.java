@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Settings of a {@link RaftNode}.
+ * Settings of a {@code RaftNode}.
  *
  * @param nodeId this node's id: 1 to 64 letters, digits, dots, underscores and hyphens
  * @param dataDirectory holds the write-ahead log and the snapshots, and nothing else

@@ -3,6 +3,7 @@ package dev.surety.raft;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.raft.node.RaftNode;
 import dev.surety.raft.replica.Replica;
 import dev.surety.raft.replica.ReplicaProbes;
 import dev.surety.raft.snapshot.SnapshotStore;

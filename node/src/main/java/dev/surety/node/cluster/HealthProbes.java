@@ -5,7 +5,7 @@ import dev.surety.node.permit.PermitService;
 import dev.surety.protocol.AccountCalls;
 import dev.surety.protocol.AccountId;
 import dev.surety.protocol.HealthSignals;
-import dev.surety.raft.RaftNode;
+import dev.surety.raft.node.RaftNode;
 import io.vertx.core.Context;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;

@@ -15,7 +15,7 @@ import dev.surety.protocol.RecordRecovery;
 import dev.surety.protocol.Recovery;
 import dev.surety.protocol.ReplicaStatus;
 import dev.surety.protocol.SurvivorDisk;
-import dev.surety.raft.RaftNode;
+import dev.surety.raft.node.RaftNode;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;

@@ -7,7 +7,7 @@ import dev.surety.node.cluster.MetadataReplica;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.MetadataResponse;
-import dev.surety.raft.RaftNode;
+import dev.surety.raft.node.RaftNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

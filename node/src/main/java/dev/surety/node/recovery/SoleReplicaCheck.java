@@ -8,7 +8,7 @@ import dev.surety.node.cluster.MetadataClient;
 import dev.surety.node.cluster.ReplicaSet;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.MetadataCommand;
-import dev.surety.raft.RaftNode;
+import dev.surety.raft.node.RaftNode;
 import dev.surety.raft.wal.DiskIdentity;
 import java.io.IOException;
 import java.time.Duration;

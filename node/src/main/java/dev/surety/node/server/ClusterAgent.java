@@ -49,14 +49,13 @@ import dev.surety.node.storage.DataDirectory;
 import dev.surety.node.storage.DiskMonitor;
 import dev.surety.node.storage.RocksResources;
 import dev.surety.protocol.ClusterMetadata;
-import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.NodeStatus;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ReplicaStatus;
 import dev.surety.protocol.WorkerStatus;
-import dev.surety.raft.RaftNode;
+import dev.surety.raft.node.RaftNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -182,10 +181,6 @@ public final class ClusterAgent implements AutoCloseable {
       recoveryFields.setRecoveringFromCount(marker.getStartCount());
     }
     copy.addListener(next -> raft.setClusterId(next.getConfiguration().getClusterId()));
-    copy.addListener(
-        next ->
-            raft.setRequiresRunIds(
-                FeatureVersions.getCommitted(next.getConfiguration()) >= FeatureVersions.SECOND));
     // Each recovery uses terms and indexes again, so logs are comparable only within one history.
     copy.addListener(next -> raft.setReplicaFilter(view.matchRecoveries(next)));
     replicas =

@@ -1,5 +1,14 @@
-package dev.surety.raft;
+package dev.surety.raft.node;
 
+import dev.surety.raft.CorruptLogException;
+import dev.surety.raft.KnownVoters;
+import dev.surety.raft.LogListener;
+import dev.surety.raft.PeerNetwork;
+import dev.surety.raft.RaftNodeOptions;
+import dev.surety.raft.ReplicatedLog;
+import dev.surety.raft.RestoreRecord;
+import dev.surety.raft.SnapshotPolicy;
+import dev.surety.raft.StartMode;
 import dev.surety.raft.consensus.VoteFloor;
 import dev.surety.raft.net.PeerTransport;
 import dev.surety.raft.proto.DiskCondition;
@@ -304,7 +313,7 @@ public final class RaftNode implements AutoCloseable {
     return openReplica(groupId, KnownVoters.of(survivorIds), listener, StartMode.FORCED);
   }
 
-  ReplicatedLog openReplica(
+  public ReplicatedLog openReplica(
       String groupId, KnownVoters voters, LogListener listener, StartMode mode) throws IOException {
     claimGroup(groupId);
     try {
