@@ -54,7 +54,8 @@ final class OperatorApplier {
       case RETRY -> releaseParkedEvent(request.getRetry(), false);
       case SKIP -> releaseParkedEvent(request.getSkip(), true);
       case DISMISS_OFFSET -> dismissObligation(request.getDismissOffset());
-      case ACTION_NOT_SET -> createRejection(ErrorCode.ERROR_CODE_INVALID, "action: is required");
+      case CONFIRM_TIMER, ACTION_NOT_SET ->
+          createRejection(ErrorCode.ERROR_CODE_INVALID, "action: is required");
     };
   }
 

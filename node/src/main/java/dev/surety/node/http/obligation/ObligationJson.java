@@ -169,6 +169,9 @@ final class ObligationJson {
           "A request to "
               + provider
               + " may have taken effect. It waits for proof, or for an operator to resolve it.";
+      case WAIT_REASON_WITHHELD ->
+          "A recovery may have lost a request for it, so it is not sent. It ends as"
+              + " outcome_unknown, unless a lookup finds its effect.";
       case WAIT_REASON_READY, WAIT_REASON_NONE, UNRECOGNIZED ->
           "Nothing blocks it, and the reconciler is about to process it.";
     };
