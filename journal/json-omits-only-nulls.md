@@ -37,6 +37,10 @@ They are dense in annotations, so the rates say nothing about real programs.
 | Refused now, and accepted by 0.3.0 | | 12, 9, 10, 15, 9 |
 
 In the same runs, no payload differed, this build read everything that 0.3.0 wrote as 0.3.0 did, and 0.3.0 read everything that this build wrote equal.
+The seeds 1000 to 1079, with 384,000 writes, found nothing.
+
+The binding was expected to shrink, and grew by about 300 lines. The excuses were short, and a third mapper, the refusals, the test for a missing creator and
+the `Json` facade are new. The rest checks input or write-only classes, or keeps the order of payloads.
 
 ## Wrong guesses
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
@@ -64,7 +65,7 @@ final class WrittenProperties {
         @Override
         protected List<Property> computeValue(Class<?> type) {
           List<Property> properties = new ArrayList<>();
-          Map<String, PropertyWriter> writers = findWriters(type);
+          Map<String, PropertyWriter> writers = findWriters(DataCodec.getMapper(), type);
           BeanDescription bean = DataCodec.describeWrittenClass(type);
           Set<String> ignoredNames =
               JsonIgnoreProperties.Value.from(
@@ -92,9 +93,9 @@ final class WrittenProperties {
     return !PROPERTIES.get(type).isEmpty();
   }
 
-  /** It also serves the classes of state, which may have no valid serializer for data. */
+  /** It serves reading, so it uses the mapper that refuses no class of stored JSON. */
   static boolean hasProperty(Class<?> type, String name) {
-    Map<String, PropertyWriter> writers = findWriters(type);
+    Map<String, PropertyWriter> writers = findWriters(DataCodec.getPayloadMapper(), type);
     return DataCodec.describeWrittenClass(type).findProperties().stream()
             .anyMatch(each -> each.couldSerialize() && each.getName().equals(name))
         && (writers == null || writers.containsKey(name));
@@ -121,11 +122,12 @@ final class WrittenProperties {
         .orElse(null);
   }
 
-  /** Returns null if the class has no valid serializer for data. */
-  private static @Nullable Map<String, PropertyWriter> findWriters(Class<?> type) {
+  /** Returns null if the class has no valid serializer. It may still have one for state. */
+  private static @Nullable Map<String, PropertyWriter> findWriters(
+      ObjectMapper mapper, Class<?> type) {
     try {
       Map<String, PropertyWriter> writers = new HashMap<>();
-      DataCodec.getMapper()
+      mapper
           .getSerializerProviderInstance()
           .findValueSerializer(type)
           .properties()

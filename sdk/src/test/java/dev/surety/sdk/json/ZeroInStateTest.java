@@ -215,6 +215,15 @@ class ZeroInStateTest {
     assertReadsBackEqual(new BoxedCustomer());
   }
 
+  @JsonIgnoreProperties(value = "cachedHash", allowSetters = true)
+  record Contract(Supplier supplier, int cachedHash) {}
+
+  @Test
+  void readsAStoredOwnerOfAPrimitiveObjectId() {
+    byte[] stored = "{\"supplier\":{\"id\":7}}".getBytes(UTF_8);
+    assertThat(Json.decode("data", stored, Contract.class).supplier().id).isEqualTo(7);
+  }
+
   @Test
   void stillRefusesAMissingPrimitiveBesideAnIdOrInAnArray() {
     Map.of(Customer.class, "{\"id\":1}", ArrayAmount.class, "[]")
