@@ -131,10 +131,10 @@ class BeanPropertyTest {
   }
 
   static final class BoxedLedger {
-    public Balance balance = new Balance();
+    public BoxedBalance balance = new BoxedBalance();
 
     @SuppressWarnings("ClassCanBeStatic")
-    public final class Balance {
+    public final class BoxedBalance {
       public Long cents = 5L;
     }
   }
