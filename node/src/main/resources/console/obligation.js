@@ -141,10 +141,13 @@ function listSteps(obligation, sourceRecords) {
  */
 function createOutcomeStep(label, time, outcome) {
   const author = outcome.operator === undefined ? '' : `, decided by ${outcome.operator}`;
-  const result = outcome.abridged_result ? { abridged_result: outcome.abridged_result } : outcome.result;
+  const result = outcome.abridged_result ?? outcome.result;
+  const notice = outcome.abridged_result
+    ? createElement('p', '', 'The result was too large or unreadable. Only these fields of it are stored:')
+    : null;
   return {
     time,
     title: createElement('span', '', `${label}${author} `, createStateBadge(outcome)),
-    detail: createElement('div', '', outcome.message ?? null, createJson(result ?? undefined, 2)),
+    detail: createElement('div', '', outcome.message ?? null, notice, createJson(result ?? undefined, 2)),
   };
 }

@@ -265,12 +265,13 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
       ReplyBody body =
           ReplyBody.decodeBody(
               response, Objects.requireNonNullElse(responseBody, Unpooled.EMPTY_BUFFER));
+      body = abridger == null ? body : body.markPruned();
       responseBody = null;
       var reply = new ProviderResponse(status, response.headers()::get, body.text());
       Evidence evidence =
           EvidenceMessages.toMessage(
               exchange.responseReader().apply(reply), reply, body, endpoint, clock.getWallMs());
-      return (abridger != null || body.pruned()) && NEGATIVE_KINDS.contains(evidence.getKind())
+      return body.pruned() && NEGATIVE_KINDS.contains(evidence.getKind())
           ? createUnknown(
               "a body over %d bytes or %d JSON values cannot prove an absence"
                   .formatted(MAX_RESPONSE_BYTES, JsonPruner.MAX_VALUE_COUNT))

@@ -42,10 +42,13 @@ final class ConnectionPool {
   private int connectingCount;
 
   /**
-   * Until when the pool keeps a connection ready, because the last call ended while it waited for
-   * one. If every handshake is that slow, only a connection that precedes its retry can serve it.
+   * Until when the pool keeps a connection ready, because a call ended while it waited for one. If
+   * every handshake is that slow, only a connection that precedes a call can serve it. A call that
+   * is served does not end this time, since an abort can follow a lookup.
    */
   private long preconnectEndNs = Long.MIN_VALUE;
+
+  private long nextPreconnectNs = Long.MIN_VALUE;
 
   ConnectionPool(
       ProviderDialer dialer, Clock clock, Endpoint.Origin origin, ProviderBudgets budgets) {
@@ -64,9 +67,7 @@ final class ConnectionPool {
     while (!idleConnections.isEmpty()) {
       PooledConnection connection = idleConnections.removeLast();
       if (connection.isOpen() && !connection.isExpired(nowNs)) {
-        if (waiter.tryUseConnection(connection)) {
-          preconnectEndNs = Long.MIN_VALUE;
-        } else {
+        if (!waiter.tryUseConnection(connection)) {
           idleConnections.addLast(connection);
         }
         return;
@@ -95,7 +96,6 @@ final class ConnectionPool {
     // If each overdue call closed a connection, a backlog would cost one handshake for each call.
     while (!waiters.isEmpty()) {
       if (waiters.removeFirst().tryUseConnection(connection)) {
-        preconnectEndNs = Long.MIN_VALUE;
         return;
       }
       preconnectEndNs = clock.getMonotonicNs() + PRECONNECT_NS;
@@ -115,7 +115,18 @@ final class ConnectionPool {
             || !budgets.connections().hasCapacity(2L * openCount))) {
       idleConnections.removeFirst().close();
     }
-    openConnections(nowNs < preconnectEndNs && idleConnections.isEmpty() ? 1 : 0);
+    openSpareConnection(nowNs);
+  }
+
+  /** A handshake can outlast the idle timeout, so each spare starts before the last one is open. */
+  private void openSpareConnection(long nowNs) {
+    boolean isNeeded =
+        nowNs < preconnectEndNs
+            && (nowNs >= nextPreconnectNs || (idleConnections.isEmpty() && connectingCount == 0));
+    if (isNeeded) {
+      nextPreconnectNs = nowNs + idleTimeoutNs / 2;
+    }
+    openConnections(isNeeded ? connectingCount + 1 : 0);
   }
 
   boolean isUnused() {
@@ -129,7 +140,8 @@ final class ConnectionPool {
   /** Leaves as many descriptors free as it holds, so that a slow origin cannot take them all. */
   private void openConnections(int minConnectingCount) {
     int maxConnectingCount = origin.tls() ? MAX_HANDSHAKE_COUNT : MAX_CONNECTING_COUNT;
-    while (connectingCount < Math.clamp(waiters.size(), minConnectingCount, maxConnectingCount)
+    while (connectingCount
+            < Math.min(Math.max(waiters.size(), minConnectingCount), maxConnectingCount)
         && openCount + connectingCount < MAX_CONNECTION_COUNT
         && budgets.connections().tryReserve(1, (long) openCount + connectingCount)) {
       connectingCount++;

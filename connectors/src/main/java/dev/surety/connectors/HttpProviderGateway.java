@@ -6,7 +6,9 @@ import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_REFUSED;
 import static dev.surety.protocol.RefusalScope.REFUSAL_SCOPE_ACCOUNT;
 import static dev.surety.protocol.RefusalScope.REFUSAL_SCOPE_TARGET;
 
+import dev.surety.connectors.vendor.VendorConnector;
 import dev.surety.core.effect.Contracts;
+import dev.surety.core.effect.ReplyDeclarations;
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.ProviderCall;
 import dev.surety.core.port.ProviderGateway;
@@ -26,6 +28,7 @@ import io.vertx.core.Promise;
 import io.vertx.core.internal.ContextInternal;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +54,7 @@ public final class HttpProviderGateway implements ProviderGateway {
 
   private final ContextInternal context;
   private final EndpointCache endpoints;
+  private final LocalDeclarations localDeclarations;
   private final Clock clock;
   private final ProviderBudgets budgets;
   private final KillDeadlines killDeadlines;
@@ -67,18 +71,22 @@ public final class HttpProviderGateway implements ProviderGateway {
         registry,
         clock,
         ProviderBudgets.of(Long.MAX_VALUE, Integer.MAX_VALUE),
-        KillTimer.NONE);
+        KillTimer.NONE,
+        List.of());
   }
 
+  /** {@code localProviders} are those of this node's configuration file. */
   public HttpProviderGateway(
       Context context,
       ConnectorRegistry registry,
       Clock clock,
       ProviderBudgets budgets,
-      KillTimer killTimer) {
+      KillTimer killTimer,
+      List<ProviderDefinition> localProviders) {
     this.budgets = budgets;
     this.context = (ContextInternal) context;
     endpoints = new EndpointCache(registry);
+    localDeclarations = new LocalDeclarations(localProviders);
     this.clock = clock;
     killDeadlines = new KillDeadlines(killTimer);
     dialer = new ProviderDialer(this.context);
@@ -115,7 +123,7 @@ public final class HttpProviderGateway implements ProviderGateway {
     Exchange exchange;
     try {
       endpoint =
-          endpoints.getEndpoint(
+          getEndpoint(
               call.provider(),
               call.obligation().getRequest().getAccount(),
               call.credentialFingerprint());
@@ -141,6 +149,20 @@ public final class HttpProviderGateway implements ProviderGateway {
         .start();
   }
 
+  /** Throws as {@link Endpoint#resolve} does, and if a required declaration is missing. */
+  private Endpoint getEndpoint(ProviderDefinition stored, String account, long fingerprint) {
+    ProviderDefinition provider = addLocalDeclarations(stored);
+    if (ReplyDeclarations.lacksDeclarations(provider)) {
+      throw new InvalidSettingException(ReplyDeclarations.describeMissingDeclarations(provider));
+    }
+    return endpoints.getEndpoint(provider, account, fingerprint);
+  }
+
+  @Override
+  public ProviderDefinition addLocalDeclarations(ProviderDefinition provider) {
+    return localDeclarations.addDeclarations(provider);
+  }
+
   /** Closes every connection. Calls in flight end with evidence. */
   public Future<Void> close() {
     context.owner().cancelTimer(evictionTimerId);
@@ -156,7 +178,7 @@ public final class HttpProviderGateway implements ProviderGateway {
   @Override
   public long getCredentialFingerprint(ProviderDefinition provider, String account) {
     try {
-      return endpoints.getEndpoint(provider, account, 0).credentialFingerprint();
+      return getEndpoint(provider, account, 0).credentialFingerprint();
     } catch (Throwable e) {
       return UNREADABLE_CREDENTIALS; // The call's evidence reports the error.
     }
@@ -219,7 +241,21 @@ public final class HttpProviderGateway implements ProviderGateway {
             endpoint.contract(),
             endpoint.settings());
     Connector connector = endpoint.connector();
-    return switch (providerCall.kind()) {
+    boolean createsRequest =
+        providerCall.kind() == CallKind.CALL_KIND_SEND
+            || providerCall.kind() == CallKind.CALL_KIND_PREPARE;
+    Exchange exchange = buildExchange(connector, providerCall.kind(), call);
+    // This comes last, because a wrong payload_pointer makes every field unknown.
+    if (createsRequest
+        && providerCall.checksPayloadFields()
+        && connector instanceof VendorConnector vendor) {
+      vendor.rejectUnknownFields(call);
+    }
+    return exchange;
+  }
+
+  private static Exchange buildExchange(Connector connector, CallKind kind, Call call) {
+    return switch (kind) {
       case CALL_KIND_SEND -> connector.buildSend(call);
       case CALL_KIND_PREPARE -> connector.buildPrepare(call);
       case CALL_KIND_LOOKUP -> connector.buildLookup(call);
@@ -269,6 +305,7 @@ public final class HttpProviderGateway implements ProviderGateway {
 
   private void evictCachedEntries() {
     endpoints.evictEndpoints();
+    localDeclarations.evictDefinitions();
     long nowNs = clock.getMonotonicNs();
     pools.values().forEach(pool -> pool.closeIdleConnections(nowNs));
     pools.values().removeIf(ConnectionPool::isUnused);

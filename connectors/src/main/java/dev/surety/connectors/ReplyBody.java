@@ -25,7 +25,7 @@ import java.util.zip.InflaterInputStream;
  * The body of a response as the text that a connector reads.
  *
  * @param hasInvalidBytes whether U+FFFD in {@code text} replaces bytes of no known charset
- * @param pruned whether {@link JsonPruner} has dropped values
+ * @param pruned whether {@link JsonPruner} or {@link JsonAbridger} has dropped a part
  */
 record ReplyBody(String text, boolean hasInvalidBytes, boolean pruned) {
   /** Requests ask for no compression, so a reply's reservation does not count this memory. */
@@ -48,6 +48,10 @@ record ReplyBody(String text, boolean hasInvalidBytes, boolean pruned) {
         pruned.orElse(text),
         text.indexOf('\uFFFD') >= 0 && !ByteBufUtil.isText(bytes, charset),
         pruned.isPresent());
+  }
+
+  ReplyBody markPruned() {
+    return new ReplyBody(text, hasInvalidBytes, true);
   }
 
   /** Whether JSON syntax in the body, which starts with {@code prefix}, would be ASCII bytes. */

@@ -13,6 +13,7 @@ import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +46,7 @@ final class GatewayFixture implements Clock, AutoCloseable {
   Runnable afterStart = () -> {};
   ProviderDefinition provider;
   long credentialFingerprint;
+  boolean checksPayloadFields = true;
   volatile long monotonicNs;
 
   private final ConnectorRegistry registry;
@@ -57,6 +59,12 @@ final class GatewayFixture implements Clock, AutoCloseable {
   }
 
   GatewayFixture(ConnectorRegistry registry, KillTimer killTimer) throws IOException {
+    this(registry, killTimer, List.of());
+  }
+
+  GatewayFixture(
+      ConnectorRegistry registry, KillTimer killTimer, List<ProviderDefinition> localProviders)
+      throws IOException {
     this.registry = registry;
     gateway =
         new HttpProviderGateway(
@@ -64,7 +72,8 @@ final class GatewayFixture implements Clock, AutoCloseable {
             registry,
             this,
             ProviderBudgets.of(Long.MAX_VALUE, Integer.MAX_VALUE),
-            killTimer);
+            killTimer,
+            localProviders);
   }
 
   /** Configures the provider from the entries of a YAML flow mapping. $URL is the server's. */
@@ -96,6 +105,7 @@ final class GatewayFixture implements Clock, AutoCloseable {
             pageCursor,
             notAfterMs,
             sendAges,
+            checksPayloadFields,
             getMonotonicNs() + leaseNs,
             tryStartPermit);
     var result = new CompletableFuture<Evidence>();

@@ -11,6 +11,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.standardwebhooks.Webhook;
 import com.standardwebhooks.exceptions.WebhookVerificationException;
+import dev.surety.core.effect.ReplyDeclarations;
+import dev.surety.core.port.ProviderGateway;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Evidence;
 import java.io.IOException;
@@ -189,6 +191,44 @@ class HttpConnectorTest {
     fixture.configure(PROVIDER.replace("protocol", success));
 
     assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, status, body))).isEqualTo(expectedKind);
+  }
+
+  @Test
+  void makesNoCallForAStoredProviderWithoutSuccessAndNamesTheRemedy() {
+    fixture.provider = ReplyDeclarations.removeDeclarations(fixture.provider);
+
+    Evidence evidence = fixture.runCall(CALL_KIND_SEND);
+
+    assertThat(getKindName(evidence)).isEqualTo("MISCONFIGURED");
+    assertThat(evidence.getMessage()).contains("success: protocol", "statuses:", "pointer:");
+    assertThat(fixture.readCredentialFingerprint())
+        .isEqualTo(ProviderGateway.UNREADABLE_CREDENTIALS);
+    assertThat(fixture.server.requests).isEmpty();
+  }
+
+  @Test
+  void makesNoLookupForAStoredProviderWithoutItsRetention() {
+    var provider = fixture.provider.toBuilder();
+    provider.getContractBuilder().setLookupLagMs(0);
+    fixture.provider = provider.build();
+
+    assertThat(fixture.runCall(CALL_KIND_LOOKUP).getMessage()).startsWith("lookup_retention:");
+    assertThat(fixture.server.requests).isEmpty();
+  }
+
+  @Test
+  void takesOnlyAMissingSuccessFromTheFileOfItsNode() throws IOException {
+    fixture.configure(PROVIDER.replace("protocol", "{statuses: [202]}"));
+    try (var node =
+        new GatewayFixture(
+            ConnectorRegistry.load(List.of()), KillTimer.NONE, List.of(fixture.provider))) {
+      node.configure(PROVIDER);
+      assertThat(getKindName(node.runCall(CALL_KIND_SEND, 202, ""))).isEqualTo("UNKNOWN");
+
+      node.provider = ReplyDeclarations.removeDeclarations(node.provider);
+      assertThat(getKindName(node.runCall(CALL_KIND_SEND, 202, ""))).isEqualTo("APPLIED");
+    }
+    assertThat(fixture.server.requests).as("requests to the url of the file").isEmpty();
   }
 
   @Test

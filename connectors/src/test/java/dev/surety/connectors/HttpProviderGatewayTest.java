@@ -177,6 +177,19 @@ class HttpProviderGatewayTest {
   }
 
   @Test
+  void keepsASpareConnectionAfterTheLateOneHasServedACall() throws InterruptedException {
+    fixture.configure(PROVIDER + "connection_idle_timeout: 1s, call_timeout: 30s");
+    fixture.afterStart = () -> fixture.monotonicNs = TimeUnit.MILLISECONDS.toNanos(15_001);
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("NOT_SENT");
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 200, "{}"))).isEqualTo("APPLIED");
+    fixture.server.acceptedConnections.drainPermits();
+
+    fixture.advanceClock(TimeUnit.SECONDS.toNanos(2));
+
+    assertThat(fixture.server.acceptedConnections.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
+  }
+
+  @Test
   void keepsAConnectionToWhichACallWroteNothing() {
     fixture.runCall(CALL_KIND_SEND, 200, "{}");
     fixture.tryStartPermit = () -> false;
@@ -358,8 +371,8 @@ class HttpProviderGatewayTest {
   void keepsOnlyValidBoundedResultsInCompactForm() {
     assertThat(sendForResult("{ \"a\" :\n [1.10, 12345678901234567890, \"é\"] }"))
         .isEqualTo("{\"a\":[1.10,12345678901234567890,\"é\"]}");
-    assertThat(sendForResult("OK")).isEmpty();
-    assertThat(sendForResult("{} {}")).isEmpty();
+    assertThat(sendForResult("OK")).isEqualTo("\"OK\"");
+    assertThat(sendForResult("{} {}")).isEqualTo("\"{} {}\"");
     assertThat(sendForResult("[".repeat(300) + "]".repeat(300))).isEmpty();
     assertThat(sendForResult('"' + "x".repeat(Limits.MAX_RESULT_BYTES) + '"')).isEmpty();
   }

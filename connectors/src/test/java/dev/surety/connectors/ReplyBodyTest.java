@@ -118,10 +118,21 @@ class ReplyBodyTest {
   }
 
   @Test
-  void tellsAnUnreadableResultFromNone() {
-    assertThat(fixture.runCall(CALL_KIND_SEND, 200, "{\"id\":1,\"id\":2}").getResultAbridged())
-        .isTrue();
-    assertThat(fixture.runCall(CALL_KIND_SEND, 200, "").getResultAbridged()).isFalse();
+  void recordsABodyThatIsNoJsonAsAString() {
+    assertThat(fixture.runCall(CALL_KIND_SEND, 200, "{id=1}").getResultJson().toStringUtf8())
+        .isEqualTo("\"{id=1}\"");
+    Evidence empty = fixture.runCall(CALL_KIND_SEND, 200, "");
+    assertThat(empty.getResultJson()).isEmpty();
+    assertThat(empty.getResultAbridged()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"%s, 70000", "%s, 9000000", "'{\"text\":\"%s\"}', 70000", "'\"%s\"', 9000000"})
+  void marksEveryResultThatIsTooLargeAsAbridged(String format, int length) {
+    Evidence evidence = fixture.runCall(CALL_KIND_SEND, 200, format.formatted("x".repeat(length)));
+
+    assertThat(getKindName(evidence)).isEqualTo("APPLIED");
+    assertThat(evidence.getResultAbridged()).isTrue();
   }
 
   @ParameterizedTest
@@ -180,7 +191,7 @@ class ReplyBodyTest {
   }
 
   @Test
-  void takesTextInBracketsForNoResult() {
+  void takesTextInBracketsForAWholeResult() {
     Evidence evidence = sendForReply("Content-Type: text/plain", "[OK] sent".getBytes(UTF_8));
 
     assertThat(getKindName(evidence)).isEqualTo("APPLIED");

@@ -47,6 +47,7 @@ class VendorConnectorsTest {
   void createFixture() throws IOException {
     fixture = new GatewayFixture(ConnectorRegistry.load(List.of()));
     fixture.setPayload(quote(PAYLOAD));
+    fixture.checksPayloadFields = false; // PAYLOAD has the fields of every connector.
   }
 
   @ParameterizedTest
@@ -721,6 +722,42 @@ class VendorConnectorsTest {
     configure(connector);
     fixture.runCall(CALL_KIND_SEND, 500, "");
     return new ObjectMapper().readTree(fixture.getLastRequest().body());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      slack         | SEND    | thread_ts | 'text':'a'
+      slack         | SEND    | blocks    | 'text':'a'
+      github        | SEND    | reviewers | 'title':'a','branch':'b','base':'c','body':'d','draft':true,'maintainer_can_modify':true,'head_repo':'e'
+      kubernetes    | SEND    | env       | 'image':'a','command':['b'],'active_deadline_seconds':1
+      stripe        | PREPARE | metadata  | 'amount_cents':1,'currency':'usd','payment_method':'pm','description':'a'
+      stripe        | SEND    | metadata  | 'amount_cents':1,'currency':'usd','payment_method':'pm'
+      stripe_refund | SEND    | reason    | 'payment_intent':'pi','amount_cents':1
+      """)
+  void refusesAnUnknownFieldUnlessAnOpenAttemptMayHaveDroppedIt(
+      String connector, String callName, String field, String knownFields) throws IOException {
+    configure(connector);
+    CallKind kind = CallKind.valueOf("CALL_KIND_" + callName);
+    fixture.checksPayloadFields = true;
+    fixture.setPayload(quote("{" + knownFields + ",'" + field + "':'x'}"));
+
+    Evidence evidence = fixture.runCall(kind);
+
+    assertThat(getKindName(evidence)).isEqualTo("INVALID");
+    assertThat(evidence.getMessage()).contains(field);
+    assertThat(evidence.getUnsendable()).isFalse();
+    assertThat(fixture.server.requests).isEmpty();
+
+    fixture.checksPayloadFields = false;
+    fixture.runCall(kind, 500, "");
+    fixture.checksPayloadFields = true;
+    fixture.setPayload(quote("{" + knownFields + ",'" + field + "':null}"));
+    fixture.runCall(kind, 500, "");
+    assertThat(fixture.server.requests).hasSize(2);
   }
 
   private void configure(String connector) throws IOException {

@@ -81,6 +81,8 @@ final class PartitionFixture
   final List<Delivery> deliveries = new ArrayList<>();
   Function<ProviderCall, EvidenceKind> provider = call -> EvidenceKind.EVIDENCE_KIND_APPLIED;
 
+  Function<ProviderDefinition, ProviderDefinition> localDeclarations = stored -> stored;
+
   /** Returns the obligations of an event. By default an event's type is its one target. */
   Function<Event, List<ObligationRequest>> processor =
       event -> List.of(createObligation(event.getType()).build());
@@ -153,11 +155,15 @@ final class PartitionFixture
   }
 
   PartitionFixture(Contract contract, PartitionSettings settings) {
+    this(contract, settings, FeatureVersions.LATEST);
+  }
+
+  PartitionFixture(Contract contract, PartitionSettings settings, int featureVersion) {
     // Tests of upgrades write data of feature version 1.
     this.settings = settings.withMinFeatureVersion(FeatureVersions.INITIAL);
     configuration =
         ClusterConfiguration.newBuilder()
-            .setFeatureVersion(FeatureVersions.LATEST)
+            .setFeatureVersion(featureVersion)
             .setVersion(1)
             .setClusterId("test")
             .addProviders(
@@ -375,6 +381,11 @@ final class PartitionFixture
       ProviderDefinition definition, String account, LongConsumer onFingerprint) {
     long fingerprint = readCredentialFingerprint(definition, account);
     fingerprintReadExecutor.execute(() -> onFingerprint.accept(fingerprint));
+  }
+
+  @Override
+  public ProviderDefinition addLocalDeclarations(ProviderDefinition stored) {
+    return localDeclarations.apply(stored);
   }
 
   @Override

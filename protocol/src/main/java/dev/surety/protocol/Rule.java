@@ -39,6 +39,12 @@ public enum Rule {
 
   /** An abort can end the doubt after a closed key window or an inconclusive reply. */
   ABORT_AS_PROOF(2),
+  /** An obligation records that its attempts refuse unknown payload fields. */
+  CHECKED_PAYLOADS(3),
+  /** A provider stores success and lookup_retention. */
+  REPLY_DECLARATIONS(3),
+  /** A pending reply restarts the watch of a doubt also after a clock has stepped back. */
+  WATCH_AFTER_CLOCK_STEP(3),
   /** A prepared handle that was never sent is aborted. */
   ABORT_OF_ABANDONED_HANDLES(2),
   /** An attempt records its call timeout and the time before which there was no effect. */

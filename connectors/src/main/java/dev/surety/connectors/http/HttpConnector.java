@@ -3,6 +3,7 @@ package dev.surety.connectors.http;
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.surety.connectors.HttpStatuses;
 import dev.surety.core.effect.ReplyDeclarations;
 import dev.surety.sdk.connector.Call;
@@ -172,8 +173,18 @@ public final class HttpConnector implements Connector {
     return switch (state) {
       case "pending" -> Evidence.pending("");
       case "absent" -> Evidence.unknown(describeResponse(response));
-      default -> rule.matches(response) ? Evidence.applied(body) : createUnconfirmed(response);
+      default ->
+          rule.matches(response)
+              ? Evidence.applied(readResult(response))
+              : createUnconfirmed(response);
     };
+  }
+
+  /** A body that is no JSON is the result as a string. */
+  private static JsonNode readResult(ProviderResponse response) {
+    return response.getJson().isMissingNode() && !response.getBody().isBlank()
+        ? TextNode.valueOf(response.getBody())
+        : response.getJson();
   }
 
   /** A body that a pointer has matched may have the state "applied" without being a document. */

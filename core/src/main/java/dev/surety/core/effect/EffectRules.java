@@ -14,6 +14,7 @@ import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.OverduePolicy;
 import dev.surety.protocol.ProviderDefinition;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rules R1 to R8 of docs/effect-protocol.md, as pure functions. The leader calls them to choose a
@@ -238,6 +239,20 @@ public final class EffectRules {
       }
     }
     return false;
+  }
+
+  /**
+   * Whether a call may refuse an unknown payload field. Releases up to 0.3.0 dropped such fields,
+   * so a resend of their request has to drop them too.
+   *
+   * @param ownAttempt the attempt of a send, which has not been written yet
+   */
+  public static boolean canCheckPayloadFields(
+      OpenObligation obligation, @Nullable Attempt ownAttempt) {
+    return !obligation.getAccepted()
+        && (obligation.getPayloadFieldsChecked()
+            || obligation.getHistory().getAttemptsList().stream()
+                .noneMatch(attempt -> attempt.getOpen() && !attempt.equals(ownAttempt)));
   }
 
   /** An accepted obligation is not in doubt for as long as its provider answers pending. */

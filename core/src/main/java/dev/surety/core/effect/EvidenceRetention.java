@@ -21,11 +21,25 @@ public final class EvidenceRetention {
         : getLookupRetentionMs(provider);
   }
 
-  /** A raised doubt_timeout says nothing of effects that the provider has already forgotten. */
+  /**
+   * Returns lookup_retention, but at most doubt_timeout, by which the proof is due. A raised
+   * doubt_timeout says nothing of effects that the provider has already forgotten.
+   */
   static long getLookupRetentionMs(ProviderDefinition provider) {
+    long timeoutMs = provider.getDoubtTimeoutMs();
+    if (provider.getContract().hasLookupRetentionMs()) {
+      return limitToLookupRetention(provider.getContract(), timeoutMs);
+    }
     return provider.hasPinnedDoubtTimeoutMs()
-        ? Math.min(provider.getPinnedDoubtTimeoutMs(), provider.getDoubtTimeoutMs())
-        : provider.getDoubtTimeoutMs();
+        ? Math.min(provider.getPinnedDoubtTimeoutMs(), timeoutMs)
+        : timeoutMs;
+  }
+
+  /** Returns {@code limitMs}, or lookup_retention if the contract has a shorter one. */
+  public static long limitToLookupRetention(Contract contract, long limitMs) {
+    return contract.hasLookupRetentionMs()
+        ? Math.min(contract.getLookupRetentionMs(), limitMs)
+        : limitMs;
   }
 
   /** Returns the part of the retention that is reserved for steps back of the wall clock. */

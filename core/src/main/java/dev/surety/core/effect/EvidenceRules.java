@@ -172,7 +172,7 @@ public final class EvidenceRules {
   public static boolean isSuccess(Evidence evidence) {
     EvidenceKind kind = evidence.getKind();
     return kind == EvidenceKind.EVIDENCE_KIND_APPLIED
-        || kind == EvidenceKind.EVIDENCE_KIND_PENDING
+        || (kind == EvidenceKind.EVIDENCE_KIND_PENDING && !evidence.getAcknowledged())
         || kind == EvidenceKind.EVIDENCE_KIND_PREPARED;
   }
 

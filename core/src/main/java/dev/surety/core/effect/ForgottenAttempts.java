@@ -218,7 +218,7 @@ public final class ForgottenAttempts {
   public static boolean isRetentionUnknown(ProviderDefinition provider) {
     return provider.getContract().getCleanup()
         || (!provider.getContract().hasKeyRetentionMs()
-            && provider.getDoubtTimeoutMs() <= MIN_CLOCK_MARGIN_MS);
+            && getLookupRetentionMs(provider) <= MIN_CLOCK_MARGIN_MS);
   }
 
   /** Whether an open attempt stands for forgotten ones. */
@@ -237,12 +237,17 @@ public final class ForgottenAttempts {
         .orElse(Long.MAX_VALUE);
   }
 
-  /** A lookup reports an effect for doubt_timeout. Half of that is the margin for clock error. */
+  /** Half of the retention is the margin for clock error. */
   private static long getRetentionMs(ProviderDefinition provider) {
     Contract contract = provider.getContract();
-    long retentionMs = provider.getDoubtTimeoutMs() / 2;
+    long retentionMs = getLookupRetentionMs(provider) / 2;
     return contract.hasKeyRetentionMs()
         ? Math.min(Contracts.getKeyWindowMs(contract), retentionMs)
         : retentionMs;
+  }
+
+  private static long getLookupRetentionMs(ProviderDefinition provider) {
+    return EvidenceRetention.limitToLookupRetention(
+        provider.getContract(), provider.getDoubtTimeoutMs());
   }
 }

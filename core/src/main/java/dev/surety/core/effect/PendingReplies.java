@@ -4,8 +4,10 @@ import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.OpenObligation;
+import dev.surety.protocol.Rule;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -30,14 +32,17 @@ public final class PendingReplies {
   /**
    * Returns the wall time that identifies the current doubt watch.
    *
-   * @param restartsAtPending whether a pending reply restarts the watch, as from feature version 2
+   * @param holds whether a rule is in force
    */
-  public static long getWatchStartMs(OpenObligation obligation, boolean restartsAtPending) {
-    OptionalInt index = restartsAtPending ? findLastIndex(obligation) : OptionalInt.empty();
+  public static long getWatchStartMs(OpenObligation obligation, Predicate<Rule> holds) {
+    OptionalInt index =
+        holds.test(Rule.PENDING_REPLIES) ? findLastIndex(obligation) : OptionalInt.empty();
     long doubtStartMs = obligation.getDoubtStartedAtMs();
-    return index.isEmpty()
-        ? doubtStartMs
-        : Math.max(doubtStartMs, obligation.getHistory().getEvidence(index.getAsInt()).getTimeMs());
+    if (index.isEmpty()) {
+      return doubtStartMs;
+    }
+    long replyMs = obligation.getHistory().getEvidence(index.getAsInt()).getTimeMs();
+    return holds.test(Rule.WATCH_AFTER_CLOCK_STEP) ? replyMs : Math.max(doubtStartMs, replyMs);
   }
 
   /** Shortens a full list of evidence whose next entry would evict the last pending reply. */

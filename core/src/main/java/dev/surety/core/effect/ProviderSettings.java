@@ -9,6 +9,7 @@ import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -33,7 +34,21 @@ public final class ProviderSettings {
       ProviderDefinition first, ProviderDefinition second, String account) {
     return first == second
         || (first.getConnector().equals(second.getConnector())
-            && getSettings(first, account).equals(getSettings(second, account)));
+            && haveSameValues(first, second, account));
+  }
+
+  private static boolean haveSameValues(
+      ProviderDefinition first, ProviderDefinition second, String account) {
+    Map<String, String> firstValues = getSettings(first, account);
+    Map<String, String> secondValues = getSettings(second, account);
+    if (ReplyDeclarations.findSuccess(first, account) != null
+        || ReplyDeclarations.findSuccess(second, account) != null) {
+      for (String key : List.of(ReplyDeclarations.SUCCESS, ReplyDeclarations.APPLIED_STATES)) {
+        firstValues.remove(key);
+        secondValues.remove(key);
+      }
+    }
+    return firstValues.equals(secondValues);
   }
 
   public static boolean areSecretsReplaced(long pinnedFingerprint, long currentFingerprint) {
@@ -95,7 +110,8 @@ public final class ProviderSettings {
     // An open attempt lapses by the longest timeout that its call can have had.
     long callTimeoutMs = Math.max(pinned.getCallTimeoutMs(), obligation.getMaxCallTimeoutMs());
     ProviderDefinition.Builder result =
-        pinned.toBuilder().setCallTimeoutMs(Math.max(callTimeoutMs, current.getCallTimeoutMs()));
+        ReplyDeclarations.addMissingDeclarations(pinned, current).toBuilder()
+            .setCallTimeoutMs(Math.max(callTimeoutMs, current.getCallTimeoutMs()));
     String account = obligation.getAccount();
     if (haveSameSettings(pinned, current, account)) {
       result
@@ -106,6 +122,7 @@ public final class ProviderSettings {
       if (!pinned.containsAccounts(account) && current.containsAccounts(account)) {
         result.putAccounts(account, current.getAccountsOrThrow(account));
       }
+      ReplyDeclarations.correctDeclarations(result, current, account);
     }
     return result.build();
   }

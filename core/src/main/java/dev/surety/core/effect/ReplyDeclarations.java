@@ -4,7 +4,6 @@ import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.ProviderDefinitionOrBuilder;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,19 +45,15 @@ public final class ReplyDeclarations {
         && provider.getConnector().equals(HTTP_CONNECTOR);
   }
 
-  /** Returns the error and its remedy if {@code provider} lacks a required declaration. */
-  public static Optional<String> describeMissingDeclarations(ProviderDefinition provider) {
-    String error = "";
-    if (lacksSuccess(provider)) {
-      error += " has no success. " + SUCCESS_REMEDY + '.';
-    }
-    if (lacksLookupRetention(provider)) {
-      error += (error.isEmpty() ? "" : " It") + " has no lookup_retention. ";
-      error += LOOKUP_RETENTION_REMEDY + '.';
-    }
-    return error.isEmpty()
-        ? Optional.empty()
-        : Optional.of("Provider \"" + provider.getName() + '"' + error);
+  public static boolean lacksDeclarations(ProviderDefinition provider) {
+    return lacksSuccess(provider) || lacksLookupRetention(provider);
+  }
+
+  /** Returns the error and its remedy for a provider that {@link #lacksDeclarations}. */
+  public static String describeMissingDeclarations(ProviderDefinition provider) {
+    return lacksSuccess(provider)
+        ? "success: is not set. " + SUCCESS_REMEDY
+        : "lookup_retention: is not set. " + LOOKUP_RETENTION_REMEDY;
   }
 
   public static boolean hasDeclarations(ProviderDefinition provider) {

@@ -45,6 +45,11 @@ public record LeaderContext(
     return wakes.schedule(getMonotonicNs() + TimeUnit.MILLISECONDS.toNanos(delayMs), action);
   }
 
+  /** Returns the definition for the next call. Unlike the stored one, it can differ by node. */
+  public ProviderDefinition getCallProvider(OpenObligation obligation) {
+    return ports.providers().addLocalDeclarations(state.getProvider(obligation));
+  }
+
   /** Identifies the secrets that new work for the account of {@code obligation} would use. */
   public long getCurrentFingerprint(OpenObligation obligation) {
     return getCurrentFingerprint(obligation.getProvider(), obligation.getAccount());

@@ -55,6 +55,9 @@ public final class EffectApplier {
     if (stream.state.isApplying(Rule.ATTEMPT_BOUNDS)) {
       obligation = recordAttemptBounds(stream, obligation, provider);
     }
+    if (stream.state.isApplying(Rule.CHECKED_PAYLOADS) && !EffectRules.mayHaveEffect(obligation)) {
+      obligation = obligation.toBuilder().setPayloadFieldsChecked(true).build();
+    }
     obligation = Attempts.startAttempt(obligation, provider, command.getSender(), stream.now);
     ObligationWriter.updateObligation(stream, offset, obligation);
     ProviderCounts.Builder counts = stream.state.editCounts(command.getProvider());
@@ -157,8 +160,7 @@ public final class EffectApplier {
   }
 
   private static long getWatchStartMs(StreamWriter stream, OpenObligation obligation) {
-    return PendingReplies.getWatchStartMs(
-        obligation, stream.state.isApplying(Rule.PENDING_REPLIES));
+    return PendingReplies.getWatchStartMs(obligation, stream.state::isApplying);
   }
 
   /** Must be called before the attempt is added. */

@@ -18,6 +18,7 @@ import java.util.function.BooleanSupplier;
  * @param pageCursor the cursor that the previous call returned, or empty
  * @param notAfterMs for a send, the attempt's not-after time if the contract has request_lifetime
  * @param sendAges for a lookup, if this leader has timed every open attempt
+ * @param checksPayloadFields no open attempt can have sent a payload with an unknown field
  * @param leaseEndNs no byte may be written once {@link Clock#getMonotonicNs} has reached this
  * @param tryStartPermit {@link Permit#tryStart}: called at most once, on an open connection and
  *     before the lease check
@@ -33,6 +34,7 @@ public record ProviderCall(
     String pageCursor,
     OptionalLong notAfterMs,
     Optional<SendAges> sendAges,
+    boolean checksPayloadFields,
     long leaseEndNs,
     BooleanSupplier tryStartPermit) {
   /**

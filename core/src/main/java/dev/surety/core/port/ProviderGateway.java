@@ -18,6 +18,14 @@ public interface ProviderGateway {
    */
   void startCall(ProviderCall call, Consumer<Evidence> onEvidence);
 
+  /**
+   * Returns {@code provider} with the reply declarations that it lacks and this node's file has. No
+   * definition stores them below feature version 3.
+   */
+  default ProviderDefinition addLocalDeclarations(ProviderDefinition provider) {
+    return provider;
+  }
+
   /** Identifies the current values of the secrets that select {@code account}. 0 if none does. */
   default long getCredentialFingerprint(ProviderDefinition provider, String account) {
     return 0;

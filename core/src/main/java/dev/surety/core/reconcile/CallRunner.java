@@ -202,7 +202,7 @@ final class CallRunner {
       progress.lookup = null;
     }
     var keys = new StreamKeys(lane.id.stream());
-    ProviderDefinition provider = state.getProvider(obligation);
+    ProviderDefinition provider = context.getCallProvider(obligation);
     if (decision.verifiesSettings()) {
       provider = ProviderSettings.replaceSettings(provider, current);
     }
@@ -279,7 +279,7 @@ final class CallRunner {
       lane.progress.lookedUp = false;
       lane.progress.lookup = null;
     }
-    ProviderDefinition provider = state.getProvider(obligation);
+    ProviderDefinition provider = context.getCallProvider(obligation);
     CallKind kind = CallKind.CALL_KIND_SEND;
     permit.recordCommit();
     startCall(
@@ -326,6 +326,7 @@ final class CallRunner {
                     .lastSend
                     .computeAges(call.obligation(), leaseStartNs, context.getTimeRange().latestMs())
                 : Optional.empty(),
+            EffectRules.canCheckPayloadFields(call.obligation(), attempt),
             leaseStartNs + MILLISECONDS.toNanos(leaseMs),
             call.kind() == CallKind.CALL_KIND_SEND && attempt == null
                 ? () -> false
@@ -459,7 +460,8 @@ final class CallRunner {
             : RetentionClock.Reading.readClocks(context).rewindTo(startNs);
     if (start != null
         && kind == EvidenceKind.EVIDENCE_KIND_PENDING
-        && !evidence.getInconclusive()) {
+        && !evidence.getInconclusive()
+        && !evidence.getAcknowledged()) {
       retention.recordNoEffect(start, call.provider());
     } else if (start != null
         && kind == EvidenceKind.EVIDENCE_KIND_ABSENT

@@ -235,6 +235,7 @@ public final class CleanupRunner {
         "",
         OptionalLong.empty(),
         Optional.empty(),
+        /* checksPayloadFields= */ false,
         Long.MAX_VALUE,
         permit::tryStart);
   }

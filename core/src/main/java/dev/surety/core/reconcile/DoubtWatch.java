@@ -93,7 +93,7 @@ final class DoubtWatch {
   }
 
   private long getWatchStartMs(OpenObligation obligation) {
-    return PendingReplies.getWatchStartMs(obligation, true);
+    return PendingReplies.getWatchStartMs(obligation, context.state()::hasCommitted);
   }
 
   private static long getRequiredWatchMs(OpenObligation obligation, ProviderDefinition provider) {

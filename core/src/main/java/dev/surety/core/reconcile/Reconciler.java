@@ -1,6 +1,7 @@
 package dev.surety.core.reconcile;
 
 import dev.surety.core.effect.EffectRules;
+import dev.surety.core.effect.ReplyDeclarations;
 import dev.surety.core.effect.Step;
 import dev.surety.core.leader.IndexScanner;
 import dev.surety.core.leader.LeaderContext;
@@ -159,6 +160,9 @@ public final class Reconciler {
             ? lane.permitWait.ticket.getWaitReason()
             : WaitReason.WAIT_REASON_NONE;
     if (permitReason != WaitReason.WAIT_REASON_PAUSED) {
+      if (ReplyDeclarations.lacksDeclarations(context.getCallProvider(obligation))) {
+        return WaitReason.WAIT_REASON_MISCONFIGURED;
+      }
       if (planner.isBlockedByOutdatedSettings(obligation, state.getProvider(obligation))) {
         return WaitReason.WAIT_REASON_OUTDATED_SETTINGS;
       }

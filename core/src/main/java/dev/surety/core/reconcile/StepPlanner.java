@@ -56,7 +56,7 @@ final class StepPlanner {
   }
 
   Decision decideStep(Lane lane, long offset, OpenObligation obligation) {
-    ProviderDefinition provider = state.getProvider(obligation);
+    ProviderDefinition provider = context.getCallProvider(obligation);
     Contract contract = provider.getContract();
     TimeRange now = context.getTimeRange();
     long nowMs = now.earliestMs();

@@ -230,7 +230,7 @@ public final class RecordEvents {
       StoredJson.writeField(json, "result", outcome.getResultJson());
       return;
     }
-    json.writeNullField("result");
+    json.writeBooleanField("result_abridged", true);
     StoredJson.writeField(
         json,
         "abridged_result",

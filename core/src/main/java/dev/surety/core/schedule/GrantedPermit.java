@@ -110,7 +110,7 @@ final class GrantedPermit implements Permit {
     }
     long nowNs = scheduler.getNowNs();
     EvidenceKind kind = evidence.getKind();
-    boolean failed = FAILURE_KINDS.contains(kind);
+    boolean failed = FAILURE_KINDS.contains(kind) && !evidence.getMisconfigured();
     boolean refused = REFUSAL_KINDS.contains(kind) || evidence.getMisconfigured();
     scheduler.calls.recordEnd(request, evidence, state == State.GRANTED ? grantNs : startNs, nowNs);
     if (state == State.GRANTED) {

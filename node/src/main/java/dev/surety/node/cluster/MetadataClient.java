@@ -1,5 +1,6 @@
 package dev.surety.node.cluster;
 
+import dev.surety.core.metadata.DeclarationGate;
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.metadata.MetadataRules;
 import dev.surety.node.Messages;
@@ -13,6 +14,7 @@ import dev.surety.protocol.MetadataResponse;
 import dev.surety.protocol.ReplicaStatus;
 import dev.surety.raft.PeerNetwork;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -81,6 +83,10 @@ public final class MetadataClient implements MetadataService {
 
   @Override
   public CompletableFuture<MetadataResponse> submitCommand(MetadataCommand command) {
+    Optional<MetadataResponse> refusal = DeclarationGate.findRefusal(copy.get(), command);
+    if (refusal.isPresent()) {
+      return CompletableFuture.completedFuture(refusal.get());
+    }
     MetadataCommand.Builder sent = command.toBuilder();
     if (!command.getApplyConfigurationFile().getNodeId().isEmpty()) {
       sent.getApplyConfigurationFileBuilder()

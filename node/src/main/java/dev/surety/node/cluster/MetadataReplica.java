@@ -1,5 +1,6 @@
 package dev.surety.node.cluster;
 
+import dev.surety.core.metadata.DeclarationGate;
 import dev.surety.core.metadata.MetadataRules;
 import dev.surety.core.metadata.RecoveryProposals;
 import dev.surety.core.port.Clock;
@@ -121,10 +122,9 @@ public final class MetadataReplica implements Replica {
       MetadataCommand.Builder completed = command.toBuilder();
       RecoveryProposals.completeCommand(
           completed, proposedState, copy.getNewest(), DiskIdentity::drawId, clock.getWallMs());
-      stamped =
-          completed
-              .setFeatureVersion(MetadataRules.selectFeatureVersion(proposedState, command))
-              .build();
+      completed.setFeatureVersion(MetadataRules.selectFeatureVersion(proposedState, command));
+      DeclarationGate.limitCreation(completed);
+      stamped = completed.build();
       MetadataResponse preview;
       try {
         preview = MetadataRules.applyCommand(proposedState, stamped);

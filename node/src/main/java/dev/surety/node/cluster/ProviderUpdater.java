@@ -1,6 +1,7 @@
 package dev.surety.node.cluster;
 
 import dev.surety.connectors.ConfigurationFile;
+import dev.surety.core.effect.ReplyDeclarations;
 import dev.surety.core.metadata.FileChanges;
 import dev.surety.core.metadata.MetadataRules;
 import dev.surety.node.MetadataService;
@@ -18,6 +19,7 @@ import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.ProviderDigests;
 import dev.surety.protocol.ProviderStatistics;
+import dev.surety.protocol.Rule;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +48,7 @@ public record ProviderUpdater(MetadataService metadata, RequestRouter router) {
   public boolean lacksDigests(String nodeId, ConfigurationFile file) {
     ClusterMetadata local = metadata.getMetadata();
     return hasSecondVersion(local)
+        && canStore(local, file)
         && !Objects.equals(getDigests(file), local.getNodeProviderDigestsMap().get(nodeId));
   }
 
@@ -57,7 +60,7 @@ public record ProviderUpdater(MetadataService metadata, RequestRouter router) {
             ? !lacksDigests(nodeId, file)
             : LegacyFileDigests.computeDigest(file.providers())
                 .equals(local.getConfigurationFileDigestsMap().get(nodeId));
-    return isRecorded
+    return isRecorded || !canStore(local, file)
         ? CompletableFuture.completedFuture(true)
         : withCurrentMetadata(current -> submitNodeFile(current, nodeId, file))
             .thenApply(MetadataResponse::hasMetadata);
@@ -161,6 +164,12 @@ public record ProviderUpdater(MetadataService metadata, RequestRouter router) {
         .map(PartitionResponse::getStatistics)
         .map(each -> each.getProvidersOrDefault(name, ProviderStatistics.getDefaultInstance()))
         .anyMatch(statistics -> statistics.getCounts().getOpenCount() > 0);
+  }
+
+  private static boolean canStore(ClusterMetadata metadata, ConfigurationFile file) {
+    return Rule.REPLY_DECLARATIONS.holdsAt(
+            FeatureVersions.getCommitted(metadata.getConfiguration()))
+        || file.providers().stream().noneMatch(ReplyDeclarations::hasDeclarations);
   }
 
   private static boolean hasSecondVersion(ClusterMetadata metadata) {

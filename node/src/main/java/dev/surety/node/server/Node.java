@@ -1,5 +1,6 @@
 package dev.surety.node.server;
 
+import dev.surety.connectors.ConfigurationFile;
 import dev.surety.connectors.HttpProviderGateway;
 import dev.surety.connectors.KillTimer;
 import dev.surety.connectors.ProviderBudgets;
@@ -181,6 +182,7 @@ public final class Node implements AutoCloseable {
       Vertx vertx, NodeOptions options, Clock clock, FailureHandler failures) {
     var budgets =
         ProviderBudgets.of(ProcessLimits.HEAP_BYTES, ProcessLimits.PROVIDER_CONNECTION_COUNT);
+    ConfigurationFile file = options.cluster().configurationFile();
     return EventLoops.create(
         vertx,
         options.eventLoopCount(),
@@ -191,7 +193,8 @@ public final class Node implements AutoCloseable {
                   options.connectors(),
                   clock,
                   budgets,
-                  createKillTimer(eventLoop, clock, failures));
+                  createKillTimer(eventLoop, clock, failures),
+                  file == null ? List.of() : file.providers());
           resources.push(() -> providers.close().await());
           return providers;
         });

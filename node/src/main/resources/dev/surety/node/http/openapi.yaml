@@ -181,7 +181,8 @@ components:
         time: {$ref: "#/components/schemas/Time"}
         outcome: {enum: [fulfilled, expired, failed]}
         result: {}
-        abridged_result: {type: object, description: "The short top-level fields of a result that could not be stored whole. result is then null"}
+        result_abridged: {type: boolean, description: "Present and true, in place of result, if the provider's result could not be stored whole"}
+        abridged_result: {type: object, description: "With result_abridged: the result's short top-level fields"}
         late: {type: boolean}
         cause: {type: string}
         reason: {type: string}
@@ -249,7 +250,8 @@ components:
         settled_at: {$ref: "#/components/schemas/Time"}
         outcome: {enum: [fulfilled, expired, failed, null]}
         result: {}
-        abridged_result: {type: object, description: "The short top-level fields of a result that could not be stored whole. result is then null"}
+        result_abridged: {type: boolean, description: "Present and true, in place of result, if the provider's result could not be stored whole"}
+        abridged_result: {type: object, description: "With result_abridged: the result's short top-level fields"}
         late: {type: boolean}
         cause: {enum: [deadline, cancelled, superseded]}
         reason: {enum: [declined, invalid, outcome_unknown]}
@@ -304,6 +306,7 @@ components:
           properties:
             key_retention_ms: {type: [integer, "null"]}
             lookup_lag_ms: {type: [integer, "null"]}
+            lookup_retention_ms: {type: [integer, "null"]}
             abort: {type: boolean}
             request_lifetime_ms: {type: [integer, "null"]}
             enforces_deadline: {type: boolean}

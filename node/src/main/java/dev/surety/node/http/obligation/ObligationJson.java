@@ -9,6 +9,7 @@ import dev.surety.protocol.Attempt;
 import dev.surety.protocol.AttemptHistory;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Evidence;
+import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.ObligationId;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ObligationRequest;
@@ -128,6 +129,16 @@ final class ObligationJson {
         json, "retry_after_ms", evidence.hasRetryAfterMs(), evidence.getRetryAfterMs());
   }
 
+  private static String describeMisconfiguration(AttemptHistory history) {
+    if (history.getEvidenceCount() == 0) {
+      return "";
+    }
+    Evidence last = history.getEvidenceList().getLast();
+    return last.getKind() == EvidenceKind.EVIDENCE_KIND_MISCONFIGURED || last.getMisconfigured()
+        ? " The last call reported: " + last.getMessage()
+        : "";
+  }
+
   private static String describeWait(ObligationView view) {
     ObligationRequest request = view.getRecorded().getRequest();
     String provider = "provider \"" + request.getProvider() + '"';
@@ -146,7 +157,12 @@ final class ObligationJson {
       case WAIT_REASON_CIRCUIT_OPEN ->
           "Calls to " + provider + " or to this target keep failing, so only probes are sent.";
       case WAIT_REASON_MISCONFIGURED ->
-          "The credentials or the URL of " + provider + " were rejected. Check its configuration.";
+          "Calls to "
+              + provider
+              + " wait until its configuration is corrected, as with `surety providers apply`."
+              + " Check the credentials and the URL, and that an http provider declares success"
+              + " (protocol, statuses or pointer) and lookup_retention."
+              + describeMisconfiguration(view.getOpen().getHistory());
       case WAIT_REASON_REFUSED ->
           "The request is refused by "
               + provider

@@ -101,6 +101,11 @@ public final class ProviderJson {
     Json.writeNumber(
         json, "key_retention_ms", contract.hasKeyRetentionMs(), contract.getKeyRetentionMs());
     Json.writeNumber(json, "lookup_lag_ms", contract.hasLookupLagMs(), contract.getLookupLagMs());
+    Json.writeNumber(
+        json,
+        "lookup_retention_ms",
+        contract.hasLookupRetentionMs(),
+        contract.getLookupRetentionMs());
     json.writeBooleanField("abort", contract.getAbort());
     Json.writeNumber(
         json,
