@@ -431,7 +431,7 @@ class LostValueTest {
     assertAccepted(Path.of("/invoices"));
     assertAccepted(
         new Customer() {
-          @SuppressWarnings("unused") // Jackson uses it.
+          @SuppressWarnings({"unused", "EffectivelyPrivate"}) // Jackson uses it.
           public final int margin = 5;
         });
   }
