@@ -74,6 +74,8 @@ public final class StateKey<T> {
    *       appended to.
    *   <li>{@code items[sku]}, {@code [id]}: that field identifies the entity. An object with the
    *       same value in it keeps the unknown fields, and an object with another value gets none.
+   *   <li>{@code [@key]}, {@code usage.*[@key]}: likewise, but the name of the state key or the map
+   *       key identifies the entity.
    *   <li>The path of an unknown field keeps only that field.
    * </ul>
    *

@@ -13,12 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param identityField the name in a final {@code [FIELD]}, or null
  */
 public record FieldPath(List<String> segments, @Nullable String identityField) {
+  /** In place of an identity field: the name of the state key, or the map key. */
+  public static final String KEY_IDENTITY = "@key";
+
   private static final String NAME = "(?:[^.\\[\\]*\\\\]|\\\\.)++";
   private static final Pattern SEGMENT =
       Pattern.compile(
           "(\\*\\*?|" + NAME + "|(?=\\[))(?:\\[\\*?])*+(?:\\[(" + NAME + ")]\\z)?(?:\\z|\\.(?=.))",
           Pattern.DOTALL);
-  private static final Pattern SPECIAL_CHARACTER = Pattern.compile("[.\\[\\]*\\\\]");
+  private static final Pattern SPECIAL_CHARACTER = Pattern.compile("[.:\\[\\]*\\\\]");
   private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
 
   /** Parses the path of a field. */

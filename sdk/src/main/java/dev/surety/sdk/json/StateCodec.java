@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.reflect.Type;
 import java.util.List;
 import java.util.Map;
@@ -96,7 +95,7 @@ public final class StateCodec {
     try (var generator = new ContainerRecorder(valueWriter.createGenerator(output), onContainer)) {
       valueWriter.writeValue(generator, value);
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw new IllegalArgumentException(type.getTypeName() + ": cannot be converted to JSON", e);
     }
     return output.toByteArray();
   }

@@ -1,23 +1,20 @@
 package dev.surety.worker.fields;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.surety.worker.fields.ObjectIdentities.Identity;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,10 +34,7 @@ final class FieldMerge {
 
   private record RemovedObject(ValueNode node, Location location, @Nullable ValueNode owner) {}
 
-  /** The field that {@code withStableIdentity("[FIELD]")} names, and its value in one object. */
-  private record Identity(Class<?> baseClass, String field, @Nullable Object value) {}
-
-  private final boolean convertsClasses;
+  private final ObjectIdentities identities;
   private final Deque<RemovedObject> removedObjects = new ArrayDeque<>();
 
   /** The outermost class instances that have no known counterpart, with their owners. */
@@ -53,7 +47,7 @@ final class FieldMerge {
    * @param convertsClasses whether an object may live on in one of any class, as in a migration
    */
   FieldMerge(boolean convertsClasses) {
-    this.convertsClasses = convertsClasses;
+    identities = new ObjectIdentities(convertsClasses);
   }
 
   /** A null node is an absent value. */
@@ -67,10 +61,10 @@ final class FieldMerge {
     while (!removedObjects.isEmpty()) {
       unpaired.addAll(pairByIdentity());
     }
-    var candidates = new Candidates();
-    unpaired.forEach(removed -> pairMovedObjects(removed.node, removed.location, candidates));
+    var successors = new Successors(addedObjects.keySet(), changedObjects, identities);
+    unpaired.forEach(removed -> pairMovedObjects(removed.node, removed.location, successors));
     for (RemovedObject removed : unpaired) {
-      checkRemoval(removed.node, removed.location, removed.location, candidates);
+      checkRemoval(removed.node, removed.location, removed.location, successors);
     }
   }
 
@@ -95,7 +89,9 @@ final class FieldMerge {
   private void mergeObject(ValueNode known, ValueNode written, Location location, Scope scope) {
     String identityField = location.findIdentityField(known);
     if (identityField != null
-        && !getIdentity(known, identityField).equals(getIdentity(written, identityField))) {
+        && !identities
+            .getIdentity(known, identityField)
+            .equals(identities.getIdentity(written, identityField))) {
       recordReplacement(known, written, location, scope);
       return;
     }
@@ -123,7 +119,7 @@ final class FieldMerge {
                 changedNames.isEmpty()
                     ? "the event replaces its object, and changes an enclosing one"
                     : "the event changes its object",
-                location.path());
+                location.describeStableObject());
           }
         });
     for (String name : listMemberNames(known, written)) {
@@ -203,7 +199,7 @@ final class FieldMerge {
         unpaired.add(each);
       } else {
         fields.add(field);
-        var key = new Key(getIdentity(each.node, field), each.owner);
+        var key = new Key(identities.getIdentity(each.node, field), each.owner);
         sources.computeIfAbsent(key, unused -> new ArrayList<>()).add(each);
       }
     }
@@ -213,7 +209,8 @@ final class FieldMerge {
           (added, owner) ->
               targets
                   .computeIfAbsent(
-                      new Key(getIdentity(added, field), owner), unused -> new ArrayList<>())
+                      new Key(identities.getIdentity(added, field), owner),
+                      unused -> new ArrayList<>())
                   .add(added));
     }
     sources.forEach(
@@ -232,11 +229,11 @@ final class FieldMerge {
   }
 
   /** An object that the code has passed on unchanged keeps its fields at its new position. */
-  private void pairMovedObjects(ValueNode known, Location location, Candidates candidates) {
-    List<ValueNode> moved = candidates.takeSameObjects(known);
+  private void pairMovedObjects(ValueNode known, Location location, Successors successors) {
+    List<ValueNode> moved = successors.takeSameObjects(known);
     moved.forEach(written -> mergeObject(known, written, location, new Scope(null, false)));
     if (moved.isEmpty()) {
-      visitChildren(known, location, (child, at) -> pairMovedObjects(child, at, candidates));
+      visitChildren(known, location, (child, at) -> pairMovedObjects(child, at, successors));
     }
   }
 
@@ -246,33 +243,24 @@ final class FieldMerge {
    * @param outermost the location of the outermost removed object around {@code known}
    */
   private void checkRemoval(
-      ValueNode known, Location location, Location outermost, Candidates candidates) {
+      ValueNode known, Location location, Location outermost, Successors successors) {
     String identityField = location.findIdentityField(known);
-    if (candidates.movedObjects.contains(known)
-        || (identityField != null && !candidates.containsIdentity(known, identityField))) {
+    if (successors.hasMoved(known)
+        || location.isIdentifiedByKey()
+        || (identityField != null && !successors.containsIdentity(known, identityField))) {
       return;
     }
-    if (candidates.containsSuccessor(known, identityField != null)) {
+    if (identityField != null || successors.containsClassOf(known)) {
+      Map<String, String> remedies =
+          identityField == null ? outermost.describeIdentities() : Map.of();
       refuseUnknownFields(
           known,
           location,
           field ->
               field.createFailure(
-                  "the event removes its object and adds one of that class",
-                  outermost.findIdentityField(known) == null
-                      ? outermost.formatIdentityPath()
-                      : null));
+                  "the event removes its object and adds one of that class", remedies));
     }
-    visitChildren(known, location, (child, at) -> checkRemoval(child, at, outermost, candidates));
-  }
-
-  private Class<?> getBaseClass(ValueNode object) {
-    return convertsClasses ? Object.class : object.getBaseClass();
-  }
-
-  private Identity getIdentity(ValueNode object, String field) {
-    ValueNode member = object.members.get(field);
-    return new Identity(getBaseClass(object), field, member == null ? null : member.getContent());
+    visitChildren(known, location, (child, at) -> checkRemoval(child, at, outermost, successors));
   }
 
   private static void refuseLostElement(ValueNode lost, Location location) {
@@ -280,7 +268,7 @@ final class FieldMerge {
         lost,
         location,
         field ->
-            field.createFailure("reading the collection changes or merges its elements", null));
+            field.createFailure("reading the collection changes or merges its elements", Map.of()));
     visitChildren(lost, location, FieldMerge::refuseLostElement);
   }
 
@@ -311,75 +299,5 @@ final class FieldMerge {
   private static boolean haveEqualMember(ValueNode known, ValueNode written, String name) {
     ValueNode member = known.members.get(name);
     return member != null && member.hasEqualContent(written.members.get(name));
-  }
-
-  /** The written objects, at any depth, in which a removed object may live on. */
-  private final class Candidates {
-    final Set<ValueNode> movedObjects = new HashSet<>();
-    private final Set<ValueNode> added = new HashSet<>();
-    private final IdentityHashMap<Object, List<ValueNode>> byInstance = new IdentityHashMap<>();
-    private final Map<Class<?>, Integer> addedCounts = new HashMap<>();
-    private final Set<List<Object>> changedContents = new HashSet<>();
-    private final Map<String, Set<Identity>> identitiesByField = new HashMap<>();
-
-    Candidates() {
-      for (ValueNode outermost : addedObjects.keySet()) {
-        visitObjects(
-            outermost,
-            object -> {
-              added.add(object);
-              addedCounts.merge(getBaseClass(object), 1, Integer::sum);
-              byInstance.computeIfAbsent(object.instance, unused -> new ArrayList<>()).add(object);
-            });
-      }
-      changedObjects.forEach(
-          each -> changedContents.add(List.of(getBaseClass(each), each.getContent())));
-    }
-
-    List<ValueNode> takeSameObjects(ValueNode known) {
-      if (known.instance == null) {
-        return List.of();
-      }
-      List<ValueNode> same =
-          byInstance.getOrDefault(known.instance, List.of()).stream()
-              .filter(each -> added.contains(each) && known.isSameObject(each))
-              .toList();
-      for (ValueNode written : same) {
-        movedObjects.add(known);
-        visitObjects(
-            written,
-            object -> {
-              if (added.remove(object)) {
-                addedCounts.merge(getBaseClass(object), -1, Integer::sum);
-              }
-            });
-      }
-      return same;
-    }
-
-    boolean containsIdentity(ValueNode known, String field) {
-      return identitiesByField
-          .computeIfAbsent(
-              field,
-              unused ->
-                  Stream.concat(added.stream(), changedObjects.stream())
-                      .map(object -> getIdentity(object, field))
-                      .collect(Collectors.toSet()))
-          .contains(getIdentity(known, field));
-    }
-
-    /** Whether an object of its class was added, or another one has changed to its content. */
-    boolean containsSuccessor(ValueNode known, boolean hasIdentityMatch) {
-      return hasIdentityMatch
-          || addedCounts.getOrDefault(getBaseClass(known), 0) > 0
-          || changedContents.contains(List.of(getBaseClass(known), known.getContent()));
-    }
-
-    private void visitObjects(ValueNode node, Consumer<ValueNode> visitor) {
-      if (node.isClassInstance()) {
-        visitor.accept(node);
-      }
-      node.getChildren().forEach(child -> visitObjects(child, visitor));
-    }
   }
 }

@@ -24,7 +24,7 @@ public record FieldOption(String optionName, String processorId, String keyPatte
             .max(Comparator.comparingInt(String::length))
             .orElse("");
     int keyIndex = processorId.length() + 1;
-    int colonIndex = text.lastIndexOf(':');
+    int colonIndex = text.replace("\\:", "__").lastIndexOf(':');
     if (processorId.isEmpty() || colonIndex <= keyIndex) {
       throw new IllegalArgumentException(
           "%s: expected PROCESSOR:KEY:PATH with one of the processors %s, actual \"%s\""

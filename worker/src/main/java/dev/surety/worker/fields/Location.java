@@ -1,10 +1,15 @@
 package dev.surety.worker.fields;
 
+import static dev.surety.sdk.json.FieldPath.KEY_IDENTITY;
+
 import dev.surety.sdk.StateKey;
 import dev.surety.sdk.json.FieldPath;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +51,16 @@ record Location(Declarations declarations, List<String> names, String path) {
   /** Whether this position alone identifies an entity. */
   boolean isStable() {
     return declarations.stable.stream()
-        .anyMatch(each -> each.identityField() == null && each.matchesNames(names));
+            .anyMatch(each -> each.identityField() == null && each.matchesNames(names))
+        || isIdentifiedByKey();
+  }
+
+  /** Whether an object under another state key or map key is another entity. */
+  boolean isIdentifiedByKey() {
+    return hasKey()
+        && declarations.stable.stream()
+            .anyMatch(
+                each -> KEY_IDENTITY.equals(each.identityField()) && each.matchesNames(names));
   }
 
   /** Returns the declared identity field of {@code object}, or null unless that has a value. */
@@ -60,37 +74,59 @@ record Location(Declarations declarations, List<String> names, String path) {
         .orElse(null);
   }
 
-  /** Returns the path that declares an identity field for the object here. */
-  String formatIdentityPath() {
-    return (path.endsWith("[]") ? path.substring(0, path.length() - 2) : path) + "[ID_FIELD]";
+  /** Returns the paths that would keep the fields of a changed object here, with their meanings. */
+  Map<String, String> describeStableObject() {
+    return Map.of(path, "that object always describes the same entity");
+  }
+
+  /** Like {@link #describeStableObject}, for an object that the event removes from here. */
+  Map<String, String> describeIdentities() {
+    boolean isElement = path.endsWith("[]");
+    Map<String, String> meanings = new LinkedHashMap<>();
+    if (isElement && !isStable()) {
+      meanings.put(path, "the list is only edited in place and appended to");
+    }
+    meanings.put(
+        (isElement ? path.substring(0, path.length() - 2) : path) + "[ID_FIELD]",
+        "ID_FIELD identifies the entity");
+    if (hasKey()) {
+      meanings.put(path + '[' + KEY_IDENTITY + ']', "each key describes another entity");
+    }
+    return meanings;
   }
 
   /**
    * Creates the failure of an event that would lose or misplace the unknown field here.
    *
-   * @param stablePath the declaration that would keep it, or null if none does
+   * @param stablePaths the declarations that would keep it, with their meanings
    */
-  IllegalStateException createFailure(String reason, @Nullable String stablePath) {
+  IllegalStateException createFailure(String reason, Map<String, String> stablePaths) {
+    var message =
+        new StringBuilder(
+            ("state key \"%s\", field \"%s\": is stored, but this code's class lacks it, and %s."
+                    + " Deploy code that has the field, or declare"
+                    + " StateKey.withRemovedFields(\"%s\") to drop it")
+                .formatted(declarations.keyName, path, reason, path));
+    var options = new StringJoiner(" or ").add(formatOption(FieldOption.REMOVED_FIELDS, path));
+    stablePaths.forEach(
+        (stablePath, meaning) -> {
+          message.append(", or withStableIdentity(\"%s\") if %s".formatted(stablePath, meaning));
+          options.add(formatOption(FieldOption.STABLE_IDENTITY, stablePath));
+        });
+    return new IllegalStateException(
+        message + ". Without a new build, restart the workers with " + options + ", and retry");
+  }
+
+  private boolean hasKey() {
+    return path.isEmpty() || path.equals("*") || path.endsWith(".*");
+  }
+
+  /** The value is quoted for a shell. */
+  private String formatOption(String name, String declaredPath) {
     String keyName = declarations.keyName;
     int slashIndex = keyName.indexOf('/');
     String keyPattern = slashIndex < 0 ? keyName : keyName.substring(0, slashIndex + 1) + '*';
-    String scope = declarations.processorId + ':' + keyPattern + ':';
-    String message =
-        ("state key \"%s\", field \"%s\": is stored, but this code's class lacks it, and %s. Deploy"
-                + " code that has the field, or declare StateKey.withRemovedFields(\"%s\") to drop it")
-            .formatted(keyName, path, reason, path);
-    String options = FieldOption.REMOVED_FIELDS + " '" + scope + path + '\'';
-    if (stablePath != null) {
-      message +=
-          ", or withStableIdentity(\"%s\") to keep it if %s"
-              .formatted(
-                  stablePath,
-                  stablePath.endsWith("[ID_FIELD]")
-                      ? "a field identifies the object's entity"
-                      : "that object always describes the same entity");
-      options += " or " + FieldOption.STABLE_IDENTITY + " '" + scope + stablePath + '\'';
-    }
-    return new IllegalStateException(
-        message + ". Without a new build, restart the workers with " + options + ", and retry");
+    String value = String.join(":", declarations.processorId, keyPattern, declaredPath);
+    return name + " '" + value.replace("'", "'\\''") + '\'';
   }
 }

@@ -75,6 +75,10 @@ final class StoredAlignment {
 
   /** A set or a constructor can reorder the elements, so their known fields identify them. */
   private static void alignElements(JsonNode stored, ValueNode known) {
+    if (known.isArrayShapedClass() && stored.size() > known.elements.size()) {
+      alignArrayShapedClass(stored, known);
+      return;
+    }
     if (stored.valueStream().noneMatch(JsonNode::isContainerNode)) {
       return;
     }
@@ -93,6 +97,19 @@ final class StoredAlignment {
       storedIndexes.forEach(
           index -> known.lostElements.add(projectNode(stored.get(index), samples)));
     }
+  }
+
+  /** The further properties of {@code JsonFormat.Shape.ARRAY} have their indexes as names. */
+  private static void alignArrayShapedClass(JsonNode stored, ValueNode known) {
+    var excess = new ValueNode(stored, known.instance);
+    for (int index = 0; index < stored.size(); index++) {
+      if (index < known.elements.size()) {
+        alignNode(stored.get(index), known.elements.get(index));
+      } else {
+        excess.unknownFields.put(Integer.toString(index), stored.get(index));
+      }
+    }
+    known.lostElements.add(excess);
   }
 
   /** Removes each aligned pair from {@code storedIndexes} and {@code knownIndexes}. */

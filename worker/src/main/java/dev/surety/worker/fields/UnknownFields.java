@@ -65,20 +65,13 @@ public final class UnknownFields {
     ValueNode known = null;
     if (value == null) {
       value = key.decodeValue(json);
-      known = findUnknownFields(key, value, json);
+      try {
+        known = findUnknownFields(key, value, json);
+      } catch (IllegalArgumentException cannotBeWritten) {
+        return value; // A set of this name needs another key, and compares with its type.
+      }
     }
-    Read previous = reads.get(key.name());
-    if (previous != null
-        && previous.known != null
-        && known != null
-        && previous.type.equals(key.type())) {
-      linkCopies(previous.known, known);
-    } else if (previous == null || !isMigration || previous.known != null) {
-      reads.put(key.name(), new Read(key.type(), known));
-    }
-    if (known != null && originals == null) {
-      originals = new IdentityHashMap<>();
-    }
+    recordRead(key, known);
     return value;
   }
 
@@ -138,6 +131,18 @@ public final class UnknownFields {
           }
         });
     return merged;
+  }
+
+  private void recordRead(StateKey<?> key, @Nullable ValueNode known) {
+    if (known != null && originals == null) {
+      originals = new IdentityHashMap<>();
+    }
+    Read previous = findRead(key);
+    if (previous == null || known == null) {
+      reads.put(key.name(), new Read(key.type(), known));
+    } else if (previous.known != null) {
+      linkCopies(previous.known, known);
+    }
   }
 
   private boolean hasUnknownFields(
@@ -212,13 +217,12 @@ public final class UnknownFields {
     }
     boolean isComplete = read != null || !mayHaveUnknownFields(entry);
     byte[] json = entry.getValueJson().toByteArray();
-    Object value;
+    ValueNode known;
     try {
-      value = key.decodeValue(json);
+      known = traceValue(key, key.decodeValue(json));
     } catch (IllegalArgumentException hasOtherType) {
       return isComplete ? null : StoredAlignment.projectNode(StateTrees.parseTree(json), written);
     }
-    ValueNode known = traceValue(key, value);
     if (!isComplete) {
       StoredAlignment.alignNode(StateTrees.parseTree(json), known);
     }
@@ -236,7 +240,7 @@ public final class UnknownFields {
       cause = e;
     }
     IllegalStateException failure =
-        keptField.createFailure("keeping it would change the value that was set", null);
+        keptField.createFailure("keeping it would change the value that was set", Map.of());
     failure.initCause(cause);
     throw failure;
   }

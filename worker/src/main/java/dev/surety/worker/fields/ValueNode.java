@@ -89,6 +89,12 @@ final class ValueNode {
     return json.isObject() && !isMap();
   }
 
+  boolean isArrayShapedClass() {
+    return json.isArray()
+        && instance != null
+        && !(instance instanceof Iterable || instance.getClass().isArray());
+  }
+
   boolean isSet() {
     return instance instanceof Set;
   }

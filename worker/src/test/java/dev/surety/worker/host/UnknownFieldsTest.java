@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonAnySetter;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
@@ -231,6 +234,61 @@ class UnknownFieldsTest {
     assertThat(getJson("k/3")).isEqualTo("{'id':'a','count':2,'x':1}");
     assertThat(runEvent(context -> moveItem(context, byId, 3, item -> new Item("b", 2)))).isEmpty();
     assertThat(getJson("k/4")).isEqualTo("{'id':'b','count':2}");
+  }
+
+  @Test
+  void removesOneKeyAndAddsAnotherIfTheKeyIsTheIdentity() {
+    UnaryOperator<Map<String, Item>> slide =
+        old -> Map.of("2", new Item("b", 2), "3", new Item("a", 1));
+    storeJson("k", "{'1':" + A + ",'2':" + B + "}");
+
+    assertThat(updateValue(MAP.withStableIdentity("*"), slide)).contains("(\"*[@key]\")");
+    assertThat(updateValue(MAP.withStableIdentity("*[@key]"), slide)).isEmpty();
+    assertThat(getJson("k")).contains("'2':{'id':'b','count':2,'x':2}", "'3':{'id':'a','count':1}");
+  }
+
+  @Test
+  void refusesToDropAFurtherElementOfAnArrayShapedClass() {
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    record Point(int x, int y) {}
+    StateKey<Point> key = StateKey.of("k", Point.class);
+    storeJson("k", "[1,2,3]");
+
+    assertThat(updateValue(key, old -> new Point(1, 5))).contains("withRemovedFields(\"[].2\")");
+    assertUpdate(key.withRemovedFields("[].2"), old -> new Point(1, 5), "[1,5]");
+  }
+
+  static final class ReadOnlyView {
+    private final int count;
+
+    @JsonCreator
+    ReadOnlyView(@JsonProperty("count") int count) {
+      this.count = count;
+    }
+
+    public String getLabel() {
+      throw new IllegalStateException("count: " + count);
+    }
+  }
+
+  @Test
+  void readsWithAClassThatCannotBeWritten() {
+    storeJson("k", A);
+
+    assertThat(runEvent(context -> context.get(StateKey.of("k", ReadOnlyView.class)).orElseThrow()))
+        .isEmpty();
+  }
+
+  @Test
+  void suggestsAnOptionThatSelectsAFieldWithSpecialCharacters() {
+    storeJson("k", "{'id':'a','count':1,'a.b:c':1}");
+    String option = "test:k:a\\.b\\:c";
+    assertThat(updateValue(ITEM, item -> new Item("a", 2)))
+        .contains("--removed-fields '" + option + "'");
+
+    options.add(FieldOption.parseOption("--removed-fields", option, List.of("test")));
+
+    assertUpdate(ITEM, item -> new Item("a", 2), "{'id':'a','count':2}");
   }
 
   @Test
