@@ -77,7 +77,12 @@ public final class ProcessorTestKit {
   private final MemoryNode node;
   private final Map<String, FakeProvider> providers = new LinkedHashMap<>();
   private final Set<String> usedIds = new HashSet<>();
-  private ClusterMetadata metadata = ClusterMetadata.newBuilder().setVersion(1).build();
+  private ClusterMetadata metadata =
+      ClusterMetadata.newBuilder()
+          .setVersion(1)
+          .setConfiguration(
+              ClusterConfiguration.newBuilder().setFeatureVersion(FeatureVersions.LATEST))
+          .build();
   private List<Supplier<? extends Processor>> factories = List.of();
   private boolean failuresAllowed;
   private long configurationVersion;
@@ -289,7 +294,44 @@ public final class ProcessorTestKit {
 
   /** Returns the events that processors are retrying or are parked at. */
   public List<ProcessorFailure> getFailures() {
-    List<ProcessorFailure> failures = new ArrayList<>();
+    return listFailureViews().stream().map(ProcessorTestKit::convertFailure).toList();
+  }
+
+  /** Retries the event at which a processor is parked, as an operator would. */
+  public void retryEvent(ProcessorFailure failure) {
+    sendDecision(failure, OperatorRequest.newBuilder().setRetry(selectParkedEvent(failure)));
+  }
+
+  /** Gives the running code the undeclared timer at which it is parked, as an operator would. */
+  public void deliverTimer(ProcessorFailure failure) {
+    sendDecision(
+        failure,
+        OperatorRequest.newBuilder().setRetry(selectParkedEvent(failure).setDeliversTimer(true)));
+  }
+
+  /** Skips the event at which a processor is parked, as an operator would. */
+  public void skipEvent(ProcessorFailure failure) {
+    sendDecision(failure, OperatorRequest.newBuilder().setSkip(selectParkedEvent(failure)));
+  }
+
+  private void sendDecision(ProcessorFailure failure, OperatorRequest.Builder decision) {
+    node.sendRequest(createRequest(failure.stream()).setOperator(decision.setOperator("test")));
+  }
+
+  /** Names the id of {@code failure} only if that is still the stream's failure. */
+  private ParkedEvent.Builder selectParkedEvent(ProcessorFailure failure) {
+    ParkedEvent.Builder event =
+        ParkedEvent.newBuilder()
+            .setProcessorId(failure.processorId())
+            .setEventOffset(failure.eventOffset());
+    listFailureViews().stream()
+        .filter(view -> convertFailure(view).equals(failure))
+        .forEach(view -> event.setFailureId(view.getFailure().getFailureId()));
+    return event;
+  }
+
+  private List<FailureView> listFailureViews() {
+    List<FailureView> views = new ArrayList<>();
     FailurePage page = FailurePage.getDefaultInstance();
     do {
       var request =
@@ -297,28 +339,18 @@ public final class ProcessorTestKit {
               .setLimit(PAGE_SIZE)
               .setPageToken(page.getNextPageToken());
       page = node.sendRequest(createRequest("").setListFailures(request)).getFailures();
-      for (FailureView view : page.getFailuresList()) {
-        failures.add(
-            new ProcessorFailure(
-                view.getStream(),
-                view.getProcessorId(),
-                view.getFailure().getEventOffset(),
-                view.getFailure().getError(),
-                view.getFailure().getParked()));
-      }
+      views.addAll(page.getFailuresList());
     } while (!page.getNextPageToken().isEmpty());
-    return failures;
+    return views;
   }
 
-  /** Skips the event at which a processor is parked, as an operator would. */
-  public void skipEvent(ProcessorFailure failure) {
-    var event =
-        ParkedEvent.newBuilder()
-            .setProcessorId(failure.processorId())
-            .setEventOffset(failure.eventOffset());
-    node.sendRequest(
-        createRequest(failure.stream())
-            .setOperator(OperatorRequest.newBuilder().setOperator("test").setSkip(event)));
+  private static ProcessorFailure convertFailure(FailureView view) {
+    return new ProcessorFailure(
+        view.getStream(),
+        view.getProcessorId(),
+        view.getFailure().getEventOffset(),
+        view.getFailure().getError(),
+        view.getFailure().getParked());
   }
 
   private void resolveOutcome(

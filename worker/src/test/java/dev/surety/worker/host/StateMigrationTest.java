@@ -85,7 +85,7 @@ class StateMigrationTest {
   @Test
   void failedMigrationFailsTheEventWithoutRunningIt() {
     migration =
-        CONVERT.andThen(context -> context.get(StateKey.of("none", Long.class)).orElseThrow());
+        CONVERT.andThen(context -> context.set(OLD, context.get(OLD.forId("none")).orElseThrow()));
 
     DeliveryResult result = runner.runDelivery(createDelivery("{\"dollars\":2}", "add"));
 

@@ -266,8 +266,8 @@ class UnknownFieldsTest {
       this.count = count;
     }
 
-    public String getLabel() {
-      throw new IllegalStateException("count: " + count);
+    public int getRatio() {
+      return 1 / (count - 1);
     }
   }
 
@@ -275,7 +275,10 @@ class UnknownFieldsTest {
   void readsWithAClassThatCannotBeWritten() {
     storeJson("k", A);
 
-    assertThat(runEvent(context -> context.get(StateKey.of("k", ReadOnlyView.class)).orElseThrow()))
+    assertThat(
+            runEvent(
+                context ->
+                    assertThat(context.get(StateKey.of("k", ReadOnlyView.class))).isPresent()))
         .isEmpty();
   }
 
