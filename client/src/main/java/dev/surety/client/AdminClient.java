@@ -249,6 +249,19 @@ public final class AdminClient {
             .withBody("application/yaml", ClientJson.encodeUtf8("yaml", yaml)));
   }
 
+  /** Changes nothing. The result's "changes" are what {@link #applyConfiguration} would do. */
+  public JsonNode previewConfiguration(String yaml) {
+    return transport.fetchJson(
+        Request.create("PUT", "providers")
+            .withQuery("dry_run", true)
+            .withBody("application/yaml", ClientJson.encodeUtf8("yaml", yaml)));
+  }
+
+  /** Returns the current providers as a configuration file. A secret is only a reference. */
+  public String exportConfiguration() {
+    return transport.fetchText(Request.create("GET", "providers", "export"));
+  }
+
   /**
    * Adds or replaces an account. {@code yaml} is the value of its entry in a configuration file.
    */

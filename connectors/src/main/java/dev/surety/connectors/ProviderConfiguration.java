@@ -36,10 +36,10 @@ import org.yaml.snakeyaml.reader.UnicodeReader;
  * ConfigurationException}. No secret is read here.
  */
 public final class ProviderConfiguration {
-  private static final long DEFAULT_CALL_TIMEOUT_MS = 10_000;
-  private static final long DEFAULT_DOUBT_TIMEOUT_MS = Duration.ofDays(1).toMillis();
-  private static final long DEFAULT_MAX_SENDER_PAUSE_MS = Duration.ofMinutes(10).toMillis();
-  private static final long DEFAULT_POLL_INTERVAL_MS = 250;
+  static final long DEFAULT_CALL_TIMEOUT_MS = 10_000;
+  static final long DEFAULT_DOUBT_TIMEOUT_MS = Duration.ofDays(1).toMillis();
+  static final long DEFAULT_MAX_SENDER_PAUSE_MS = Duration.ofMinutes(10).toMillis();
+  static final long DEFAULT_POLL_INTERVAL_MS = 250;
 
   private static final List<String> LIMIT_KEYS = List.of("rate_limit", "concurrency");
   private static final List<String> PROVIDER_KEYS =
@@ -125,13 +125,12 @@ public final class ProviderConfiguration {
     }
     YamlMapping providers = document.getMapping("providers");
     List<ProviderDefinition> definitions = new ArrayList<>();
-    Map<String, String> digests = new TreeMap<>();
     for (String name : providers.getKeys()) {
       validateName(providers, name);
       definitions.add(parseProvider(name, providers.getMapping(name), registry));
-      digests.put(name, providers.computeDigest(name));
     }
-    return new ConfigurationFile(List.copyOf(definitions), digests);
+    return new ConfigurationFile(
+        List.copyOf(definitions), document.computeDigest("providers"), registry);
   }
 
   private static ProviderDefinition parseProvider(

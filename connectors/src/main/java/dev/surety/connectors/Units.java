@@ -2,7 +2,9 @@ package dev.surety.connectors;
 
 import dev.surety.protocol.Rate;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -34,6 +36,24 @@ public final class Units {
           "expected whole milliseconds up to 3650d, actual \"" + text + '"');
     }
     return valueMs.longValue();
+  }
+
+  /** The inverse of {@link #parseDurationMs}, in the largest unit that needs no fraction. */
+  static String formatDuration(long valueMs) {
+    for (String unit : List.of("d", "h", "m", "s")) {
+      long unitMs = Objects.requireNonNull(UNIT_MS.get(unit));
+      if (valueMs > 0 && valueMs % unitMs == 0) {
+        return valueMs / unitMs + unit;
+      }
+    }
+    return valueMs + "ms";
+  }
+
+  /** The inverse of {@link #parseRate}. */
+  static String formatRate(Rate rate) {
+    return rate.getRequestCount()
+        + "/"
+        + formatDuration(rate.getPeriodMs()).replaceFirst("^1(?=[a-z])", "");
   }
 
   /** Parses a count per period, such as {@code 200/s}, {@code 80/m} or {@code 5/10s}. */

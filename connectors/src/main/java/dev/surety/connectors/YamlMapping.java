@@ -182,9 +182,10 @@ final class YamlMapping {
   }
 
   /** Covers the value of {@code key}, apart from comments, quoting and the order of keys. */
-  String computeDigest(String key) {
+  long computeDigest(String key) {
     Node value = Objects.requireNonNull(entries.get(key)).getValueNode();
-    return UUID.nameUUIDFromBytes(formatCanonically(value).getBytes(UTF_8)).toString();
+    return UUID.nameUUIDFromBytes(formatCanonically(value).getBytes(UTF_8))
+        .getLeastSignificantBits();
   }
 
   private static String formatCanonically(Node node) {

@@ -71,6 +71,11 @@ public enum Rule {
   /** A resubmit and a finding consider every copy of an obligation. */
   RESUBMIT_CHAINS(2),
 
+  // Providers.
+
+  /** The metadata records what each node's file states, and who set each account and provider. */
+  CONFIGURATION_ORIGINS(3),
+
   // Recoveries.
 
   /** A partition records the fingerprints of each account's secrets. */

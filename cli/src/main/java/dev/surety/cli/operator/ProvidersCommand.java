@@ -5,6 +5,7 @@ import static dev.surety.cli.operator.Output.createCountColumn;
 import static dev.surety.protocol.TerminalText.neutralizeText;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.surety.cli.operator.Converters.TextConverter;
 import dev.surety.cli.operator.Output.Column;
 import dev.surety.client.ObligationStatus;
@@ -62,6 +63,14 @@ public final class ProvidersCommand {
           new Column<>("PER ACCOUNT", row -> formatLimit(row.path("account_limit"))),
           new Column<>("PER TARGET", row -> formatLimit(row.path("target_limit"))),
           new Column<>("STATUS", ProvidersCommand::formatStatus));
+
+  private static final List<Column<JsonNode>> CHANGE_COLUMNS =
+      List.of(
+          createColumn("PROVIDER", "provider"),
+          createColumn("CHANGE", "change"),
+          createColumn("KEY", "key"),
+          createColumn("FROM", "from"),
+          createColumn("TO", "to"));
 
   private static final List<Column<JsonNode>> ACTIVITY_COLUMNS =
       List.of(
@@ -224,7 +233,10 @@ public final class ProvidersCommand {
   }
 
   @Command(name = "apply", description = "Replace the providers with those of a YAML file.")
-  void applyConfiguration(@Mixin Connection connection, @Parameters(paramLabel = "FILE") Path file)
+  void applyConfiguration(
+      @Mixin Connection connection,
+      @Parameters(paramLabel = "FILE") Path file,
+      @Option(names = "--dry-run", description = "Only list what would change.") boolean dryRun)
       throws IOException {
     String yaml;
     try {
@@ -232,9 +244,32 @@ public final class ProvidersCommand {
     } catch (IOException e) {
       throw new IOException(file + ": expected a readable file in UTF-8", e);
     }
+    if (dryRun) {
+      connection.runQuery(
+          (client, output) ->
+              output.printTable(
+                  client.getAdmin().previewConfiguration(yaml).path("changes").iterator(),
+                  CHANGE_COLUMNS,
+                  "No changes"));
+      return;
+    }
     connection.runCommand(
         (client, output) ->
             printDefinitions(output, client.getAdmin().applyConfiguration(yaml).path("providers")));
+  }
+
+  @Command(name = "export", description = "Print the current providers as a YAML file.")
+  void exportConfiguration(@Mixin Connection connection) throws IOException {
+    connection.runQuery(
+        (client, output) -> {
+          String yaml = client.getAdmin().exportConfiguration();
+          output.printResult(
+              JsonNodeFactory.instance.objectNode().put("yaml", yaml),
+              () -> {
+                yaml.lines().forEach(output::bufferLine);
+                output.flushLines();
+              });
+        });
   }
 
   @Command(name = "set-account", description = "Add or replace one account of a provider.")

@@ -11,18 +11,18 @@ import java.util.Map;
 
 /**
  * The providers that a configuration changes. An operator's configuration covers all of them. A
- * node's file covers those that differ from the node's previous file, unless another node's file
- * has brought the same change, so that a restart undoes nothing that an operator did meanwhile.
+ * node's file from before feature version 3 covers those that differ from the node's previous file,
+ * unless another node's file has brought the same change, so that a restart undoes nothing that an
+ * operator did meanwhile.
  */
-public final class FileChanges {
+final class FileChanges {
   /** The applied digest of a provider that a file omitted while it had open obligations. */
   private static final String RETAINED_DIGEST = "retained";
 
   private FileChanges() {}
 
   /** Returns the names of the providers that {@code file} removes, unless they are retained. */
-  public static List<String> listRemovals(
-      ClusterMetadataOrBuilder state, ApplyConfigurationFile file) {
+  static List<String> listRemovals(ClusterMetadataOrBuilder state, ApplyConfigurationFile file) {
     List<String> names = file.getProvidersList().stream().map(ProviderDefinition::getName).toList();
     return state.getDeclaredProvidersList().stream()
         .map(ProviderDefinition::getName)

@@ -14,7 +14,7 @@ public final class LimitRules {
   }
 
   /** Returns {@code account} as a release without inherited halves would have stored it. */
-  public static AccountDefinition clearInheritance(AccountDefinition account) {
+  private static AccountDefinition clearInheritance(AccountDefinition account) {
     CallLimit limit = account.getLimit();
     return account.hasLimit()
         ? account.toBuilder().setLimit(combineLimits(limit, limit)).build()

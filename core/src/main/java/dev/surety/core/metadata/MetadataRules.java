@@ -88,6 +88,7 @@ public final class MetadataRules {
           ErrorCode.ERROR_CODE_UNAVAILABLE, "The cluster is not created yet");
     }
     ClusterMetadata.Builder next = state.toBuilder();
+    boolean recordsOrigins = Rule.CONFIGURATION_ORIGINS.holdsAt(command.getFeatureVersion());
     switch (command.getCommandCase()) {
       case CREATE_CLUSTER ->
           createCluster(next, command.getCreateCluster(), command.getFeatureVersion());
@@ -96,8 +97,13 @@ public final class MetadataRules {
       case RECORD_RESTORE -> RestoreRules.recordRestore(next, command.getRecordRestore());
       case RECORD_SOLE_START_ID ->
           RestoreRules.recordSoleStart(next, command.getRecordSoleStartId());
-      case APPLY_CONFIGURATION_FILE ->
+      case APPLY_CONFIGURATION_FILE -> {
+        if (recordsOrigins && command.getApplyConfigurationFile().hasMerge()) {
+          ProviderRules.applyMerge(next, command.getApplyConfigurationFile());
+        } else {
           ProviderRules.applyFile(next, command.getApplyConfigurationFile());
+        }
+      }
       case SET_PROVIDER_PAUSED -> {
         RestoreRules.recordResume(next, command);
         ProviderRules.setPaused(next, command.getSetProviderPaused());
@@ -126,6 +132,9 @@ public final class MetadataRules {
       case START_MOVE -> MemberRules.startMove(next, command.getStartMove());
       case FINISH_MOVE -> MemberRules.finishMove(next, command.getFinishMove());
       case COMMAND_NOT_SET -> throw new InvalidInputException("The metadata command is empty");
+    }
+    if (recordsOrigins) {
+      OriginRules.recordOperatorChanges(state.getConfiguration(), next, command);
     }
     if (command.getForbidsNewSecretUrls()
         && Rule.SECRET_URL_CHECK.holdsAt(command.getFeatureVersion())) {

@@ -8,6 +8,7 @@ import dev.surety.protocol.CallLimit;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.FileMerge;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.Limits;
@@ -34,7 +35,10 @@ final class ProviderRules {
 
   private ProviderRules() {}
 
-  /** A three-way merge: an operator's change stays unless the file changed the same setting. */
+  /**
+   * Applies an operator's configuration, or a node's file from before feature version 3. A limit or
+   * account that was set by itself stays, unless the configuration changes the same setting.
+   */
   static void applyFile(ClusterMetadata.Builder state, ApplyConfigurationFile file) {
     if (!file.getNodeId().isEmpty() && !file.hasProviderDigests() && !recordDigest(state, file)) {
       return;
@@ -71,6 +75,43 @@ final class ProviderRules {
         .filter(provider -> !removals.contains(provider.getName()))
         .forEach(state::addDeclaredProviders);
     FileChanges.recordDigests(state, file, changes, removals);
+  }
+
+  /** Stores the result of merging a node's file, which the node has computed. */
+  static void applyMerge(ClusterMetadata.Builder state, ApplyConfigurationFile file) {
+    FileMerge merge = file.getMerge();
+    if (merge.getBaseVersion() != state.getVersion()) {
+      throw MetadataRules.createConflict("The metadata changed while the file was merged");
+    }
+    ClusterConfiguration.Builder configuration = state.getConfigurationBuilder();
+    for (ProviderDefinition provider : file.getProvidersList()) {
+      int index = findProvider(configuration.getProvidersList(), provider.getName());
+      int declaredIndex = findProvider(state.getDeclaredProvidersList(), provider.getName());
+      if (index < 0 || declaredIndex < 0) {
+        state.addDeclaredProviders(provider.toBuilder().clearPaused());
+      } else {
+        state.setDeclaredProviders(
+            declaredIndex,
+            updateDeclared(
+                state.getDeclaredProviders(declaredIndex),
+                configuration.getProviders(index),
+                provider));
+      }
+      if (index < 0) {
+        configuration.addProviders(provider);
+      } else {
+        configuration.setProviders(
+            index, keepOperatorState(provider, configuration.getProviders(index)));
+      }
+    }
+    for (String name : merge.getRemovedProvidersList()) {
+      getProvider(state, name).setRemoved(true);
+      int declaredIndex = findProvider(state.getDeclaredProvidersList(), name);
+      if (declaredIndex >= 0) {
+        state.removeDeclaredProviders(declaredIndex);
+      }
+    }
+    state.setOrigins(merge.getOrigins());
   }
 
   static void setPaused(ClusterMetadata.Builder state, SetProviderPaused command) {
@@ -147,13 +188,10 @@ final class ProviderRules {
     if (declared.equals(base)) {
       return current;
     }
-    ProviderDefinition.Builder merged =
-        declared.toBuilder()
-            .setVersion(current.getVersion())
-            .setPaused(current.getPaused())
-            .setResumeCount(isSecondVersion ? current.getResumeCount() : 0)
-            .clearPausedAccounts()
-            .addAllPausedAccounts(current.getPausedAccountsList());
+    ProviderDefinition.Builder merged = keepOperatorState(declared, current);
+    if (!isSecondVersion) {
+      merged.clearResumeCount();
+    }
     if (current.getRemoved()) {
       return merged.build();
     }
@@ -175,6 +213,49 @@ final class ProviderRules {
       }
     }
     return merged.build();
+  }
+
+  private static ProviderDefinition.Builder keepOperatorState(
+      ProviderDefinition next, ProviderDefinition current) {
+    return next.toBuilder()
+        .setVersion(current.getVersion())
+        .setPaused(current.getPaused())
+        .setResumeCount(current.getResumeCount())
+        .clearPausedAccounts()
+        .addAllPausedAccounts(current.getPausedAccountsList());
+  }
+
+  /**
+   * Adds the change from {@code before} to {@code after} to the base of the next {@link
+   * #applyFile}, which must not include a limit or account that an operator set by itself.
+   */
+  private static ProviderDefinition.Builder updateDeclared(
+      ProviderDefinition declared, ProviderDefinition before, ProviderDefinition after) {
+    ProviderDefinition.Builder result =
+        after.toBuilder().clearAccounts().putAllAccounts(declared.getAccountsMap());
+    after
+        .getAccountsMap()
+        .forEach(
+            (name, account) -> {
+              if (!account.equals(before.getAccountsMap().get(name))) {
+                result.putAccounts(name, account);
+              }
+            });
+    before.getAccountsMap().keySet().stream()
+        .filter(name -> !after.containsAccounts(name))
+        .forEach(result::removeAccounts);
+    for (FieldDescriptor field : LIMIT_FIELDS) {
+      CallLimit limit =
+          LimitRules.mergeLimit(
+              (CallLimit) before.getField(field),
+              (CallLimit) after.getField(field),
+              (CallLimit) declared.getField(field));
+      result.clearField(field);
+      if (!limit.equals(CallLimit.getDefaultInstance())) {
+        result.setField(field, limit);
+      }
+    }
+    return result;
   }
 
   /** Keeps each account that the file did not change as an operator set or removed it. */

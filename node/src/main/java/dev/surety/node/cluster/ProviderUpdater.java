@@ -1,12 +1,11 @@
 package dev.surety.node.cluster;
 
 import dev.surety.connectors.ConfigurationFile;
-import dev.surety.core.effect.ReplyDeclarations;
-import dev.surety.core.metadata.FileChanges;
+import dev.surety.connectors.ConnectorRegistry;
+import dev.surety.connectors.ProviderEntries;
 import dev.surety.core.metadata.MetadataRules;
 import dev.surety.node.MetadataService;
 import dev.surety.node.RequestRouter;
-import dev.surety.node.cluster.LegacyFileDigests.Comparison;
 import dev.surety.protocol.ApplyConfigurationFile;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.ErrorCode;
@@ -14,124 +13,167 @@ import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.GetStatisticsRequest;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.MetadataResponse;
+import dev.surety.protocol.NodeFile;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ProviderDefinition;
-import dev.surety.protocol.ProviderDigests;
 import dev.surety.protocol.ProviderStatistics;
 import dev.surety.protocol.Rule;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Commits a provider configuration, without removing a provider that has open obligations. */
 public record ProviderUpdater(MetadataService metadata, RequestRouter router) {
   private static final Logger LOG = LoggerFactory.getLogger(ProviderUpdater.class);
+
+  private static final int MAX_LOGGED_CHANGE_COUNT = 20;
 
   /**
    * Applies an operator's configuration with the other fields of {@code template}, or refuses all
    * of it.
    */
   public CompletableFuture<MetadataResponse> replaceProviders(
-      List<ProviderDefinition> providers, MetadataCommand template) {
+      List<ProviderDefinition> providers, ConnectorRegistry registry, MetadataCommand template) {
     return withCurrentMetadata(
         current ->
-            submitFile(
-                current, ApplyConfigurationFile.newBuilder().addAllProviders(providers), template));
+            withReplacement(current, providers, registry, template, metadata::submitCommand));
   }
 
-  /** Whether the cluster can store the digests of {@code file}, and lacks them. */
-  public boolean lacksDigests(String nodeId, ConfigurationFile file) {
+  /** Returns what {@link #replaceProviders} would make of {@code current}, and commits nothing. */
+  public CompletableFuture<MetadataResponse> previewProviders(
+      ClusterMetadata current,
+      List<ProviderDefinition> providers,
+      ConnectorRegistry registry,
+      MetadataCommand template) {
+    return withReplacement(
+        current,
+        providers,
+        registry,
+        template,
+        command ->
+            CompletableFuture.completedFuture(
+                MetadataRules.applyCommand(
+                    current,
+                    command.toBuilder()
+                        .setFeatureVersion(MetadataRules.selectFeatureVersion(current, command))
+                        .build())));
+  }
+
+  /** Whether the cluster can record {@code file}, and has not. */
+  public boolean isFilePending(String nodeId, ConfigurationFile file) {
     ClusterMetadata local = metadata.getMetadata();
-    return hasSecondVersion(local)
-        && canStore(local, file)
-        && !Objects.equals(getDigests(file), local.getNodeProviderDigestsMap().get(nodeId));
+    return recordsOrigins(local) && findRecord(local, nodeId, file).isEmpty();
   }
 
-  /** Applies what has changed in a node's file. Completes with whether that is now committed. */
+  /**
+   * Applies what has changed in a node's file. Completes with false if that has to be repeated
+   * before the node is ready. Below feature version 3 the file waits.
+   */
   public CompletableFuture<Boolean> applyFile(String nodeId, ConfigurationFile file) {
     ClusterMetadata local = metadata.getMetadata();
-    boolean isRecorded =
-        hasSecondVersion(local)
-            ? !lacksDigests(nodeId, file)
-            : LegacyFileDigests.computeDigest(file.providers())
-                .equals(local.getConfigurationFileDigestsMap().get(nodeId));
-    return isRecorded || !canStore(local, file)
-        ? CompletableFuture.completedFuture(true)
-        : withCurrentMetadata(current -> submitNodeFile(current, nodeId, file))
-            .thenApply(MetadataResponse::hasMetadata);
+    if (!recordsOrigins(local)
+        || findRecord(local, nodeId, file).filter(record -> !record.getIncomplete()).isPresent()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return withCurrentMetadata(current -> mergeFile(current, nodeId, file))
+        .thenApply(MetadataResponse::hasMetadata);
   }
 
-  private CompletableFuture<MetadataResponse> submitNodeFile(
+  private CompletableFuture<MetadataResponse> mergeFile(
       ClusterMetadata current, String nodeId, ConfigurationFile file) {
-    Comparison comparison =
-        current.containsNodeProviderDigests(nodeId)
-            ? Comparison.CHANGED
-            : LegacyFileDigests.compareFile(current, nodeId, file.providers());
-    ApplyConfigurationFile.Builder command =
-        ApplyConfigurationFile.newBuilder().setNodeId(nodeId).addAllProviders(file.providers());
-    if (comparison == Comparison.UNKNOWN) {
-      LOG.warn(
-          "The configuration file may have changed during the upgrade. It replaces no provider, so"
-              + " that `surety providers apply` is not undone. Use that command to apply it");
-    }
-    if (hasSecondVersion(current)) {
-      command.setProviderDigests(getDigests(file)).setAddsOnly(comparison != Comparison.CHANGED);
-    } else if (comparison == Comparison.CHANGED) {
-      command.setDigest(LegacyFileDigests.computeDigest(file.providers()));
-    } else {
-      return CompletableFuture.completedFuture(
-          MetadataResponse.newBuilder().setMetadata(current).build());
-    }
-    return submitFile(current, command, MetadataCommand.getDefaultInstance());
+    var merge = new ConfigurationMerge(current, nodeId, file, List.of());
+    ApplyConfigurationFile command = merge.createCommand();
+    return checkOmitted(
+        command.getMerge().getRemovedProvidersList(),
+        inUse -> {
+          if (inUse.isEmpty()) {
+            return submitMerge(merge, command);
+          }
+          var retaining = new ConfigurationMerge(current, nodeId, file, inUse);
+          return submitMerge(retaining, retaining.createCommand());
+        });
   }
 
+  private CompletableFuture<MetadataResponse> submitMerge(
+      ConfigurationMerge merge, ApplyConfigurationFile command) {
+    return metadata
+        .submitCommand(MetadataCommand.newBuilder().setApplyConfigurationFile(command).build())
+        .thenApply(
+            response -> {
+              if (response.hasMetadata()) {
+                logChanges(
+                    Level.INFO,
+                    merge.appliedChanges,
+                    "Applied the changes of the configuration file");
+                logChanges(
+                    Level.WARN,
+                    merge.refusedChanges,
+                    "The cluster keeps providers or keys that differ from the configuration file, because a file changes only what it"
+                        + " stated before. Compare them with `surety providers apply --dry-run FILE`, and change them with `providers apply`");
+              }
+              return response;
+            });
+  }
+
+  private static void logChanges(Level level, List<String> changes, String message) {
+    if (!changes.isEmpty()) {
+      LOG.atLevel(level)
+          .addKeyValue("count", changes.size())
+          .addKeyValue("keys", changes.stream().limit(MAX_LOGGED_CHANGE_COUNT).toList())
+          .log(message);
+    }
+  }
+
+  /** Passes {@code next} the command that replaces the providers of {@code current}. */
+  private CompletableFuture<MetadataResponse> withReplacement(
+      ClusterMetadata current,
+      List<ProviderDefinition> providers,
+      ConnectorRegistry registry,
+      MetadataCommand template,
+      Function<MetadataCommand, CompletableFuture<MetadataResponse>> next) {
+    ApplyConfigurationFile.Builder file = ApplyConfigurationFile.newBuilder();
+    for (ProviderDefinition provider : providers) {
+      ProviderDefinition stored =
+          ConfigurationMerge.findProvider(
+              current.getConfiguration().getProvidersList(), provider.getName());
+      file.addProviders(
+          stored == null
+              ? provider
+              : ProviderEntries.keepUnchangedParts(provider, stored, registry));
+    }
+    List<String> omitted =
+        current.getDeclaredProvidersList().stream()
+            .map(ProviderDefinition::getName)
+            .filter(name -> ConfigurationMerge.findProvider(providers, name) == null)
+            .toList();
+    file.getRemovableProvidersBuilder().addAllNames(omitted);
+    return checkOmitted(
+        omitted,
+        inUse ->
+            inUse.isEmpty()
+                ? next.apply(template.toBuilder().setApplyConfigurationFile(file).build())
+                : CompletableFuture.completedFuture(
+                    MetadataRules.createError(
+                        ErrorCode.ERROR_CODE_CONFLICT,
+                        "The configuration omits providers that have open obligations: " + inUse)));
+  }
+
+  /** Runs {@code next} on another thread, because a large configuration takes seconds. */
   private CompletableFuture<MetadataResponse> withCurrentMetadata(
       Function<ClusterMetadata, CompletableFuture<MetadataResponse>> next) {
     return metadata
         .readCurrentMetadata()
-        .thenCompose(
+        .thenComposeAsync(
             response ->
                 response.hasError()
                     ? CompletableFuture.completedFuture(response)
                     : next.apply(response.getMetadata()));
-  }
-
-  private CompletableFuture<MetadataResponse> submitFile(
-      ClusterMetadata current, ApplyConfigurationFile.Builder file, MetadataCommand template) {
-    List<String> omitted = FileChanges.listRemovals(current, file.build());
-    List<ProviderDefinition> declared = current.getDeclaredProvidersList();
-    if (hasSecondVersion(current)) {
-      file.getRemovableProvidersBuilder().addAllNames(omitted);
-    } else if (LegacyFileDigests.clearInheritance(declared).equals(declared)) {
-      // The old rule would take an account's new fields for a change of that account.
-      List<ProviderDefinition> providers =
-          LegacyFileDigests.clearInheritance(file.getProvidersList());
-      file.clearProviders().addAllProviders(providers);
-    }
-    return checkOmitted(
-        omitted,
-        inUse -> {
-          if (!inUse.isEmpty() && file.getNodeId().isEmpty()) {
-            return CompletableFuture.completedFuture(
-                MetadataRules.createError(
-                    ErrorCode.ERROR_CODE_CONFLICT,
-                    "The configuration omits providers that have open obligations: " + inUse));
-          }
-          if (!inUse.isEmpty()) {
-            LOG.atWarn()
-                .addKeyValue("providers", inUse)
-                .log("Keeping providers that the file omits: they have open obligations");
-          }
-          return metadata.submitCommand(
-              template.toBuilder()
-                  .setApplyConfigurationFile(file.addAllRetainedProviders(inUse))
-                  .build());
-        });
   }
 
   /** Passes {@code next} those of the {@code omitted} providers that are in use. */
@@ -166,17 +208,15 @@ public record ProviderUpdater(MetadataService metadata, RequestRouter router) {
         .anyMatch(statistics -> statistics.getCounts().getOpenCount() > 0);
   }
 
-  private static boolean canStore(ClusterMetadata metadata, ConfigurationFile file) {
-    return Rule.REPLY_DECLARATIONS.holdsAt(
-            FeatureVersions.getCommitted(metadata.getConfiguration()))
-        || file.providers().stream().noneMatch(ReplyDeclarations::hasDeclarations);
+  private static boolean recordsOrigins(ClusterMetadata metadata) {
+    return Rule.CONFIGURATION_ORIGINS.holdsAt(
+        FeatureVersions.getCommitted(metadata.getConfiguration()));
   }
 
-  private static boolean hasSecondVersion(ClusterMetadata metadata) {
-    return FeatureVersions.getCommitted(metadata.getConfiguration()) >= FeatureVersions.SECOND;
-  }
-
-  private static ProviderDigests getDigests(ConfigurationFile file) {
-    return ProviderDigests.newBuilder().putAllDigests(file.digests()).build();
+  private static Optional<NodeFile> findRecord(
+      ClusterMetadata metadata, String nodeId, ConfigurationFile file) {
+    return metadata.getOrigins().getFilesList().stream()
+        .filter(record -> record.getNodeId().equals(nodeId) && record.getDigest() == file.digest())
+        .findAny();
   }
 }

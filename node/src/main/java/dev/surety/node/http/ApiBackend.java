@@ -7,19 +7,12 @@ import dev.surety.node.MetadataService;
 import dev.surety.node.RequestRouter;
 import dev.surety.node.StatusService;
 import dev.surety.node.http.transport.RequestHandler;
-import dev.surety.protocol.MetadataCommand;
-import dev.surety.protocol.MetadataResponse;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /**
  * The services behind the HTTP API.
  *
- * @param configurationApplier commits the providers of a YAML text, under the deadline and
- *     restrictions of a command without an action. It may block, and throws ConfigurationException
- *     if the text is invalid
  * @param workerEndpoint takes over an authorized {@code GET /v1/worker}
  */
 public record ApiBackend(
@@ -30,5 +23,4 @@ public record ApiBackend(
     StatusService status,
     Supplier<List<ProviderStatus>> providerStatuses,
     ConnectorRegistry connectors,
-    BiFunction<String, MetadataCommand, CompletableFuture<MetadataResponse>> configurationApplier,
     RequestHandler workerEndpoint) {}

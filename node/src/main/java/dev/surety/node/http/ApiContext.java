@@ -84,7 +84,7 @@ public record ApiContext(
     return backend.metadata().readCurrentMetadata().thenApply(ApiContext::requireMetadata);
   }
 
-  private static ClusterMetadata requireMetadata(MetadataResponse response) {
+  public static ClusterMetadata requireMetadata(MetadataResponse response) {
     if (response.hasError()) {
       throw new ApiException(response.getError());
     }

@@ -127,7 +127,7 @@ public final class ClusterAgent implements AutoCloseable {
   // These belong to the supervisor thread.
   private boolean joined;
   private CompletableFuture<Boolean> announcement = CompletableFuture.completedFuture(false);
-  private CompletableFuture<Boolean> digestRecording = CompletableFuture.completedFuture(false);
+  private CompletableFuture<Boolean> pendingFileMerge = CompletableFuture.completedFuture(false);
   private @Nullable String loggedReason = "";
   private long startNs;
   private long nextReadinessLogNs;
@@ -413,7 +413,7 @@ public final class ClusterAgent implements AutoCloseable {
     }
     if (announcement.getNow(false)) {
       health.setStartupStep(null);
-      recordFileDigests();
+      applyPendingFile();
     }
   }
 
@@ -424,13 +424,13 @@ public final class ClusterAgent implements AutoCloseable {
         : CompletableFuture.completedFuture(announced);
   }
 
-  /** The cluster can reach the feature version that stores them long after this node's start. */
-  private void recordFileDigests() {
+  /** The cluster can reach the feature version that merges files long after this node's start. */
+  private void applyPendingFile() {
     ConfigurationFile file = options.configurationFile();
     if (file != null
-        && digestRecording.isDone()
-        && new ProviderUpdater(metadata, router).lacksDigests(options.getNodeId(), file)) {
-      digestRecording = applyConfigurationFile(true);
+        && pendingFileMerge.isDone()
+        && new ProviderUpdater(metadata, router).isFilePending(options.getNodeId(), file)) {
+      pendingFileMerge = applyConfigurationFile(true);
     }
   }
 

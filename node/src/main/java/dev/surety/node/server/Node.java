@@ -4,14 +4,12 @@ import dev.surety.connectors.ConfigurationFile;
 import dev.surety.connectors.HttpProviderGateway;
 import dev.surety.connectors.KillTimer;
 import dev.surety.connectors.ProviderBudgets;
-import dev.surety.connectors.ProviderConfiguration;
 import dev.surety.core.memory.HeapShare;
 import dev.surety.core.port.Clock;
 import dev.surety.core.time.ClusterClock;
 import dev.surety.node.FailureHandler;
 import dev.surety.node.NodeContext;
 import dev.surety.node.ProcessLimits;
-import dev.surety.node.cluster.ProviderUpdater;
 import dev.surety.node.http.ApiBackend;
 import dev.surety.node.partition.EventLoops;
 import dev.surety.node.process.HoldoverFile;
@@ -103,7 +101,6 @@ public final class Node implements AutoCloseable {
             agent.getStatus(),
             agent.createWorkerRegistry());
     var workers = new WorkerGateway(context);
-    var updater = new ProviderUpdater(context.metadata(), context.router());
     var backend =
         new ApiBackend(
             nodeId,
@@ -113,9 +110,6 @@ public final class Node implements AutoCloseable {
             context.status(),
             agent.getPermits()::getStatus,
             options.connectors(),
-            (yaml, template) ->
-                updater.replaceProviders(
-                    ProviderConfiguration.parse(yaml, options.connectors()), template),
             workers);
     registerResource(ApiServer.start(vertx, eventLoops, options.api(), backend));
     agent.start(workers::listWorkers, workers::listRegisteringProcessors);

@@ -753,8 +753,35 @@ paths:
       operationId: applyConfiguration
       summary: Replace the providers with those of a configuration file
       x-scope: admin
+      parameters: [{name: dry_run, in: query, description: Change nothing and answer with the changes, schema: {type: boolean, default: false}}]
       requestBody: {required: true, content: {application/yaml: {schema: {type: string}}}}
-      responses: *providersResponses
+      responses:
+        "200":
+          description: The providers, or in a dry run the changes
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  providers: {type: array, items: {$ref: "#/components/schemas/Provider"}}
+                  changes:
+                    type: array
+                    items:
+                      type: object
+                      required: [provider, key, change]
+                      properties:
+                        provider: {type: string}
+                        key: {type: [string, "null"], description: Null for a whole provider whose connector is then the value, examples: [url, contract.abort, accounts.acme]}
+                        change: {enum: [add, replace, remove]}
+                        from: {}
+                        to: {}
+        default: *problem
+  /v1/providers/export:
+    get:
+      operationId: exportConfiguration
+      summary: The current providers as a configuration file. A secret is only a reference
+      x-scope: admin
+      responses: {"200": {description: The file, content: {application/yaml: {schema: {type: string}}}}, default: *problem}
   /v1/providers/{provider}/pause:
     parameters: [&provider {$ref: "#/components/parameters/provider"}]
     post:

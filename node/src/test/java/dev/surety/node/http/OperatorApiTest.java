@@ -75,6 +75,31 @@ class OperatorApiTest extends NodeTestBase {
   }
 
   @Test
+  void exportsAndPreviewsTheConfiguration() throws Exception {
+    String exported = api.get("/v1/providers/export").body();
+    assertThat(
+            api.send("PUT", "/v1/providers?dry_run=true", BodyPublishers.ofString(exported))
+                .json()
+                .get("changes"))
+        .isEmpty();
+
+    String changed =
+        exported.replaceFirst("rate_limit: 1000/s", "rate_limit: 7/s")
+            + "  previewed: {connector: http, success: protocol, url: 'http://127.0.0.1:1/', contract: {key_retention: 1h}}\n";
+    JsonNode changes =
+        api.send("PUT", "/v1/providers?dry_run=true", BodyPublishers.ofString(changed))
+            .json()
+            .get("changes");
+
+    assertThat(changes.findValuesAsText("change")).containsExactly("replace", "add");
+    assertThat(changes.at("/0/to").asText()).isEqualTo("7/s");
+    assertThat(api.get("/v1/providers/export").body()).isEqualTo(exported);
+    api.send("PUT", "/v1/providers?dry_run=yes", BodyPublishers.ofString(changed)).problem(400);
+    api.send("PUT", "/v1/providers?dry_run=true", BodyPublishers.ofString("providers: 1"))
+        .problem(400);
+  }
+
+  @Test
   void dismissesAnUnknownOutcome() throws Exception {
     String id = node.recordObligation("dismissed", "ambiguous");
     String path = "/v1/obligations/" + id;

@@ -184,7 +184,6 @@ final class TestNode implements AutoCloseable, WorkerLink {
             context.status(),
             List::of,
             ConnectorRegistry.load(List.of()),
-            (_, _) -> CompletableFuture.failedFuture(new UnsupportedOperationException()),
             (connection, _) -> connection.switchProtocol(_ -> {})));
   }
 

@@ -15,9 +15,7 @@ import dev.surety.node.http.Route.Access;
 import dev.surety.node.http.event.Refusals;
 import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.ClusterMetadata;
-import dev.surety.protocol.Limits;
 import dev.surety.protocol.MetadataCommand;
-import dev.surety.protocol.MetadataResponse;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.SetProviderAccount;
 import dev.surety.protocol.SetProviderLimits;
@@ -43,7 +41,6 @@ public final class ProviderRoutes {
   public List<Route> listRoutes() {
     return List.of(
         Route.get("/v1/providers", Access.READ, this::listProviders, "partial"),
-        Route.put("/v1/providers", Access.ADMIN, this::applyConfiguration),
         Route.post(PATH + "/pause", Access.ADMIN, exchange -> setPaused(exchange, true)),
         Route.post(PATH + "/resume", Access.ADMIN, exchange -> setPaused(exchange, false)),
         Route.post(ACCOUNT_PATH + "/pause", Access.ADMIN, exchange -> setPaused(exchange, true)),
@@ -86,33 +83,7 @@ public final class ProviderRoutes {
         });
   }
 
-  private void applyConfiguration(Exchange exchange) {
-    exchange.readBody(
-        Limits.MAX_CONFIGURATION_BYTES,
-        body -> {
-          MetadataCommand template =
-              createCommand(exchange).setDeadlineMs(exchange.getDeadlineMs()).build();
-          var change =
-              CompletableFuture.supplyAsync(
-                      () -> submitConfiguration(body, template), Exchange.BACKGROUND)
-                  .thenCompose(response -> response);
-          exchange.sendJson(
-              awaitPartitions(api.auditChange(exchange, change)),
-              (json, metadata) ->
-                  Json.writeObjects(
-                      json,
-                      "providers",
-                      metadata.getConfiguration().getProvidersList(),
-                      ProviderJson::writeDefinition));
-        });
-  }
-
-  private CompletableFuture<MetadataResponse> submitConfiguration(
-      byte[] body, MetadataCommand template) {
-    return parseYaml(body, yaml -> api.backend().configurationApplier().apply(yaml, template));
-  }
-
-  private static MetadataCommand.Builder createCommand(Exchange exchange) {
+  static MetadataCommand.Builder createCommand(Exchange exchange) {
     return MetadataCommand.newBuilder().setForbidsNewSecretUrls(!exchange.getPrincipal().isRoot());
   }
 
@@ -148,7 +119,7 @@ public final class ProviderRoutes {
     return change.thenCompose(metadata -> ConfigurationBarrier.awaitPartitions(api, metadata));
   }
 
-  private static <T> T parseYaml(byte[] body, Function<String, T> parser) {
+  static <T> T parseYaml(byte[] body, Function<String, T> parser) {
     ByteString yaml = ByteString.copyFrom(body);
     if (!yaml.isValidUtf8()) {
       throw Refusals.createInvalid("body", "expected YAML in UTF-8");
