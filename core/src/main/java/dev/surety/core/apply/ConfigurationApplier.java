@@ -1,5 +1,6 @@
 package dev.surety.core.apply;
 
+import dev.surety.core.obligation.BarrierApplier;
 import dev.surety.core.processor.Builds;
 import dev.surety.core.restore.ForgottenVersions;
 import dev.surety.core.state.CommandResult;
@@ -33,6 +34,7 @@ public final class ConfigurationApplier {
       return CommandResult.STALE;
     }
     ClusterConfiguration configuration = mergeConfigurations(old, offered);
+    BarrierApplier.applyConfiguration(state, configuration, nowMs);
     Deployments deployments =
         DeploymentRules.applyDefinitions(
             state.getDeployments(),

@@ -2,6 +2,7 @@ package dev.surety.core.apply;
 
 import com.google.protobuf.ByteString;
 import dev.surety.core.memory.PartitionMemory;
+import dev.surety.core.obligation.BarrierApplier;
 import dev.surety.core.obligation.CleanupApplier;
 import dev.surety.core.obligation.EffectApplier;
 import dev.surety.core.port.TimeRange;
@@ -77,6 +78,7 @@ public final class StateMachine {
     }
     EntryVersions.requireSupported(batch);
     state.setEntryFeatureVersion(batch.getFeatureVersion());
+    state.setEntryIndex(index);
     var now = new TimeRange(batch.getTimeMs() - batch.getTimeUncertaintyMs(), batch.getTimeMs());
     List<CommandResult> results = new ArrayList<>(batch.getCommandsCount());
     var appends = new AppendApplier();
@@ -177,6 +179,8 @@ public final class StateMachine {
           case RESET_STATE -> CheckpointApplier.applyReset(stream, command.getResetState());
           case MERGE_STATE -> StateChunks.applyMerge(stream, command.getMergeState());
           case START_ATTEMPT -> EffectApplier.applyStartAttempt(stream, command.getStartAttempt());
+          case RESERVE_SEND -> BarrierApplier.applyReserve(stream, command.getReserveSend());
+          case ADVANCE_EPOCH -> BarrierApplier.applyEpoch(state, command.getAdvanceEpoch(), nowMs);
           case RECORD_EVIDENCE -> EffectApplier.applyEvidence(stream, command.getRecordEvidence());
           case REVIEW_OBLIGATION ->
               EffectApplier.applyReview(stream, command.getReviewObligation());

@@ -97,7 +97,7 @@ public final class Attempts {
     return result.build();
   }
 
-  private static OpenObligation.Builder addAttempt(
+  static OpenObligation.Builder addAttempt(
       OpenObligation obligation,
       ProviderDefinition provider,
       Attempt.Builder attempt,

@@ -294,7 +294,8 @@ public final class EvidenceRules {
   private static boolean isAwaitingReply(OpenObligation obligation, int attemptNumber) {
     for (Attempt attempt : obligation.getHistory().getAttemptsList()) {
       if (attempt.getNumber() == attemptNumber) {
-        return attempt.getOpen() && !attempt.getCallClosed();
+        // One reply cannot speak for all the attempts of a lost suffix.
+        return attempt.getOpen() && !attempt.getCallClosed() && !attempt.hasLostEpoch();
       }
     }
     return false;

@@ -15,6 +15,7 @@ public record LeaderContext(
     long term,
     PartitionState state,
     CommandBatcher batcher,
+    ArchiveBarrier barrier,
     WakeQueue wakes,
     ReplacedSecrets replacedSecrets,
     PartitionPorts ports,

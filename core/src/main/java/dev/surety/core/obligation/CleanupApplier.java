@@ -48,7 +48,11 @@ public final class CleanupApplier {
       StreamWriter stream, long offset, OpenObligation obligation, long dueAtMs) {
     stream.store.insert(
         stream.keys.createKey(Table.CLEANUPS, offset),
-        PendingCleanup.newBuilder().setObligation(obligation).setDueAtMs(dueAtMs).build());
+        PendingCleanup.newBuilder()
+            .setObligation(obligation)
+            .setDueAtMs(dueAtMs)
+            .setBarrierIndex(stream.state.hasBarrier() ? stream.state.getEntryIndex() : 0)
+            .build());
     stream.observer.onCleanupScheduled(stream.keys.getStream(), offset, dueAtMs);
   }
 

@@ -5,7 +5,7 @@ import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.EvidenceRules;
 import dev.surety.core.effect.ForgottenAttempts;
 import dev.surety.core.effect.PendingReplies;
-import dev.surety.core.effect.ProviderSettings;
+import dev.surety.core.effect.Reservations;
 import dev.surety.core.effect.Step;
 import dev.surety.core.restore.ForgottenRecords;
 import dev.surety.core.state.CommandResult;
@@ -49,6 +49,14 @@ public final class EffectApplier {
     ProviderDefinition provider = stream.state.getProvider(obligation);
     obligation = advanceTime(stream, obligation, provider.getContract(), false);
     if (EffectRules.decideStep(obligation, provider, stream.now, List.of(), true) != Step.SEND) {
+      return CommandResult.STALE;
+    }
+    if (stream.state.hasBarrier()
+        && !Reservations.permitsRequest(
+            obligation,
+            BarrierApplier.describeUse(
+                stream.state, obligation, command.getCredentialFingerprint(), stream.now),
+            command.getArchivedIndex())) {
       return CommandResult.STALE;
     }
     obligation = pinCredentials(stream.state, obligation, provider, command);
@@ -99,6 +107,9 @@ public final class EffectApplier {
     transition =
         ForgottenAttempts.limitToRetention(obligation, contract, evidence, transition, stream.now);
     OpenObligation result = transition.obligation();
+    if (stream.state.hasBarrier()) {
+      result = Reservations.awaitHandle(obligation, result, stream.state.getEntryIndex());
+    }
     if (result.getAcceptanceInDoubt() && !obligation.getAcceptanceInDoubt()) {
       result = Attempts.startDoubt(result.toBuilder(), stream.nowMs).build();
     }
@@ -194,13 +205,10 @@ public final class EffectApplier {
       OpenObligation obligation,
       ProviderDefinition provider,
       StartAttempt command) {
-    ProviderDefinition current = state.getCurrentProvider(command.getProvider());
     long fingerprint =
-        ProviderSettings.haveSameSettings(provider, current, command.getAccount())
-            ? command.getCredentialFingerprint()
-            : 0;
+        BarrierApplier.selectFingerprint(
+            state, obligation, provider, command.getCredentialFingerprint());
     return fingerprint == obligation.getCredentialFingerprint()
-            || EffectRules.getPinnedFingerprint(obligation) != 0
         ? obligation
         : obligation.toBuilder().setCredentialFingerprint(fingerprint).build();
   }

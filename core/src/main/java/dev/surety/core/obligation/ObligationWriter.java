@@ -2,6 +2,7 @@ package dev.surety.core.obligation;
 
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.ForgottenAttempts;
+import dev.surety.core.effect.Reservations;
 import dev.surety.core.restore.ForgottenRecords;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.core.state.Table;
@@ -113,7 +114,7 @@ public final class ObligationWriter {
       StreamWriter stream, long offset, OpenObligation obligation, Outcome outcome) {
     CleanupApplier.scheduleCleanup(stream, offset, obligation, outcome);
     stream.store.delete(stream.keys.createKey(Table.OPEN_OBLIGATIONS, offset));
-    unlinkObligation(stream, obligation);
+    unlinkObligation(stream, obligation, outcome);
     stream.addOpenObligationCount(-1);
     StreamRecord record = stream.state.getStoredRecord(stream.keys, offset);
     ObligationRecorded recorded = record.getObligationRecorded();
@@ -213,7 +214,8 @@ public final class ObligationWriter {
     stream.observer.onObligationChanged(stream.keys.getStream(), offset, obligation);
   }
 
-  private static void unlinkObligation(StreamWriter stream, OpenObligation removed) {
+  private static void unlinkObligation(
+      StreamWriter stream, OpenObligation removed, Outcome outcome) {
     Key laneKey = stream.keys.createKey(Table.LANES, removed.getProvider(), removed.getTarget());
     if (!removed.hasPreviousOffset() && !removed.hasNextOffset()) {
       stream.store.delete(laneKey);
@@ -235,6 +237,9 @@ public final class ObligationWriter {
     if (removed.hasNextOffset()) {
       OpenObligation.Builder next =
           stream.state.getOpenObligation(stream.keys, removed.getNextOffset()).toBuilder();
+      if (stream.state.hasBarrier()) {
+        Reservations.inheritBarrier(removed, outcome, stream.state.getEntryIndex(), next);
+      }
       if (removed.hasPreviousOffset()) {
         next.setPreviousOffset(removed.getPreviousOffset());
       } else {

@@ -3,6 +3,7 @@ package dev.surety.core.partition;
 import com.google.protobuf.ByteString;
 import dev.surety.core.apply.StateMachine;
 import dev.surety.core.dispatch.EncodedChangesValidator;
+import dev.surety.core.leader.ArchiveBarrier;
 import dev.surety.core.leader.CommandBatcher;
 import dev.surety.core.leader.CommandCosts;
 import dev.surety.core.leader.LeaderContext;
@@ -157,13 +158,15 @@ public final class Partition {
             settings.memory().commands,
             getState().getFeatureVersion(),
             command -> CommandCosts.estimateWrittenBytes(getState(), command));
+    var wakes = new WakeQueue();
     var context =
         new LeaderContext(
             index,
             term,
             getState(),
             batcher,
-            new WakeQueue(),
+            new ArchiveBarrier(getState(), batcher, wakes, ports.clock(), log.getArchivedLog()),
+            wakes,
             new ReplacedSecrets(),
             ports,
             settings);

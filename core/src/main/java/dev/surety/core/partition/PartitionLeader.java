@@ -53,6 +53,15 @@ final class PartitionLeader implements StateObserver {
     long nowMs = context.getWallMs();
     followClockStep(nowMs - NANOSECONDS.toMillis(nowNs));
     context.wakes().runDue(nowNs);
+    context.barrier().runPending();
+    if (context.barrier().awaitsConfirmation()) {
+      // If history is lost after all, an outcome that is recorded now can be false.
+      context.batcher().proposeBatches();
+      requests.answerWaiters();
+      return Math.max(
+          nowNs,
+          Math.min(nowNs + MILLISECONDS.toNanos(MAX_WALL_WAIT_MS), context.wakes().getNextDueNs()));
+    }
     long nextMs =
         Math.min(reconciler.withdrawOverdueObligations(nowMs), timers.fireDueTimers(nowMs));
     backfill.advanceBackfill();
@@ -89,6 +98,7 @@ final class PartitionLeader implements StateObserver {
     cleanups.close();
     requests.close();
     context.batcher().close();
+    context.barrier().close();
   }
 
   @Override

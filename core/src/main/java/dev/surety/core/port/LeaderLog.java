@@ -19,4 +19,8 @@ public interface LeaderLog {
 
   /** Sends {@code changes} to {@code Partition.offerChanges} of each follower. They may be lost. */
   void sendChanges(FlushedChanges changes);
+
+  default ArchivedLog getArchivedLog() {
+    return ArchivedLog.EMPTY;
+  }
 }

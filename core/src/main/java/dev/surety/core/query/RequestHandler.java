@@ -71,7 +71,12 @@ public final class RequestHandler {
     outcomes = new OutcomeReader(context, obligations);
   }
 
-  public void handleRequest(PartitionRequest request, Consumer<PartitionResponse> onResponse) {
+  public void handleRequest(PartitionRequest request, Consumer<PartitionResponse> onReply) {
+    if (ArchivedReplies.isOperatorChange(request) && context.barrier().awaitsConfirmation()) {
+      onReply.accept(ArchivedReplies.UNCONFIRMED);
+      return;
+    }
+    Consumer<PartitionResponse> onResponse = ArchivedReplies.delayReply(context, request, onReply);
     dispatcher.selectActiveWorkers();
     Command.Builder command = Command.newBuilder().setStream(request.getStream());
     switch (request.getRequestCase()) {

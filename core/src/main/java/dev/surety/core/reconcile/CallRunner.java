@@ -147,6 +147,7 @@ final class CallRunner {
         .setCredentialFingerprint(fingerprint)
         .setProviderVersion(context.getFingerprintVersion(lane.id.provider()));
     command.setProvider(lane.id.provider()).setTarget(lane.id.target()).setSender(sender);
+    command.setArchivedIndex(context.barrier().getArchivedIndex());
     long leaseStartNs = context.getMonotonicNs();
     lane.pendingCount++;
     lane.emptying = false;
@@ -305,6 +306,10 @@ final class CallRunner {
     Attempt attempt = call.attempt();
     long recordedAtMs = call.obligation().getRecordedAtMs();
     long leaseMs = Contracts.getSendLeaseMs(call.provider().getContract());
+    long leaseEndNs = leaseStartNs + MILLISECONDS.toNanos(leaseMs);
+    if (call.kind() == CallKind.CALL_KIND_SEND || call.kind() == CallKind.CALL_KIND_PREPARE) {
+      leaseEndNs = Math.min(leaseEndNs, context.barrier().getLeaseEndNs());
+    }
     var request =
         new ProviderCall(
             call.kind(),
@@ -327,7 +332,7 @@ final class CallRunner {
                     .computeAges(call.obligation(), leaseStartNs, context.getTimeRange().latestMs())
                 : Optional.empty(),
             EffectRules.canCheckPayloadFields(call.obligation(), attempt),
-            leaseStartNs + MILLISECONDS.toNanos(leaseMs),
+            leaseEndNs,
             call.kind() == CallKind.CALL_KIND_SEND && attempt == null
                 ? () -> false
                 : call.permit()::tryStart);
@@ -647,7 +652,8 @@ final class CallRunner {
     OpenObligation next = state.getOpenObligation(keys, settling.getNextOffset());
     if (next.getHistory().getAttemptCount() > 0
         || next.getNotBeforeMs() != 0
-        || state.getProvider(next).getContract().getPrepare()) {
+        || state.getProvider(next).getContract().getPrepare()
+        || !SendReserver.permitsRequest(context, next)) {
       return;
     }
     PermitRequest request = createPermitRequest(lane, keys, next);

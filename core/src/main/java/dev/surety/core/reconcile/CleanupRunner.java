@@ -1,6 +1,7 @@
 package dev.surety.core.reconcile;
 
 import dev.surety.core.effect.EffectRules;
+import dev.surety.core.leader.ArchiveBarrier;
 import dev.surety.core.leader.IndexScanner;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.Permit;
@@ -112,6 +113,22 @@ public final class CleanupRunner {
     if (cleanup == null) {
       failures.remove(id);
       trackedIds.remove(id);
+      return;
+    }
+    ArchiveBarrier barrier = context.barrier();
+    if (!barrier.allowsCalls()) {
+      trackedIds.remove(id);
+      return;
+    }
+    if (!barrier.isArchived(cleanup.getBarrierIndex())) {
+      // A restore that lacks the outcome would find no trace of the effect.
+      barrier.awaitUpload(
+          cleanup.getBarrierIndex(),
+          isArchived -> {
+            if (isArchived) {
+              requestPermit(id, failureCount);
+            }
+          });
       return;
     }
     OpenObligation obligation = cleanup.getObligation();

@@ -59,6 +59,12 @@ final class Lane {
   /** The lane counts against its provider's poll reserve, and not against the table's limit. */
   boolean isInPollReserve;
 
+  boolean awaitsArchive;
+
+  /** How many obligations the last reservation for the head included. */
+  int reservedCount;
+
+  long reservedNs;
   boolean marked;
   @Nullable PermitWait permitWait;
   WakeQueue.@Nullable Wake wake;
@@ -133,6 +139,11 @@ final class Lane {
     if (permitWait != null && permitWait.ticket != null) {
       permitWait.ticket.cancel();
     }
-    permitWait = null;
+    setPermitWait(null);
+  }
+
+  void setPermitWait(@Nullable PermitWait wait) {
+    group.permitWaitCount += Boolean.compare(wait != null, permitWait != null);
+    permitWait = wait;
   }
 }

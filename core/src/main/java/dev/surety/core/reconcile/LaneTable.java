@@ -317,6 +317,11 @@ final class LaneTable {
     }
   }
 
+  boolean hasPermitWait(String provider) {
+    ProviderLanes group = groups.get(provider);
+    return group != null && group.permitWaitCount > 0;
+  }
+
   boolean hasCallInFlight() {
     return groups.values().stream().anyMatch(group -> group.inFlightCount > 0);
   }

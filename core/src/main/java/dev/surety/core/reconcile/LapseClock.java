@@ -3,10 +3,13 @@ package dev.surety.core.reconcile;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.surety.core.effect.Contracts;
+import dev.surety.core.leader.ArchiveBarrier;
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.PeerGateway;
+import dev.surety.core.state.PartitionState;
 import dev.surety.protocol.Attempt;
 import dev.surety.protocol.Contract;
+import dev.surety.protocol.LostSuffix;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.Sender;
@@ -37,10 +40,12 @@ final class LapseClock {
 
   private final Clock clock;
   private final PeerGateway peers;
+  private final PartitionState state;
   private final Map<Sender, Long> stoppedNs = new HashMap<>();
   private final Map<Sender, Long> probedNs = new HashMap<>();
 
-  LapseClock(Clock clock, PeerGateway peers) {
+  LapseClock(Clock clock, PeerGateway peers, PartitionState state) {
+    this.state = state;
     this.clock = clock;
     this.peers = peers;
   }
@@ -67,7 +72,8 @@ final class LapseClock {
       long stopNs =
           call.closed()
               ? nowNs
-              : stoppedNs.getOrDefault(attempt.getSender(), nowNs + maxSendDelayNs);
+              : stoppedNs.getOrDefault(
+                  attempt.getSender(), getLatestLeaseStartNs(attempt, nowNs) + maxSendDelayNs);
       stopNs = Math.min(stopNs, previousStopsNs.getOrDefault(call, stopNs));
       if (attempt.hasStoppedForMs()) {
         stopNs = Math.min(stopNs, nowNs - MILLISECONDS.toNanos(attempt.getStoppedForMs()));
@@ -134,7 +140,20 @@ final class LapseClock {
     return contract.getRequestLifetimeMs() + contract.getLookupLagMs();
   }
 
+  /** The attempts of one lost suffix all count from its recovery, also through restarts. */
+  private long getLatestLeaseStartNs(Attempt attempt, long nowNs) {
+    for (LostSuffix suffix : state.getArchive().getLostSuffixesList()) {
+      if (attempt.hasLostEpoch() && attempt.getLostEpoch() == suffix.getEpoch()) {
+        return nowNs + ArchiveBarrier.UPLOAD_LEASE_NS - MILLISECONDS.toNanos(suffix.getElapsedMs());
+      }
+    }
+    return nowNs;
+  }
+
   private void probeSender(Sender sender, long nowNs) {
+    if (sender.getNodeId().isEmpty()) {
+      return;
+    }
     Long lastProbeNs = probedNs.get(sender);
     if (lastProbeNs == null || nowNs - lastProbeNs >= PROBE_INTERVAL_NS) {
       probedNs.put(sender, nowNs);

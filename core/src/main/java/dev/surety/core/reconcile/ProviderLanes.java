@@ -33,6 +33,7 @@ final class ProviderLanes {
   int outdatedSettingsCount;
   int unansweredCount;
   int inFlightCount;
+  int permitWaitCount;
 
   ProviderLanes(String provider) {
     this.provider = provider;

@@ -51,6 +51,7 @@ public final class Reconciler {
   private final CallRunner calls;
   private final ResolutionGate resolutions;
   private final StepPlanner planner;
+  private final SendReserver reserver;
   private final DeadlineQueue deadlines;
   private final OldestObligations oldest = new OldestObligations();
   private final IndexScanner<OpenObligation> scanner;
@@ -61,9 +62,10 @@ public final class Reconciler {
     lanes = new LaneTable(context, () -> getScanner().requestEarlyPass());
     admission = lanes.admission;
     calls = new CallRunner(context, lanes, outbox);
-    var lapseClock = new LapseClock(context.ports().clock(), context.ports().peers());
+    var lapseClock = new LapseClock(context.ports().clock(), context.ports().peers(), state);
     resolutions = new ResolutionGate(context, lanes, lapseClock);
     planner = new StepPlanner(context, lapseClock);
+    reserver = new SendReserver(context, lanes, this::spendPermit);
     deadlines = new DeadlineQueue(context);
     scanner =
         new IndexScanner<>(
@@ -115,6 +117,13 @@ public final class Reconciler {
 
   /** Lets first attempts share an entry with the commit that records their obligations. */
   public void startAttemptsWithCommit(String stream, List<EventOutput> outputs) {
+    if (!context.barrier().allowsCalls()) {
+      return;
+    }
+    if (state.hasBarrier()) {
+      reserver.reserveWithCommit(stream, outputs);
+      return;
+    }
     for (EventOutput output : outputs) {
       for (ObligationRequest request : output.getObligationsList()) {
         ProviderDefinition provider = state.findProvider(request.getProvider());
@@ -131,6 +140,9 @@ public final class Reconciler {
 
   /** Looks at marked lanes. Returns whether it stopped only to give other work a turn. */
   public boolean reconcileLanes() {
+    if (!context.barrier().allowsCalls()) {
+      return false;
+    }
     long maxReadBytes = admission.getReadBytes() + PAYLOAD_BUDGET_BYTES;
     for (int count = 0; count < LANE_BUDGET && admission.getReadBytes() < maxReadBytes; count++) {
       Lane lane = lanes.pollMarkedLane();
@@ -152,6 +164,9 @@ public final class Reconciler {
       return WaitReason.WAIT_REASON_BEHIND_EARLIER_OBLIGATION;
     }
     Lane lane = lanes.findLane(stream, obligation.getProvider(), obligation.getTarget());
+    if (!context.barrier().allowsCalls() || (lane != null && lane.awaitsArchive)) {
+      return WaitReason.WAIT_REASON_ARCHIVE;
+    }
     if (lane != null && lane.pendingCount > 0) {
       return WaitReason.WAIT_REASON_CALL_IN_FLIGHT;
     }
@@ -300,6 +315,12 @@ public final class Reconciler {
       lanes.scheduleWake(lane, decision.nextReconcileNs());
       return;
     }
+    SendReserver.Status reservation = reserver.checkHead(lane, obligation, decision.step());
+    if (reservation == SendReserver.Status.WAITING) {
+      lanes.breakers.removeLane(lane);
+      lane.cancelPermitWait();
+      return;
+    }
     PermitRequest request = calls.createPermitRequest(lane, keys, obligation);
     if (!lanes.breakers.tryPass(lane, request)) {
       lane.cancelPermitWait();
@@ -312,6 +333,10 @@ public final class Reconciler {
       permit = grant.permit;
     } else {
       permit = acquirePermit(lane, request);
+    }
+    if (permit != null && reservation == SendReserver.Status.UNRESERVED) {
+      reserver.reserveHead(lane, offset, obligation, permit);
+      return;
     }
     permit =
         admission.admitCall(lane, keys, offset, lanes.breakers.watchCall(lane, request, permit));
@@ -362,7 +387,7 @@ public final class Reconciler {
     Permit permit = context.ports().permits().tryAcquire(request);
     if (permit == null) {
       var wait = new Lane.PermitWait(request);
-      lane.permitWait = wait;
+      lane.setPermitWait(wait);
       wait.ticket =
           context.ports().permits().enqueue(request, granted -> handleGrant(lane, wait, granted));
     }
@@ -374,8 +399,12 @@ public final class Reconciler {
       permit.cancel();
       return;
     }
-    lane.permitWait = null;
-    var grant = new Grant(permit, wait.account);
+    lane.setPermitWait(null);
+    spendPermit(lane, wait.account, permit);
+  }
+
+  private void spendPermit(Lane lane, String account, Permit permit) {
+    var grant = new Grant(permit, account);
     try {
       reconcileLane(lane, grant);
     } finally {

@@ -8,11 +8,13 @@ import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.ForgottenAttempts;
 import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.memory.PartitionMemory;
+import dev.surety.core.obligation.BarrierApplier;
 import dev.surety.core.processor.StateChunks;
 import dev.surety.core.restore.CredentialHistory;
 import dev.surety.core.store.BaseStore;
 import dev.surety.core.store.BufferedStore;
 import dev.surety.core.store.Key;
+import dev.surety.protocol.ArchiveState;
 import dev.surety.protocol.Backfill;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.ClusterConfiguration;
@@ -58,7 +60,9 @@ public final class PartitionState {
   private boolean headerDirty;
 
   private Deployments deployments = Deployments.getDefaultInstance();
+  private ArchiveState archive = ArchiveState.getDefaultInstance();
   private long appliedIndex;
+  private long entryIndex;
   private int entryFeatureVersion = FeatureVersions.LATEST;
 
   public PartitionState(BaseStore base, long hashSeed, PartitionMemory memory) {
@@ -88,6 +92,29 @@ public final class PartitionState {
   /** Whether the partition has committed the feature version of {@code rule}. */
   public boolean hasCommitted(Rule rule) {
     return rule.holdsAt(getFeatureVersion());
+  }
+
+  /** Returns the index of the entry that is being applied. */
+  public long getEntryIndex() {
+    return entryIndex;
+  }
+
+  /** Whether requests wait for the archive. */
+  public boolean hasBarrier() {
+    return getConfiguration().getArchive().getBarrier();
+  }
+
+  public ArchiveState getArchive() {
+    return archive;
+  }
+
+  public void setArchive(ArchiveState.Builder next) {
+    archive = next.build();
+    store.put(Table.ARCHIVE.createKey(), archive);
+  }
+
+  public void setEntryIndex(long index) {
+    entryIndex = index;
   }
 
   public ClusterConfiguration getConfiguration() {
@@ -324,7 +351,8 @@ public final class PartitionState {
    * Work that predates a restore or a forced recovery may have had attempts that the log has
    * forgotten.
    */
-  public OpenObligation accountForRecovery(OpenObligation stored) {
+  public OpenObligation accountForRecovery(OpenObligation obligation) {
+    OpenObligation stored = BarrierApplier.addLostAttempt(this, obligation);
     int recoveryCount = getConfiguration().getRecoveryCount();
     if (stored.getRecoveryCount() >= recoveryCount) {
       return stored;
@@ -434,6 +462,8 @@ public final class PartitionState {
       header = stored;
     }
     headerDirty = false;
+    ArchiveState storedArchive = store.get(Table.ARCHIVE.createKey(), ArchiveState.parser());
+    archive = storedArchive == null ? ArchiveState.getDefaultInstance() : storedArchive;
     heads.clear();
     outcomes.loadLastChunk();
     counts.clear();

@@ -6,6 +6,7 @@ import dev.surety.core.store.BufferedStore;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.CheckpointCondition;
 import dev.surety.protocol.OffsetValue;
+import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProcessorOffsets;
 import dev.surety.protocol.Rule;
@@ -86,6 +87,10 @@ public final class StreamWriter {
       state
           .getOutcomeLog()
           .appendOutcome(keys.getStream(), record.getObligationSettled(), record.getTimeMs());
+    }
+    if (state.hasBarrier() && isUnfulfilledOutcome(record)) {
+      getHead().setUnfulfilledIndex(state.getEntryIndex());
+      state.setArchive(state.getArchive().toBuilder().setUnfulfilledIndex(state.getEntryIndex()));
     }
     for (ProcessorDefinition processor : state.getConfiguration().getProcessorsList()) {
       if (EventFilter.matches(processor, record)) {
@@ -184,6 +189,14 @@ public final class StreamWriter {
     }
     state.putHead(keys, result.setBehind(behind).build());
     observer.onStreamChanged(keys.getStream(), behind);
+  }
+
+  /** A restore can fulfil the obligation after all, unless the archive has this record. */
+  private static boolean isUnfulfilledOutcome(StreamRecord record) {
+    return record.hasObligationNote()
+        || (record.hasObligationSettled()
+            && record.getObligationSettled().getOutcome().getKind()
+                != OutcomeKind.OUTCOME_KIND_FULFILLED);
   }
 
   private StreamRecord separatePayload(long offset, StreamRecord record) {

@@ -18,6 +18,8 @@ public enum Table {
   PROVIDER_VERSIONS('P'),
   /** Processor, version and build id to a ProcessorBuild that has left the header. */
   FORMER_BUILDS('B'),
+  /** One ArchiveState. */
+  ARCHIVE('W'),
   /** Provider name to ProviderCounts. */
   PROVIDER_COUNTS('N'),
   /** Chunk number to a full OutcomeChunk. The key without a number has the last chunk. */

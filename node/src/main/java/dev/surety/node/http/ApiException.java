@@ -30,7 +30,7 @@ public final class ApiException extends RuntimeException {
       case ERROR_CODE_CONFLICT -> 409;
       case ERROR_CODE_TOO_LARGE -> 413;
       case ERROR_CODE_OVERLOADED -> 429;
-      case ERROR_CODE_NOT_LEADER, ERROR_CODE_UNAVAILABLE -> 503;
+      case ERROR_CODE_NOT_LEADER, ERROR_CODE_UNAVAILABLE, ERROR_CODE_NOT_ARCHIVED -> 503;
       case ERROR_CODE_UNSPECIFIED, UNRECOGNIZED -> 500;
     };
   }

@@ -5,6 +5,7 @@ import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.EvidenceRules;
 import dev.surety.core.effect.Step;
 import dev.surety.core.port.TimeRange;
+import dev.surety.protocol.Attempt;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Contract;
@@ -42,8 +43,13 @@ public final class Explorer {
   /**
    * @param attemptCount for the head of the lane; the obligation behind it gets one
    * @param messageCount requests and replies in flight at once
+   * @param restoreCount restores from an archive. With 0, there is no barrier
    */
-  public record Bounds(int attemptCount, int messageCount) {}
+  public record Bounds(int attemptCount, int messageCount, int restoreCount) {
+    public Bounds(int attemptCount, int messageCount) {
+      this(attemptCount, messageCount, 0);
+    }
+  }
 
   /**
    * @param violation the broken promise and the shortest trace to it, or null
@@ -53,6 +59,7 @@ public final class Explorer {
   private final Contract contract;
   private final ProviderDefinition provider;
   private final ProviderModel providerModel;
+  private final ArchiveModel archiveModel;
   private final Bounds bounds;
 
   /** The durations in {@code contract} must be longer than one second. */
@@ -62,6 +69,7 @@ public final class Explorer {
     provider =
         ProviderDefinition.newBuilder().setContract(contract).setDoubtTimeoutMs(1L << 40).build();
     providerModel = new ProviderModel(contract);
+    archiveModel = new ArchiveModel(provider, bounds.restoreCount());
   }
 
   /** The rules ignore enforces_deadline, which only changes how the leader learns of a lapse. */
@@ -74,13 +82,12 @@ public final class Explorer {
   public Result explore() {
     OpenObligation head = OpenObligation.newBuilder().setExpiresAtMs(DEADLINE_MS).build();
     OpenObligation second = head.toBuilder().setPreviousOffset(0).build();
+    List<Item> lane =
+        List.of(
+            new Item(head, null, 0, Remote.UNTOUCHED), new Item(second, null, 0, Remote.UNTOUCHED));
     var initial =
         new World(
-            List.of(
-                new Item(head, null, 0, Remote.UNTOUCHED),
-                new Item(second, null, 0, Remote.UNTOUCHED)),
-            Set.of(),
-            false);
+            lane, Set.of(), false, bounds.restoreCount() > 0 ? new World.Archive(lane, 0) : null);
     Map<World, World> parents = new HashMap<>(Map.of(initial, initial));
     Deque<World> queue = new ArrayDeque<>(List.of(initial));
     while (!queue.isEmpty()) {
@@ -110,6 +117,7 @@ public final class Explorer {
       }
       providerModel.listOwnSteps(world, index, steps);
     }
+    archiveModel.listSteps(world, steps);
     for (Message message : world.messages()) {
       World rest = world.removeMessage(message);
       steps.accept("network loses a message", rest);
@@ -149,13 +157,19 @@ public final class Explorer {
       if (lookedUp && EffectRules.needsAbortForProof(open, contract)) {
         step = Step.ABORT;
       }
+      if ((step == Step.SEND || step == Step.PREPARE)
+          && !ArchiveModel.permitsRequest(world, open)) {
+        continue;
+      }
       String label = step + " " + index;
       String handle = open.getHandle();
       switch (step) {
         case SETTLE_WITHDRAWN ->
             steps.accept(label, world.settle(index, EffectRules.getWithdrawalOutcome(open)));
         case SEND -> {
-          if (attemptCount < (index == 0 ? bounds.attemptCount() : 1)) {
+          long lostCount =
+              open.getHistory().getAttemptsList().stream().filter(Attempt::hasLostEpoch).count();
+          if (attemptCount - lostCount < (index == 0 ? bounds.attemptCount() : 1)) {
             OpenObligation started =
                 Attempts.startAttempt(open, provider, Sender.getDefaultInstance(), TimeRange.of(0));
             Remote remote = item.remote();
@@ -251,7 +265,9 @@ public final class Explorer {
         EvidenceRules.applyEvidence(open, contract, reply.evidence());
     return transition.outcome() != null
         ? world.settle(reply.index(), transition.outcome())
-        : world.withItem(reply.index(), item.withOpen(transition.obligation()));
+        : world.withItem(
+            reply.index(),
+            item.withOpen(ArchiveModel.awaitHandle(world, open, transition.obligation())));
   }
 
   private List<String> getTrace(Map<World, World> parents, World last) {

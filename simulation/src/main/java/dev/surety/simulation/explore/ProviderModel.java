@@ -182,7 +182,8 @@ final class ProviderModel {
         index == 0
             && after.effectCount() > item.remote().effectCount()
             && world.lane().get(1).remote().effectCount() > 0;
-    return new World(world.lane(), world.messages(), world.reordered() || overtaken)
+    return new World(
+            world.lane(), world.messages(), world.reordered() || overtaken, world.archive())
         .withItem(index, item.withRemote(after));
   }
 

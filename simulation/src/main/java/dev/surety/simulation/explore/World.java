@@ -1,5 +1,6 @@
 package dev.surety.simulation.explore;
 
+import dev.surety.core.effect.Reservations;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.OpenObligation;
@@ -7,11 +8,22 @@ import dev.surety.protocol.Outcome;
 import dev.surety.simulation.Promises;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One state of the exploration: a lane of two obligations, their provider and the network. */
-record World(List<Item> lane, Set<Message> messages, boolean reordered) {
+/**
+ * One state of the exploration: a lane of two obligations, their provider and the network.
+ *
+ * @param archive null without the barrier
+ */
+record World(List<Item> lane, Set<Message> messages, boolean reordered, @Nullable Archive archive) {
+  /** Stands for every entry that is not archived. All others have the index 0. */
+  static final long UNARCHIVED_INDEX = 1;
+
+  /** The lane at the archive's end, without the provider's side. */
+  record Archive(List<Item> lane, int restoreCount) {}
+
   /** What the provider remembers under a key. */
   enum KeyRecord {
     NONE,
@@ -67,7 +79,10 @@ record World(List<Item> lane, Set<Message> messages, boolean reordered) {
 
   World withItem(int index, Item item) {
     return new World(
-        index == 0 ? List.of(item, lane.get(1)) : List.of(lane.get(0), item), messages, reordered);
+        index == 0 ? List.of(item, lane.get(1)) : List.of(lane.get(0), item),
+        messages,
+        reordered,
+        archive);
   }
 
   World addMessage(Message message) {
@@ -76,13 +91,13 @@ record World(List<Item> lane, Set<Message> messages, boolean reordered) {
     if (matters) {
       result.add(message);
     }
-    return new World(lane, Set.copyOf(result), reordered);
+    return new World(lane, Set.copyOf(result), reordered, archive);
   }
 
   World removeMessage(Message message) {
     Set<Message> result = new HashSet<>(messages);
     result.remove(message);
-    return new World(lane, Set.copyOf(result), reordered);
+    return new World(lane, Set.copyOf(result), reordered, archive);
   }
 
   /** Records an outcome. Only a send can still matter after it. */
@@ -90,12 +105,18 @@ record World(List<Item> lane, Set<Message> messages, boolean reordered) {
     Set<Message> remaining = new HashSet<>(messages);
     remaining.removeIf(message -> message.index() == index && !isSend(message));
     World result =
-        new World(lane, Set.copyOf(remaining), reordered)
+        new World(lane, Set.copyOf(remaining), reordered, archive)
             .withItem(index, new Item(null, outcome, 0, lane.get(index).remote()));
     OpenObligation next = lane.get(1).open();
-    return index == 0 && next != null
-        ? result.withItem(1, lane.get(1).withOpen(next.toBuilder().clearPreviousOffset().build()))
-        : result;
+    if (index > 0 || next == null) {
+      return result;
+    }
+    OpenObligation.Builder head = next.toBuilder().clearPreviousOffset();
+    if (archive != null) {
+      Reservations.inheritBarrier(
+          Objects.requireNonNull(lane.get(0).open()), outcome, UNARCHIVED_INDEX, head);
+    }
+    return result.withItem(1, lane.get(1).withOpen(head.build()));
   }
 
   boolean hasSendInFlight(int index) {

@@ -1,0 +1,68 @@
+package dev.surety.core.query;
+
+import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.StreamKeys;
+import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
+import java.util.function.Consumer;
+
+/**
+ * Delays the replies that a restore from the archive could contradict: those to an operator's
+ * change, and reads that can show an outcome other than fulfilled.
+ */
+final class ArchivedReplies {
+  static final PartitionResponse UNCONFIRMED =
+      Responses.createError(
+          ErrorCode.ERROR_CODE_CONFLICT,
+          "The cluster was restored from an archive; run `surety recovery confirm` first");
+
+  /** Ends before a request's own timeout, so that the client learns the cause. */
+  private static final long TIMEOUT_MS = 3_000;
+
+  private static final PartitionResponse CHANGE_NOT_ARCHIVED =
+      Responses.createError(
+          ErrorCode.ERROR_CODE_NOT_ARCHIVED,
+          "The change is applied, but the archive does not have it yet; see `surety archive status`");
+
+  private static final PartitionResponse READ_NOT_ARCHIVED =
+      Responses.createError(
+          ErrorCode.ERROR_CODE_NOT_ARCHIVED,
+          "The archive does not have the latest outcomes yet; see `surety archive status`");
+
+  private ArchivedReplies() {}
+
+  static boolean isOperatorChange(PartitionRequest request) {
+    return request.hasOperator() || (request.hasBulk() && !request.getBulk().getDryRun());
+  }
+
+  static Consumer<PartitionResponse> delayReply(
+      LeaderContext context, PartitionRequest request, Consumer<PartitionResponse> onResponse) {
+    if (request.hasAppend() || request.hasLateEvidence() || request.hasGetStatistics()) {
+      return onResponse;
+    }
+    return response -> {
+      boolean mayWait = context.state().hasBarrier() && !response.hasError();
+      long index = mayWait ? getRequiredIndex(context.state(), request) : 0;
+      if (context.barrier().isArchived(index)) {
+        onResponse.accept(response);
+        return;
+      }
+      PartitionResponse error = isOperatorChange(request) ? CHANGE_NOT_ARCHIVED : READ_NOT_ARCHIVED;
+      context
+          .barrier()
+          .awaitUpload(
+              index, TIMEOUT_MS, isArchived -> onResponse.accept(isArchived ? response : error));
+    };
+  }
+
+  private static long getRequiredIndex(PartitionState state, PartitionRequest request) {
+    if (isOperatorChange(request)) {
+      return state.getAppliedIndex();
+    }
+    return request.getStream().isEmpty()
+        ? state.getArchive().getUnfulfilledIndex()
+        : state.getHead(new StreamKeys(request.getStream())).getUnfulfilledIndex();
+  }
+}
