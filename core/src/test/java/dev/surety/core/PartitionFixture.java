@@ -3,6 +3,7 @@ package dev.surety.core;
 import com.google.protobuf.ByteString;
 import dev.surety.core.leader.PartitionSettings;
 import dev.surety.core.partition.Partition;
+import dev.surety.core.port.ArchivedLog;
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.core.port.LocalProcess;
@@ -69,7 +70,13 @@ import java.util.function.UnaryOperator;
 
 /** One partition that leads alone, with a virtual clock, one worker and a scripted provider. */
 final class PartitionFixture
-    implements Clock, ProviderGateway, LeaderLog, PermitSource, PeerGateway, WorkerLink {
+    implements ArchivedLog,
+        Clock,
+        ProviderGateway,
+        LeaderLog,
+        PermitSource,
+        PeerGateway,
+        WorkerLink {
   static final String PROVIDER = "payments";
   static final Contract KEYS_ONLY = Contract.newBuilder().setKeyRetentionMs(60_000).build();
 
@@ -108,6 +115,9 @@ final class PartitionFixture
 
   /** Whether proposed entries stay in flight until {@link #resumeCommits}. */
   boolean commitsStalled;
+
+  /** Whether the archive gets nothing until {@link #uploadLog}. */
+  boolean uploadsStalled;
 
   /** Is added to the wall clock. */
   long wallStepMs;
@@ -149,6 +159,8 @@ final class PartitionFixture
   private TimeRange wallOffsets = TimeRange.of(0);
   private long nowNs;
   private long term;
+  private long archivedIndex;
+  private long uploadStartNs = Long.MIN_VALUE;
 
   PartitionFixture(Contract contract) {
     this(contract, PartitionSettings.DEFAULT);
@@ -268,6 +280,55 @@ final class PartitionFixture
   /** Sets how far the bounds of the partition's time are from {@link #getWallMs}. */
   void setWallOffsets(long earliestOffsetMs, long latestOffsetMs) {
     wallOffsets = new TimeRange(earliestOffsetMs, latestOffsetMs);
+  }
+
+  void uploadLog() {
+    tasks.add(this::finishUpload);
+    runUntilIdle();
+  }
+
+  /** Continues from the archive's end in a new process, as a restore does. */
+  void restoreArchive(UnaryOperator<ClusterConfiguration.Builder> change) {
+    entries.subList((int) archivedIndex, entries.size()).clear();
+    clearStore();
+    for (int index = 0; index < entries.size(); index++) {
+      partition.applyBatch(index + 1, entries.get(index), null);
+    }
+    configuration =
+        change
+            .apply(configuration.toBuilder())
+            .setLossyRecoveryCount(configuration.getLossyRecoveryCount())
+            .setRecoveryCount(configuration.getRecoveryCount() + 1)
+            .build();
+    uploadsStalled = false;
+    restart();
+  }
+
+  private void finishUpload() {
+    archivedIndex = partition.getAppliedIndex();
+    uploadStartNs = ++nowNs;
+  }
+
+  @Override
+  public ArchivedLog getArchivedLog() {
+    return this;
+  }
+
+  @Override
+  public long getArchivedIndex() {
+    return archivedIndex;
+  }
+
+  @Override
+  public long getUploadStartNs() {
+    return uploadStartNs;
+  }
+
+  @Override
+  public void requestUpload() {
+    if (!uploadsStalled) {
+      tasks.add(this::finishUpload);
+    }
   }
 
   void finishStalledCalls() {

@@ -17,7 +17,7 @@ public final class SimulationMain {
       """
       Usage: bin/simulate seeds FIRST_SEED SEED_COUNT
              bin/simulate consensus FIRST_SEED SEED_COUNT
-             bin/simulate explore ATTEMPT_COUNT MESSAGE_COUNT""";
+             bin/simulate explore ATTEMPT_COUNT MESSAGE_COUNT [RESTORE_COUNT]""";
 
   private final Map<String, Long> totals = new ConcurrentSkipListMap<>();
   private final AtomicLong violationCount = new AtomicLong();
@@ -26,7 +26,7 @@ public final class SimulationMain {
 
   public static void main(String[] arguments) {
     if (!String.join(" ", arguments)
-        .matches("((seeds|consensus) [0-9]{1,18}|explore [0-9]{1,9}) [0-9]{1,9}")) {
+        .matches("((seeds|consensus) [0-9]{1,18}|explore( [0-9]{1,9}){1,2}) [0-9]{1,9}")) {
       System.err.println(USAGE);
       System.exit(2);
     }
@@ -42,7 +42,8 @@ public final class SimulationMain {
           .parallel()
           .forEach(seed -> run.runSeed(simulation, seed));
     } else {
-      var bounds = new Explorer.Bounds((int) first, second);
+      int restoreCount = arguments.length > 3 ? Integer.parseInt(arguments[3]) : 0;
+      var bounds = new Explorer.Bounds((int) first, second, restoreCount);
       Explorer.listContracts().parallelStream().forEach(contract -> run.explore(contract, bounds));
     }
     System.out.println(run.violationCount + " violations; " + run.totals);

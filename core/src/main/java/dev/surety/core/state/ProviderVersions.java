@@ -71,7 +71,7 @@ public final class ProviderVersions {
   }
 
   /** Returns a version that may lack every account except {@code account}. */
-  static ProviderDefinition loadVersion(
+  public static ProviderDefinition loadVersion(
       PartitionState state, String name, long version, String account) {
     ProviderDefinition stored =
         PartitionState.requireStored(

@@ -219,7 +219,7 @@ components:
         withdrawn: {type: [string, "null"], description: The cause for which an open obligation was withdrawn}
         waiting_reason:
           enum: [behind_earlier_obligation, not_before, rate_limit, concurrency_limit, paused, circuit_open, misconfigured,
-                 throttled, call_in_flight, retry_backoff, accepted, in_doubt, refused, outdated_settings, ready, none, null]
+                 throttled, call_in_flight, retry_backoff, accepted, in_doubt, refused, outdated_settings, archive, ready, none, null]
         waiting_detail: {type: [string, "null"], description: The reason as a sentence}
         blocked_by: {type: [string, "null"], description: The head of its lane}
         attempt_count: {type: integer}

@@ -99,8 +99,8 @@ record ArchiveModel(ProviderDefinition provider, int maxRestoreCount) {
     if (Reservations.isValidInEpoch(open, USE.epoch())) {
       open = Reservations.assumeLostAttempt(open, provider, LostSuffix.getDefaultInstance());
     }
-    if (remote.effectCount() > 0 && remote.key() == KeyRecord.NONE) {
-      // The model has no clock. The window opens no later than the first lost attempt.
+    if (remote.effectCount() > 0 && remote.key() != KeyRecord.APPLIED) {
+      // The provider has pruned the key, so the window that the reservation opened is over.
       open = EffectRules.advanceTime(open, provider.getContract(), USE.now(), true);
     }
     return archived.withOpen(open).withRemote(remote);

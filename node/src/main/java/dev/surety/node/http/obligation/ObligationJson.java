@@ -146,6 +146,8 @@ final class ObligationJson {
       case WAIT_REASON_BEHIND_EARLIER_OBLIGATION ->
           "Obligation %s has the same provider and target, and must settle first."
               .formatted(new ObligationId(view.getStream(), view.getBlockedByOffset()));
+      case WAIT_REASON_ARCHIVE ->
+          "It waits for the archive, or for the confirmation of a restore. A test copy sends nothing.";
       case WAIT_REASON_NOT_BEFORE ->
           "It must not be sent before " + RoundedTime.getNotBefore(request) + ".";
       case WAIT_REASON_RATE_LIMIT ->
