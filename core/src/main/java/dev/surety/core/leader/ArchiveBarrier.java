@@ -191,6 +191,7 @@ public final class ArchiveBarrier {
     measuredSinceNs = nowNs;
     nextEpochNs = nowNs + MILLISECONDS.toNanos(EPOCH_MS);
     isAdvancingEpoch = true;
-    batcher.submit(Command.newBuilder().setAdvanceEpoch(command), _ -> isAdvancingEpoch = false);
+    batcher.submit(
+        Command.newBuilder().setAdvanceEpoch(command), result -> isAdvancingEpoch = false);
   }
 }

@@ -99,7 +99,7 @@ final class SendReserver {
                     Command.newBuilder()
                         .setStream(stream)
                         .setReserveSend(createCommand(destination, count)),
-                    _ -> {});
+                    result -> {});
           }
         });
   }
@@ -115,7 +115,7 @@ final class SendReserver {
       lane.awaitsArchive = true;
       barrier.awaitUpload(
           head.getBarrierIndex(),
-          _ -> {
+          result -> {
             lane.awaitsArchive = false;
             lanes.markLane(lane);
           });

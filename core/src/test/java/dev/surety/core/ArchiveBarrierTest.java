@@ -1,0 +1,235 @@
+package dev.surety.core;
+
+import static dev.surety.protocol.CallKind.CALL_KIND_CLEANUP;
+import static dev.surety.protocol.CallKind.CALL_KIND_PREPARE;
+import static dev.surety.protocol.CallKind.CALL_KIND_SEND;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_ABSENT;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_APPLIED;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_DECLINED;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_PREPARED;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_THROTTLED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.surety.core.leader.ArchiveBarrier;
+import dev.surety.core.state.StreamKeys;
+import dev.surety.protocol.ArchiveConfiguration;
+import dev.surety.protocol.Contract;
+import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.GetObligationRequest;
+import dev.surety.protocol.OperatorRequest;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ArchiveBarrierTest extends EffectTestBase {
+  private static final ArchiveConfiguration BARRIER =
+      ArchiveConfiguration.newBuilder().setBarrier(true).build();
+
+  @Test
+  void sendsOnlyAfterTheUploadOfTheReservation() {
+    startWithStalledArchive(KEYS, EVIDENCE_KIND_APPLIED);
+    recordObligation("s");
+    advanceSeconds(60);
+    assertThat(fixture.calls).isEmpty();
+    assertThat(getState("s")).isEqualTo("archive");
+    assertThat(fixture.heldPermitCount).isZero();
+
+    fixture.uploadsStalled = false;
+    fixture.uploadLog();
+
+    assertThat(getState("s")).isEqualTo(FULFILLED);
+  }
+
+  @Test
+  void sendsALaneOfAKeyedProviderAfterOneUpload() {
+    startWithStalledArchive(KEYS, EVIDENCE_KIND_APPLIED);
+    recordLane(5);
+
+    fixture.uploadLog();
+
+    assertThat(countCalls(CALL_KIND_SEND)).isEqualTo(5);
+  }
+
+  @Test
+  void reservesOnlyTheHeadWithoutKeys() {
+    startWithStalledArchive(LOOKUP, EVIDENCE_KIND_APPLIED);
+    recordLane(5);
+
+    fixture.uploadLog();
+
+    assertThat(countCalls(CALL_KIND_SEND)).isOne();
+  }
+
+  @Test
+  void successorWaitsForTheUploadOfAnUnfulfilledOutcome() {
+    startWithStalledArchive(KEYS, EVIDENCE_KIND_DECLINED);
+    recordLane(3);
+
+    fixture.uploadLog();
+    assertThat(countCalls(CALL_KIND_SEND)).isOne();
+    fixture.uploadLog();
+    assertThat(countCalls(CALL_KIND_SEND)).isEqualTo(2);
+  }
+
+  @Test
+  void sendWaitsForTheUploadOfItsHandle() {
+    startWithStalledArchive(KEYS.toBuilder().setPrepare(true).build(), EVIDENCE_KIND_APPLIED);
+    setReplies(EVIDENCE_KIND_APPLIED, EVIDENCE_KIND_PREPARED);
+    fixture.replyHandle = call -> "handle";
+    recordObligation("s");
+    assertThat(fixture.calls).isEmpty();
+
+    fixture.uploadLog();
+    assertThat(fixture.calls).extracting(call -> call.kind()).containsExactly(CALL_KIND_PREPARE);
+    fixture.uploadLog();
+    assertThat(getState("s")).isEqualTo(FULFILLED);
+  }
+
+  @Test
+  void cleanupWaitsForTheUploadOfTheOutcome() {
+    startWithStalledArchive(KEYS.toBuilder().setCleanup(true).build(), EVIDENCE_KIND_APPLIED);
+    setReplies(EVIDENCE_KIND_APPLIED, EVIDENCE_KIND_APPLIED);
+    recordObligation("s");
+    fixture.uploadLog();
+    advanceSeconds(5);
+    assertThat(getState("s")).isEqualTo(FULFILLED);
+    assertThat(countCalls(CALL_KIND_CLEANUP)).isZero();
+
+    fixture.uploadLog();
+
+    assertThat(countCalls(CALL_KIND_CLEANUP)).isOne();
+  }
+
+  @Test
+  void anotherSecretNeedsAnotherReservation() {
+    startWithStalledArchive(KEYS, EVIDENCE_KIND_APPLIED);
+    recordObligation("s");
+    fixture.credentialFingerprint = 2;
+
+    fixture.uploadLog();
+    assertThat(fixture.calls).isEmpty();
+    fixture.uploadLog();
+    assertThat(fixture.calls).extracting(call -> call.credentialFingerprint()).containsExactly(2L);
+  }
+
+  @Test
+  void writesNoRequestLaterThanOneLeaseAfterAnUpload() {
+    startWithStalledArchive(KEYS, EVIDENCE_KIND_THROTTLED);
+    recordObligation("s");
+    fixture.uploadLog();
+    long leaseEndNs = fixture.getUploadStartNs() + ArchiveBarrier.UPLOAD_LEASE_NS;
+
+    advanceSeconds(20);
+
+    assertThat(fixture.calls)
+        .hasSizeGreaterThan(1)
+        .allMatch(call -> call.leaseEndNs() <= leaseEndNs);
+  }
+
+  @Test
+  void reservesNoBacklogThatWaitsForPermits() {
+    startWithStalledArchive(KEYS, EVIDENCE_KIND_APPLIED);
+    fixture.uploadsStalled = false;
+    fixture.permitsAvailable = false;
+    IntStream.range(0, 100).forEach(index -> recordObligation("s" + index));
+
+    assertThat(IntStream.range(0, 100).filter(index -> isReserved("s" + index))).containsExactly(0);
+
+    fixture.grantPermits();
+    assertThat(countCalls(CALL_KIND_SEND)).isEqualTo(100);
+    assertThat(fixture.heldPermitCount).isZero();
+  }
+
+  @Test
+  void delaysOnlyTheReadsThatCanShowAnUnarchivedFailure() {
+    startWithStalledArchive(KEYS, EVIDENCE_KIND_DECLINED);
+    recordObligation("declined");
+    fixture.uploadLog();
+    recordObligation("other");
+
+    List<PartitionResponse> responses = startRequest(createRead("declined"));
+    assertThat(responses).isEmpty();
+    assertThat(getState("other")).isEqualTo("archive");
+
+    fixture.uploadLog();
+    assertThat(responses).singleElement().matches(each -> each.getObligation().hasSettled());
+  }
+
+  @Test
+  void reportsAnOperatorsChangeThatTheArchiveLacks() {
+    startWithStalledArchive(KEYS, EVIDENCE_KIND_APPLIED);
+    recordObligation("s");
+
+    List<PartitionResponse> responses =
+        startRequest(
+            PartitionRequest.newBuilder()
+                .setStream("s")
+                .setOperator(OperatorRequest.newBuilder().setOperator("root").setCancelOffset(1)));
+    advanceSeconds(4);
+
+    assertThat(responses)
+        .extracting(each -> each.getError().getCode())
+        .containsExactly(ErrorCode.ERROR_CODE_NOT_ARCHIVED);
+  }
+
+  @Test
+  void disablingTheArchiveReleasesWaitingWork() {
+    startWithStalledArchive(KEYS, EVIDENCE_KIND_APPLIED);
+    recordObligation("s");
+    advanceSeconds(5);
+
+    fixture.configure(next -> next.clearArchive());
+
+    assertThat(getState("s")).isEqualTo(FULFILLED);
+  }
+
+  @Test
+  void testCopyMakesNoCall() {
+    startPartition(KEYS, EVIDENCE_KIND_APPLIED, EVIDENCE_KIND_ABSENT);
+    fixture.configure(next -> next.setArchive(ArchiveConfiguration.newBuilder().setTestCopy(true)));
+    recordObligation("s");
+    advanceSeconds(100);
+
+    assertThat(getState("s")).isEqualTo("archive");
+    assertThat(fixture.calls).isEmpty();
+  }
+
+  private void startWithStalledArchive(Contract contract, EvidenceKind sendReply) {
+    startPartition(contract, sendReply, EVIDENCE_KIND_ABSENT);
+    fixture.configure(next -> next.setArchive(BARRIER));
+    fixture.uploadLog();
+    fixture.uploadsStalled = true;
+  }
+
+  private void recordLane(int count) {
+    fixture.processor =
+        event -> Collections.nCopies(count, PartitionFixture.createObligation("target").build());
+    recordObligation("s");
+  }
+
+  private boolean isReserved(String stream) {
+    return fixture
+        .partition
+        .getState()
+        .getOpenObligation(new StreamKeys(stream), 1)
+        .hasReservation();
+  }
+
+  private static PartitionRequest.Builder createRead(String stream) {
+    return PartitionRequest.newBuilder()
+        .setStream(stream)
+        .setGetObligation(GetObligationRequest.newBuilder().setOffset(1));
+  }
+
+  private List<PartitionResponse> startRequest(PartitionRequest.Builder request) {
+    List<PartitionResponse> responses = new ArrayList<>();
+    fixture.partition.handleRequest(request.build(), responses::add);
+    fixture.runUntilIdle();
+    return responses;
+  }
+}
