@@ -86,6 +86,21 @@ test_package() {
   rm -rf "$work_directory/sources"
   cd "$work_directory"
   installation/surety-*/bin/surety demo
+  check_links installation/surety-*/{,docs/}*.md
+}
+
+# Takes Markdown files, whose relative links must all exist.
+check_links() {
+  local page link status=0
+  for page; do
+    for link in $(grep -oE '\]\([^):#]+[)#]' "$page" | sed -E 's/^..(.*).$/\1/'); do
+      if [[ ! -e ${page%/*}/$link ]]; then
+        echo "surety: $page links to $link, which is not in the archive" >&2
+        status=1
+      fi
+    done
+  done
+  return "$status"
 }
 
 check_format() {

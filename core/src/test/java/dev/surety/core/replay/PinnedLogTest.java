@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * digests never change: a failure means that a changed rule needs a new feature version.
  */
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.3.0-supplement"})
 class PinnedLogTest {
   private final List<PinnedLog> partitionLogs = new ArrayList<>();
   private final List<PinnedLog> metadataLogs = new ArrayList<>();
