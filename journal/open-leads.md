@@ -9,11 +9,10 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Replication | The scrub once found a divergent replica, after a hung disk, a snapshot install and power losses. That was on 0.2.0. [Twelve more runs and a search](bugs/scrub-found-a-divergent-replica.md) found no cause, and the harness was not ruled out |
 | Restore | By reading: a backup without a secret's hash may let an already pinned keyless doubt proceed without a repin. The `settings_version` of an earlier repin bypasses `pinIfAmbiguous`. Very slow secret files may time out every page of a confirmation. If a leader fails between the first attempt of restored work and its evidence, a secret that is put back may [release it without a repin](bugs/old-secret-of-one-of-many-accounts-charges-twice.md) |
 | Restore | Withholding varies: 42 of 620, 279 of 407, 26 of 701 and 69 of 850 restored obligations ended as `outcome_unknown`, before the rules for shared keys and unfulfilled outcomes added more |
-| Effects | By reading: a keyless job that is answered `queued` before feature version 2 is aborted at its lapse and ends as `declined`, because 0.2.0 cannot store that it got a 2xx. A pull request that 0.2.0 opened on the same branch at the time of a GitHub doubt keeps it open, because its marker has no branch |
+| Effects | By reading: a pull request that 0.2.0 opened on the same branch at the time of a GitHub doubt keeps it open, because its marker has no branch |
 | Audit and chaos | [The long runs](audit.md#runs-22-to-24-on-oversubscribed-cores) failed on oversubscribed cores. All three scenarios and the four chaos seeds then passed with a higher priority. A starved mock is the likely but unproved cause of 10 wrong effects and 12 floods. The audit's mocks cannot tell how long a request waited in the kernel |
 | Restore | After a restore, the first resubmit of an earlier unknown Slack post ends as `outcome_unknown` again. One run of 0.3.0 logged a `RejectedExecutionException` |
-| Effects | Two waits of an idle lane, of 10 s as `throttled` and of 15 s during faults, are not traced. With a handshake of 1.75 times `call_timeout`, an abort waited over 60 s. After a backward clock step, a `pending` reply may not restart its watch |
-| Connectors | `providers apply` accepted `messages_never_deleted: "yes"`, and no post was then sent. By reading, the conformance suite refuses an ordinary send that answers `PENDING` without a lookup, and an abort of unfinished work that answers `UNKNOWN` |
+| Effects | Two waits of an idle lane, of 10 s as `throttled` and of 15 s during faults, are not traced. |
 | Upgrade | A rerun before feature version 2 leaves the replaced outcome in the state until the next rebuild, as 0.2.0 does. That explains all 228 `wrong_state_in_call` of the mixed runs. A mixed run of vendor chaos reported 493 `CHANGED_REQUEST`, and only its samples were traced, to Stripe's changed confirmation body |
 | Disks | Full disks were simulated by refusing writes, so the last testers did not exercise the release of the reserve |
 | SDK and client | One run of 70 kB appends was 37% slower than on 0.2.0, on a busy machine |
@@ -23,9 +22,7 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Check | Gap |
 |---|---|
 | `RaceChecker` | It takes recovery counts and the mark of a stored timer from the product. Most billing steps do race, so only 1 of 60 seeds notices if all are withheld |
-| `ConnectorConformance` | Any keyless connector may answer `UNTRACEABLE` for an unsent key, so one that never proves an absence passes. Two later widenings, for `abort` alone and for a dropped marker, have had no second reader |
 | `BuildOrderChecker` | It accepts the order of [an open bug](bugs/late-record-reverses-two-builds.md), and simulated workers have exact clocks |
-| The vendor ITs | Their Slack mock sets `messages_never_deleted`. Only unit tests and one script run the default |
 | `history_check.py` | It wrongly objects to the park after a rolled-back rebuild and to `declined` after a keyless abort, and suspects events that an operator skipped |
 
 ## Fixes that no tester has tried to break

@@ -4,6 +4,7 @@ import dev.surety.core.apply.StateMachine;
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.port.ProviderCall;
+import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StateObserver;
 import dev.surety.core.state.StreamKeys;
@@ -47,6 +48,9 @@ final class PromiseChecker {
     int effectCount;
     boolean rejected;
 
+    /** The key was barred by an abort that rule R4 allows, or before a restore. */
+    boolean mayBeDeclined;
+
     /** The provider answers every poll from the end of the faults until it has finished. */
     boolean pendingForLong;
 
@@ -65,6 +69,9 @@ final class PromiseChecker {
       this.recorded = recorded;
     }
   }
+
+  /** By idempotency key, the earliest date of the entry with the first attempt. */
+  private final Map<String, Long> firstAttemptTimesMs = new HashMap<>();
 
   final TimeChecker time;
   final List<MemoryStore> stores = new ArrayList<>();
@@ -175,6 +182,18 @@ final class PromiseChecker {
             });
     deploys.builds.checkBatch(partition, batch, machine.getState());
     deploys.recordResults(partition, batch, results);
+    for (int index = 0; index < results.size(); index++) {
+      if (results.get(index) instanceof CommandResult.AttemptStarted started) {
+        var keys = new StreamKeys(batch.getCommands(index).getStream());
+        firstAttemptTimesMs.putIfAbsent(
+            machine
+                .getState()
+                .getRecord(keys, started.offset())
+                .getObligationRecorded()
+                .getIdempotencyKey(),
+            batch.getTimeMs() - batch.getTimeUncertaintyMs());
+      }
+    }
     return changedStreams;
   }
 
@@ -238,6 +257,7 @@ final class PromiseChecker {
     if (beforeRestore != null) {
       tracked.effectCount = beforeRestore.effectCount;
       tracked.rejected = beforeRestore.rejected;
+      tracked.mayBeDeclined = beforeRestore.mayBeDeclined;
     }
   }
 
@@ -310,6 +330,26 @@ final class PromiseChecker {
 
   void recordRejection(ProviderCall call) {
     getTrackedByKey(call).rejected = true;
+  }
+
+  void recordBarredKey(ProviderCall call) {
+    getTrackedByKey(call).mayBeDeclined = true;
+  }
+
+  /** The abort of a withdrawn obligation has the withdrawal's outcome, and excuses no other. */
+  void recordUnrequestedAbort(ProviderCall call) {
+    OpenObligation open =
+        getState(call.id().stream())
+            .findOpenObligation(new StreamKeys(call.id().stream()), call.id().offset());
+    if (open != null && !EffectRules.isWithdrawn(open)) {
+      recordBarredKey(call);
+    }
+  }
+
+  /** Returns the true time since the first attempt, plus the error that clocks have really had. */
+  long getMaxAttemptAgeMs(ProviderCall call) {
+    Long firstAttemptMs = firstAttemptTimesMs.get(call.obligation().getIdempotencyKey());
+    return firstAttemptMs == null ? 0 : time.getMaxAgeMs(firstAttemptMs);
   }
 
   void checkEffect(ProviderCall call) {
@@ -394,7 +434,8 @@ final class PromiseChecker {
           case CAUSE_SUPERSEDED -> !tracked.recorded.getRequest().getSupersedeKey().isEmpty();
           case CAUSE_DEADLINE ->
               tracked.recorded.hasExpiresAtMs() && timeMs >= tracked.recorded.getExpiresAtMs();
-          case CAUSE_INVALID, CAUSE_DECLINED -> tracked.rejected;
+          case CAUSE_INVALID -> tracked.rejected;
+          case CAUSE_DECLINED -> tracked.rejected || tracked.mayBeDeclined;
           case CAUSE_OUTCOME_UNKNOWN ->
               restores.explainsSharedEffect(settled, getContract(settled), tracked.sendCount)
                   || ((!tracked.pendingForLong || isAbortedAfterRestore(settled))

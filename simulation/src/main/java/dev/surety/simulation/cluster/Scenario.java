@@ -64,10 +64,17 @@ record Scenario(
       }
       providers.add(provider.build());
     }
+    double dropMarkProbability = timeline.drawItem(List.of(0.0, 0.0, 0.2, 1.0));
+    double ambiguityProbability = timeline.drawItem(List.of(0.02, 0.2, 0.5));
+    if (!resolvable && ambiguityProbability == 0.5) {
+      ProviderDefinition.Builder provider = providers.removeLast().toBuilder();
+      provider.getContractBuilder().setLookupRetentionMs(20_000);
+      providers.add(provider.build());
+    }
     return new Scenario(
         resolvable,
-        timeline.drawItem(List.of(0.0, 0.0, 0.2, 1.0)),
-        timeline.drawItem(List.of(0.02, 0.2, 0.5)),
+        dropMarkProbability,
+        ambiguityProbability,
         resolvable ? 12_000 : timeline.drawItem(List.of(10_000L, 10_000L, 60_000L)),
         keyless && !resolvable ? 45_000 : 3_000,
         providers);

@@ -119,7 +119,7 @@ final class SimulatedProvider {
     }
     if (operation.state == EvidenceKind.EVIDENCE_KIND_ABORTED
         && cluster.getConfiguration().getRecoveryCount() > 0) {
-      cluster.checker.recordRejection(call); // The restore may have forgotten who barred the key.
+      cluster.checker.recordBarredKey(call); // The restore may have forgotten who barred the key.
     }
     EvidenceKind kind = handleOperation(call, operation, reply);
     if (operation.state == EvidenceKind.EVIDENCE_KIND_PENDING
@@ -127,10 +127,23 @@ final class SimulatedProvider {
         && timeline.getWallMs() < operation.receivedAtMs + contract.getKeyRetentionMs() / 2) {
       return EvidenceKind.EVIDENCE_KIND_UNKNOWN;
     }
+    if (kind == EvidenceKind.EVIDENCE_KIND_APPLIED && omitsConfirmation(call)) {
+      reply.setAcknowledged(true);
+      return EvidenceKind.EVIDENCE_KIND_PENDING;
+    }
     if (kind == EvidenceKind.EVIDENCE_KIND_PENDING && !cluster.hasFaults()) {
       failedLookupKeys.remove(call.obligation().getIdempotencyKey());
     }
     return kind;
+  }
+
+  /** Such a send gets a 2xx that does not match the provider's success setting. */
+  private boolean omitsConfirmation(ProviderCall call) {
+    return call.kind() == CallKind.CALL_KIND_SEND
+        && contract.hasLookupRetentionMs()
+        && (contract.getAbort() || contract.hasLookupLagMs())
+        && !cluster.restoresCopies
+        && call.obligation().getIdempotencyKey().hashCode() % 4 == 1;
   }
 
   /** Such work outlasts its key window, and its calls get errors until then. */
@@ -261,8 +274,7 @@ final class SimulatedProvider {
     boolean dependsOnKey =
         contract.hasKeyRetentionMs()
             && !(call.kind() == CallKind.CALL_KIND_LOOKUP && contract.hasRequestLifetimeMs());
-    long retentionMs =
-        dependsOnKey ? contract.getKeyRetentionMs() : call.provider().getDoubtTimeoutMs();
+    long retentionMs = dependsOnKey ? contract.getKeyRetentionMs() : getLookupRetentionMs(call);
     long assumedStepMs = retentionMs / (dependsOnKey ? 4 : 8);
     retentionMs += Math.max(0, cluster.checker.time.getMaxStepMs() - assumedStepMs);
     return operation.state == EvidenceKind.EVIDENCE_KIND_APPLIED
@@ -294,20 +306,32 @@ final class SimulatedProvider {
             .max()
             .orElse(0);
     return ageMs + uncertaintyMs + cluster.checker.time.getMaxStepMs()
-        >= call.provider().getDoubtTimeoutMs() * 3 / 4;
+        >= getLookupRetentionMs(call) * 3 / 4;
+  }
+
+  /** Rule R4: no lookup can prove absence, and the key window has closed or the send has lapsed. */
+  private boolean isAbortNeededForProof(ProviderCall call, Operation operation) {
+    if (contract.hasLookupLagMs() && contract.hasRequestLifetimeMs()) {
+      return false;
+    }
+    if (!contract.hasKeyRetentionMs()) {
+      return mayHaveLapsed(call);
+    }
+    // Only the last chance of a proof, after a failed lookup, justifies ending pending work.
+    return (operation.state != EvidenceKind.EVIDENCE_KIND_PENDING
+            || failedLookupKeys.contains(call.obligation().getIdempotencyKey()))
+        && cluster.checker.getMaxAttemptAgeMs(call) >= contract.getKeyRetentionMs() / 2;
+  }
+
+  private long getLookupRetentionMs(ProviderCall call) {
+    return contract.hasLookupRetentionMs()
+        ? contract.getLookupRetentionMs()
+        : call.provider().getDoubtTimeoutMs();
   }
 
   private EvidenceKind handleAbort(ProviderCall call, Operation operation) {
-    // Only the last chance of a proof, after a failed lookup, justifies ending pending work.
-    if (contract.hasKeyRetentionMs()
-        && (operation.state != EvidenceKind.EVIDENCE_KIND_PENDING
-            || failedLookupKeys.contains(call.obligation().getIdempotencyKey()))
-        && timeline.getWallMs() - call.recordedAtMs()
-            >= contract.getKeyRetentionMs() / 2 - 2 * cluster.scenario.maxClockOffsetMs()) {
-      cluster.checker.recordRejection(call); // An abort after the key window ends as declined.
-    }
-    if (!contract.hasKeyRetentionMs() && !contract.hasLookupLagMs() && mayHaveLapsed(call)) {
-      cluster.checker.recordRejection(call); // So does one after the lapse, without keys.
+    if (isAbortNeededForProof(call, operation)) {
+      cluster.checker.recordUnrequestedAbort(call);
     }
     if (isForgotten(call, operation)) {
       operation.barred = true;

@@ -29,6 +29,11 @@ final class TimeChecker {
     return 2 * maxMajorityErrorMs;
   }
 
+  /** Returns the largest distance from {@code dateMs} that a majority can have measured so far. */
+  long getMaxAgeMs(long dateMs) {
+    return Math.abs(timeline.getWallMs() - dateMs) + maxMajorityErrorMs + TOLERANCE_MS;
+  }
+
   void allowMajorityError(long errorMs) {
     majorityErrorMs = Math.max(majorityErrorMs, errorMs);
     maxMajorityErrorMs = Math.max(maxMajorityErrorMs, errorMs);

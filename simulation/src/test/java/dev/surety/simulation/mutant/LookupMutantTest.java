@@ -22,6 +22,27 @@ class LookupMutantTest extends MutantTest {
             "",
             Detector.explore(WRONG_RESULT)),
         new Mutant(
+            "LOOKUP_RETENTION_IS_IGNORED",
+            "core.effect.EvidenceRetention",
+            "Math.min(contract.getLookupRetentionMs(), limitMs)",
+            "limitMs",
+            Detector.runTest(
+                "core.ReplyDeclarationsTest#absentCountsOnlyWithinTheLookupRetention")),
+        new Mutant(
+            "UNCONFIRMED_REPLY_RESTARTS_THE_RETENTION",
+            "core.reconcile.CallRunner",
+            "&& !evidence.getAcknowledged()",
+            "",
+            Detector.runTest(
+                "core.ReplyDeclarationsTest#unconfirmedReplyDoesNotRestartTheRetention")),
+        new Mutant(
+            "CLOCK_STEP_HIDES_A_PENDING_REPLY",
+            "core.effect.PendingReplies",
+            "holds.test(Rule.WATCH_AFTER_CLOCK_STEP)",
+            "false",
+            Detector.runTest(
+                "core.ReplyDeclarationsTest#pendingReplyRestartsTheWatchAfterTheClockHasSteppedBack")),
+        new Mutant(
             "PROVIDER_NEVER_FORGETS",
             "core.reconcile.RetentionClock",
             "< retentionMs - marginMs",

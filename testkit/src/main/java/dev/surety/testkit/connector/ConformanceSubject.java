@@ -52,6 +52,14 @@ public interface ConformanceSubject {
     return false;
   }
 
+  /**
+   * Whether an effect can disappear from the provider without a trace, as a deleted message does.
+   * Only then may a lookup without key retention answer UNTRACEABLE.
+   */
+  default boolean canLoseEffects() {
+    return false;
+  }
+
   /** Returns the connector's settings, with the values of secrets in place of references. */
   default Map<String, String> getSettings() {
     return Map.of();

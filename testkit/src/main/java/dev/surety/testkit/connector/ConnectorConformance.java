@@ -30,7 +30,7 @@ import java.util.stream.Stream;
  */
 public final class ConnectorConformance {
   private static final Set<Kind> EFFECT_OR_DOUBT =
-      EnumSet.of(Kind.APPLIED, Kind.PENDING, Kind.INCONCLUSIVE, Kind.UNKNOWN);
+      EnumSet.of(Kind.APPLIED, Kind.PENDING, Kind.INCONCLUSIVE, Kind.UNCONFIRMED, Kind.UNKNOWN);
 
   private final ConformanceSubject subject;
   private final Contract contract;
@@ -210,13 +210,7 @@ public final class ConnectorConformance {
       expectEffectCount("after a lookup", obligation, 1);
     }
     Evidence absence = unsent.runLookup();
-    // With keys, UNTRACEABLE would end a doubt that a resend can resolve.
-    expectKind(
-        "a lookup of an unsent key",
-        absence,
-        contract.keyRetention().isPresent()
-            ? Set.of(Kind.ABSENT)
-            : Set.of(Kind.ABSENT, Kind.UNTRACEABLE));
+    expectKind("a lookup of an unsent key", absence, listMissingEffectKinds(Kind.ABSENT));
     expectEffectCount("after a lookup of an unsent key", unsent, 0);
     require(
         !contract.enforcesDeadline() || absence.providerTimeMs().isPresent(),
@@ -270,9 +264,16 @@ public final class ConnectorConformance {
     expectKind(
         "a lookup of an effect without its marker",
         obligation.runLookup(),
-        contract.keyRetention().isPresent()
-            ? Set.of(Kind.APPLIED, Kind.UNKNOWN, Kind.MISCONFIGURED)
-            : Set.of(Kind.APPLIED, Kind.UNKNOWN, Kind.MISCONFIGURED, Kind.UNTRACEABLE));
+        listMissingEffectKinds(Kind.APPLIED, Kind.UNKNOWN, Kind.MISCONFIGURED));
+  }
+
+  /** With keys, UNTRACEABLE would end a doubt that a resend can resolve. */
+  private Set<Kind> listMissingEffectKinds(Kind first, Kind... others) {
+    Set<Kind> kinds = EnumSet.of(first, others);
+    if (contract.keyRetention().isEmpty() && subject.canLoseEffects()) {
+      kinds.add(Kind.UNTRACEABLE);
+    }
+    return kinds;
   }
 
   private void checkSlowSettlement() {
@@ -284,12 +285,12 @@ public final class ConnectorConformance {
               expectKind(
                   "an unfinished send",
                   obligation.runExchange(obligation.buildSend()),
-                  Set.of(Kind.PENDING, Kind.INCONCLUSIVE));
+                  Set.of(Kind.PENDING, Kind.UNCONFIRMED));
               if (contract.keyRetention().isPresent()) {
                 expectKind(
                     "a resend of unfinished work",
                     obligation.runExchange(obligation.buildSend()),
-                    Set.of(Kind.PENDING, Kind.INCONCLUSIVE, Kind.UNKNOWN));
+                    Set.of(Kind.PENDING, Kind.UNCONFIRMED, Kind.UNKNOWN));
               }
               waitForSettlement();
               return obligation.runLookup();
@@ -312,7 +313,11 @@ public final class ConnectorConformance {
               obligation.runExchange(obligation.buildSend());
               return obligation.runAbort();
             });
-    Evidence settled = obligation.pollUntilSettled(abort, true);
+    // The runtime repeats an abort that gets no answer.
+    Evidence settled =
+        abort.kind() == Kind.UNKNOWN
+            ? repeatAbortLater(obligation)
+            : obligation.pollUntilSettled(abort, true);
     expectKind(
         "an abort of unfinished work", settled, Set.of(Kind.APPLIED, Kind.ABORTED, Kind.DECLINED));
     waitForSettlement();
@@ -320,6 +325,11 @@ public final class ConnectorConformance {
         "after " + settled.kind() + " for unfinished work",
         obligation,
         settled.kind() == Kind.APPLIED ? 1 : 0);
+  }
+
+  private Evidence repeatAbortLater(TrialObligation obligation) {
+    waitForSettlement();
+    return runAbort(obligation);
   }
 
   /** A provider must not take the send for a repeat of the lookup. */

@@ -46,10 +46,20 @@ final class ForeignResponses {
     if (contract.notAppliedStatuses().contains(status)) {
       return NO_OUTCOME;
     }
-    if (status / 100 == 2 || status == 302 || status == 303) {
-      return contract.lookupLag().isPresent() || contract.abort()
-          ? Set.of(Kind.APPLIED, Kind.PENDING, Kind.INCONCLUSIVE, Kind.UNCONFIRMED, Kind.UNKNOWN)
-          : Set.of(Kind.APPLIED, Kind.UNCONFIRMED, Kind.UNKNOWN);
+    if (status == 302 || status == 303) {
+      return Set.of(Kind.APPLIED, Kind.UNKNOWN);
+    }
+    if (status / 100 == 2) {
+      Set<Kind> kinds = EnumSet.of(Kind.APPLIED, Kind.UNCONFIRMED, Kind.UNKNOWN);
+      boolean canBeAsked = contract.lookupLag().isPresent() || contract.abort();
+      if (canBeAsked) {
+        kinds.add(Kind.INCONCLUSIVE);
+      }
+      // PENDING claims that there is no effect yet, which only a 202 says by itself.
+      if (canBeAsked && status == 202) {
+        kinds.add(Kind.PENDING);
+      }
+      return kinds;
     }
     return status < 200 || status >= 500 || AMBIGUOUS_CLIENT_ERRORS.contains(status)
         ? Set.of(Kind.UNKNOWN)

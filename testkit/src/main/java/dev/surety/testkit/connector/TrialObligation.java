@@ -128,20 +128,30 @@ final class TrialObligation {
     if (!isUnsettled(first)) {
       return first;
     }
-    if (contract.lookupLag().isEmpty() && !withAbort) {
-      throw new AssertionError(first.kind() + " requires a contract with lookup_lag");
+    if (!withAbort && contract.lookupLag().isEmpty() && contract.keyRetention().isEmpty()) {
+      if (!contract.abort()) {
+        throw new AssertionError(first.kind() + " requires lookup_lag, key_retention or abort");
+      }
+      sleep(subject.getSettlementTime());
+      return pollUntilSettled(first, true);
     }
     Evidence evidence;
     do {
       sleep(POLL_INTERVAL);
-      evidence = withAbort ? runAbort() : runLookup();
+      if (withAbort) {
+        evidence = runAbort();
+      } else {
+        evidence = contract.lookupLag().isPresent() ? runLookup() : runExchange(buildSend());
+      }
     } while ((isUnsettled(evidence) || evidence.kind() == Kind.ABSENT)
         && System.nanoTime() < deadlineNs);
     return evidence;
   }
 
   private static boolean isUnsettled(Evidence evidence) {
-    return evidence.kind() == Kind.PENDING || evidence.kind() == Kind.INCONCLUSIVE;
+    return evidence.kind() == Kind.PENDING
+        || evidence.kind() == Kind.INCONCLUSIVE
+        || evidence.kind() == Kind.UNCONFIRMED;
   }
 
   /** Makes the request without showing its response to the connector. */
