@@ -3,6 +3,7 @@ package dev.surety.node.cluster;
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.metadata.RecoveryHistory;
 import dev.surety.core.metadata.RestoreRules;
+import dev.surety.core.metadata.UpgradeStatus;
 import dev.surety.core.time.ClusterClock;
 import dev.surety.node.StatusService;
 import dev.surety.node.storage.DiskMonitor;
@@ -179,6 +180,10 @@ public final class NodeHealth implements StatusService {
       return "The node is shutting down";
     }
     ClusterMetadata metadata = copy.get();
+    String upgradeReason = UpgradeStatus.findOutageReason(metadata);
+    if (upgradeReason != null) {
+      return upgradeReason;
+    }
     for (ReplicaStatus replica : statuses) {
       int group = replica.getPartition();
       boolean voter =

@@ -254,12 +254,20 @@ final class PartitionReplica implements ScrubbedReplica {
       awaitTask(partition -> {}); // Hands over the queued entries.
       FeatureVersions.requireSupported(
           "A snapshot", SnapshotFiles.readFeatureVersion(snapshotDirectory));
-      if (SnapshotFiles.readAppliedIndex(snapshotDirectory) > receivedIndex) {
+      long appliedIndex = SnapshotFiles.readAppliedIndex(snapshotDirectory);
+      if (appliedIndex > receivedIndex) {
         closeState();
         SnapshotFiles.installSnapshot(snapshotDirectory, directory);
         RocksStore installed = openStore();
         installed.verifyChecksums();
         attachStore(installed);
+        if (receivedIndex != appliedIndex) {
+          // The log continues after the snapshot, so the entries in between would be skipped.
+          throw new CorruptStateException(
+              "%s: expected applied index %d, actual %d"
+                  .formatted(snapshotDirectory, appliedIndex, receivedIndex),
+              null);
+        }
       }
     } catch (IOException | RuntimeException e) {
       onFailure(e);

@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -47,6 +48,7 @@ public final class PartitionRouter implements RequestRouter {
   private final ResourceBudget budget;
   private final Queue<RoutedRequest> retries = new ConcurrentLinkedQueue<>();
   private volatile Map<Integer, String> appendRefusals = Map.of();
+  private volatile @Nullable String outageReason;
 
   /** The owner calls {@link #retryRequests} every few milliseconds. */
   public PartitionRouter(
@@ -103,6 +105,11 @@ public final class PartitionRouter implements RequestRouter {
   /** Sets the partitions that take no appends, each with the reason. */
   public void setAppendRefusals(Map<Integer, String> refusals) {
     appendRefusals = refusals;
+  }
+
+  /** Sets why no partition serves, or null. It answers a request whose retries have timed out. */
+  public void setOutageReason(@Nullable String reason) {
+    outageReason = reason;
   }
 
   /** Dispatches again the requests that found no leader, or one that was deposed. */
@@ -241,9 +248,11 @@ public final class PartitionRouter implements RequestRouter {
         finishRequest(
             Responses.createError(
                 ErrorCode.ERROR_CODE_UNAVAILABLE,
-                partition == BY_STREAM
-                    ? "This node has not joined a cluster yet"
-                    : "Partition " + partition + " has no leader that this node can reach"));
+                Objects.requireNonNullElse(
+                    outageReason,
+                    partition == BY_STREAM
+                        ? "This node has not joined a cluster yet"
+                        : "Partition " + partition + " has no leader that this node can reach")));
       }
     }
 

@@ -4,6 +4,7 @@ import dev.surety.connectors.ConfigurationFile;
 import dev.surety.core.control.ClusterController;
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.metadata.Groups;
+import dev.surety.core.metadata.UpgradeStatus;
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.LocalProcess;
 import dev.surety.core.schedule.IssuerLease;
@@ -283,7 +284,10 @@ public final class ClusterAgent implements AutoCloseable {
     repeatTask(
         gossipThread,
         SUPERVISE_INTERVAL,
-        () -> router.setAppendRefusals(FullDiskPolicy.findAppendRefusals(copy.get(), view)));
+        () -> {
+          router.setAppendRefusals(FullDiskPolicy.findAppendRefusals(copy.get(), view));
+          router.setOutageReason(UpgradeStatus.findOutageReason(copy.get()));
+        });
     repeatTask(gossipThread, RETRY_INTERVAL, router::retryRequests);
     repeatTask(supervisorThread, SUPERVISE_INTERVAL, this::superviseNode);
     repeatTask(controllerThread, ClusterController.INTERVAL, this::runController);
