@@ -25,6 +25,7 @@ final class SimulatedLog {
   private final Consumer<CommandBatch> onCommitted;
   private final List<Entry> committed = new ArrayList<>();
   private final Deque<Entry> uncommitted = new ArrayDeque<>();
+  private ReplayChecker replay = new ReplayChecker();
   private @Nullable NodeProcess leader;
   private long term;
   private boolean leaderStarted;
@@ -76,6 +77,8 @@ final class SimulatedLog {
   List<CommandBatch> truncateRandomly() {
     uncommitted.clear();
     committed.subList(timeline.random.nextInt(committed.size() + 1), committed.size()).clear();
+    replay = new ReplayChecker();
+    committed.forEach(entry -> replay.addEntry(entry.batch()));
     return committed.stream().map(Entry::batch).toList();
   }
 
@@ -106,6 +109,7 @@ final class SimulatedLog {
     Entry entry = uncommitted.removeFirst();
     committed.add(entry);
     onCommitted.accept(entry.batch());
+    replay.addEntry(entry.batch());
   }
 
   private void scheduleReplication() {
@@ -178,6 +182,7 @@ final class SimulatedLog {
     /** Loses, repeats and reorders the changes. */
     @Override
     public void sendChanges(FlushedChanges changes) {
+      replay.checkChanges(changes);
       for (SimulatedNode node : nodes) {
         NodeProcess follower = node.getProcess();
         for (double chance : new double[] {0.9, 0.1}) {
