@@ -46,7 +46,7 @@ export function checkEffects(
 
   const settlements = groupBy(recordsByType.get(SETTLED_TYPE) ?? [], (record) => getSettlement(record).obligation_id);
   const decisionsByKey = groupBy(decisions, (decision) => decision.key);
-  const lastReceipts = new Map<string, number>();
+  const lastEffects = new Map<string, ProviderDecision>();
   for (const obligation of obligations) {
     const { obligation_id: id, idempotency_key: key, provider, target, payload } = obligation;
     const ownDecisions = decisionsByKey.get(key) ?? [];
@@ -63,14 +63,15 @@ export function checkEffects(
     }
 
     const effects = ownDecisions.filter((decision) => decision.kind === 'applied');
-    if (effects.length > 1) report('duplicate_effect', `${provider} applied key ${key} ${effects.length} times`);
+    if (effects.length > 1) report('duplicate_effect', `${provider} applied key ${key} ${effects.length} times`, key);
     for (const effect of effects) {
       if (effect.provider !== provider || !isDeepStrictEqual(effect.body, { stream: final.stream, target, payload })) {
         report('changed_effect', `${effect.provider} got ${JSON.stringify(effect.body)} for ${id}`);
       }
       const lane = `${provider}/${target}`;
-      if (effect.receipt < (lastReceipts.get(lane) ?? 0)) report('reordered_effect', `key ${key} in lane ${lane}`);
-      lastReceipts.set(lane, effect.receipt);
+      const last = lastEffects.get(lane);
+      if (last && effect.receipt < last.receipt) report('reordered_effect', `key ${key} in lane ${lane}`, last.key);
+      lastEffects.set(lane, effect);
     }
   }
   for (const id of settlements.keys()) report('phantom_outcome', `${id} was never recorded`);
@@ -118,12 +119,14 @@ function checkOutcome(obligation: Obligation, settlement: Settlement, decisions:
   if (operator && (obligation.provider !== KEY_ONLY_PROVIDER || reason !== 'invalid'))
     report('needed_operator', detail);
   if (outcome === 'fulfilled') {
+    const isReceiptOfRepeat = decisions.some(({ kind, receipt }) => kind === 'applied' && receipt === result?.receipt);
     if (!effect) report('missing_effect', detail);
-    else if (result?.receipt !== effect.receipt) report('wrong_result', detail);
+    else if (result?.receipt !== effect.receipt)
+      report('wrong_result', detail, isReceiptOfRepeat ? effect.key : undefined);
   } else if (reason === 'outcome_unknown') {
     report('outcome_unknown', detail);
   } else if (effect) {
-    report('effect_without_fulfillment', detail);
+    report('effect_without_fulfillment', detail, effect.key);
   } else if (outcome !== 'expired' && (outcome !== 'failed' || !decisions.some(({ kind }) => kind === reason))) {
     report('unjustified_failure', detail);
   }

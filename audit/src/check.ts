@@ -3,22 +3,36 @@ import { checkEffects, getSettlement } from './check-effects.ts';
 import { checkProcessors } from './check-processors.ts';
 import { checkStream } from './check-streams.ts';
 import { checkWithdrawals } from './check-withdrawals.ts';
-import { type FinalStream, groupBy, type History, type Obligation, RECORDED_TYPE, SETTLED_TYPE } from './history.ts';
+import {
+  type FinalStream,
+  groupBy,
+  type History,
+  type Obligation,
+  type ProviderStall,
+  RECORDED_TYPE,
+  SETTLED_TYPE,
+} from './history.ts';
 import { hasRateLimit, RATE_LIMIT_PER_SECOND } from './providers.ts';
 
 /** Each of three nodes may keep one permit through a pause; see docs/scheduling.md. */
 const MAX_EXCESS_REQUEST_COUNT = 3;
 const FLOOD_WINDOWS_SECONDS = [1, 10];
 
-export type Violation = { kind: string; subject: string; detail: string };
+/** With a `stall`, the provider may have broken its own contract for the key whose effect is wrong. */
+export type Violation = { kind: string; subject: string; detail: string; stall?: ProviderStall };
 
 export function checkHistory(history: History): Violation[] {
   const violations: Violation[] = [];
-  const createReport = (subject: string) => (kind: string, detail: string) => {
-    violations.push({ kind, subject, detail });
+  const stallsByKey = groupBy(
+    history.provider.filter((entry) => entry.kind === 'stall'),
+    (stall) => stall.key,
+  );
+  const createReport = (subject: string) => (kind: string, detail: string, lateKey?: string) => {
+    const stall = lateKey === undefined ? undefined : stallsByKey.get(lateKey)?.[0];
+    violations.push({ kind, subject, detail, ...(stall && { stall }) });
   };
   const entriesByStream = groupBy(history.client, (entry) => entry.stream);
-  const decisions = history.provider.filter((entry) => entry.kind !== 'request');
+  const decisions = history.provider.filter((entry) => entry.kind !== 'request' && entry.kind !== 'stall');
   const decisionsByStream = groupBy(decisions, (decision) => decision.body.stream);
   const requests = history.provider.filter((entry) => entry.kind === 'request');
   const requestsByKey = groupBy(requests, (request) => request.key);

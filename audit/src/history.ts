@@ -88,7 +88,7 @@ export type ProviderRequest = {
   key: string;
   sender?: string;
   timeMs: number;
-  /** The request may have been written as early as this, because the providers did not run meanwhile. */
+  /** The request may have been written as early as this, because no later probe had been read. */
   earliestTimeMs?: number;
 };
 export type ProviderBody = { stream: string; target: string; payload: RelayPayload };
@@ -103,7 +103,18 @@ export type ProviderDecision = {
   receipt: number;
   timeMs: number;
 };
-export type ProviderEntry = ProviderRequest | ProviderDecision;
+/** A stall of the provider's process, after which it may have exceeded a limit of its contract for one key. */
+export type ProviderStall = {
+  kind: 'stall';
+  provider: string;
+  key: string;
+  limit: 'request_lifetime' | 'lookup_lag';
+  elapsedMs: number;
+  /** The part of `elapsedMs` that the provider did not plan. */
+  stallMs: number;
+  timeMs: number;
+};
+export type ProviderEntry = ProviderRequest | ProviderDecision | ProviderStall;
 
 export type History = { client: ClientEntry[]; provider: ProviderEntry[] };
 

@@ -1,6 +1,6 @@
 import { readFileSync } from 'node:fs';
 import { parseArgs } from 'node:util';
-import { checkHistory, countBy, summarizeHistory } from './check.ts';
+import { checkHistory, countBy, summarizeHistory, type Violation } from './check.ts';
 import { Client } from './client.ts';
 import { rereadStreams } from './final-reader.ts';
 import { type ClientEntry, groupBy, openLog, type ProviderEntry, readLog } from './history.ts';
@@ -16,6 +16,9 @@ const USAGE = `usage:
   reread    --nodes URL,URL --token-file FILE [--ca-file FILE] --client-log FILE
   check     --client-log FILE --provider-log FILE`;
 const EXAMPLES_PER_KIND = 5;
+/** A connection that overflows the accept queue would wait where no probe measures it. */
+const LISTEN_BACKLOG = 65_535;
+const EXIT_CODE_MOCKS_STALLED = 3;
 
 const { values, positionals } = parseArgs({
   allowPositionals: true,
@@ -66,21 +69,28 @@ async function recordRereads(): Promise<void> {
   await rereadStreams(createClient(), finals, openLog(getOption('client-log'), 'a'));
 }
 
+function listExamples(violations: Violation[]): Violation[] {
+  return [...groupBy(violations, ({ kind }) => kind).values()].flatMap((group) => group.slice(0, EXAMPLES_PER_KIND));
+}
+
 async function checkLogs(): Promise<void> {
   const history = {
     client: await readLog<ClientEntry>(getOption('client-log')),
     provider: await readLog<ProviderEntry>(getOption('provider-log')),
   };
-  const violations = checkHistory(history);
-  const violationsByKind = groupBy(violations, (violation) => violation.kind);
+  const allViolations = checkHistory(history);
+  const violations = allViolations.filter((violation) => !violation.stall);
+  const attributed = allViolations.filter((violation) => violation.stall);
   const report = {
     violations: violations.length,
     violation_counts: countBy(violations, (violation) => violation.kind),
-    examples: [...violationsByKind.values()].flatMap((group) => group.slice(0, EXAMPLES_PER_KIND)),
+    examples: listExamples(violations),
+    attributed_to_stalls: countBy(attributed, (violation) => violation.kind),
+    attributed_examples: listExamples(attributed),
     ...summarizeHistory(history),
   };
   console.log(JSON.stringify(report, null, 2));
-  process.exitCode = violations.length === 0 ? 0 : 1;
+  process.exitCode = violations.length > 0 ? 1 : attributed.length > 0 ? EXIT_CODE_MOCKS_STALLED : 0;
 }
 
 const [command] = positionals;
@@ -88,7 +98,7 @@ if (command === 'config') {
   console.log(formatConfiguration(getOption('provider-url'), values['burst-provider-url']));
 } else if (command === 'providers') {
   const { port, hostname } = new URL(getOption('provider-url'));
-  createProviderServer(openLog(getOption('provider-log'))).listen(Number(port), hostname);
+  createProviderServer(openLog(getOption('provider-log'))).listen(Number(port), hostname, LISTEN_BACKLOG);
 } else if (command === 'record') {
   await recordClients();
 } else if (command === 'reread') {

@@ -1,8 +1,10 @@
 /** Six providers of the `http` connector's protocol. Each gives what its contract states and nothing more. */
 import { createServer, type IncomingMessage, type Server } from 'node:http';
+import type { AddressInfo } from 'node:net';
 import { text } from 'node:stream/consumers';
 import { setTimeout as sleep } from 'node:timers/promises';
-import type { ProviderBody, ProviderDecision, ProviderEntry } from './history.ts';
+import type { ProviderBody, ProviderDecision, ProviderEntry, ProviderStall } from './history.ts';
+import { PROBE_PATH, ReadProbe } from './read-probe.ts';
 
 export const RATE_LIMIT_PER_SECOND = 200;
 export const KEY_ONLY_PROVIDER = 'reviews';
@@ -17,9 +19,6 @@ const REFUSAL_TIMEOUT = '60s';
 /** A provider refuses every send at these times after its first one, as it would while a signing secret is wrong. */
 const REFUSAL_PERIOD = { startMs: 15_000, durationMs: 6000, intervalMs: 300_000 };
 const AMBIGUOUS_SHARE = 0.01;
-const TICK_INTERVAL_MS = 5;
-/** The event loop accepts a connection and reads its request within this many ticks. */
-const MAX_READ_TICK_COUNT = 4;
 
 type Contract = {
   hasKeys?: boolean;
@@ -71,6 +70,7 @@ export function formatConfiguration(baseUrl: string, burstBaseUrl = baseUrl): st
 }
 
 type KeyState = { state: 'pending' | 'applied' | 'declined' | 'aborted'; result?: { receipt: number } };
+type Timing = { earliestTimeMs: number; plannedDelayMs: number };
 type Reply = { status: number; body: object };
 const SEND_STATUSES = { pending: 202, applied: 200, declined: 402, aborted: 410 };
 
@@ -104,17 +104,23 @@ class Provider {
     this.#log({ kind: 'request', provider: this.#name, method, key, sender, timeMs: Date.now(), earliestTimeMs });
     const isLimited = !this.#contract.isUnlimited;
     if (isLimited && !this.#takeToken()) return { status: 429, body: {} };
+    let plannedDelayMs = 0;
+    const delay = (delayMs: number) => {
+      plannedDelayMs += delayMs;
+      return sleep(delayMs);
+    };
     const execute = () => {
       if (method === 'lookup') return this.#lookUp(key);
       if (method === 'abort') return this.#abort(key);
-      return this.#send(key, JSON.parse(bodyText), Number(request.headers['surety-not-after']));
+      const notAfterMs = Number(request.headers['surety-not-after']);
+      return this.#send(key, JSON.parse(bodyText), notAfterMs, { earliestTimeMs, plannedDelayMs });
     };
-    if (isLimited) await sleep(Math.random() * 20);
+    if (isLimited) await delay(Math.random() * 20);
     if (Math.random() >= AMBIGUOUS_SHARE) return execute();
     const fault = ['drop', 'lose_reply', 'fail_after_effect', 'apply_late'][Math.floor(Math.random() * 4)];
     // A provider without a request lifetime may apply a request long after the next attempt.
     const maxDelayMs = this.#contract.hasLifetime ? REQUEST_LIFETIME_MS - 500 : 15_000;
-    if (fault === 'apply_late') await sleep(CALL_TIMEOUT_MS + Math.random() * (maxDelayMs - CALL_TIMEOUT_MS));
+    if (fault === 'apply_late') await delay(CALL_TIMEOUT_MS + Math.random() * (maxDelayMs - CALL_TIMEOUT_MS));
     if (fault !== 'drop') execute();
     return fault === 'fail_after_effect' ? { status: 500, body: {} } : null;
   }
@@ -135,7 +141,7 @@ class Provider {
     return elapsedMs >= 0 && elapsedMs % REFUSAL_PERIOD.intervalMs < REFUSAL_PERIOD.durationMs;
   }
 
-  #send(key: string, body: ProviderBody, notAfterMs: number): Reply {
+  #send(key: string, body: ProviderBody, notAfterMs: number, timing: Timing): Reply {
     if (this.#isRefusing()) {
       this.#logDecision('refused', key, body);
       return { status: 400, body: { message: 'the signature is wrong' } };
@@ -151,6 +157,7 @@ class Provider {
     }
     const decide = () => {
       const decision = refusal ?? 'applied';
+      if (this.#contract.hasLifetime) this.#logIfLate(key, 'request_lifetime', REQUEST_LIFETIME_MS, timing);
       return this.#setState(key, { state: decision, result: { receipt: this.#logDecision(decision, key, body) } });
     };
     if (this.#contract.isAsynchronous) {
@@ -176,9 +183,22 @@ class Provider {
     this.#states.set(key, state);
     const lagMs = this.#contract.lookupLagMs;
     // The last fifth of the lag is the margin for a late timer.
-    if (lagMs) setTimeout(() => this.#lookupStates.set(key, state), lagMs * 0.8);
-    else this.#lookupStates.set(key, state);
+    const timing = { earliestTimeMs: Date.now(), plannedDelayMs: (lagMs ?? 0) * 0.8 };
+    const publish = () => {
+      this.#lookupStates.set(key, state);
+      if (lagMs) this.#logIfLate(key, 'lookup_lag', lagMs, timing);
+    };
+    if (lagMs) setTimeout(publish, timing.plannedDelayMs);
+    else publish();
     return state;
+  }
+
+  /** Every planned delay is within the contract, so only a stall can exceed `limitMs`. */
+  #logIfLate(key: string, limit: ProviderStall['limit'], limitMs: number, timing: Timing): void {
+    const elapsedMs = Date.now() - timing.earliestTimeMs;
+    if (elapsedMs <= limitMs) return;
+    const stallMs = Math.round(elapsedMs - timing.plannedDelayMs);
+    this.#log({ kind: 'stall', provider: this.#name, key, limit, elapsedMs, stallMs, timeMs: Date.now() });
   }
 
   #logDecision(kind: ProviderDecision['kind'], key: string, body: ProviderBody): number {
@@ -192,17 +212,14 @@ export function createProviderServer(log: (entry: ProviderEntry) => void): Serve
   const providers = new Map(
     Object.entries(CONTRACTS).map(([name, contract]) => [name, new Provider(name, contract, log)]),
   );
-  const tickTimesMs: number[] = Array(MAX_READ_TICK_COUNT).fill(Date.now());
-  setInterval(() => {
-    tickTimesMs.shift();
-    tickTimesMs.push(Date.now());
-  }, TICK_INTERVAL_MS).unref();
-  return createServer(async (request, response) => {
+  const probe = new ReadProbe();
+  const server = createServer(async (request, response) => {
     const [, name, pathKey] = String(request.url).split('/').map(decodeURIComponent);
+    if (`/${name}` === PROBE_PATH) probe.recordProbe(Number(pathKey));
     const provider = providers.get(name);
     try {
       const reply = provider
-        ? await provider.handleRequest(request, pathKey, tickTimesMs[0])
+        ? await provider.handleRequest(request, pathKey, probe.readThroughMs)
         : { status: 404, body: {} };
       if (reply)
         response.writeHead(reply.status, { 'content-type': 'application/json' }).end(JSON.stringify(reply.body));
@@ -211,4 +228,5 @@ export function createProviderServer(log: (entry: ProviderEntry) => void): Serve
       response.destroy();
     }
   });
+  return server.on('listening', () => probe.startProbes(server.address() as AddressInfo));
 }

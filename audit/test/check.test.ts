@@ -207,6 +207,18 @@ test('accepts the whole rate limit, also when a stall of the provider bunches it
   assert.deepEqual(checkHistory(run.history), []);
 });
 
+test('attributes a duplicate effect only to a stall that the provider recorded for its key', () => {
+  const run = createValidRun();
+  run.history.provider.push({ ...run.decisions[1], receipt: 9 });
+  const stall = { kind: 'stall', provider: 'chat', limit: 'request_lifetime', elapsedMs: 6000, stallMs: 2000 } as const;
+  const listStalledKeys = () => checkHistory(run.history).map(({ kind, stall }) => [kind, stall?.key]);
+
+  run.history.provider.push({ ...stall, key: 'key-0', timeMs: 0 });
+  assert.deepEqual(listStalledKeys(), [['duplicate_effect', undefined]]);
+  run.history.provider.push({ ...stall, key: 'key-1', timeMs: 0 });
+  assert.deepEqual(listStalledKeys(), [['duplicate_effect', 'key-1']]);
+});
+
 test('counts a resolved doubt and the obligations behind it as not settled by the system', () => {
   const run = createValidRun();
   assert.deepEqual(summarizeHistory(run.history).not_settled_by_system, {});
