@@ -11,7 +11,7 @@ import {
   type RecordDigest,
 } from './history.ts';
 
-/** `lateKey` names the effect that would explain the violation, had the provider applied or shown it too late. */
+/** `lateKey` names the effect that would explain the violation, had the provider applied it too late. */
 export type Report = (kind: string, detail: string, lateKey?: string) => void;
 
 /** An operation that saw a counter at `before` when it took effect, and left it at `after`. */

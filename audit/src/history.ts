@@ -103,12 +103,11 @@ export type ProviderDecision = {
   receipt: number;
   timeMs: number;
 };
-/** A stall of the provider's process, after which it may have exceeded a limit of its contract for one key. */
+/** A stall of the provider's process, after which it may have decided a send later than its `request_lifetime` allows. */
 export type ProviderStall = {
   kind: 'stall';
   provider: string;
   key: string;
-  limit: 'request_lifetime' | 'lookup_lag';
   elapsedMs: number;
   /** The part of `elapsedMs` that the provider did not plan. */
   stallMs: number;

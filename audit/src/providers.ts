@@ -3,7 +3,7 @@ import { createServer, type IncomingMessage, type Server } from 'node:http';
 import type { AddressInfo } from 'node:net';
 import { text } from 'node:stream/consumers';
 import { setTimeout as sleep } from 'node:timers/promises';
-import type { ProviderBody, ProviderDecision, ProviderEntry, ProviderStall } from './history.ts';
+import type { ProviderBody, ProviderDecision, ProviderEntry } from './history.ts';
 import { PROBE_PATH, ReadProbe } from './read-probe.ts';
 
 export const RATE_LIMIT_PER_SECOND = 200;
@@ -79,7 +79,7 @@ class Provider {
   readonly #contract: Contract;
   readonly #log: (entry: ProviderEntry) => void;
   readonly #states = new Map<string, KeyState>();
-  readonly #lookupStates = new Map<string, KeyState>();
+  readonly #lookupStates = new Map<string, { state: KeyState; visibleAtMs: number }[]>();
   #nextReceipt = 0;
   #firstSendAtMs: number | undefined;
   #tokenCount = RATE_LIMIT_PER_SECOND;
@@ -157,7 +157,7 @@ class Provider {
     }
     const decide = () => {
       const decision = refusal ?? 'applied';
-      if (this.#contract.hasLifetime) this.#logIfLate(key, 'request_lifetime', REQUEST_LIFETIME_MS, timing);
+      if (this.#contract.hasLifetime) this.#logIfLate(key, timing);
       return this.#setState(key, { state: decision, result: { receipt: this.#logDecision(decision, key, body) } });
     };
     if (this.#contract.isAsynchronous) {
@@ -171,7 +171,8 @@ class Provider {
 
   #lookUp(key: string): Reply {
     if (this.#contract.lookupLagMs === undefined) return { status: 404, body: {} };
-    return { status: 200, body: { state: 'absent', ...this.#lookupStates.get(key), now_ms: Date.now() } };
+    const visible = this.#lookupStates.get(key)?.findLast(({ visibleAtMs }) => visibleAtMs <= performance.now());
+    return { status: 200, body: { state: 'absent', ...visible?.state, now_ms: Date.now() } };
   }
 
   #abort(key: string): Reply {
@@ -181,24 +182,18 @@ class Provider {
 
   #setState(key: string, state: KeyState): KeyState {
     this.#states.set(key, state);
-    const lagMs = this.#contract.lookupLagMs;
-    // The last fifth of the lag is the margin for a late timer.
-    const timing = { earliestTimeMs: Date.now(), plannedDelayMs: (lagMs ?? 0) * 0.8 };
-    const publish = () => {
-      this.#lookupStates.set(key, state);
-      if (lagMs) this.#logIfLate(key, 'lookup_lag', lagMs, timing);
-    };
-    if (lagMs) setTimeout(publish, timing.plannedDelayMs);
-    else publish();
+    // Not a timer, which a stall would delay beyond the lag.
+    const visibleAtMs = performance.now() + (this.#contract.lookupLagMs ?? 0) * 0.8;
+    this.#lookupStates.set(key, [...(this.#lookupStates.get(key) ?? []), { state, visibleAtMs }]);
     return state;
   }
 
-  /** Every planned delay is within the contract, so only a stall can exceed `limitMs`. */
-  #logIfLate(key: string, limit: ProviderStall['limit'], limitMs: number, timing: Timing): void {
+  /** Every planned delay is within the contract, so only a stall can exceed the request lifetime. */
+  #logIfLate(key: string, timing: Timing): void {
     const elapsedMs = Date.now() - timing.earliestTimeMs;
-    if (elapsedMs <= limitMs) return;
+    if (elapsedMs <= REQUEST_LIFETIME_MS) return;
     const stallMs = Math.round(elapsedMs - timing.plannedDelayMs);
-    this.#log({ kind: 'stall', provider: this.#name, key, limit, elapsedMs, stallMs, timeMs: Date.now() });
+    this.#log({ kind: 'stall', provider: this.#name, key, elapsedMs, stallMs, timeMs: Date.now() });
   }
 
   #logDecision(kind: ProviderDecision['kind'], key: string, body: ProviderBody): number {

@@ -210,7 +210,7 @@ test('accepts the whole rate limit, also when a stall of the provider bunches it
 test('attributes a duplicate effect only to a stall that the provider recorded for its key', () => {
   const run = createValidRun();
   run.history.provider.push({ ...run.decisions[1], receipt: 9 });
-  const stall = { kind: 'stall', provider: 'chat', limit: 'request_lifetime', elapsedMs: 6000, stallMs: 2000 } as const;
+  const stall = { kind: 'stall', provider: 'chat', elapsedMs: 6000, stallMs: 2000 } as const;
   const listStalledKeys = () => checkHistory(run.history).map(({ kind, stall }) => [kind, stall?.key]);
 
   run.history.provider.push({ ...stall, key: 'key-0', timeMs: 0 });

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DoubtProgressTest extends EffectTestBase {
@@ -35,11 +36,14 @@ class DoubtProgressTest extends EffectTestBase {
     assertThat(getState("s")).isEqualTo(FULFILLED);
   }
 
-  @Test
-  void waitsForMaxSenderPauseOnceAcrossLeadersAndClockSteps() {
+  /** After a step beyond doubt_timeout, the provider may have forgotten the effect. */
+  @ParameterizedTest
+  @CsvSource({"7200000, fulfilled/none, 2", "600000, in_doubt, 1"})
+  void waitsForMaxSenderPauseOnceAcrossLeadersAndClockSteps(
+      long doubtTimeoutMs, String expectedState, int expectedSendCount) {
     startPartition(LOOKUP, EVIDENCE_KIND_APPLIED, EVIDENCE_KIND_ABSENT);
     fixture.changeProvider(
-        provider -> provider.setMaxSenderPauseMs(60_000).setDoubtTimeoutMs(7_200_000));
+        provider -> provider.setMaxSenderPauseMs(60_000).setDoubtTimeoutMs(doubtTimeoutMs));
     fixture.peersReachable = false;
     fixture.stallsCall = call -> true;
     recordObligation("s");
@@ -51,7 +55,8 @@ class DoubtProgressTest extends EffectTestBase {
     assertThat(countCalls(CALL_KIND_SEND)).isOne();
     changeLeaders(10, Duration.ofSeconds(5));
 
-    assertThat(getState("s")).isEqualTo(FULFILLED);
+    assertThat(getState("s")).isEqualTo(expectedState);
+    assertThat(countCalls(CALL_KIND_SEND)).isEqualTo(expectedSendCount);
   }
 
   @Test

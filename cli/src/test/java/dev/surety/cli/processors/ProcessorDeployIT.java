@@ -45,6 +45,10 @@ class ProcessorDeployIT {
     Waits.sleep(TIMER_DELAY);
     cluster.processes.getProcesses().forEach(ManagedProcess::start);
 
+    assertTimerFiresOnce(stream);
+  }
+
+  private void assertTimerFiresOnce(String stream) {
     cluster.waitUntil("the timer", () -> cluster.getEffectEventIds(stream).size() > 2);
     cluster.awaitEffects(stream, List.of("warm-up0", "e0", "timer-of-e0"));
     assertThat(cluster.getCount(stream)).isEqualTo(3);
@@ -69,6 +73,7 @@ class ProcessorDeployIT {
       }
       cluster.processes.getProcesses().forEach(ManagedProcess::start);
       cluster.processes.waitUntilReady();
+      assertTimerFiresOnce(stream);
     }
     throw new AssertionError(
         "each of %d setups took over %s".formatted(MAX_SETUP_COUNT, TIMER_DELAY));

@@ -3,7 +3,6 @@ package dev.surety.node.cluster;
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.metadata.RecoveryHistory;
 import dev.surety.core.metadata.RestoreRules;
-import dev.surety.core.metadata.UpgradeStatus;
 import dev.surety.core.time.ClusterClock;
 import dev.surety.node.StatusService;
 import dev.surety.node.storage.DiskMonitor;
@@ -180,7 +179,7 @@ public final class NodeHealth implements StatusService {
       return "The node is shutting down";
     }
     ClusterMetadata metadata = copy.get();
-    String upgradeReason = UpgradeStatus.findOutageReason(metadata);
+    String upgradeReason = UpgradeStatus.findOutageReason(metadata, view);
     if (upgradeReason != null) {
       return upgradeReason;
     }
@@ -202,6 +201,9 @@ public final class NodeHealth implements StatusService {
     }
     if (step != null) {
       return step;
+    }
+    if (UpgradeStatus.isBelowServedVersion(metadata)) {
+      return "The cluster has not raised its feature version yet";
     }
     if (!clock.isConfirmed()) {
       return "No other node has confirmed the time yet";

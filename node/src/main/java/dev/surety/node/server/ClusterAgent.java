@@ -4,7 +4,6 @@ import dev.surety.connectors.ConfigurationFile;
 import dev.surety.core.control.ClusterController;
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.metadata.Groups;
-import dev.surety.core.metadata.UpgradeStatus;
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.LocalProcess;
 import dev.surety.core.schedule.IssuerLease;
@@ -33,6 +32,7 @@ import dev.surety.node.cluster.RebuildCheck;
 import dev.surety.node.cluster.RegistrationUpdater;
 import dev.surety.node.cluster.ReplicaSet;
 import dev.surety.node.cluster.Scrubber;
+import dev.surety.node.cluster.UpgradeStatus;
 import dev.surety.node.partition.EventLoops;
 import dev.surety.node.partition.EvidenceFile;
 import dev.surety.node.partition.LocalPartitions;
@@ -286,7 +286,7 @@ public final class ClusterAgent implements AutoCloseable {
         SUPERVISE_INTERVAL,
         () -> {
           router.setAppendRefusals(FullDiskPolicy.findAppendRefusals(copy.get(), view));
-          router.setOutageReason(UpgradeStatus.findOutageReason(copy.get()));
+          router.setOutageReason(UpgradeStatus.findOutageReason(copy.get(), view));
         });
     repeatTask(gossipThread, RETRY_INTERVAL, router::retryRequests);
     repeatTask(supervisorThread, SUPERVISE_INTERVAL, this::superviseNode);
