@@ -2,7 +2,8 @@
 """usage: stress.py DISTRIBUTION SEED SECONDS DIRECTORY, with a distribution from build.sh.
 
 Three nodes with disks that report 16 MB run under load, hung syncs, full disks, pauses and SIGKILL.
-node-2 has a small heap and another locale. node-3 applies entries as a follower. Exits with 1 if digests differ.
+node-2 has a small heap and another locale. node-3 applies entries as a follower. With --slow-syncs, every sync
+takes up to 60 ms and none hangs. From 0.4.0 on, pass --success. Exits with 1 if digests differ.
 """
 import collections
 import http.server
@@ -55,7 +56,7 @@ def append_events(number):
     draws = random.Random(seed * 100 + number)
     while not stopped.wait(0.02):
         events = [{"id": f"{draws.getrandbits(64):x}", "type": "effect.requested", "data": {
-            "state": draws.randbytes(draws.choice([5, 5, 200, 2000])).hex(),
+            "state": draws.randbytes(draws.choice([5, 5, 200, 8000 if "--slow-syncs" in sys.argv else 2000])).hex(),
             "effects": [{"provider": "keyed", "target": f"t{draws.randrange(3)}", "ttl_ms": draws.choice([50, 5000, 600000])}],
         }} for _ in range(draws.randint(1, 4))]
         status, _ = draws.choice(cluster.nodes).send_request(f"/v1/streams/s{int(draws.paretovariate(0.3)) % 3000}/events", events, 1)
@@ -89,6 +90,16 @@ def inject_fault(node):
     time.sleep(1)
 
 
+def slow_down_syncs():
+    while not stopped.wait(0.005):
+        for node in cluster.nodes:
+            node.set_disk_fault(is_sync_blocked=1)
+        time.sleep(random.uniform(0.01, 0.06))
+        for node in cluster.nodes:
+            node.set_disk_fault(is_sync_blocked=0)
+        time.sleep(0.008)
+
+
 server = http.server.ThreadingHTTPServer(("127.0.0.1", support.PROVIDER_PORT), Provider)
 server.handle_error = lambda *_: None
 threading.Thread(target=server.serve_forever, daemon=True).start()
@@ -101,6 +112,8 @@ try:
     cluster.start_worker()
     for index in range(4):
         threading.Thread(target=append_events, args=(index,), daemon=True).start()
+    if "--slow-syncs" in sys.argv:
+        threading.Thread(target=slow_down_syncs, daemon=True).start()
     end_s = time.monotonic() + duration_s
     while time.monotonic() < end_s:
         inject_fault(faults.choice(cluster.nodes))

@@ -246,6 +246,7 @@ public final class RocksStore implements BaseStore, AutoCloseable {
             () -> {
               Path checkpointDirectory = StorageFiles.addSuffix(directory, ".checkpoint");
               StorageFiles.deleteDirectory(checkpointDirectory);
+              MemtableFlush.flushAll(database, families);
               try (Checkpoint checkpoint = Checkpoint.create(database)) {
                 checkpoint.createCheckpoint(checkpointDirectory.toString());
               }
@@ -356,9 +357,7 @@ public final class RocksStore implements BaseStore, AutoCloseable {
       return;
     }
     if (!isSpilling) {
-      try (var options = new FlushOptions()) {
-        database.flush(options, families);
-      }
+      MemtableFlush.flushAll(database, families);
     }
     SpillMarker.setMarked(directory, isSpilling);
     hasSpillMarker = isSpilling;

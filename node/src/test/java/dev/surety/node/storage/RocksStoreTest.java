@@ -16,12 +16,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -83,6 +86,40 @@ class RocksStoreTest {
       assertThat(upgraded.digestRange(ByteString.EMPTY).join())
           .isNotEqualTo(fresh.digestRange(ByteString.EMPTY).join());
       assertThat(upgraded.get("R2".getBytes(UTF_8))).isNull();
+    }
+  }
+
+  /**
+   * The snapshot starts while a flush of two families runs, and only one of them has later writes.
+   * That family has had more memtables than the other.
+   */
+  @ParameterizedTest
+  @CsvSource({"S,o", "o,S", "R,o", "S,R"})
+  void snapshotIncludesTheWritesBehindARunningFlush(String busyTag, String idleTag)
+      throws IOException {
+    Path snapshot = directory.resolve("snapshot");
+    byte[] value = new byte[4 << 20];
+    new Random(1).nextBytes(value);
+    try (var small = new RocksResources(64 << 20, new DiskLimits(16 << 20), () -> false);
+        var store = new RocksStore(directory.resolve("live"), small, failures::add)) {
+      var buffer = new BufferedStore(store, 1);
+      for (int round = 0; round < 4; round++) {
+        writeKeys(store, busyTag + "small");
+        store.saveSnapshot(snapshot, 1, 1).join();
+        buffer.putEncoded(createKey(idleTag + round), value);
+        buffer.putEncoded(createKey(busyTag + round), new byte[1]);
+        buffer.flush();
+        Key lastKey = createKey(busyTag + "last" + round);
+        buffer.putEncoded(lastKey, value);
+        buffer.flush();
+
+        store.saveSnapshot(snapshot, 2, 1).join();
+
+        SnapshotFiles.installSnapshot(snapshot, directory.resolve("installed"));
+        try (RocksStore installed = openStore("installed")) {
+          assertThat(installed.get(lastKey.getBytes())).as("round %d", round).isNotNull();
+        }
+      }
     }
   }
 

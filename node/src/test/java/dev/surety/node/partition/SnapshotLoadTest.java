@@ -3,13 +3,17 @@ package dev.surety.node.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.surety.core.apply.StateMachine;
 import dev.surety.core.leader.PartitionSettings;
 import dev.surety.core.port.LocalProcess;
 import dev.surety.core.port.PartitionPorts;
+import dev.surety.core.state.StateObserver;
 import dev.surety.node.Replica;
 import dev.surety.node.server.SystemClock;
+import dev.surety.node.storage.CorruptStateException;
 import dev.surety.node.storage.RocksResources;
 import dev.surety.node.storage.RocksStore;
+import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.NewerFeatureException;
 import io.vertx.core.Vertx;
@@ -20,7 +24,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class NewerSnapshotTest implements Replica.Observer {
+class SnapshotLoadTest implements Replica.Observer {
   @AutoClose private final Vertx vertx = Vertx.vertx();
   @AutoClose private final RocksResources resources = new RocksResources(16 << 20);
   private final List<Throwable> failures = new ArrayList<>();
@@ -31,6 +35,35 @@ class NewerSnapshotTest implements Replica.Observer {
     try (var source = new RocksStore(directory.resolve("source"), resources, failures::add)) {
       source.saveSnapshot(snapshot, 17, FeatureVersions.LATEST + 1).join();
     }
+    PartitionReplica replica = createReplica(directory);
+
+    assertThatThrownBy(() -> replica.loadSnapshot(snapshot, 17))
+        .isInstanceOf(NewerFeatureException.class);
+
+    assertThat(failures).singleElement().isInstanceOf(NewerFeatureException.class);
+    assertThat(directory.resolve("state")).doesNotExist();
+  }
+
+  /** Releases up to 0.3.0 could save such a snapshot. */
+  @Test
+  void refusesASnapshotThatLacksItsLastEntries(@TempDir Path directory) {
+    Path snapshot = directory.resolve("snapshot");
+    try (var source = new RocksStore(directory.resolve("source"), resources, failures::add)) {
+      var machine = new StateMachine(source, 1);
+      machine.applyBatch(16, CommandBatch.getDefaultInstance(), StateObserver.NONE);
+      machine.flushChanges();
+      source.saveSnapshot(snapshot, 17, FeatureVersions.LATEST).join();
+    }
+    PartitionReplica replica = createReplica(directory);
+
+    assertThatThrownBy(() -> replica.loadSnapshot(snapshot, 17))
+        .hasMessageContaining("expected applied index 17, actual 16");
+
+    assertThat(failures).singleElement().isInstanceOf(CorruptStateException.class);
+    replica.closeState();
+  }
+
+  private PartitionReplica createReplica(Path directory) {
     var clock = new SystemClock();
     var ports =
         new PartitionPorts("a", new LocalProcess(1, _ -> false), clock, null, null, null, null);
@@ -44,15 +77,8 @@ class NewerSnapshotTest implements Replica.Observer {
             _ -> ports,
             _ -> {},
             (_, cause) -> failures.add(cause));
-    var replica =
-        new PartitionReplica(
-            runtime, directory.resolve("state"), resources, settings.memory(), null, this);
-
-    assertThatThrownBy(() -> replica.loadSnapshot(snapshot, 17))
-        .isInstanceOf(NewerFeatureException.class);
-
-    assertThat(failures).singleElement().isInstanceOf(NewerFeatureException.class);
-    assertThat(directory.resolve("state")).doesNotExist();
+    return new PartitionReplica(
+        runtime, directory.resolve("state"), resources, settings.memory(), null, this);
   }
 
   @Override
