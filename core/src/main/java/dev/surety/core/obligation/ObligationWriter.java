@@ -64,6 +64,7 @@ public final class ObligationWriter {
             .setWhenOverdueInDoubtValue(request.getWhenOverdueInDoubtValue())
             .setRecordedAtMs(stream.nowMs)
             .setSourceTimeMs(sourceTimeMs)
+            .setPayloadFieldsChecked(stream.state.isApplying(Rule.CHECKED_PAYLOADS))
             .setRecoveryCount(recoveryCount);
     if (stream.state.mayRepeatForgottenWork(recoveryCount)) {
       open.setRecordedAgain(true)

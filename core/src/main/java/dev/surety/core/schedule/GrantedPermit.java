@@ -221,6 +221,9 @@ final class GrantedPermit implements Permit {
       scope.health.recordThrottled(startNs, nowNs + retryAfterMs * Timing.MILLISECOND_NS);
     } else {
       scope.health.setFault(ScopeFault.SCOPE_FAULT_MISCONFIGURED, nowNs);
+      if (evidence.getKind() == EvidenceKind.EVIDENCE_KIND_UNKNOWN && !scope.root.hasKeys()) {
+        scope.health.delayLossyProbe(nowNs);
+      }
     }
     scope.dropTokens();
   }

@@ -123,6 +123,11 @@ final class Scope extends TimerQueue.Element {
         });
   }
 
+  /** For a provider: whether a send in doubt can be repeated under its key. */
+  boolean hasKeys() {
+    return definition != null && definition.getContract().hasKeyRetentionMs();
+  }
+
   ScopeLimit getLimit() {
     return limit;
   }

@@ -20,6 +20,9 @@ final class ScopeHealth {
 
   private static final long MAX_SEND_PROBE_INTERVAL_NS = 60 * Timing.SECOND_NS;
 
+  private static final long MIN_LOSSY_PROBE_INTERVAL_NS = 10 * Timing.SECOND_NS;
+  private static final long MAX_LOSSY_PROBE_INTERVAL_NS = 300 * Timing.SECOND_NS;
+
   private ScopeFault fault = ScopeFault.SCOPE_FAULT_NONE;
   private long faultStartNs;
   private boolean faultUnreported;
@@ -142,6 +145,14 @@ final class ScopeHealth {
     throttled = true;
     unreportedThrottledStartNs = Math.max(unreportedThrottledStartNs, startNs);
     retryNs = Math.max(retryNs, retryAtNs);
+  }
+
+  /** Suspends a scope whose probes each end as outcome_unknown, for three times the fault's age. */
+  void delayLossyProbe(long nowNs) {
+    long delayNs =
+        Math.clamp(
+            3 * (nowNs - faultStartNs), MIN_LOSSY_PROBE_INTERVAL_NS, MAX_LOSSY_PROBE_INTERVAL_NS);
+    retryNs = Math.max(retryNs, nowNs + delayNs);
   }
 
   void endRetryAfter() {

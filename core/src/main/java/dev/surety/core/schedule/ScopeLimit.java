@@ -1,11 +1,13 @@
 package dev.surety.core.schedule;
 
 import dev.surety.core.effect.ProviderSettings;
+import dev.surety.core.effect.ReplyDeclarations;
 import dev.surety.core.metadata.LimitRules;
 import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.CallLimit;
 import dev.surety.protocol.PermitScope;
 import dev.surety.protocol.ProviderDefinition;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +52,9 @@ record ScopeLimit(double ratePerSecond, int concurrency, boolean paused) {
     return previous != null
         && (previous.getResumeCount() != next.getResumeCount()
             || !of(previous, scope).equals(of(next, scope))
+            || !Objects.equals(
+                ReplyDeclarations.findSuccess(previous, scope.getAccount()),
+                ReplyDeclarations.findSuccess(next, scope.getAccount()))
             || !ProviderSettings.haveSameSettings(previous, next, scope.getAccount()));
   }
 

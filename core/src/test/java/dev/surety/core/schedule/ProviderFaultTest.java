@@ -466,4 +466,26 @@ class ProviderFaultTest extends SchedulingFixture {
     assertThat(rotated).allMatch(lane -> lane.remainingCount == 0);
     assertThat(getStatus(2).misconfiguredAccounts()).isEmpty();
   }
+
+  /** Without keys, each of these sends ends as outcome_unknown. */
+  @Test
+  void unconfirmedRepliesLeaveRareProbesUntilSuccessIsCorrected() {
+    ProviderDefinition.Builder provider =
+        createProvider(200).setConnector("http").putSettings("success", "protocol");
+    startCluster(3, provider);
+    var unconfirmed =
+        Evidence.newBuilder().setKind(EvidenceKind.EVIDENCE_KIND_UNKNOWN).setMisconfigured(true);
+    lanes.provider = request -> new Reply(unconfirmed.build(), 0.01);
+    List<Lane> backlog = lanes.addBacklog(600, 3);
+    runFor(1);
+
+    assertThat(runFor(600).countCalls(EvidenceKind.EVIDENCE_KIND_UNKNOWN)).isBetween(3, 6);
+    assertThat(getStatus(2).misconfiguredAccounts()).containsExactly("");
+    assertThat(backlog.get(300).ticket.getWaitReason())
+        .isEqualTo(WaitReason.WAIT_REASON_MISCONFIGURED);
+    lanes.provider = request -> APPLIED;
+    cluster.setProvider(provider.setVersion(2).putSettings("success", "corrected").build());
+    time.runFor(10);
+    assertThat(backlog).allMatch(lane -> lane.remainingCount == 0);
+  }
 }

@@ -3,6 +3,7 @@ package dev.surety.node.cluster;
 import dev.surety.connectors.ConfigurationFile;
 import dev.surety.connectors.ConnectorRegistry;
 import dev.surety.connectors.ProviderEntries;
+import dev.surety.core.metadata.DeclarationGate;
 import dev.surety.core.metadata.MetadataRules;
 import dev.surety.node.MetadataService;
 import dev.surety.node.RequestRouter;
@@ -58,11 +59,14 @@ public record ProviderUpdater(MetadataService metadata, RequestRouter router) {
         template,
         command ->
             CompletableFuture.completedFuture(
-                MetadataRules.applyCommand(
-                    current,
-                    command.toBuilder()
-                        .setFeatureVersion(MetadataRules.selectFeatureVersion(current, command))
-                        .build())));
+                DeclarationGate.findRefusal(current, command)
+                    .orElseGet(() -> previewCommand(current, command))));
+  }
+
+  private static MetadataResponse previewCommand(ClusterMetadata current, MetadataCommand command) {
+    int version = MetadataRules.selectFeatureVersion(current, command);
+    return MetadataRules.applyCommand(
+        current, command.toBuilder().setFeatureVersion(version).build());
   }
 
   /** Whether the cluster can record {@code file}, and has not. */

@@ -58,6 +58,12 @@ class EffectMutantTest extends MutantTest {
             "contract.hasKeyRetentionMs();",
             Detector.explore("duplicate effect")),
         new Mutant(
+            "KEY_WINDOW_CLOSES_EARLY",
+            "core.effect.Contracts",
+            "contract.getKeyRetentionMs() / 2;",
+            "contract.getKeyRetentionMs() * 3 / 8;",
+            Detector.simulate("unjustified outcome")),
+        new Mutant(
             "ABORT_WITHOUT_LOOKUP",
             "core.reconcile.StepPlanner",
             "progress.needsLookupBeforeAbort(isUrgent)",
