@@ -43,7 +43,7 @@ class EffectMutantTest extends MutantTest {
           long nextOffset = result.getNextOffset();
           var lane = stream.state.findLane(stream.keys, result.getProvider(), result.getTarget());
           stream.store.put(
-              stream.keys.createKey(Table.LANES, result.getProvider(), result.getTarget()),
+              stream.keys.createKey(dev.surety.core.state.Table.LANES, result.getProvider(), result.getTarget()),
               lane.toBuilder().setHeadOffset(nextOffset).build());
           var next = stream.state.getOpenObligation(stream.keys, nextOffset);
           ObligationWriter.updateObligation(
