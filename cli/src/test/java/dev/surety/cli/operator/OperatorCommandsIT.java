@@ -168,6 +168,19 @@ class OperatorCommandsIT {
   }
 
   @Test
+  void exportsAndPreviewsTheConfiguration() throws Exception {
+    runCommand("providers set-account chat exported {token:\t'env:EXPORTED'}");
+    String exported = runCommand("providers export");
+    writeFile("exported.yaml", exported);
+    writeFile("changed.yaml", exported.replace("env:EXPORTED", "env:CHANGED"));
+
+    assertThat(runCommand("providers apply --dry-run exported.yaml")).isEmpty();
+    assertThat(runCommand("providers apply --dry-run changed.yaml")).hasLineCount(2).containsPattern("chat +replace +accounts.exported .*EXPORTED.*CHANGED");
+    assertThat(runCommand("providers export")).isEqualTo(exported);
+    runCommand("providers remove-account chat exported");
+  }
+
+  @Test
   void listsStreamsAndTodaysFailuresAndResumesTheFeed() throws Exception {
     String today = Instant.now().toString().substring(0, 10);
     String message =
@@ -232,6 +245,8 @@ class OperatorCommandsIT {
 
     // Only peers that have read the new token can let this node catch up.
     processes.getFirst().destroyForcibly().waitFor();
+    assertThat(waitForOutput("cluster status --nodes " + urls.getLast(), "unreachable"))
+        .containsPattern("node-0 .* unknown +3 +unknown +unknown +unreachable");
     startProcess(nodeCommands.getFirst());
     waitForOutput("cluster status --nodes " + urls.getFirst(), "3 of 3 available");
     assertFailure(

@@ -52,6 +52,7 @@ final class FinalChecker {
         .anyMatch(processor -> processor.getId().equals(SimulatedBilling.ID))) {
       BillingChecker.checkSteps(records);
     }
+    FindingChecker.checkStream(stream, records, checker.getState(stream).getOutcomeLog());
     Set<String> eventIds = new HashSet<>();
     long nonceSum = 0;
     long missingTimerCount = 0;

@@ -479,6 +479,10 @@ final class PromiseChecker {
         || ((contract.getAbort() || Contracts.canProveAbsenceByLookup(contract)) && !mayLackHandle);
   }
 
+  boolean hasEffect(ObligationId id) {
+    return getTracked(id).effectCount > 0;
+  }
+
   private Tracked getTracked(ObligationId id) {
     Tracked tracked = obligations.get(id);
     if (tracked == null) {

@@ -1,5 +1,7 @@
 package dev.surety.simulation.cluster;
 
+import dev.surety.protocol.OutcomeKind;
+import dev.surety.protocol.ObligationId;
 import com.google.protobuf.ByteString;
 import dev.surety.protocol.BulkAction;
 import dev.surety.protocol.BulkRequest;
@@ -11,7 +13,7 @@ import dev.surety.protocol.Selector;
 import dev.surety.protocol.StreamRecord;
 import java.util.List;
 
-/** An operator who pauses, rolls back, cancels, resubmits and reruns, in any order. */
+/** An operator who pauses, rolls back, cancels, resolves, resubmits and reruns, in any order. */
 record SimulatedReruns(SimulatedCluster cluster, SimulatedClients clients) {
   private static final long VALIDITY_MS = 1_000;
 
@@ -85,7 +87,20 @@ record SimulatedReruns(SimulatedCluster cluster, SimulatedClients clients) {
                         .setOperator("root")
                         .setResubmitOffset(record.getObligationSettled().getObligationOffset())),
             response -> {});
+      } else if (record.getObligationSettled().getOutcome().getCause() == Cause.CAUSE_OUTCOME_UNKNOWN) {
+        reviewUnknownOutcome(stream, record.getObligationSettled().getObligationOffset());
       }
     }
+  }
+
+  /** The operator reports an effect that the provider shows, and otherwise gives up. */
+  private void reviewUnknownOutcome(String stream, long offset) {
+    OperatorRequest.Builder request = OperatorRequest.newBuilder().setOperator("root");
+    if (cluster.checker.hasEffect(new ObligationId(stream, offset))) {
+      request.getResolveBuilder().setOffset(offset).getOutcomeBuilder().setKind(OutcomeKind.OUTCOME_KIND_FULFILLED);
+    } else {
+      request.setDismissOffset(offset);
+    }
+    clients.sendRequest(PartitionRequest.newBuilder().setStream(stream).setOperator(request), response -> {});
   }
 }

@@ -51,6 +51,18 @@ class RerunMutantTest extends MutantTest {
             "!isKnownToBeFulfilled(stream, recorded)",
             Detector.runTest("core.BadDeployTest#rerunsOnlyEventsThatProvablyHadNoEffect")),
         new Mutant(
+            "RERUN_IGNORES_THE_FOLLOW_UP_OF_A_FINDING",
+            "core.rerun.ReplacedOutcomes",
+            "OutcomeResolutions.deniesEffect(record.getObligationNote().getFinding())",
+            "false",
+            Detector.runTest("core.FindingRerunTest#refusesToRerunAnEventWhoseFindingWasFollowedUp")),
+        new Mutant(
+            "CONFIRMATION_IS_REPORTED_AGAIN",
+            "core.obligation.OutcomeResolutions",
+            "isFulfilled(known) == isFulfilled(finding)",
+            "false",
+            Detector.runTest("core.LaterFindingTest#proofThatConfirmsAnOperatorIsNotReportedAgain")),
+        new Mutant(
             "LATE_PAGE_IS_APPLIED",
             "core.time.CommandDeadlines",
             "deadlineMs > 0",

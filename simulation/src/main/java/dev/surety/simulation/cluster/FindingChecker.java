@@ -1,0 +1,65 @@
+package dev.surety.simulation.cluster;
+
+import static dev.surety.simulation.cluster.PromiseChecker.require;
+
+import dev.surety.protocol.Cause;
+import dev.surety.protocol.NoteKind;
+import dev.surety.protocol.ObligationNote;
+import dev.surety.protocol.Outcome;
+import dev.surety.protocol.OutcomeChunkOrBuilder;
+import dev.surety.protocol.StreamRecord;
+import dev.surety.core.state.OutcomeLog;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Checks that each change of what is known about an effect is reported exactly once. */
+final class FindingChecker {
+  private enum Knowledge {
+    UNKNOWN,
+    EFFECT,
+    NO_EFFECT
+  }
+
+  private FindingChecker() {}
+
+  static void checkStream(String stream, List<StreamRecord> records, OutcomeLog log) {
+    Map<Long, Knowledge> knowledge = new HashMap<>();
+    List<Long> reportedOffsets = new ArrayList<>();
+    for (StreamRecord record : records) {
+      ObligationNote note = record.getObligationNote();
+      if (record.hasObligationSettled()) {
+        knowledge.put(record.getObligationSettled().getObligationOffset(), classifyOutcome(record.getObligationSettled().getOutcome()));
+      } else if (record.hasObligationNote()) {
+        Knowledge found = classifyOutcome(note.getFinding());
+        boolean isChange = knowledge.put(note.getObligationOffset(), found) != found;
+        if (note.getKind() != NoteKind.NOTE_KIND_UNSPECIFIED) {
+          require(isChange == (note.getKind() != NoteKind.NOTE_KIND_CONFIRMATION), "wrong kind of note", note);
+          if (isChange) {
+            reportedOffsets.add(note.getObligationOffset());
+          }
+        }
+      }
+    }
+    require(listFeedOffsets(stream, log).equals(reportedOffsets), "findings in the feed differ", stream);
+  }
+
+  private static List<Long> listFeedOffsets(String stream, OutcomeLog log) {
+    List<Long> offsets = new ArrayList<>();
+    for (long number = 0; number <= log.getOutcomeCount() / OutcomeLog.CHUNK_SIZE; number++) {
+      OutcomeChunkOrBuilder chunk = log.getChunk(number);
+      chunk.getFindingsList().stream()
+          .filter(entry -> chunk.getStreams(entry.getIndex()).equals(stream))
+          .forEach(entry -> offsets.add(chunk.getObligationOffsets(entry.getIndex())));
+    }
+    return offsets;
+  }
+
+  private static Knowledge classifyOutcome(Outcome outcome) {
+    if (outcome.getCause() == Cause.CAUSE_OUTCOME_UNKNOWN) {
+      return Knowledge.UNKNOWN;
+    }
+    return outcome.getCause() == Cause.CAUSE_NONE ? Knowledge.EFFECT : Knowledge.NO_EFFECT;
+  }
+}
