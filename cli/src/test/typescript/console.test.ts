@@ -346,6 +346,20 @@ test('counts that lack a partition, and a full disk, are not shown as zero or ok
     await getPanel(page, 'chat').getByText('counts incomplete').waitFor();
     assert.match(await page.locator('.tiles').innerText(), /Needs attention\s+unknown/);
     assert.equal(await page.getByText('ok', { exact: true }).count(), 0);
+    await getPanel(page, 'chat').getByText('fulfilled: unknown').waitFor();
+  }));
+
+test('an unreachable node has unknown figures, and makes the workers a lower bound', () =>
+  usePage(async (page) => {
+    await getPanel(page, 'Processors').getByText('charge', { exact: true }).waitFor();
+    await rewriteResponse(page, '/v1/cluster', (body) => {
+      const cluster = JSON.parse(body) as { nodes: object[] };
+      const figures = { leader_count: null, stored_bytes: null, clock_offset_ms: null };
+      const stopped = { ...cluster.nodes[0], ...figures, id: 'node-2', reachable: false, ready: false };
+      return JSON.stringify({ ...cluster, nodes: [...cluster.nodes, stopped], workers_complete: false });
+    });
+    await page.getByRole('row', { name: /^node-2 unreachable .* unknown unknown unknown$/ }).waitFor();
+    assert.match(await page.locator('.tiles').innerText(), /Workers\s+at least 1/);
   }));
 
 /** Answers each request for `path` with its present response, as `change` rewrites it. */

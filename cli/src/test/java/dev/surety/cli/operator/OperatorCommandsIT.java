@@ -175,7 +175,9 @@ class OperatorCommandsIT {
     writeFile("changed.yaml", exported.replace("env:EXPORTED", "env:CHANGED"));
 
     assertThat(runCommand("providers apply --dry-run exported.yaml")).isEmpty();
-    assertThat(runCommand("providers apply --dry-run changed.yaml")).hasLineCount(2).containsPattern("chat +replace +accounts.exported .*EXPORTED.*CHANGED");
+    assertThat(runCommand("providers apply --dry-run changed.yaml"))
+        .hasLineCount(2)
+        .containsPattern("chat +replace +accounts.exported .*EXPORTED.*CHANGED");
     assertThat(runCommand("providers export")).isEqualTo(exported);
     runCommand("providers remove-account chat exported");
   }

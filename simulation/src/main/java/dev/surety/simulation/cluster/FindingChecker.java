@@ -2,13 +2,13 @@ package dev.surety.simulation.cluster;
 
 import static dev.surety.simulation.cluster.PromiseChecker.require;
 
+import dev.surety.core.state.OutcomeLog;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.NoteKind;
 import dev.surety.protocol.ObligationNote;
 import dev.surety.protocol.Outcome;
 import dev.surety.protocol.OutcomeChunkOrBuilder;
 import dev.surety.protocol.StreamRecord;
-import dev.surety.core.state.OutcomeLog;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,19 +30,27 @@ final class FindingChecker {
     for (StreamRecord record : records) {
       ObligationNote note = record.getObligationNote();
       if (record.hasObligationSettled()) {
-        knowledge.put(record.getObligationSettled().getObligationOffset(), classifyOutcome(record.getObligationSettled().getOutcome()));
+        knowledge.put(
+            record.getObligationSettled().getObligationOffset(),
+            classifyOutcome(record.getObligationSettled().getOutcome()));
       } else if (record.hasObligationNote()) {
         Knowledge found = classifyOutcome(note.getFinding());
         boolean isChange = knowledge.put(note.getObligationOffset(), found) != found;
         if (note.getKind() != NoteKind.NOTE_KIND_UNSPECIFIED) {
-          require(isChange == (note.getKind() != NoteKind.NOTE_KIND_CONFIRMATION), "wrong kind of note", note);
+          require(
+              isChange == (note.getKind() != NoteKind.NOTE_KIND_CONFIRMATION),
+              "wrong kind of note",
+              note);
           if (isChange) {
             reportedOffsets.add(note.getObligationOffset());
           }
         }
       }
     }
-    require(listFeedOffsets(stream, log).equals(reportedOffsets), "findings in the feed differ", stream);
+    require(
+        listFeedOffsets(stream, log).equals(reportedOffsets),
+        "findings in the feed differ",
+        stream);
   }
 
   private static List<Long> listFeedOffsets(String stream, OutcomeLog log) {

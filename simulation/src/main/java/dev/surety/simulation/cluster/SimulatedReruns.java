@@ -1,13 +1,13 @@
 package dev.surety.simulation.cluster;
 
-import dev.surety.protocol.OutcomeKind;
-import dev.surety.protocol.ObligationId;
 import com.google.protobuf.ByteString;
 import dev.surety.protocol.BulkAction;
 import dev.surety.protocol.BulkRequest;
 import dev.surety.protocol.Cause;
+import dev.surety.protocol.ObligationId;
 import dev.surety.protocol.ObligationSettled;
 import dev.surety.protocol.OperatorRequest;
+import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.Selector;
 import dev.surety.protocol.StreamRecord;
@@ -87,7 +87,8 @@ record SimulatedReruns(SimulatedCluster cluster, SimulatedClients clients) {
                         .setOperator("root")
                         .setResubmitOffset(record.getObligationSettled().getObligationOffset())),
             response -> {});
-      } else if (record.getObligationSettled().getOutcome().getCause() == Cause.CAUSE_OUTCOME_UNKNOWN) {
+      } else if (record.getObligationSettled().getOutcome().getCause()
+          == Cause.CAUSE_OUTCOME_UNKNOWN) {
         reviewUnknownOutcome(stream, record.getObligationSettled().getObligationOffset());
       }
     }
@@ -97,10 +98,15 @@ record SimulatedReruns(SimulatedCluster cluster, SimulatedClients clients) {
   private void reviewUnknownOutcome(String stream, long offset) {
     OperatorRequest.Builder request = OperatorRequest.newBuilder().setOperator("root");
     if (cluster.checker.hasEffect(new ObligationId(stream, offset))) {
-      request.getResolveBuilder().setOffset(offset).getOutcomeBuilder().setKind(OutcomeKind.OUTCOME_KIND_FULFILLED);
+      request
+          .getResolveBuilder()
+          .setOffset(offset)
+          .getOutcomeBuilder()
+          .setKind(OutcomeKind.OUTCOME_KIND_FULFILLED);
     } else {
       request.setDismissOffset(offset);
     }
-    clients.sendRequest(PartitionRequest.newBuilder().setStream(stream).setOperator(request), response -> {});
+    clients.sendRequest(
+        PartitionRequest.newBuilder().setStream(stream).setOperator(request), response -> {});
   }
 }

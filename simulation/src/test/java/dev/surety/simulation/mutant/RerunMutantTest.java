@@ -55,13 +55,21 @@ class RerunMutantTest extends MutantTest {
             "core.rerun.ReplacedOutcomes",
             "OutcomeResolutions.deniesEffect(record.getObligationNote().getFinding())",
             "false",
-            Detector.runTest("core.FindingRerunTest#refusesToRerunAnEventWhoseFindingWasFollowedUp")),
+            Detector.runTest(
+                "core.FindingRerunTest#refusesToRerunAnEventWhoseFindingWasFollowedUp")),
         new Mutant(
             "CONFIRMATION_IS_REPORTED_AGAIN",
             "core.obligation.OutcomeResolutions",
             "isFulfilled(known) == isFulfilled(finding)",
             "false",
-            Detector.runTest("core.LaterFindingTest#proofThatConfirmsAnOperatorIsNotReportedAgain")),
+            Detector.runTest(
+                "core.LaterFindingTest#proofThatConfirmsAnOperatorIsNotReportedAgain")),
+        new Mutant(
+            "FEED_LACKS_FINDINGS",
+            "core.obligation.OutcomeResolutions",
+            "note.getKind() != NoteKind.NOTE_KIND_CONFIRMATION",
+            "false",
+            simulation),
         new Mutant(
             "LATE_PAGE_IS_APPLIED",
             "core.time.CommandDeadlines",
