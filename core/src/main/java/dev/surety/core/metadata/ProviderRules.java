@@ -237,7 +237,8 @@ final class ProviderRules {
         .getAccountsMap()
         .forEach(
             (name, account) -> {
-              if (!account.equals(before.getAccountsMap().get(name))) {
+              if (!before.containsAccounts(name)
+                  || !account.equals(before.getAccountsOrThrow(name))) {
                 result.putAccounts(name, account);
               }
             });
