@@ -6,7 +6,7 @@ Model testers named these. None is reproduced on real processes unless it says s
 
 | Area | Suspicion |
 |---|---|
-| Replication | The scrub once found a divergent replica, after a hung disk, a snapshot install and power losses. That was on 0.2.0. [Twelve more runs and a search](bugs/scrub-found-a-divergent-replica.md) found no cause, and the harness was not ruled out |
+| Replication | RocksJava has no constant for the errors of a flush without a WAL, so the listener that vetoes automatic recovery throws before it runs, and prints a stack trace on a full disk. The stores still stop and reopen |
 | Restore | By reading: a backup without a secret's hash may let an already pinned keyless doubt proceed without a repin. The `settings_version` of an earlier repin bypasses `pinIfAmbiguous`. Very slow secret files may time out every page of a confirmation. If a leader fails between the first attempt of restored work and its evidence, a secret that is put back may [release it without a repin](bugs/old-secret-of-one-of-many-accounts-charges-twice.md) |
 | Restore | Withholding varies: 42 of 620, 279 of 407, 26 of 701 and 69 of 850 restored obligations ended as `outcome_unknown`, before the rules for shared keys and unfulfilled outcomes added more |
 | Effects | By reading: a pull request that 0.2.0 opened on the same branch at the time of a GitHub doubt keeps it open, because its marker has no branch |

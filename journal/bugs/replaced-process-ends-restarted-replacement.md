@@ -9,3 +9,5 @@
 - **Why it stays:** the peer reports the same token after the old process resumes as after a restart of one that died in its check. The second can pass a new check and vote, so only the exit is safe for both.
 - **Remedy:** end the old process, and start the replacement again. guarantees.md requires the first before a replacement during the upgrade.
 - **Test:** `ConsensusScenarioTest.restartedReplacementOutlivesAResumedProcessOfThePreviousRelease` is expected to fail. It passes without the restart.
+
+Since 0.4.0, [a peer of 0.2.0 is refused](../old-releases-in-the-handshake.md), so this mechanism, its tests and its script are gone.

@@ -26,3 +26,5 @@
 guarantees.md states the assumption that covers all four.
 
 A replacement that runs this release [marks its image](unseen-process-of-0-2-0-forms-second-quorum-beside-its-image.md).
+
+Since 0.4.0, [a peer of 0.2.0 is refused](../old-releases-in-the-handshake.md), so this mechanism, its tests and its script are gone.

@@ -8,3 +8,5 @@
 - **Rejected design:** accepting the run id 0 only after a disk check from it. A peer that was down, or on c278b74, during that check would refuse a node that has gone back, and the next step of the upgrade would lose its quorum.
 - **Test:** `RunFenceTest.processWithoutARunIdIsRefusedOnceRunIdsAreRequired`.
 - **Cost:** none.
+
+Since 0.4.0, [a peer of 0.2.0 is refused](../old-releases-in-the-handshake.md), so this mechanism, its tests and its script are gone.

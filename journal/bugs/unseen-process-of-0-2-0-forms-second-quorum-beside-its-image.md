@@ -14,3 +14,5 @@
   The script fails on `592f4616` and passes now. On real processes, a node that restarted and went back to 0.2.0 while a peer was down was admitted by that peer.
 - **Cost:** two optional fields, and 16 bytes in a replica's state for each start during the upgrade. A replica also [refuses a current process](upgraded-replica-refuses-a-current-process-of-0-2-0.md) of 0.2.0 if it has missed the rollback, and also
   128 restarts before it, or the loss and return of all of that node's replicas after it. That stalls 5 of 100,000 seeds of the simulation, whose nodes have one replica.
+
+Since 0.4.0, [a peer of 0.2.0 is refused](../old-releases-in-the-handshake.md), so this mechanism, its tests and its script are gone.

@@ -7,3 +7,5 @@
 - **Rejected design:** advancing past a higher generation after the check, which lets a replaced process back in.
 - **Test:** `RunFenceTest.runThatAPeerKeptDuringARollbackEndsNoLaterProcess`.
 - **Cost:** none.
+
+Since 0.4.0, [a peer of 0.2.0 is refused](../old-releases-in-the-handshake.md), so this mechanism, its tests and its script are gone.

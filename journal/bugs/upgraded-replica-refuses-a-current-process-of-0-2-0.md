@@ -52,3 +52,5 @@ Upgrading the nodes of 0.2.0 one by one, in a patched simulation, ends all 24 st
 | Upgrade it | All 13 |
 
 Seeds 100000 to 129999 have five more stalls with nodes of 0.2.0, which were not traced. A restart ends those of 107879, 110617 and 122670, and the upgrade also those of 106758 and 116917.
+
+Since 0.4.0, [a peer of 0.2.0 is refused](../old-releases-in-the-handshake.md), so this mechanism, its tests and its script are gone.

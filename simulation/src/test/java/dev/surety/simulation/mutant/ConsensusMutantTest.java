@@ -131,6 +131,12 @@ class ConsensusMutantTest extends MutantTest {
             "true",
             simulate(LOSS + "|" + TWO_LEADERS + "|stale read")),
         new Mutant(
+            "TAKES_THE_RUN_ON_ITS_IMAGE_FOR_AN_EARLIER_ONE",
+            "raft.trust.RunFence",
+            "ports.getDisk().marker().getStartIdsList().contains(held.getStartId())",
+            "held.getDiskId() == getRun(nodeId).getDiskId()",
+            simulate("wrong exit")),
+        new Mutant(
             "FORGETS_THE_TOKEN_BEFORE_A_SEAL",
             "raft.trust.DiskProofs",
             "|| held.getTokenBeforeSeal() == token",
