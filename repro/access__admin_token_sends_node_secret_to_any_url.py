@@ -26,7 +26,7 @@ with support.create_deployment() as deployment:
         "PUT",
         "/v1/providers",
         token,
-        json.dumps({"providers": providers}).encode(),
+        json.dumps(support.blackbox.create_configuration(providers)).encode(),
         headers={"Content-Type": "application/yaml"},
     )
     support.require_precondition(status in (200, 400, 403), f"the configuration is answered, actual {status}")

@@ -54,7 +54,7 @@ def apply_configuration(name: str) -> None:
     connection.request(
         "PUT",
         "/v1/providers",
-        json.dumps({"providers": create_configuration(name)}),
+        json.dumps(support.blackbox.create_configuration(create_configuration(name))),
         {"Authorization": f"Bearer {deployment.token}"},
     )
     support.require_precondition(connection.getresponse().status == 200, "the configuration is accepted")

@@ -48,8 +48,12 @@ def add_declarations(provider: dict[str, Any]) -> dict[str, Any]:
     return {"success": {"statuses": [200, 201, 204]}, **provider, "contract": contract}
 
 
+def create_configuration(providers: dict[str, Any]) -> dict[str, Any]:
+    return {"providers": {name: add_declarations(provider) for name, provider in providers.items()}}
+
+
 def format_providers(providers: dict[str, Any]) -> str:
-    return json.dumps({"providers": {name: add_declarations(provider) for name, provider in providers.items()}})
+    return json.dumps(create_configuration(providers))
 
 
 def finish(passed: bool, figure: str) -> NoReturn:

@@ -14,6 +14,7 @@ import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.OverduePolicy;
 import dev.surety.protocol.ProviderDefinition;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -252,7 +253,7 @@ public final class EffectRules {
     return !obligation.getAccepted()
         && (obligation.getPayloadFieldsChecked()
             || obligation.getHistory().getAttemptsList().stream()
-                .noneMatch(attempt -> attempt.getOpen() && !attempt.equals(ownAttempt)));
+                .noneMatch(attempt -> attempt.getOpen() && !Objects.equals(attempt, ownAttempt)));
   }
 
   /** An accepted obligation is not in doubt for as long as its provider answers pending. */

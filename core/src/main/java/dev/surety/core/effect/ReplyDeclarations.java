@@ -138,10 +138,11 @@ public final class ReplyDeclarations {
   }
 
   public static @Nullable String findSuccess(ProviderDefinition provider, String account) {
-    return usesSuccess(provider)
-        ? getAccount(provider, account)
-            .getSettingsOrDefault(SUCCESS, provider.getSettingsMap().get(SUCCESS))
-        : null;
+    if (!usesSuccess(provider)) {
+      return null;
+    }
+    String override = getAccount(provider, account).getSettingsMap().get(SUCCESS);
+    return override != null ? override : provider.getSettingsMap().get(SUCCESS);
   }
 
   private static AccountDefinition getAccount(ProviderDefinition provider, String account) {

@@ -103,7 +103,7 @@ class EffectMutantTest extends MutantTest {
         new Mutant(
             "LEADER_CHANGE_STOPS_SENDER",
             "core.reconcile.LapseClock",
-            "nowNs + maxSendDelayNs",
+            "getLatestLeaseStartNs(attempt, nowNs) + maxSendDelayNs",
             "nowNs",
             Detector.simulate(WRONG_RESULT)),
         new Mutant(
