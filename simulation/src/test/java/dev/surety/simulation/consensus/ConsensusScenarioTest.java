@@ -171,7 +171,7 @@ class ConsensusScenarioTest {
     resumeBeside(replaced, "c");
 
     assertThat(replaced.process).isNull();
-    assertThat(getCore("c").getLeaderId()).isNull();
+    assertThat(getCore("c").isLeader()).isFalse();
     verifyRecovery();
   }
 

@@ -24,7 +24,7 @@ class ConsensusSimulationTest {
 
   @Test
   void recoversFromDiscardingTwoEmptyLogs() {
-    assertThat(ConsensusSimulation.runSeed(9_325).get("entries")).isPositive();
+    assertThat(ConsensusSimulation.runSeed(4_075).get("entries")).isPositive();
   }
 
   @Test

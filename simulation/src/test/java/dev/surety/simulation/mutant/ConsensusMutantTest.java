@@ -137,6 +137,13 @@ class ConsensusMutantTest extends MutantTest {
             "held.getDiskId() == getRun(nodeId).getDiskId()",
             simulate("wrong exit")),
         new Mutant(
+            "EMPTY_LOG_IS_NO_VOTE_FLOOR",
+            "raft.trust.DiskCheck",
+            "|| (isTrusted && hasReachedFloor && recoveryTerm == 0)",
+            "",
+            Detector.runTest(
+                "simulation.consensus.ConsensusSimulationTest#recoversFromDiscardingTwoEmptyLogs")),
+        new Mutant(
             "FORGETS_THE_TOKEN_BEFORE_A_SEAL",
             "raft.trust.DiskProofs",
             "|| held.getTokenBeforeSeal() == token",
