@@ -3,7 +3,7 @@
 import { AmbiguousError, createPath, postJson } from './api.js';
 import { createButton, createElement, createSentence, formatError, setKey } from './dom.js';
 
-/** @import { Obligation, Provider } from "./types.js" */
+/** @import { Failure, Obligation, Provider } from "./types.js" */
 
 /** Dispatched on the window after an action has changed the cluster. */
 export const CHANGE_EVENT = 'surety-change';
@@ -20,6 +20,9 @@ const OPEN_FINDINGS = {
   ...FINDINGS,
   'Unknown: release the lane without an answer': { outcome: 'failed', reason: 'outcome_unknown' },
 };
+
+/** The reasons for which a retry rebuilds the state. */
+const REBUILD_REASONS = ['higher_state_version', 'unfinished_rebuild', 'state_rebuilt'];
 
 /** @param {Obligation} obligation */
 export function createObligationActions(obligation) {
@@ -71,28 +74,28 @@ export function closeDialog() {
 /**
  * @param {string} stream
  * @param {string} processor
- * @param {number} offset
+ * @param {Failure} failure
  */
-export function createParkedActions(stream, processor, offset) {
+export function createParkedActions(stream, processor, { event_offset, failure_id, reason }) {
   const path = ['streams', stream, 'processors', processor];
-  const options = { body: { event_offset: offset } };
-  const index = String(offset);
-  return createElement(
-    'div',
-    'row',
-    createAction(
-      'Retry',
-      createSentence`${processor} runs the event at offset ${index} of ${stream} again.`,
-      [...path, 'retry'],
-      options,
-    ),
-    createAction(
-      'Skip',
-      createSentence`${processor} never processes the event at offset ${index} of ${stream}.`,
-      [...path, 'skip'],
-      options,
-    ),
-  );
+  const options = { body: { event_offset, failure_id } };
+  const index = String(event_offset);
+  const retry = [...path, 'retry'];
+  const skip = [...path, 'skip'];
+  const actions = [];
+  if (REBUILD_REASONS.includes(reason)) {
+    const detail = createSentence`${processor} discards its state in ${stream}, and rebuilds it from the events.`;
+    actions.push(createAction('Rebuild', detail, retry, options));
+  } else if (reason !== 'lower_state_version') {
+    const retried = createSentence`${processor} runs the event at offset ${index} of ${stream} again.`;
+    const skipped = createSentence`${processor} never processes the event at offset ${index} of ${stream}.`;
+    actions.push(createAction('Retry', retried, retry, options), createAction('Skip', skipped, skip, options));
+  }
+  if (reason === 'state_rebuilt') {
+    const detail = createSentence`${processor} continues the rebuilt state in ${stream}. No event is skipped.`;
+    actions.push(createAction('Keep state', detail, skip, options));
+  }
+  return createElement('div', 'row', ...actions);
 }
 
 /** @param {Provider} provider */

@@ -204,13 +204,13 @@ function createObligationCells(obligation) {
 async function renderFailurePage(pageToken) {
   const path = createPath(['failures'], { limit: PAGE_SIZE, page_token: pageToken });
   const page = /** @type {FailurePage} */ (await getExactJson(path));
-  const rows = page.failures.map(({ stream, processor, event_offset, parked, error }) => [
-    createLink(createName(stream), 'stream', { name: stream, offset: String(event_offset) }),
+  const rows = page.failures.map(({ stream, processor, ...failure }) => [
+    createLink(createName(stream), 'stream', { name: stream, offset: String(failure.event_offset) }),
     processor,
-    String(event_offset),
-    parked ? createBadge('parked', 'bad') : createBadge('retrying', 'warning'),
-    createElement('pre', '', error),
-    parked ? createParkedActions(stream, processor, event_offset) : null,
+    String(failure.event_offset),
+    failure.parked ? createBadge('parked', 'bad') : createBadge('retrying', 'warning'),
+    createElement('pre', '', failure.error),
+    failure.parked ? createParkedActions(stream, processor, failure) : null,
   ]);
   return createPagedTable(
     ['Stream', 'Processor', 'Offset', 'State', 'Error', ''],

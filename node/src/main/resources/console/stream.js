@@ -71,7 +71,7 @@ function createProcessorPanel(name, stream) {
         }),
         createElement('pre', '', failure.error),
       ),
-    failure?.parked ? createParkedActions(name, id, failure.event_offset) : null,
+    failure?.parked ? createParkedActions(name, id, failure) : null,
   ]);
   return createPanel(
     'Processors',

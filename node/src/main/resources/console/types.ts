@@ -126,6 +126,8 @@ export interface ObligationPage {
 }
 
 export interface Failure {
+  failure_id: string;
+  reason: string;
   event_offset: number;
   parked: boolean;
   error: string;

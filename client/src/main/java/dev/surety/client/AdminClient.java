@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -53,6 +54,8 @@ public final class AdminClient {
     CANCEL,
     RETRY,
     SKIP,
+    /** Gives the running build the timers of other builds at which it is parked. */
+    DELIVER_TIMERS,
     RERUN
   }
 
@@ -143,11 +146,14 @@ public final class AdminClient {
         selection
             .addQuery(
                 Request.create(
-                    "POST", "processors", processorId, action.name().toLowerCase(Locale.ROOT)))
+                    "POST",
+                    "processors",
+                    processorId,
+                    action.name().toLowerCase(Locale.ROOT).replace('_', '-')))
             .withQuery("dry_run", dryRun)
             .withQuery("limit", Pages.LISTING_PAGE_SIZE)
             .withJson(Map.of("comment", comment));
-    if (action == BulkAction.SKIP && !dryRun) {
+    if ((action == BulkAction.SKIP || action == BulkAction.DELIVER_TIMERS) && !dryRun) {
       request = request.withoutRepeat(); // A repeat could skip a stream's next event too.
     }
     long itemCount = 0;
@@ -176,11 +182,29 @@ public final class AdminClient {
   }
 
   public JsonNode retryEvent(String stream, String processorId, long offset, String comment) {
-    return releaseEvent(stream, processorId, "retry", offset, comment);
+    return retryEvent(stream, processorId, offset, null, comment);
+  }
+
+  /**
+   * Is refused unless the stream is parked for {@code failureId}. A decision about a rebuild needs
+   * it.
+   */
+  public JsonNode retryEvent(
+      String stream, String processorId, long offset, @Nullable String failureId, String comment) {
+    return releaseEvent(stream, processorId, "retry", offset, failureId, comment);
   }
 
   public JsonNode skipEvent(String stream, String processorId, long offset, String comment) {
-    return releaseEvent(stream, processorId, "skip", offset, comment);
+    return skipEvent(stream, processorId, offset, null, comment);
+  }
+
+  /**
+   * Is refused unless the stream is parked for {@code failureId}. A decision about a rebuild needs
+   * it.
+   */
+  public JsonNode skipEvent(
+      String stream, String processorId, long offset, @Nullable String failureId, String comment) {
+    return releaseEvent(stream, processorId, "skip", offset, failureId, comment);
   }
 
   /** If a partition is unavailable, its obligations are not counted and "complete" is false. */
@@ -340,10 +364,19 @@ public final class AdminClient {
   }
 
   private JsonNode releaseEvent(
-      String stream, String processorId, String action, long offset, String comment) {
+      String stream,
+      String processorId,
+      String action,
+      long offset,
+      @Nullable String failureId,
+      String comment) {
+    Map<String, Object> body = new HashMap<>(Map.of("event_offset", offset, "comment", comment));
+    if (failureId != null) {
+      body.put("failure_id", failureId);
+    }
     return transport.fetchJson(
         Request.create("POST", "streams", stream, "processors", processorId, action)
-            .withJson(Map.of("event_offset", offset, "comment", comment))
+            .withJson(body)
             .withoutRepeat());
   }
 

@@ -20,6 +20,16 @@ public final class Selection {
     return withParameter("version", version);
   }
 
+  /** Selects the streams that are parked for {@code reason}, such as {@code state_rebuilt}. */
+  public Selection withFailureReason(@Nullable String reason) {
+    return withParameter("reason", reason);
+  }
+
+  /** Selects parked timers by their exact name, or by a prefix that ends in {@code *}. */
+  public Selection withTimerName(@Nullable String pattern) {
+    return withParameter("timer_name", pattern);
+  }
+
   public Selection withProvider(@Nullable String provider) {
     return withParameter("provider", provider);
   }

@@ -376,7 +376,11 @@ class DeployTest {
         .contains("preceded the processor's registration");
     assertThat(checkpoint.getFailure().getEventOffset()).isEqualTo(offset);
 
-    var event = ParkedEvent.newBuilder().setProcessorId("latest").setEventOffset(offset);
+    var event =
+        ParkedEvent.newBuilder()
+            .setProcessorId("latest")
+            .setEventOffset(offset)
+            .setFailureId(checkpoint.getFailure().getFailureId());
     OperatorRequest.Builder request = OperatorRequest.newBuilder();
     fixture.operate(
         stream, precedesRegistration ? request.setSkip(event) : request.setRetry(event));

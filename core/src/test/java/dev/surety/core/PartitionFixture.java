@@ -47,6 +47,7 @@ import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.Sender;
 import dev.surety.protocol.StartPosition;
+import dev.surety.protocol.StateChange;
 import dev.surety.protocol.StateEntry;
 import dev.surety.protocol.TimerChange;
 import dev.surety.protocol.WaitReason;
@@ -134,6 +135,10 @@ final class PartitionFixture
   boolean timeConfirmed = true;
   boolean permitsAvailable = true;
   boolean workerResponds = true;
+
+  /** Whether {@link #restart} connects the fixture as a worker. */
+  boolean connectsWorker = true;
+
   boolean readsEmptyState;
   boolean workerSupportsRerun = true;
   int entryCount;
@@ -191,7 +196,11 @@ final class PartitionFixture
   }
 
   static ProcessorDefinition createProcessor(String id, StartPosition start) {
-    return ProcessorDefinition.newBuilder().setId(id).setStartPosition(start).build();
+    return ProcessorDefinition.newBuilder()
+        .setId(id)
+        .setStartPosition(start)
+        .setOnStateVersionChange(StateChange.STATE_CHANGE_REBUILD)
+        .build();
   }
 
   static ObligationRequest.Builder createObligation(String target) {
@@ -225,7 +234,9 @@ final class PartitionFixture
             this);
     partition = new Partition(0, new CorruptibleStore(), ports, settings);
     partition.offerConfiguration(configuration);
-    partition.addWorker(this);
+    if (connectsWorker) {
+      partition.addWorker(this);
+    }
     partition.startLeading(term, this);
     runUntilIdle();
   }

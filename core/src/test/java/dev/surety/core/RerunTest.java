@@ -17,6 +17,7 @@ import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.Event;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.FailureReason;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.OperatorRequest;
@@ -221,10 +222,13 @@ class RerunTest extends OperatorTestBase {
         };
     appendEvents("invoice1");
     runWorker();
-    deployVersion(1, "invoice");
+    fixture.configure(
+        next ->
+            next.setProcessors(
+                0, next.getProcessors(0).toBuilder().setVersion(1).addTimerNames("charge")));
     code = OperatorTestBase::recordCharge;
 
-    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("fulfilled", "newer_timer");
+    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("fulfilled", "undeclared_timer");
     runWorker();
 
     assertThat(listCalledTargets()).containsExactly("invoice1");
@@ -251,6 +255,7 @@ class RerunTest extends OperatorTestBase {
     appendWithoutOutput("usage2");
     appendWithoutOutput("usage3");
     assertThat(deliveredIds).isEmpty();
+    selector.setFailureReason(FailureReason.FAILURE_REASON_STATE_REBUILT);
     runAction(BulkAction.BULK_ACTION_RETRY);
     runWorker();
 
@@ -657,7 +662,7 @@ class RerunTest extends OperatorTestBase {
   }
 
   @Test
-  void rolledBackCodeHasToExpectATimerThatWasPendingAtTheUpgrade() {
+  void rolledBackCodeIsParkedAtATimerThatWasPendingAtTheUpgrade() {
     startAtFirstFeatureVersion();
     deployVersion(2, "invoice");
     code =
@@ -673,10 +678,8 @@ class RerunTest extends OperatorTestBase {
 
     fixture.advanceTime(Duration.ofMinutes(1));
 
-    var timer = fixture.deliveries.getFirst().getEvents(0);
-    assertThat(timer.hasNewerTimer()).isTrue();
-    assertThat(timer.getNewerTimer().hasSource()).isFalse();
-    assertThat(timer.getNewerTimer().getOriginUnknown()).isTrue();
+    assertThat(fixture.deliveries).isEmpty();
+    assertThat(getFailure().getError()).contains("Another build has set the timer \"reminder\"");
   }
 
   @Test

@@ -19,7 +19,36 @@ public final class Declarations {
   /** Whether neither definition can replace the other as the registered one. */
   public static boolean areConflicting(ProcessorDefinition first, ProcessorDefinition second) {
     return first.getStartPosition() != second.getStartPosition()
-        || (first.getVersion() == second.getVersion() && !areCompatible(first, second));
+        || (first.getVersion() == second.getVersion()
+            && !(areCompatible(first, second) && haveSameOptionalFields(first, second)));
+  }
+
+  /** Returns {@code registered} with each optional declaration that only {@code offered} has. */
+  public static ProcessorDefinition addOptionalFields(
+      ProcessorDefinition registered, ProcessorDefinition offered) {
+    ProcessorDefinition.Builder result = registered.toBuilder();
+    if (registered.getTimerNamesCount() == 0) {
+      result.addAllTimerNames(offered.getTimerNamesList());
+    }
+    if (registered.getOnStateVersionChange() == StateChange.STATE_CHANGE_UNDECLARED) {
+      result.setOnStateVersionChangeValue(offered.getOnStateVersionChangeValue());
+    }
+    return result.build();
+  }
+
+  /** Whether the processor's state may be discarded and rebuilt from its events. */
+  public static boolean allowsRebuild(ProcessorDefinition processor) {
+    return processor.getOnStateVersionChange() == StateChange.STATE_CHANGE_REBUILD;
+  }
+
+  /** A field that either definition omits is no difference. */
+  private static boolean haveSameOptionalFields(
+      ProcessorDefinition first, ProcessorDefinition second) {
+    ProcessorDefinition fullFirst = addOptionalFields(first, second);
+    ProcessorDefinition fullSecond = addOptionalFields(second, first);
+    return fullFirst.getOnStateVersionChange() == fullSecond.getOnStateVersionChange()
+        && Set.copyOf(fullFirst.getTimerNamesList())
+            .equals(Set.copyOf(fullSecond.getTimerNamesList()));
   }
 
   /** Whether a pattern of {@code timer_names} matches {@code name}. */

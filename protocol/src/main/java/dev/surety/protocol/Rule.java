@@ -22,6 +22,12 @@ public enum Rule {
 
   /** The metadata lists builds in the order of their first connection. */
   BUILD_ORDER(2),
+  /** Timers, failures and checkpoints name builds by id, and no build is newer than another. */
+  BUILD_IDS(3),
+  /** Code declares whether a state is migrated or rebuilt, which each stream decides by itself. */
+  DECLARED_STATE_CHANGES(3),
+  /** A failure has an id and a reason, and a decision about a rebuild must name the id. */
+  FAILURE_IDS(3),
   /** A record of undeclared events says how many were imported. */
   IMPORTED_EVENT_COUNTS(2),
   /** An operator can bound the start offset that unversioned entries did not store. */

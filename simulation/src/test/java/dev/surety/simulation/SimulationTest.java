@@ -31,7 +31,17 @@ class SimulationTest {
             "restore/receipt",
             "deploy/rollback",
             "deploy/rebuild",
-            "deploy/older_build",
+            "deploy/migration",
+            "deploy/restarted_rebuild",
+            "deploy/reproduced_state",
+            "deploy/higher_state_version",
+            "deploy/unfinished_rebuild",
+            "deploy/foreign_timer",
+            "deploy/released_timer",
+            "deploy/omitted_timer",
+            "deploy/kept_field",
+            "deploy/dropped_field",
+            "upgrade",
             "deploy/skip_rebuild",
             "deploy/inherited_event",
             "deploy/skip_undeclared",
@@ -63,17 +73,15 @@ class SimulationTest {
     assertThat(SimulatedCluster.runSeed(50022).counts()).isNotEmpty();
   }
 
-  /** A park overtook a skip, and a version was registered again with another state version. */
+  /** These seeds have reversed two builds or parked a stream without a cause. */
   @ParameterizedTest
-  @ValueSource(longs = {10962, 11982})
-  void parksExactlyTheStreamsWhoseStateOlderCodeHasRebuilt(long seed) {
+  @ValueSource(
+      longs = {
+        510, 10962, 11982, 25476, 34902, 53637, 55032, 55329, 62637, 64647, 67284, 67410, 70263,
+        76065, 77901, 84066, 94875
+      })
+  void needsNoOrderOfBuilds(long seed) {
     assertThat(SimulatedCluster.runSeed(seed).counts()).isNotEmpty();
-  }
-
-  /** A missed build's record arrived after a later build's worker, and before that one's record. */
-  @Test
-  void ordersBuildsAsTheyWereDeployed() {
-    assertThat(SimulatedCluster.runSeed(510).counts()).isNotEmpty();
   }
 
   @Test

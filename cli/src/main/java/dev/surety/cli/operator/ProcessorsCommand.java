@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.cli.operator.Converters.TextConverter;
 import dev.surety.cli.operator.Output.Column;
 import dev.surety.client.AdminClient;
+import dev.surety.client.Selection;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +35,33 @@ public final class ProcessorsCommand {
     private long offset;
 
     @Option(
+        names = "--failure-id",
+        paramLabel = "ID",
+        description = "As `processors failures` shows it. A decision about a rebuild needs it.")
+    private @Nullable String failureId;
+
+    @Option(
         names = "--comment",
         defaultValue = "",
         converter = TextConverter.class,
         description = "Recorded in the stream with the token's name.")
     private String comment;
+  }
+
+  /** Selects parked streams. */
+  static final class FailureFilter {
+    @Option(names = "--processor-version", paramLabel = "VERSION")
+    private @Nullable Integer version;
+
+    @Option(
+        names = "--reason",
+        paramLabel = "REASON",
+        description = "As `processors failures` shows it. A decision about a rebuild needs it.")
+    private @Nullable String reason;
+
+    Selection narrowSelection(BulkOptions options) {
+      return options.selection.toSelection().withVersion(version).withFailureReason(reason);
+    }
   }
 
   @Command(name = "list", description = "List the registered processors.")
@@ -89,6 +112,8 @@ public final class ProcessorsCommand {
                     createColumn("OFFSET", "event_offset"),
                     createColumn("PARKED", "parked"),
                     createColumn("FAILURES", "failure_count"),
+                    createColumn("REASON", "reason"),
+                    createColumn("FAILURE ID", "failure_id"),
                     new Column<>("ERROR", ProcessorsCommand::getFirstErrorLine)),
                 "No failures"));
   }
@@ -102,7 +127,12 @@ public final class ProcessorsCommand {
                 output,
                 client
                     .getAdmin()
-                    .retryEvent(host.stream, host.processorId, event.offset, event.comment)));
+                    .retryEvent(
+                        host.stream,
+                        host.processorId,
+                        event.offset,
+                        event.failureId,
+                        event.comment)));
   }
 
   @Command(
@@ -117,7 +147,12 @@ public final class ProcessorsCommand {
                 output,
                 client
                     .getAdmin()
-                    .skipEvent(host.stream, host.processorId, event.offset, event.comment)));
+                    .skipEvent(
+                        host.stream,
+                        host.processorId,
+                        event.offset,
+                        event.failureId,
+                        event.comment)));
   }
 
   @Command(name = "pause", description = "Hold back a processor's events in every stream.")
@@ -161,21 +196,33 @@ public final class ProcessorsCommand {
   }
 
   @Command(name = "retry-parked", description = "Retry a processor's parked events.")
-  void retryParkedEvents(
-      @Mixin BulkOptions options,
-      @Option(names = "--processor-version", paramLabel = "VERSION") @Nullable Integer version)
+  void retryParkedEvents(@Mixin BulkOptions options, @Mixin FailureFilter filter)
       throws IOException {
-    options.runAction(
-        AdminClient.BulkAction.RETRY, options.selection.toSelection().withVersion(version));
+    options.runAction(AdminClient.BulkAction.RETRY, filter.narrowSelection(options));
   }
 
   @Command(name = "skip-parked", description = "Skip a processor's parked events.")
-  void skipParkedEvents(
+  void skipParkedEvents(@Mixin BulkOptions options, @Mixin FailureFilter filter)
+      throws IOException {
+    options.runAction(AdminClient.BulkAction.SKIP, filter.narrowSelection(options));
+  }
+
+  @Command(
+      name = "deliver-timers",
+      description = "Give the running build the parked timers that other builds have set.")
+  void deliverTimers(
       @Mixin BulkOptions options,
-      @Option(names = "--processor-version", paramLabel = "VERSION") @Nullable Integer version)
+      @Option(names = "--processor-version", paramLabel = "VERSION") @Nullable Integer version,
+      @Option(
+              names = "--timer-name",
+              paramLabel = "NAME",
+              converter = TextConverter.class,
+              description = "An exact name, or a prefix that ends in *.")
+          @Nullable String timerName)
       throws IOException {
     options.runAction(
-        AdminClient.BulkAction.SKIP, options.selection.toSelection().withVersion(version));
+        AdminClient.BulkAction.DELIVER_TIMERS,
+        options.selection.toSelection().withVersion(version).withTimerName(timerName));
   }
 
   @Command(name = "rerun", description = "Run events that had no effect again. Requires --since.")

@@ -1,7 +1,8 @@
 package dev.surety.core.apply;
 
 import dev.surety.core.obligation.BarrierApplier;
-import dev.surety.core.processor.Builds;
+import dev.surety.core.processor.UpgradeBuilds;
+import dev.surety.core.replay.Builds;
 import dev.surety.core.restore.ForgottenVersions;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.DeploymentRules;
@@ -13,6 +14,7 @@ import dev.surety.core.state.StreamWriter;
 import dev.surety.protocol.AdvanceBackfill;
 import dev.surety.protocol.Backfill;
 import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.Declarations;
 import dev.surety.protocol.Deployments;
 import dev.surety.protocol.PartitionHeader;
 import dev.surety.protocol.ProcessorDefinition;
@@ -41,7 +43,12 @@ public final class ConfigurationApplier {
             old.getProcessorsList(),
             configuration.getProcessorsList(),
             configuration.getRolledBackProcessorsList(),
-            state.isApplying(Rule.ROLLED_BACK_TYPES));
+            state.isApplying(Rule.ROLLED_BACK_TYPES),
+            state.isApplying(Rule.DECLARED_STATE_CHANGES));
+    if (!state.hasCommitted(Rule.BUILD_IDS)
+        && Rule.BUILD_IDS.holdsAt(configuration.getFeatureVersion())) {
+      deployments = UpgradeBuilds.awaitBuilds(deployments, old.getProcessorsCount());
+    }
     PartitionHeader.Builder header = editHeader(state, deployments).setConfiguration(configuration);
     if (needsBackfill(state, configuration.getProcessorsList(), deployments)
         || configuration.getRemovedProcessorIdsCount() > old.getRemovedProcessorIdsCount()) {
@@ -66,7 +73,9 @@ public final class ConfigurationApplier {
       ProviderVersions.storeVersion(state, provider, offered.getVersion());
     }
     state.setHeader(header.build());
-    Builds.addRecordedBuilds(state, old.getBuildsList(), offered.getBuildsList());
+    if (!state.isApplying(Rule.BUILD_IDS)) {
+      Builds.addRecordedBuilds(state, old.getBuildsList(), offered.getBuildsList());
+    }
     return CommandResult.APPLIED;
   }
 
@@ -142,13 +151,23 @@ public final class ConfigurationApplier {
     for (int index = 0; index < processors.size(); index++) {
       ProcessorDefinition processor = processors.get(index);
       if (index < oldProcessors.size()
-          ? processor.getStateVersion() > oldProcessors.get(index).getStateVersion()
+          ? changesDueRebuilds(state, oldProcessors.get(index), processor)
           : HeadUpdater.startsAtEarliest(processor)) {
         return true;
       }
     }
     return !state.isApplyingUnversionedEntry()
         && DeploymentRules.affectsIdleStreams(state.getDeployments(), deployments);
+  }
+
+  /** The pass also removes the streams from the index whose rebuild is no longer due. */
+  private static boolean changesDueRebuilds(
+      PartitionState state, ProcessorDefinition old, ProcessorDefinition next) {
+    if (!state.isApplying(Rule.DECLARED_STATE_CHANGES)) {
+      return next.getStateVersion() > old.getStateVersion();
+    }
+    return Declarations.allowsRebuild(old) != Declarations.allowsRebuild(next)
+        || (Declarations.allowsRebuild(next) && next.getStateVersion() != old.getStateVersion());
   }
 
   private static PartitionHeader.Builder editHeader(PartitionState state, Deployments deployments) {

@@ -7,7 +7,8 @@ import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.obligation.ObligationWriter;
 import dev.surety.core.obligation.OutcomeResolutions;
 import dev.surety.core.port.ProviderGateway;
-import dev.surety.core.processor.RegistrationBounds;
+import dev.surety.core.processor.FailureDecisions;
+import dev.surety.core.replay.UnnamedFailures;
 import dev.surety.core.rerun.RerunApplier;
 import dev.surety.core.rerun.RerunRules;
 import dev.surety.core.restore.ForgottenRecords;
@@ -15,7 +16,6 @@ import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.DerivedIds;
 import dev.surety.core.state.ProviderVersions;
 import dev.surety.core.state.StreamWriter;
-import dev.surety.core.stream.EmitChains;
 import dev.surety.protocol.Attempt;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Checkpoint;
@@ -262,37 +262,16 @@ final class OperatorApplier {
       return rejectAsConflict(
           "Processor \"%s\" is not parked at offset %d".formatted(event.getProcessorId(), offset));
     }
-    Checkpoint.Builder result = checkpoint.toBuilder().clearFailure();
-    String action = skip ? "skip" : "retry";
-    if (checkpoint.getFailure().getAwaitsRebuildDecision()) {
-      action += "_rebuild";
-      if (skip) {
-        result.clearRebuildAtVersion().clearRebuildAtBuildNumber();
-      } else {
-        result.setRebuildRequired(true);
+    String action;
+    if (stream.state.isApplying(Rule.FAILURE_IDS)) {
+      String refusal = FailureDecisions.findRefusal(stream.state, checkpoint, event, skip);
+      if (refusal != null) {
+        return rejectAsConflict(refusal);
       }
-    } else if (checkpoint
-        .getFailure()
-        .getError()
-        .equals(RegistrationBounds.UNDECIDED_EVENT_ERROR)) {
-      if (skip) {
-        result.setMinStartOffset(offset + 1);
-      } else {
-        result.setMaxStartOffset(offset);
-      }
-    } else if (skip) {
-      result.addSkippedOffsets(offset);
-      if (checkpoint.hasRerunVersion() && stream.state.isApplying(Rule.RERUN_TRACKING)) {
-        // The cursor stays, because only a commit ends a phase of the rerun.
-        RerunApplier.unmarkEvent(stream, event.getProcessorId(), offset);
-      } else if (checkpoint.getCursor() >= Math.min(offset, checkpoint.getHandoverEndOffset())) {
-        // Otherwise, the records before the failed event can be of types that a deploy has added.
-        result.setCursor(offset + 1);
-      }
+      action = FailureDecisions.applyDecision(stream, checkpoint, event, skip);
     } else {
-      new EmitChains(stream).resetCount(offset);
+      action = UnnamedFailures.applyDecision(stream, checkpoint, event, skip);
     }
-    stream.setCheckpoint(result);
     appendAction(
         createAction(action).setProcessorId(event.getProcessorId()).setEventOffset(offset));
     return CommandResult.APPLIED;

@@ -6,10 +6,13 @@ import dev.surety.core.obligation.BarrierApplier;
 import dev.surety.core.obligation.CleanupApplier;
 import dev.surety.core.obligation.EffectApplier;
 import dev.surety.core.port.TimeRange;
-import dev.surety.core.processor.Builds;
 import dev.surety.core.processor.CheckpointApplier;
+import dev.surety.core.processor.FailureApplier;
+import dev.surety.core.processor.ResetApplier;
 import dev.surety.core.processor.StateChunks;
 import dev.surety.core.processor.TimerApplier;
+import dev.surety.core.processor.UpgradeBuilds;
+import dev.surety.core.replay.Builds;
 import dev.surety.core.rerun.RerunApplier;
 import dev.surety.core.restore.CredentialHistory;
 import dev.surety.core.state.CommandResult;
@@ -175,8 +178,8 @@ public final class StateMachine {
         switch (command.getCommandCase()) {
           case APPEND -> appends.applyAppend(stream, command.getAppend());
           case COMMIT -> CheckpointApplier.applyCommit(stream, command.getCommit());
-          case RECORD_FAILURE -> CheckpointApplier.applyFailure(stream, command.getRecordFailure());
-          case RESET_STATE -> CheckpointApplier.applyReset(stream, command.getResetState());
+          case RECORD_FAILURE -> FailureApplier.applyFailure(stream, command.getRecordFailure());
+          case RESET_STATE -> ResetApplier.applyReset(stream, command.getResetState());
           case MERGE_STATE -> StateChunks.applyMerge(stream, command.getMergeState());
           case START_ATTEMPT -> EffectApplier.applyStartAttempt(stream, command.getStartAttempt());
           case RESERVE_SEND -> BarrierApplier.applyReserve(stream, command.getReserveSend());
@@ -194,6 +197,8 @@ public final class StateMachine {
               ConfigurationApplier.applyConfiguration(state, command.getConfigure(), nowMs);
           case SET_RUNNING_PROCESSORS ->
               ConfigurationApplier.applyRunningProcessors(state, command.getSetRunningProcessors());
+          case RECORD_UPGRADE_BUILDS ->
+              UpgradeBuilds.applyBuilds(state, command.getRecordUpgradeBuilds());
           case RECORD_BUILDS -> Builds.applyBuilds(state, command.getRecordBuilds());
           case RECORD_CREDENTIALS ->
               CredentialHistory.applyCredentials(state, command.getRecordCredentials());

@@ -1,27 +1,25 @@
 package dev.surety.core.dispatch;
 
+import dev.surety.core.processor.Build;
 import dev.surety.core.processor.RegistrationBounds;
-import dev.surety.core.processor.StateWriters;
-import dev.surety.core.processor.TimerOrigins;
+import dev.surety.core.processor.TimerOwnership;
 import dev.surety.core.record.EventFilter;
 import dev.surety.core.record.RecordEvents;
-import dev.surety.core.rerun.IndirectOutputs;
 import dev.surety.core.rerun.ReplacedOutcomes;
 import dev.surety.core.rerun.RerunSelection;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Checkpoint;
-import dev.surety.protocol.CodeRevision;
 import dev.surety.protocol.Commit;
 import dev.surety.protocol.DeliveredEvent;
 import dev.surety.protocol.Delivery;
-import dev.surety.protocol.NewerTimer;
+import dev.surety.protocol.FailureReason;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.StreamRecord;
-import dev.surety.protocol.TimerFired;
 import dev.surety.protocol.UndeclaredEvents;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the next events of a host. The bounds keep a long backlog from starving other streams. */
 final class DeliveryReader {
@@ -33,8 +31,10 @@ final class DeliveryReader {
 
   /**
    * @param endOffset the offset after the last record that was read
+   * @param blocker why the build cannot get the record at {@code endOffset}, or null
    */
-  record Range(long endOffset, List<UndeclaredEvent> undeclaredEvents) {
+  record Range(
+      long endOffset, List<UndeclaredEvent> undeclaredEvents, @Nullable FailureReason blocker) {
     /** Returns a commit that moves the cursor to {@code newCursor}, which is in this range. */
     Commit.Builder createCommit(long newCursor) {
       Commit.Builder commit = Commit.newBuilder().setNewCursor(newCursor);
@@ -81,21 +81,18 @@ final class DeliveryReader {
   }
 
   /**
-   * Adds the next events to {@code delivery}. The range is empty only if the stream has to wait at
-   * its cursor for a rolled-back version, or for a decision on its {@link RegistrationBounds}.
+   * Adds the next events to {@code delivery}. The range is empty only if it has a blocker. A
+   * rebuild omits the timers that the build excludes, like the types that it does not declare.
    */
   static Range readEvents(
       PartitionState state,
       StreamKeys keys,
       Checkpoint checkpoint,
-      CodeRevision revision,
+      Build build,
       int maxEventCount,
       Delivery.Builder delivery) {
     ProcessorDefinition processor = state.getProcessor(checkpoint.getProcessorId());
-    var rerun = new RerunSelection(state, keys, checkpoint, revision.version());
-    if (StateWriters.hasNewerWriter(state, checkpoint, revision)) {
-      delivery.setRolledBack(true).setBuildNumber(revision.buildNumber());
-    }
+    var rerun = new RerunSelection(state, keys, checkpoint, build.getVersion());
     long offset = checkpoint.getCursor();
     long maxStartOffset = RegistrationBounds.getUpperBound(state, keys, checkpoint);
     long endOffset =
@@ -111,28 +108,29 @@ final class DeliveryReader {
         readBytes += record.getSerializedSize();
         if (EventFilter.matches(processor, record)) {
           if (rerun.dependsOnCommit(record)) {
-            return new Range(offset, undeclaredEvents);
+            return new Range(offset, undeclaredEvents, null);
           }
           if (offset >= checkpoint.getMinStartOffset() && !rerun.isOmitted(offset, record)) {
             if (offset < maxStartOffset) {
-              return new Range(offset, undeclaredEvents);
+              return new Range(
+                  offset, undeclaredEvents, FailureReason.FAILURE_REASON_REGISTRATION_UNKNOWN);
             }
-            DeliveredEvent.Builder event =
-                createEvent(state, keys, offset, record).setRerun(rerun.requiresOutput(offset));
-            if (TimerOrigins.isNewerTimer(state, record, revision)) {
-              event.setNewerTimer(
-                  describeTimer(state, keys, processor, record.getTimerFired())
-                      .setReplayed(!rerun.isFirstRun(offset)));
-              readBytes += event.getNewerTimer().getSerializedSize();
-            }
-            delivery.addEvents(event);
-            if (event.hasNewerTimer() && readBytes >= MAX_READ_BYTES) {
-              return new Range(offset + 1, undeclaredEvents);
+            if (!record.hasTimerFired()
+                || TimerOwnership.acceptsTimer(
+                    state, checkpoint, build, offset, record.getTimerFired())) {
+              delivery.addEvents(
+                  createEvent(state, keys, offset, record).setRerun(rerun.requiresOutput(offset)));
+            } else if (rerun.isFirstRun(offset)
+                || !TimerOwnership.excludesTimer(
+                    build.definition(), record.getTimerFired().getName())) {
+              return new Range(
+                  offset, undeclaredEvents, FailureReason.FAILURE_REASON_UNDECLARED_TIMER);
             }
           }
         } else if (rerun.isFirstRun(offset)) {
           if (requiresRolledBackVersion(state, checkpoint, offset, record)) {
-            return new Range(offset, undeclaredEvents);
+            return new Range(
+                offset, undeclaredEvents, FailureReason.FAILURE_REASON_UNDECLARED_TYPE);
           }
           if (isUndeclaredSinceDeploy(state, checkpoint, offset, record)) {
             undeclaredEvents.add(new UndeclaredEvent(offset, record.getImported()));
@@ -141,7 +139,7 @@ final class DeliveryReader {
         offset++;
       }
     }
-    return new Range(offset, undeclaredEvents);
+    return new Range(offset, undeclaredEvents, null);
   }
 
   private static DeliveredEvent.Builder createEvent(
@@ -151,33 +149,6 @@ final class DeliveryReader {
         .setTimeMs(RecordEvents.getTimeMs(record))
         .setImported(record.getImported() || ReplacedOutcomes.isReplaced(state, keys, record))
         .setEvent(RecordEvents.toEvent(keys.getStream(), offset, record));
-  }
-
-  private static NewerTimer.Builder describeTimer(
-      PartitionState state, StreamKeys keys, ProcessorDefinition processor, TimerFired fired) {
-    if (!fired.hasOrigin()) {
-      return NewerTimer.newBuilder().setOriginUnknown(true);
-    }
-    long sourceOffset = fired.getOrigin().getSourceOffset();
-    StreamRecord source = state.getRecord(keys, sourceOffset);
-    NewerTimer.Builder timer =
-        NewerTimer.newBuilder()
-            .setSourceState(fired.getOrigin().getSourceState())
-            .setTimerCount(
-                IndirectOutputs.getTimerCount(state, keys, processor.getId(), sourceOffset));
-    if (EventFilter.matches(processor, source)) {
-      timer.setSource(createEvent(state, keys, sourceOffset, source));
-    }
-    return timer;
-  }
-
-  /** Whether a failure's cause can persist: a rerun, or a version that declares the event. */
-  static boolean canFailureRecur(PartitionState state, StreamKeys keys, Checkpoint checkpoint) {
-    long offset = checkpoint.getFailure().getEventOffset();
-    StreamRecord record = state.getRecord(keys, offset);
-    return checkpoint.hasRerunVersion()
-        || EventFilter.matches(state.getProcessor(checkpoint.getProcessorId()), record)
-        || requiresRolledBackVersion(state, checkpoint, offset, record);
   }
 
   /** A rollback may be a crash of the newer workers, so it must not use up their event's turn. */

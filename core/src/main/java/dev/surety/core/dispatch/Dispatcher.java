@@ -3,9 +3,7 @@ package dev.surety.core.dispatch;
 import dev.surety.core.leader.IndexScanner;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.WorkerLink;
-import dev.surety.core.processor.Builds;
-import dev.surety.core.processor.RegistrationBounds;
-import dev.surety.core.processor.StateWriters;
+import dev.surety.core.processor.Build;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
@@ -13,18 +11,15 @@ import dev.surety.core.state.Table;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.CheckpointCondition;
 import dev.surety.protocol.ClusterConfiguration;
-import dev.surety.protocol.CodeRevision;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.Commit;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.DeliveryStarted;
-import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.EventOutput;
-import dev.surety.protocol.InputValidator;
+import dev.surety.protocol.FailureReason;
 import dev.surety.protocol.Isolation;
-import dev.surety.protocol.Limits;
 import dev.surety.protocol.OffsetValue;
 import dev.surety.protocol.PartitionStatistics;
 import dev.surety.protocol.ProcessorDefinition;
@@ -37,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -73,18 +69,6 @@ public final class Dispatcher {
   /** A declined delivery waits 1 ms longer for each time it has this size. */
   private static final int DECLINED_BYTES_PER_MS = 10 << 10;
 
-  private static final String ROLLED_BACK_ERROR =
-      "Only a higher version, which has no worker, declares the type of this event. Start that"
-          + " version, skip the event, or deploy the running code under a still higher version";
-
-  private static final String REBUILT_STATE_ERROR =
-      "Rolled-back code has rebuilt the state that newer code had written. Retry to rebuild it with"
-          + " the running code, which can mark an effect as done without causing it. Or skip the"
-          + " rebuild to keep the state, which can repeat an effect. The event runs in both cases";
-
-  private static final String NO_RERUN_SUPPORT_ERROR =
-      "A rerun is in progress, which no connected worker supports. Upgrade the workers";
-
   private final LeaderContext context;
   private final PartitionState state;
   private final BiConsumer<String, List<EventOutput>> onCommitSubmitted;
@@ -94,6 +78,7 @@ public final class Dispatcher {
   private final Map<String, ProcessorQueue> queues = new LinkedHashMap<>();
   private final Map<Long, PendingDelivery> deliveries = new LinkedHashMap<>();
 
+  private final HostCommands commands;
   private final RunningProcessorReporter reporter;
   private final StateLoadPermits loadPermits;
   private final StateMerger merger;
@@ -123,6 +108,7 @@ public final class Dispatcher {
     this.state = context.state();
     this.onCommitSubmitted = onCommitSubmitted;
     nextEpoch = context.ports().random().nextLong(1, 1L << 62);
+    commands = new HostCommands(state);
     loadPermits = new StateLoadPermits(context);
     merger = new StateMerger(context);
     readyBudget = new HostBudget(context, MAX_READY_BYTES);
@@ -251,10 +237,10 @@ public final class Dispatcher {
     }
     selectionConfiguration = state.getConfiguration();
     List<ProcessorDefinition> running = new ArrayList<>();
-    List<WorkerSlot> slots = new ArrayList<>();
+
     for (ProcessorDefinition registered : state.getConfiguration().getProcessorsList()) {
       ProcessorQueue queue = getQueue(registered.getId());
-      slots.addAll(queue.slots);
+      reporter.reportUpgradeBuilds(queue);
       queue.resumeDeferredHosts();
       if (state.isStopped(registered.getId())) {
         queue.deactivateSlots();
@@ -269,7 +255,7 @@ public final class Dispatcher {
         reassignSilentDeliveries(queue);
       }
     }
-    reporter.reportBuilds(slots);
+
     reporter.reportProcessors(running);
   }
 
@@ -325,11 +311,8 @@ public final class Dispatcher {
     for (ProcessorQueue queue : queues.values()) {
       if (queue.updateSilence()) {
         reassignSilentDeliveries(queue);
-        if (queue.updateNewestBuild(state)) {
-          List.copyOf(queue.parkedHosts).forEach(this::unparkHost);
-        }
       }
-      if (queue.hasReadyHost(state) || !queue.loadingHosts.isEmpty()) {
+      if (queue.findReadyHost() || !queue.loadingHosts.isEmpty()) {
         boolean hadNoLoad = queue.loadingHosts.isEmpty();
         // The load goes first, because the ready hosts may use up the credit.
         unfinished |= continueLoading(queue);
@@ -381,11 +364,11 @@ public final class Dispatcher {
     long recordCount = 0;
     WorkerSlot slot = null;
     // A result returns its credit before its commit is applied, so the log needs its own bound.
-    while (queue.hasReadyHost(state) && !context.batcher().isOverloaded()) {
+    while (!context.batcher().isOverloaded() && queue.findReadyHost()) {
       if (recordCount >= RECORD_BUDGET) {
         return true;
       }
-      queue.resumeNewestBuildHost(state);
+
       Host host = queue.readyHosts.getFirst();
       var keys = new StreamKeys(host.id.stream());
       Checkpoint checkpoint = state.findCheckpoint(keys, queue.processorId);
@@ -409,28 +392,28 @@ public final class Dispatcher {
       if (slot == null || !slot.hasOpenBatch() || !canJoinBatch(host, checkpoint, slot)) {
         slot = queue.chooseSlot(host.id.stream());
       }
-      if (slot != null
-          && (checkpoint.hasFailure() || isRebuilding(checkpoint))
-          && Builds.hasNewerBuild(state, queue.processorId, slot.getRevision(state))) {
-        slot = queue.chooseNewestSlot(state, host.id.stream());
-        // A loaded state has no permit any longer, so its host stays first.
-        if (slot == null && host.stateLoad == null) {
-          queue.addNewestBuildHost(queue.removeFirstReadyHost());
-          recordCount++;
-          continue;
-        }
-      }
       if (slot == null) {
         break;
       }
-      recordCount += 1 + dispatchHost(queue, queue.removeFirstReadyHost(), keys, checkpoint, slot);
+      var planner = new HostPlanner(state, queue, keys, checkpoint);
+      HostPlanner.Plan plan = planner.choosePlan(slot.build);
+      if (!plan.step().needsCredit()) {
+        recordCount += 1 + runStep(queue.removeFirstReadyHost(), checkpoint, planner, plan);
+        continue;
+      }
+      WorkerSlot chosen =
+          plan.build().equals(slot.build) ? slot : queue.chooseSlot(host.id.stream(), plan.build());
+      if (chosen != null) {
+        recordCount +=
+            1 + dispatchHost(queue, queue.removeFirstReadyHost(), keys, checkpoint, chosen);
+      } else if (host.stateLoad == null) {
+        queue.addWaitingHost(queue.removeFirstReadyHost(), plan.build());
+        recordCount++;
+      } else {
+        break; // A loaded state has no permit any longer, so its host stays first.
+      }
     }
     return false;
-  }
-
-  private boolean isRebuilding(Checkpoint checkpoint) {
-    return state.needsRebuild(checkpoint)
-        || checkpoint.getCursor() < checkpoint.getRebuildUntilOffset();
   }
 
   /** A large state is cached by the stream's own worker, and suspects are spread over all. */
@@ -439,54 +422,47 @@ public final class Dispatcher {
         && host.suspects.getIsolation(checkpoint.getCursor()) == Isolation.ISOLATION_UNSPECIFIED;
   }
 
-  /** Moves a ready host to its next state, and returns how many records that read. */
+  /** Takes a step that needs no worker, and returns how many records that read. */
+  private long runStep(
+      Host host, Checkpoint checkpoint, HostPlanner planner, HostPlanner.Plan plan) {
+    var keys = new StreamKeys(host.id.stream());
+    if (plan.step() == HostPlanner.Step.REBUILD) {
+      return startRebuild(host, keys, checkpoint, plan.build());
+    }
+    host.stateLoad = null;
+    switch (plan.step()) {
+      case PASS_RECORDS -> {
+        return passRecords(
+            host,
+            checkpoint,
+            plan.build(),
+            planner.readFirstEvent(plan.build(), Delivery.newBuilder()));
+      }
+      case PARK ->
+          submitFailure(host, commands.createPark(keys, checkpoint, plan.build(), plan.reason()));
+      case STAY_PARKED -> parkHost(host);
+      case DEFER -> getQueue(host.id.processorId()).addDeferredHost(host);
+      default -> throw new IllegalArgumentException("plan: expected no delivery, actual " + plan);
+    }
+    return 0;
+  }
+
+  /** Commits a {@code range} without an event, and returns its number of records. */
+  private long passRecords(
+      Host host, Checkpoint checkpoint, Build build, DeliveryReader.Range range) {
+    submitForHost(
+        host, Command.newBuilder().setCommit(commands.createEmptyCommit(checkpoint, build, range)));
+    return range.endOffset() - checkpoint.getCursor();
+  }
+
+  /** Delivers a ready host's next events, and returns how many records that read. */
   private long dispatchHost(
       ProcessorQueue queue, Host host, StreamKeys keys, Checkpoint checkpoint, WorkerSlot slot) {
-    CodeRevision revision = slot.getRevision(state);
-    ProcessorFailure failure = checkpoint.getFailure();
-    // While the registered version restarts, a standby would void its failure count or its rebuild.
-    if (revision.version() < state.getProcessor(queue.processorId).getVersion()
-        && (isRebuilding(checkpoint)
-            || (checkpoint.hasFailure() && failure.getProcessorVersion() > revision.version()))) {
-      if (failure.getParked()) {
-        parkHost(host);
-      } else {
-        queue.addDeferredHost(host);
-      }
-      return 0;
-    }
-    boolean mayLackState = StateWriters.mustRepeatRebuild(checkpoint, revision);
-    // A rebuild that is still in progress was requested, so newer code restarts it.
-    if (state.needsRebuild(checkpoint)
-        || (mayLackState && (isRebuilding(checkpoint) || checkpoint.hasRerunVersion()))) {
-      return startRebuild(host, keys, checkpoint);
-    }
-    if (mayLackState) {
-      if (failure.getAwaitsRebuildDecision()
-          && failure.getProcessorVersion() == revision.version()) {
-        parkHost(host);
-      } else {
-        submitPermanentFailure(host, checkpoint, slot, REBUILT_STATE_ERROR);
-      }
-      return 1;
-    }
-    if (failure.getParked()
-        && !failure.getAwaitsRebuildDecision()
-        && slot.processor.getVersion() == failure.getProcessorVersion()
-        && !new CodeRevision(revision.version(), failure.getBuildNumber()).isOlderThan(revision)
-        && !(slot.supportsRerun && failure.getError().equals(NO_RERUN_SUPPORT_ERROR))
-        && DeliveryReader.canFailureRecur(state, keys, checkpoint)) {
-      parkHost(host);
-      return 0;
-    }
-    if (checkpoint.hasRerunVersion() && !slot.supportsRerun) {
-      submitPermanentFailure(host, checkpoint, slot, NO_RERUN_SUPPORT_ERROR);
-      return 1;
-    }
     long cursor = checkpoint.getCursor();
     boolean single = host.suspects.isSingle(cursor) || host.isInRejectedCommit(cursor);
     Delivery.Builder builder = Delivery.newBuilder();
-    boolean includesState = host.stateNeeded || !slot.isStateCached(checkpoint);
+    boolean migrates = HostPlanner.needsMigration(checkpoint, slot.build);
+    boolean includesState = migrates || host.stateNeeded || !slot.isStateCached(checkpoint);
     StateLoad load =
         includesState && checkpoint.getSpilledEntryCount() > 0
             ? takeStateLoad(host, checkpoint)
@@ -494,26 +470,14 @@ public final class Dispatcher {
     host.stateLoad = null;
     int eventLimit = single ? 1 : host.eventLimit;
     DeliveryReader.Range range =
-        DeliveryReader.readEvents(state, keys, checkpoint, revision, eventLimit, builder);
-    CheckpointCondition condition = createCondition(checkpoint);
+        DeliveryReader.readEvents(state, keys, checkpoint, slot.build, eventLimit, builder);
     if (range.endOffset() == cursor) {
-      String error =
-          RegistrationBounds.isCursorUndecided(state, keys, checkpoint)
-              ? RegistrationBounds.UNDECIDED_EVENT_ERROR
-              : ROLLED_BACK_ERROR;
-      submitPermanentFailure(host, checkpoint, slot, error);
-      return 1;
+      var planner = new HostPlanner(state, queue, keys, checkpoint);
+      FailureReason blocker = Objects.requireNonNull(range.blocker(), "blocker");
+      return runStep(host, checkpoint, planner, planner.planBlockedEvent(slot.build, blocker));
     }
     if (builder.getEventsCount() == 0) {
-      Commit.Builder commit =
-          range
-              .createCommit(range.endOffset())
-              .setCondition(condition)
-              .setNewEpoch(checkpoint.getEpoch())
-              .setProcessorVersion(slot.processor.getVersion());
-      commit.setBuildId(slot.buildId);
-      submitForHost(host, Command.newBuilder().setCommit(commit));
-      return range.endOffset() - cursor;
+      return passRecords(host, checkpoint, slot.build, range);
     }
     if (load != null && !load.isComplete() && !StateLoad.fitsOnePage(checkpoint)) {
       queue.loadingHosts.addLast(host);
@@ -532,6 +496,10 @@ public final class Dispatcher {
         builder.addAllState(load.getEntries());
       }
     }
+    if (migrates) {
+      builder.setMigrateFromStateVersion(checkpoint.getStateVersion());
+    }
+    slot.protectUnknownFields(builder);
     host.stateNeeded = false;
     host.suspects.setIsolation(builder, cursor);
     Delivery delivery =
@@ -545,7 +513,8 @@ public final class Dispatcher {
             .build();
     slot.addDelivery(delivery);
     deliveries.put(
-        delivery.getEpoch(), new PendingDelivery(host, slot, condition, delivery, range));
+        delivery.getEpoch(),
+        new PendingDelivery(host, slot, commands.createCondition(checkpoint), delivery, range));
     return delivery.getSerializedSize() / BYTES_PER_RECORD
         + (load == null ? 0 : checkpoint.getSpilledEntryCount())
         + range.endOffset()
@@ -588,26 +557,7 @@ public final class Dispatcher {
 
   private void submitCommit(PendingDelivery delivery, DeliveryResult result) {
     delivery.host.adaptEventLimit(result.getProcessedCount(), result.getOutputsCount());
-    long newCursor = delivery.getCursorAfter(result.getProcessedCount());
-    Commit.Builder commit =
-        delivery
-            .range
-            .createCommit(newCursor)
-            .setCondition(delivery.condition)
-            .setNewEpoch(result.getEpoch())
-            .setProcessorVersion(delivery.slot.processor.getVersion())
-            .addAllOutputs(result.getOutputsList());
-    if (!result.getEncodedStateChanges().isEmpty()) {
-      commit.setEncodedStateChanges(result.getEncodedStateChanges());
-    } else {
-      commit.addAllStateChanges(EncodedStateEntries.listChanges(result));
-    }
-    if (delivery.rebuilding
-        || result.getStateChangesCount() > 0
-        || !result.getEncodedStateChanges().isEmpty()
-        || result.getOutputsCount() > 0) {
-      commit.setBuildId(delivery.slot.buildId);
-    }
+    Commit.Builder commit = HostCommands.createCommit(delivery, result);
     merger.prepareCommit(
         delivery.host.id.stream(), commit, () -> submitPreparedCommit(delivery, result, commit));
   }
@@ -657,40 +607,19 @@ public final class Dispatcher {
 
   private void submitFailure(
       PendingDelivery delivery, CheckpointCondition condition, long eventOffset, String error) {
-    Host host = delivery.host;
-    RecordFailure.Builder failure =
-        RecordFailure.newBuilder()
-            .setCondition(condition)
-            .setEventOffset(eventOffset)
-            .setError(InputValidator.truncateMessage(error, Limits.MAX_MESSAGE_LENGTH))
-            .setProcessorVersion(delivery.slot.processor.getVersion());
-    CodeRevision revision = delivery.slot.getRevision(state);
-    if (Builds.hasNewerBuild(state, host.id.processorId(), revision)) {
-      failure.setBuildNumber(revision.buildNumber());
-    }
-    submitCommand(
-        Command.newBuilder().setStream(host.id.stream()).setRecordFailure(failure),
-        result -> backOffHost(host));
+    submitFailure(
+        delivery.host,
+        HostCommands.createFailure(condition, delivery.slot.build, eventOffset, error));
   }
 
-  /** Before feature version 2, this takes as many tries to park the host as any other failure. */
-  private void submitPermanentFailure(
-      Host host, Checkpoint checkpoint, WorkerSlot slot, String error) {
-    RecordFailure.Builder failure =
-        RecordFailure.newBuilder()
-            .setCondition(createCondition(checkpoint))
-            .setEventOffset(checkpoint.getCursor())
-            .setError(error)
-            .setProcessorVersion(slot.processor.getVersion())
-            .setAwaitsRebuildDecision(error.equals(REBUILT_STATE_ERROR))
-            .setPermanent(true);
+  private void submitFailure(Host host, RecordFailure.Builder failure) {
     submitCommand(
         Command.newBuilder().setStream(host.id.stream()).setRecordFailure(failure),
         result -> backOffHost(host));
   }
 
   /** Returns how many records and state entries it read. */
-  private long startRebuild(Host host, StreamKeys keys, Checkpoint checkpoint) {
+  private long startRebuild(Host host, StreamKeys keys, Checkpoint checkpoint, Build build) {
     if (!DeliveryReader.searchStartOffset(state, keys, checkpoint, host)) {
       resumeHost(host);
       return RECORD_BUDGET;
@@ -699,7 +628,9 @@ public final class Dispatcher {
     load.readPage(state);
     ResetState.Builder reset =
         ResetState.newBuilder()
-            .setCondition(createCondition(checkpoint))
+            .setCondition(commands.createCondition(checkpoint))
+            .setProcessorVersion(build.getVersion())
+            .setBuildId(build.id())
             .setNewEpoch(takeEpoch())
             .setStartOffset(host.startSearchOffset);
     load.getEntries().forEach(entry -> reset.addSpilledKeys(entry.getKey()));
@@ -785,16 +716,5 @@ public final class Dispatcher {
   private ProcessorQueue getQueue(String processorId) {
     return queues.computeIfAbsent(
         processorId, id -> new ProcessorQueue(id, readyBudget, parkedBudget));
-  }
-
-  private CheckpointCondition createCondition(Checkpoint checkpoint) {
-    return CheckpointCondition.newBuilder()
-        .setSkippedCount(checkpoint.getSkippedOffsetsCount())
-        .setProcessorId(checkpoint.getProcessorId())
-        .setCursor(checkpoint.getCursor())
-        .setEpoch(checkpoint.getEpoch())
-        .setHandoverGeneration(
-            state.getDeployment(checkpoint.getProcessorId()).getHandoverGeneration())
-        .build();
   }
 }

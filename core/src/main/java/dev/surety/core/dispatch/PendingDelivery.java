@@ -101,7 +101,7 @@ final class PendingDelivery {
           return "source_offset: " + output.getSourceOffset() + " is not a processed event";
         }
       }
-      ResultContent.validateResult(result);
+      ResultContent.validateResult(result, slot.build.definition());
       return null;
     } catch (InvalidInputException e) {
       return e.getMessage();

@@ -24,8 +24,7 @@ final class ProcessorLag {
     Predicate<Host> matches = host -> host.id.processorId().equals(queue.processorId);
     long lagMs =
         Stream.concat(
-                Stream.concat(queue.newestBuildHosts.stream(), queue.readyHosts.stream())
-                    .limit(SAMPLE_COUNT),
+                queue.streamQueuedHosts().limit(SAMPLE_COUNT),
                 deliveries.stream()
                     .map(delivery -> delivery.host)
                     .filter(matches)

@@ -1,16 +1,19 @@
 package dev.surety.core.dispatch;
 
+import dev.surety.core.processor.Build;
 import dev.surety.core.state.PartitionState;
-import dev.surety.protocol.CodeRevision;
 import dev.surety.protocol.Declarations;
 import dev.surety.protocol.ProcessorDefinition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One processor's hosts that wait for a worker, in round-robin order, and its workers. */
@@ -28,8 +31,8 @@ final class ProcessorQueue {
   /** Hosts that a standby version must not take, until the workers or the registration change. */
   private final List<Host> deferredHosts = new ArrayList<>();
 
-  /** Hosts that wait for credit of the newest build, while older builds take other hosts. */
-  final Deque<Host> newestBuildHosts = new ArrayDeque<>();
+  /** Hosts that wait for credit of one build, while the others take other hosts. */
+  private final Map<Build, Deque<Host>> waitingHosts = new LinkedHashMap<>();
 
   final List<WorkerSlot> slots = new ArrayList<>();
 
@@ -40,9 +43,8 @@ final class ProcessorQueue {
 
   private final HostBudget.Share parkedShare;
   private List<WorkerSlot> activeSlots = List.of();
-  private @Nullable ProcessorDefinition lastActiveDefinition;
-  private int lastRegisteredVersion;
-  private int newestBuildNumber;
+  private Map<Build, List<WorkerSlot>> activeSlotsByBuild = Map.of();
+  private @Nullable ProcessorDefinition lastRegistered;
   private boolean supportsRerun;
   private @Nullable ProcessorDefinition successor;
 
@@ -77,31 +79,34 @@ final class ProcessorQueue {
   void resumeDeferredHosts() {
     readyHosts.addAll(deferredHosts);
     deferredHosts.clear();
-    readyHosts.addAll(newestBuildHosts);
-    newestBuildHosts.clear();
+    waitingHosts.values().forEach(readyHosts::addAll);
+    waitingHosts.clear();
   }
 
   /** Such a host counts like a ready one. */
-  void addNewestBuildHost(Host host) {
-    newestBuildHosts.addLast(host);
+  void addWaitingHost(Host host, Build build) {
+    waitingHosts.computeIfAbsent(build, unused -> new ArrayDeque<>()).addLast(host);
     readyShare.addHost(host);
   }
 
-  /** Whether {@link #readyHosts} has a host after {@link #resumeNewestBuildHost}. */
-  boolean hasReadyHost(PartitionState state) {
-    return !readyHosts.isEmpty() || canResumeNewestBuildHost(state);
+  /** Returns the hosts that wait for a worker, those that have waited longest first. */
+  Stream<Host> streamQueuedHosts() {
+    return Stream.concat(waitingHosts.values().stream().map(Deque::getFirst), readyHosts.stream());
   }
 
-  /** Makes one of {@link #newestBuildHosts} the first ready host, if that build has credit. */
-  void resumeNewestBuildHost(PartitionState state) {
-    if (canResumeNewestBuildHost(state)) {
-      readyHosts.addFirst(newestBuildHosts.removeFirst());
+  /** Returns whether {@link #readyHosts} has a host, after it got one whose build has credit. */
+  boolean findReadyHost() {
+    for (var entry : waitingHosts.entrySet()) {
+      Deque<Host> hosts = entry.getValue();
+      if (chooseSlot(hosts.getFirst().id.stream(), entry.getKey()) != null) {
+        readyHosts.addFirst(hosts.removeFirst());
+        if (hosts.isEmpty()) {
+          waitingHosts.remove(entry.getKey());
+        }
+        return true;
+      }
     }
-  }
-
-  private boolean canResumeNewestBuildHost(PartitionState state) {
-    return !newestBuildHosts.isEmpty()
-        && chooseNewestSlot(state, newestBuildHosts.getFirst().id.stream()) != null;
+    return !readyHosts.isEmpty();
   }
 
   /** Returns false if the budget of parked hosts has no capacity. */
@@ -130,44 +135,45 @@ final class ProcessorQueue {
    * precedence. Returns whether the change can release a parked host.
    */
   boolean selectActiveSlots(PartitionState state, ProcessorDefinition registered) {
-    List<WorkerSlot> connected = slots.stream().filter(slot -> !slot.draining).toList();
-    int version = connected.stream().mapToInt(slot -> slot.processor.getVersion()).max().orElse(0);
-    List<WorkerSlot> newest =
-        connected.stream().filter(slot -> slot.processor.getVersion() == version).toList();
-    activeSlots =
-        newest.stream()
-            .filter(slot -> Declarations.areCompatible(slot.processor, registered))
+    List<WorkerSlot> connected =
+        slots.stream()
+            .filter(slot -> !slot.draining)
+            .filter(slot -> slot.worker.getHello().getFeatureVersion() <= state.getFeatureVersion())
             .toList();
-    if (activeSlots.isEmpty()) {
-      successor = newest.isEmpty() ? null : newest.getFirst().processor;
-      lastActiveDefinition = null;
+    int version = connected.stream().mapToInt(slot -> slot.build.getVersion()).max().orElse(0);
+    List<WorkerSlot> highest =
+        connected.stream().filter(slot -> slot.build.getVersion() == version).toList();
+    List<WorkerSlot> compatible =
+        highest.stream()
+            .filter(slot -> Declarations.areCompatible(slot.build.definition(), registered))
+            .toList();
+    if (compatible.isEmpty()) {
+      deactivateSlots();
+      successor = highest.isEmpty() ? null : highest.getFirst().build.definition();
       return false;
     }
     boolean supportedRerun = supportsRerun;
-    supportsRerun = activeSlots.stream().anyMatch(slot -> slot.supportsRerun);
-    activeSlots = activeSlots.stream().filter(slot -> slot.supportsRerun == supportsRerun).toList();
+    Set<Build> previousBuilds = getActiveBuilds();
+    ProcessorDefinition previous = lastRegistered;
+    supportsRerun = compatible.stream().anyMatch(slot -> slot.supportsRerun);
+    activeSlots = compatible.stream().filter(slot -> slot.supportsRerun == supportsRerun).toList();
+    activeSlotsByBuild =
+        activeSlots.stream()
+            .collect(
+                Collectors.groupingBy(slot -> slot.build, LinkedHashMap::new, Collectors.toList()));
     successor = null;
-    ProcessorDefinition previous = lastActiveDefinition;
-    int previousVersion = lastRegisteredVersion;
-    lastActiveDefinition = activeSlots.getFirst().processor;
-    lastRegisteredVersion = registered.getVersion();
-    return updateNewestBuild(state)
-        || previous == null
-        || !previous.equals(lastActiveDefinition)
-        || lastRegisteredVersion != previousVersion
+    lastRegistered = registered;
+    return !getActiveBuilds().equals(previousBuilds)
+        || !registered.equals(previous)
         || supportsRerun != supportedRerun;
   }
 
-  /** Returns whether the newest build of the active, responsive workers has changed. */
-  boolean updateNewestBuild(PartitionState state) {
-    int previousNumber = newestBuildNumber;
-    newestBuildNumber =
-        activeSlots.stream()
-            .filter(slot -> !slot.silent)
-            .mapToInt(slot -> slot.getRevision(state).buildNumber())
-            .max()
-            .orElse(previousNumber);
-    return newestBuildNumber != previousNumber;
+  Set<Build> getActiveBuilds() {
+    return activeSlotsByBuild.keySet();
+  }
+
+  boolean supportsRerun() {
+    return supportsRerun;
   }
 
   boolean hasResponsiveSlot() {
@@ -188,7 +194,7 @@ final class ProcessorQueue {
 
   void deactivateSlots() {
     activeSlots = List.of();
-    lastActiveDefinition = null;
+    activeSlotsByBuild = Map.of();
     successor = null;
   }
 
@@ -206,21 +212,9 @@ final class ProcessorQueue {
     return chooseSlot(stream, activeSlots);
   }
 
-  /** Like {@link #chooseSlot(String)}, but omits the builds that a responsive one has followed. */
-  @Nullable WorkerSlot chooseNewestSlot(PartitionState state, String stream) {
-    CodeRevision newest =
-        activeSlots.stream()
-            .filter(slot -> !slot.silent)
-            .map(slot -> slot.getRevision(state))
-            .max(Comparator.comparingInt(CodeRevision::buildNumber))
-            .orElse(null);
-    return newest == null
-        ? null
-        : chooseSlot(
-            stream,
-            activeSlots.stream()
-                .filter(slot -> !slot.getRevision(state).isOlderThan(newest))
-                .toList());
+  /** Like {@link #chooseSlot(String)}, but only among the workers of {@code build}. */
+  @Nullable WorkerSlot chooseSlot(String stream, Build build) {
+    return chooseSlot(stream, activeSlotsByBuild.getOrDefault(build, List.of()));
   }
 
   private static @Nullable WorkerSlot chooseSlot(String stream, List<WorkerSlot> candidates) {

@@ -1,6 +1,7 @@
 package dev.surety.core.dispatch;
 
 import com.google.protobuf.ByteString;
+import dev.surety.core.processor.TimerOwnership;
 import dev.surety.core.record.JsonContent;
 import dev.surety.core.record.StoredJson;
 import dev.surety.protocol.DeliveryResult;
@@ -9,7 +10,9 @@ import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.ObligationRequest;
 import dev.surety.protocol.OverduePolicy;
+import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.StateEntry;
+import dev.surety.protocol.TimerChange;
 import java.util.regex.Pattern;
 
 /** Checks on the leader that readers and providers can use what a worker's result would store. */
@@ -22,17 +25,26 @@ final class ResultContent {
   private ResultContent() {}
 
   /** Throws {@link InvalidInputException}. */
-  static void validateResult(DeliveryResult result) {
+  static void validateResult(DeliveryResult result, ProcessorDefinition processor) {
     result.getStateChangesList().forEach(ResultContent::validateStateChange);
     for (EventOutput output : result.getOutputsList()) {
       output.getObligationsList().forEach(ResultContent::validateObligation);
       output.getEmittedEventsList().forEach(ResultContent::validateEvent);
-      output.getTimerChangesList().forEach(timer -> checkJson("timer data", timer.getDataJson()));
+      output.getTimerChangesList().forEach(timer -> validateTimer(timer, processor));
     }
   }
 
   static void validateStateChange(StateEntry change) {
     checkJson("state value", change.getValueJson());
+  }
+
+  private static void validateTimer(TimerChange timer, ProcessorDefinition processor) {
+    checkJson("timer data", timer.getDataJson());
+    if (timer.hasDueAtMs() && TimerOwnership.excludesTimer(processor, timer.getName())) {
+      throw new InvalidInputException(
+          "timer name: expected a match of timerNames %s, actual \"%s\""
+              .formatted(processor.getTimerNamesList(), timer.getName()));
+    }
   }
 
   private static void validateObligation(ObligationRequest obligation) {

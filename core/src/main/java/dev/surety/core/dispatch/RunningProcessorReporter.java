@@ -1,15 +1,13 @@
 package dev.surety.core.dispatch;
 
 import dev.surety.core.leader.LeaderContext;
-import dev.surety.core.processor.Builds;
 import dev.surety.protocol.Command;
-import dev.surety.protocol.ConnectedBuild;
 import dev.surety.protocol.ProcessorDefinition;
-import dev.surety.protocol.RecordBuilds;
+import dev.surety.protocol.RecordUpgradeBuilds;
 import dev.surety.protocol.SetRunningProcessors;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 
 /**
  * Commits which processors have a worker at this leader. A record that is appended while a
@@ -18,6 +16,10 @@ import java.util.Map;
 final class RunningProcessorReporter {
   private final LeaderContext context;
   private final Runnable onApplied;
+
+  /** The processors whose RecordUpgradeBuilds is in flight. */
+  private final Set<String> upgradingIds = new HashSet<>();
+
   private List<ProcessorDefinition> lastSubmitted = List.of();
   private int pendingCount;
 
@@ -49,35 +51,34 @@ final class RunningProcessorReporter {
   }
 
   /**
-   * Submits the builds that the log lacks, once for each slot. Their workers' start times order
-   * them, because each node has its own order of connections.
-   *
-   * @param slots of registered processors, in the order in which each processor's workers connected
+   * Submits the builds that run at the upgrade, once the processor has a worker. A worker of this
+   * release can connect just after it, so those of earlier releases take precedence.
    */
-  void reportBuilds(List<WorkerSlot> slots) {
-
-    Map<ConnectedBuild, Long> startTimesMs = new LinkedHashMap<>();
-    for (WorkerSlot slot : slots.stream().filter(each -> !each.buildReported).toList()) {
-      if (slot.buildId != 0 && slot.getRevision(context.state()).buildNumber() == 0) {
-        startTimesMs.merge(
-            ConnectedBuild.newBuilder()
-                .setProcessorId(slot.processor.getId())
-                .setVersion(slot.processor.getVersion())
-                .setBuildId(slot.buildId)
-                .build(),
-            slot.worker.getHello().getStartedAtMs(),
-            Math::min);
-      }
-      slot.buildReported = true;
+  void reportUpgradeBuilds(ProcessorQueue queue) {
+    String id = queue.processorId;
+    if (!context.state().getDeployment(id).getAwaitsUpgradeBuilds()
+        || queue.slots.isEmpty()
+        || !upgradingIds.add(id)) {
+      return;
     }
-    if (!startTimesMs.isEmpty()) {
-      List<ConnectedBuild> builds = Builds.sortByStartTime(startTimesMs);
-      context
-          .batcher()
-          .submit(
-              Command.newBuilder().setRecordBuilds(RecordBuilds.newBuilder().addAllBuilds(builds)),
-              result -> onApplied.run());
-    }
+    List<WorkerSlot> earlierSlots =
+        queue.slots.stream()
+            .filter(slot -> slot.worker.getHello().getFeatureVersion() == 0)
+            .toList();
+    RecordUpgradeBuilds.Builder builds =
+        RecordUpgradeBuilds.newBuilder()
+            .setProcessorId(id)
+            .addAllBuildIds(
+                (earlierSlots.isEmpty() ? queue.slots : earlierSlots)
+                    .stream().map(slot -> slot.build.id()).distinct().toList());
+    context
+        .batcher()
+        .submit(
+            Command.newBuilder().setRecordUpgradeBuilds(builds),
+            result -> {
+              upgradingIds.remove(id);
+              onApplied.run();
+            });
   }
 
   private List<ProcessorDefinition> listCommittedProcessors() {

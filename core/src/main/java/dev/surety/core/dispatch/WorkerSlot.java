@@ -1,10 +1,8 @@
 package dev.surety.core.dispatch;
 
 import dev.surety.core.port.WorkerLink;
-import dev.surety.core.processor.Builds;
-import dev.surety.core.state.PartitionState;
+import dev.surety.core.processor.Build;
 import dev.surety.protocol.Checkpoint;
-import dev.surety.protocol.CodeRevision;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.ProcessorDefinition;
 import java.util.ArrayList;
@@ -22,10 +20,7 @@ final class WorkerSlot {
   static final int EPOCH_STEP = 1 << 12;
 
   final WorkerLink worker;
-  final ProcessorDefinition processor;
-
-  /** 0 if the worker reports none. */
-  final long buildId;
+  final Build build;
 
   /** A worker of release 0.1.0 discards the output of an event that runs again. */
   final boolean supportsRerun;
@@ -36,7 +31,6 @@ final class WorkerSlot {
   /** While positive, the worker gets only the deliveries that no other can take. */
   int recentDeclineCount;
 
-  boolean buildReported;
   boolean draining;
   boolean silent;
 
@@ -49,15 +43,10 @@ final class WorkerSlot {
   WorkerSlot(WorkerLink worker, ProcessorDefinition processor, long connectionIndex) {
     this.connectionIndex = connectionIndex;
     this.worker = worker;
-    this.processor = processor;
-    buildId = worker.getHello().getBuildIdsOrDefault(processor.getId(), 0);
+    build = Build.of(worker.getHello(), processor);
     workerHash = worker.getHello().getWorkerId().hashCode();
     maxUncachedStateBytes = worker.getHello().getMaxUncachedStateBytes();
     supportsRerun = worker.getHello().getSupportsRerun() || maxUncachedStateBytes > 0;
-  }
-
-  CodeRevision getRevision(PartitionState state) {
-    return Builds.getRevision(state, processor.getId(), processor.getVersion(), buildId);
   }
 
   /** Marks an epoch, so that every later leader can tell which worker produced a checkpoint. */
@@ -97,6 +86,13 @@ final class WorkerSlot {
   private long getWeight(String stream) {
     long mixed = (((long) workerHash << 32) ^ stream.hashCode()) * 0x9e3779b97f4a7c15L;
     return (mixed ^ (mixed >>> 29)) * 0xbf58476d1ce4e5b9L;
+  }
+
+  /** A worker of release 0.3.0 keeps unknown state fields only if its code counts as older. */
+  void protectUnknownFields(Delivery.Builder delivery) {
+    if (worker.getHello().getFeatureVersion() == 0) {
+      delivery.setRolledBack(true).setBuildNumber(-1);
+    }
   }
 
   void addDelivery(Delivery delivery) {

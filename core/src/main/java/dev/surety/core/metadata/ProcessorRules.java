@@ -1,8 +1,10 @@
 package dev.surety.core.metadata;
 
+import dev.surety.core.replay.BuildLists;
 import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.ClusterConfigurationOrBuilder;
 import dev.surety.protocol.ClusterMetadata;
-import dev.surety.protocol.ConnectedBuild;
+import dev.surety.protocol.Declarations;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.InvalidInputException;
@@ -20,9 +22,6 @@ final class ProcessorRules {
   private static final int MAX_PROCESSOR_COUNT = 1000;
   private static final int MAX_DEFINITION_BYTES = 16 << 10;
 
-  /** For each processor. Partitions keep the older ones. */
-  private static final int MAX_BUILD_COUNT = 8;
-
   private ProcessorRules() {}
 
   static void registerProcessors(
@@ -38,9 +37,9 @@ final class ProcessorRules {
               configuration.getProcessorsList(), ProcessorDefinition::getId, processor.getId());
       if (index >= 0) {
         ProcessorDefinition previous = configuration.getProcessors(index);
-        ProcessorDefinition next = chooseDefinition(previous, processor, command);
+        ProcessorDefinition next = chooseDefinition(configuration, previous, processor, command);
         configuration.setProcessors(index, next);
-        if (Rule.ROLLED_BACK_TYPES.holdsAt(featureVersion)) {
+        if (Rule.ROLLED_BACK_TYPES.holdsAt(featureVersion) || hasDeclarations(configuration)) {
           updateRolledBackProcessors(configuration, previous, next);
         }
       } else if (configuration.getProcessorsCount() < MAX_PROCESSOR_COUNT) {
@@ -52,7 +51,7 @@ final class ProcessorRules {
       }
     }
     if (Rule.BUILD_ORDER.holdsAt(featureVersion)) {
-      command.getBuildsList().forEach(build -> recordBuild(configuration, build));
+      command.getBuildsList().forEach(build -> BuildLists.recordBuild(configuration, build));
     }
   }
 
@@ -94,28 +93,6 @@ final class ProcessorRules {
     configuration.clearRolledBackProcessors().addAllRolledBackProcessors(rolledBack);
   }
 
-  /** A partition without a quorum can also miss a build, and would count its return as new. */
-  private static void recordBuild(
-      ClusterConfiguration.Builder configuration, ConnectedBuild build) {
-    String id = build.getProcessorId();
-    List<ConnectedBuild> earlierBuilds =
-        configuration.getBuildsList().stream()
-            .filter(each -> each.getProcessorId().equals(id))
-            .toList();
-    if (earlierBuilds.stream()
-            .anyMatch(
-                each ->
-                    each.getVersion() == build.getVersion()
-                        && each.getBuildId() == build.getBuildId())
-        || configuration.getProcessorsList().stream().noneMatch(each -> each.getId().equals(id))) {
-      return;
-    }
-    if (earlierBuilds.size() >= MAX_BUILD_COUNT) {
-      configuration.removeBuilds(configuration.getBuildsList().indexOf(earlierBuilds.getFirst()));
-    }
-    configuration.addBuilds(build);
-  }
-
   private static void validateDefinition(ProcessorDefinition processor) {
     InputValidator.validateName("processor id", processor.getId());
     StartPosition position = processor.getStartPosition();
@@ -124,12 +101,16 @@ final class ProcessorRules {
       throw createRefusal(processor, "must declare whether it starts at earliest or latest");
     }
     if (processor.getSerializedSize() > MAX_DEFINITION_BYTES) {
-      throw createRefusal(processor, "has more than " + MAX_DEFINITION_BYTES + " bytes of types");
+      throw createRefusal(
+          processor, "has more than " + MAX_DEFINITION_BYTES + " bytes of types and timer names");
     }
   }
 
   private static ProcessorDefinition chooseDefinition(
-      ProcessorDefinition registered, ProcessorDefinition offered, RegisterProcessors command) {
+      ClusterConfigurationOrBuilder configuration,
+      ProcessorDefinition registered,
+      ProcessorDefinition offered,
+      RegisterProcessors command) {
     if (offered.getStartPosition() != registered.getStartPosition()) {
       throw createRefusal(
           offered,
@@ -138,6 +119,19 @@ final class ProcessorRules {
     }
     if (offered.getVersion() < registered.getVersion()) {
       return command.getRolledBackList().contains(registered) ? offered : registered;
+    }
+    if (offered.getVersion() == registered.getVersion() && hasDeclarations(configuration)) {
+      if (Declarations.areConflicting(registered, offered)) {
+        throw createRefusal(
+            offered,
+            "is registered in version %d with other event types, another state version, other timerNames or another onStateVersionChange; raise its version"
+                .formatted(registered.getVersion()));
+      }
+      return Declarations.addOptionalFields(registered, offered);
+    }
+    String refusal = RegistrationPolicy.findStateVersionRefusal(configuration, registered, offered);
+    if (refusal != null) {
+      throw new InvalidInputException(refusal);
     }
     if (offered.getVersion() == registered.getVersion() && !offered.equals(registered)) {
       throw createRefusal(
@@ -153,6 +147,10 @@ final class ProcessorRules {
               .formatted(offered.getStateVersion(), registered.getStateVersion()));
     }
     return offered;
+  }
+
+  private static boolean hasDeclarations(ClusterConfigurationOrBuilder configuration) {
+    return Rule.DECLARED_STATE_CHANGES.holdsAt(configuration.getFeatureVersion());
   }
 
   private static InvalidInputException createRefusal(ProcessorDefinition processor, String cause) {

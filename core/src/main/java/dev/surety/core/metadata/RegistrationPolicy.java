@@ -1,12 +1,13 @@
 package dev.surety.core.metadata;
 
 import dev.surety.protocol.ClusterConfiguration;
-import dev.surety.protocol.ConnectedBuild;
+import dev.surety.protocol.ClusterConfigurationOrBuilder;
 import dev.surety.protocol.Declarations;
-import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.RegisterProcessors;
+import dev.surety.protocol.Rule;
+import dev.surety.protocol.StateChange;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,7 +29,9 @@ public final class RegistrationPolicy {
   private static final Comparator<ProcessorDefinition> PRECEDENCE =
       Comparator.comparingInt(ProcessorDefinition::getVersion)
           .thenComparingInt(ProcessorDefinition::getStateVersion)
-          .thenComparing(processor -> String.join(",", processor.getEventTypesList()));
+          .thenComparing(processor -> String.join(",", processor.getEventTypesList()))
+          .thenComparingInt(ProcessorDefinition::getOnStateVersionChangeValue)
+          .thenComparing(processor -> String.join(",", processor.getTimerNamesList()));
 
   private record Rollback(ProcessorDefinition registered, ProcessorDefinition successor) {}
 
@@ -39,11 +42,29 @@ public final class RegistrationPolicy {
     return createCommand(RegisterProcessors.newBuilder().addAllProcessors(processors));
   }
 
-  /** Returns the command for builds whose workers have connected. It needs feature version 2. */
-  public static MetadataCommand createBuildRecord(List<ConnectedBuild> builds) {
-    return createCommand(RegisterProcessors.newBuilder().addAllBuilds(builds)).toBuilder()
-        .setFeatureVersion(FeatureVersions.SECOND)
-        .build();
+  /**
+   * Returns why the state version of {@code offered} bars it from replacing {@code registered}, or
+   * null. A state version that was rolled back may return, because streams wait for it.
+   */
+  public static @Nullable String findStateVersionRefusal(
+      ClusterConfigurationOrBuilder configuration,
+      ProcessorDefinition registered,
+      ProcessorDefinition offered) {
+    if (!Rule.DECLARED_STATE_CHANGES.holdsAt(configuration.getFeatureVersion())
+        || offered.getOnStateVersionChange() != StateChange.STATE_CHANGE_UNDECLARED
+        || offered.getVersion() <= registered.getVersion()
+        || offered.getStateVersion() <= registered.getStateVersion()
+        || configuration.getRolledBackProcessorsList().stream()
+            .anyMatch(
+                each ->
+                    each.getId().equals(offered.getId())
+                        && each.getStateVersion() >= offered.getStateVersion())) {
+      return null;
+    }
+    return ("Processor '%s' raises stateVersion from %d to %d without onStateVersionChange. Declare"
+            + " MIGRATE to convert each state with migrateState, or REBUILD if the state depends"
+            + " only on the stream's events")
+        .formatted(offered.getId(), registered.getStateVersion(), offered.getStateVersion());
   }
 
   /**
@@ -58,7 +79,9 @@ public final class RegistrationPolicy {
     Map<String, ProcessorDefinition> successors = new TreeMap<>();
     for (ProcessorDefinition processor : connected.stream().distinct().toList()) {
       ProcessorDefinition registered = registrations.get(processor.getId());
-      if (registered == null || !Declarations.areConflicting(registered, processor)) {
+      if (registered == null
+          || (!Declarations.areConflicting(registered, processor)
+              && findStateVersionRefusal(configuration, registered, processor) == null)) {
         successors.merge(processor.getId(), processor, BinaryOperator.maxBy(PRECEDENCE));
       }
     }
@@ -67,7 +90,10 @@ public final class RegistrationPolicy {
     Map<Rollback, Long> currentStartTimesNs = new HashMap<>();
     for (ProcessorDefinition successor : successors.values()) {
       ProcessorDefinition registered = registrations.get(successor.getId());
-      if (registered == null || successor.getVersion() > registered.getVersion()) {
+      if (registered == null
+          || successor.getVersion() > registered.getVersion()
+          || (successor.getVersion() == registered.getVersion()
+              && !Declarations.addOptionalFields(registered, successor).equals(registered))) {
         command.addProcessors(successor);
       } else if (successor.getVersion() < registered.getVersion()) {
         var rollback = new Rollback(registered, successor);

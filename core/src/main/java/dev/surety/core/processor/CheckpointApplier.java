@@ -2,6 +2,9 @@ package dev.surety.core.processor;
 
 import dev.surety.core.obligation.ObligationWriter;
 import dev.surety.core.record.RecordEvents;
+import dev.surety.core.replay.Builds;
+import dev.surety.core.replay.CodeRevision;
+import dev.surety.core.replay.StateWriters;
 import dev.surety.core.rerun.IndirectOutputs;
 import dev.surety.core.rerun.ReplacedOutcomes;
 import dev.surety.core.rerun.RerunApplier;
@@ -11,10 +14,8 @@ import dev.surety.core.restore.ForgottenRecords;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.DerivedIds;
 import dev.surety.core.state.StreamWriter;
-import dev.surety.core.state.Table;
 import dev.surety.core.stream.EmitChains;
 import dev.surety.protocol.Checkpoint;
-import dev.surety.protocol.CodeRevision;
 import dev.surety.protocol.Commit;
 import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.ErrorCode;
@@ -24,23 +25,15 @@ import dev.surety.protocol.Limits;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ObligationRequest;
 import dev.surety.protocol.OperatorAction;
-import dev.surety.protocol.ProcessorFailure;
-import dev.surety.protocol.ProcessorParked;
-import dev.surety.protocol.RecordFailure;
-import dev.surety.protocol.ResetState;
 import dev.surety.protocol.Rule;
-import dev.surety.protocol.StateEntry;
 import dev.surety.protocol.StreamRecord;
+import dev.surety.protocol.TimerChange;
 import dev.surety.protocol.TimerOrigin;
 import dev.surety.protocol.UndeclaredEvents;
 import java.util.List;
-import java.util.stream.Stream;
 
-/** Applies the commands that move a processor's checkpoint. Each is conditional on the old one. */
+/** Applies a processor's commit, which is conditional on the old checkpoint. */
 public final class CheckpointApplier {
-  /** One version of a processor gets this many tries at an event before its stream is parked. */
-  private static final int MAX_FAILURE_COUNT = 4;
-
   private CheckpointApplier() {}
 
   public static CommandResult applyCommit(StreamWriter stream, Commit commit) {
@@ -68,7 +61,8 @@ public final class CheckpointApplier {
         }
       }
     }
-    CodeRevision revision = getRevision(stream, commit);
+    boolean hasBuildIds = stream.state.isApplying(Rule.BUILD_IDS);
+    CodeRevision revision = hasBuildIds ? null : Builds.getRevision(stream.state, commit);
     StateUpdate changes =
         commit.hasStateTotals()
             ? new StateChunks(stream, commit, revision)
@@ -97,12 +91,17 @@ public final class CheckpointApplier {
     if (commit.getNewCursor() > checkpoint.getFailure().getEventOffset()) {
       result.clearFailure();
     }
-    if (stream.state.isApplying(Rule.STATE_WRITERS)) {
+    if (revision == null) {
+      StateRebuilds.recordCommit(stream.state, checkpoint, result, commit, changes);
+    } else if (stream.state.isApplying(Rule.STATE_WRITERS)) {
       StateWriters.recordCommit(stream.state, checkpoint, result, revision, changes);
     }
     stream.setCheckpoint(result);
     if (checkpoint.hasRerunVersion() && !stream.state.needsRebuild(checkpoint)) {
       RerunApplier.applyCommit(stream, checkpoint, commit);
+    }
+    if (result.getRebuildingBuildId() != 0) {
+      StateRebuilds.finishRebuild(stream, checkpoint.getProcessorId());
     }
     for (EventOutput output : firstRunOutputs) {
       applyOutput(stream, commit, output);
@@ -111,134 +110,6 @@ public final class CheckpointApplier {
       recordUndeclaredEvents(stream, checkpoint.getProcessorId(), commit.getUndeclaredEvents());
     }
     return CommandResult.APPLIED;
-  }
-
-  public static CommandResult applyFailure(StreamWriter stream, RecordFailure command) {
-    Checkpoint checkpoint = stream.findCheckpoint(command.getCondition());
-    if (checkpoint == null) {
-      return CommandResult.STALE;
-    }
-    // An operator's decision changes nothing that the condition has.
-    if (command.getAwaitsRebuildDecision()
-        && (!checkpoint.hasRebuildAtVersion() || stream.state.needsRebuild(checkpoint))) {
-      return CommandResult.STALE;
-    }
-    if (command.getError().equals(RegistrationBounds.UNDECIDED_EVENT_ERROR)
-        && !RegistrationBounds.isCursorUndecided(stream.state, stream.keys, checkpoint)) {
-      return CommandResult.STALE;
-    }
-    ProcessorFailure previous = checkpoint.getFailure();
-    boolean repeated =
-        !previous.getAwaitsRebuildDecision()
-            && previous.getEventOffset() == command.getEventOffset()
-            && previous.getProcessorVersion() == command.getProcessorVersion();
-    int failureCount = repeated ? previous.getFailureCount() + 1 : 1;
-    stream.setCheckpoint(
-        checkpoint.toBuilder()
-            .setFailure(
-                ProcessorFailure.newBuilder()
-                    .setEventOffset(command.getEventOffset())
-                    .setFailureCount(failureCount)
-                    .setError(command.getError())
-                    .setTimeMs(stream.nowMs)
-                    .setBuildNumber(command.getBuildNumber())
-                    .setAwaitsRebuildDecision(command.getAwaitsRebuildDecision())
-                    .setParked(failureCount >= MAX_FAILURE_COUNT || command.getPermanent())
-                    .setProcessorVersion(command.getProcessorVersion())));
-    if (failureCount == MAX_FAILURE_COUNT || command.getPermanent()) {
-      ProcessorParked.Builder parked =
-          ProcessorParked.newBuilder()
-              .setProcessorId(checkpoint.getProcessorId())
-              .setEventOffset(command.getEventOffset())
-              .setError(command.getError());
-      stream.appendRecord(stream.createRecord().setProcessorParked(parked).build());
-    }
-    return CommandResult.APPLIED;
-  }
-
-  public static CommandResult applyReset(StreamWriter stream, ResetState command) {
-    Checkpoint checkpoint = stream.findCheckpoint(command.getCondition());
-    if (checkpoint == null
-        || checkpoint.hasUnmergedChanges()
-        || !(stream.state.needsRebuild(checkpoint) || checkpoint.hasRebuildAtVersion())) {
-      return CommandResult.STALE;
-    }
-    String processorId = checkpoint.getProcessorId();
-    List<StateEntry> removedEntries = listRemovedEntries(stream, checkpoint, command);
-    for (String name : command.getSpilledKeysList()) {
-      stream.store.delete(stream.keys.createKey(Table.SPILLED_STATE, processorId, name));
-    }
-    if (command.hasPartialBytes()) {
-      storeReset(
-          stream,
-          checkpoint,
-          removedEntries,
-          checkpoint.toBuilder()
-              .setRebuildRequired(true)
-              .setEpoch(command.getNewEpoch())
-              .setSpilledEntryCount(
-                  checkpoint.getSpilledEntryCount() - command.getSpilledKeysCount())
-              .setStateBytes(checkpoint.getStateBytes() - command.getPartialBytes()));
-      return CommandResult.APPLIED;
-    }
-    long startOffset =
-        command.hasStartOffset() ? command.getStartOffset() : checkpoint.getStartOffset();
-    storeReset(
-        stream,
-        checkpoint,
-        removedEntries,
-        checkpoint.toBuilder()
-            .clearRebuildRequired()
-            .clearRebuildAtVersion()
-            .clearRebuildAtBuildNumber()
-            .setKeyScanEndOffset(
-                SupersedeKeyScan.isActive(checkpoint) ? checkpoint.getPendingEnd() : 0)
-            .clearInlineState()
-            .clearSpilledEntryCount()
-            .clearStateBytes()
-            .clearFailure()
-            .setEpoch(command.getNewEpoch())
-            .setStartOffset(startOffset)
-            .setCursor(startOffset)
-            .setStateVersion(stream.state.getProcessor(processorId).getStateVersion())
-            .setRebuildUntilOffset(SupersedeKeyScan.getProcessedEndOffset(checkpoint)));
-    return CommandResult.APPLIED;
-  }
-
-  /** Returns nothing unless a rerun compares states. */
-  private static List<StateEntry> listRemovedEntries(
-      StreamWriter stream, Checkpoint checkpoint, ResetState command) {
-    if (!checkpoint.hasRerunStateDifference()) {
-      return List.of();
-    }
-    return Stream.concat(
-            command.hasPartialBytes() ? Stream.empty() : checkpoint.getInlineStateList().stream(),
-            command.getSpilledKeysList().stream()
-                .map(
-                    name ->
-                        stream.keys.createKey(
-                            Table.SPILLED_STATE, checkpoint.getProcessorId(), name))
-                .flatMap(key -> Stream.ofNullable(stream.store.get(key, StateEntry.parser()))))
-        .toList();
-  }
-
-  private static void storeReset(
-      StreamWriter stream,
-      Checkpoint previous,
-      List<StateEntry> removedEntries,
-      Checkpoint.Builder result) {
-    if (stream.state.isApplying(Rule.STATE_WRITERS)) {
-      StateWriters.recordReset(stream.state, previous, result, removedEntries);
-    }
-    stream.setCheckpoint(result);
-  }
-
-  public static CodeRevision getRevision(StreamWriter stream, Commit commit) {
-    return Builds.getRevision(
-        stream.state,
-        commit.getCondition().getProcessorId(),
-        commit.getProcessorVersion(),
-        commit.getBuildId());
   }
 
   private static void recordUndeclaredEvents(
@@ -299,20 +170,20 @@ public final class CheckpointApplier {
       stream.appendRecord(emitted.setOriginTimeMs(sourceTimeMs).setEvent(event).build());
     }
     for (int index = 0; index < output.getTimerChangesCount(); index++) {
-      TimerOrigin origin =
+      TimerChange change = output.getTimerChanges(index);
+      TimerOrigin.Builder origin =
           TimerOrigin.newBuilder()
               .setProcessorVersion(commit.getProcessorVersion())
-              .setBuildNumber(getRevision(stream, commit).buildNumber())
-              .setSourceOffset(output.getSourceOffset())
-              .setSourceState(output.getTimerChanges(index).getSourceState())
-              .build();
+              .setSourceOffset(output.getSourceOffset());
+      if (stream.state.isApplying(Rule.BUILD_IDS)) {
+        origin.setBuildId(commit.getBuildId());
+      } else {
+        origin
+            .setBuildNumber(Builds.getRevision(stream.state, commit).buildNumber())
+            .setSourceState(change.getSourceState());
+      }
       TimerApplier.applyChange(
-          stream,
-          processorId,
-          output.getTimerChanges(index),
-          ids.deriveTimerId(index),
-          origin,
-          source);
+          stream, processorId, change, ids.deriveTimerId(index), origin.build(), source);
     }
   }
 

@@ -1,11 +1,13 @@
 package dev.surety.core.processor;
 
+import dev.surety.core.replay.CodeRevision;
+import dev.surety.core.replay.EntryMarks;
+import dev.surety.core.replay.StateWriters;
 import dev.surety.core.state.DerivedIds;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.core.state.Table;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.Checkpoint;
-import dev.surety.protocol.CodeRevision;
 import dev.surety.protocol.EntryWriters;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.StateEntry;
@@ -17,11 +19,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Works out a commit's state changes first, so that their size can be checked, then stores them.
  */
-final class StateChanges implements StateUpdate {
+public final class StateChanges implements StateUpdate {
   /** Bounds what each commit rewrites, whatever the size of the whole state. */
   static final int MAX_INLINE_BYTES = 2048;
 
@@ -31,8 +34,8 @@ final class StateChanges implements StateUpdate {
   private final boolean computesHashes;
   private final Map<String, StateEntry> inlineEntries = new LinkedHashMap<>();
   private final List<StateEntry> changes;
-  private final CodeRevision revision;
-  private final CodeRevision newestWriter;
+  private final @Nullable CodeRevision revision;
+  private final @Nullable CodeRevision newestWriter;
 
   // By index in changes. A commit can have over a million, so none gets an object of its own.
   private final BitSet spilledDeletions = new BitSet();
@@ -45,12 +48,18 @@ final class StateChanges implements StateUpdate {
   private long hashDifference;
 
   /**
-   * @param revision the code that made {@code changes}
+   * @param revision the code that made {@code changes}, or null from {@link Rule#BUILD_IDS} on
    */
   StateChanges(
-      StreamWriter stream, Checkpoint checkpoint, List<StateEntry> changes, CodeRevision revision) {
+      StreamWriter stream,
+      Checkpoint checkpoint,
+      List<StateEntry> changes,
+      @Nullable CodeRevision revision) {
     this.revision = revision;
-    newestWriter = StateWriters.getNewestWriter(stream.state, checkpoint);
+    newestWriter =
+        revision != null && stream.state.isApplying(Rule.STATE_WRITERS)
+            ? StateWriters.getNewestWriter(stream.state, checkpoint)
+            : null;
     this.stream = stream;
     this.changes = changes;
     processorId = checkpoint.getProcessorId();
@@ -87,7 +96,7 @@ final class StateChanges implements StateUpdate {
     return hashDifference;
   }
 
-  static long computeHash(StateEntry entry) {
+  public static long computeHash(StateEntry entry) {
     MessageDigest digest = DerivedIds.createDigest();
     digest.update(entry.getKeyBytes().asReadOnlyByteBuffer());
     digest.update((byte) 0);
@@ -146,7 +155,10 @@ final class StateChanges implements StateUpdate {
       hashDifference += computesHashes ? computeHash(old) : 0;
       updatesOfNewerEntries.set(
           index,
-          revision.isOlderThan(newestWriter) && EntryWriters.mayHaveNewerWriter(old, revision));
+          revision != null
+              && newestWriter != null
+              && revision.isOlderThan(newestWriter)
+              && EntryMarks.mayHaveNewerWriter(old, revision));
     }
   }
 
@@ -164,10 +176,10 @@ final class StateChanges implements StateUpdate {
     }
   }
 
-  /** Older code keeps the fields of newer code in an entry that it updates. */
+  /** Only feature version 2 marks an entry with the newest code whose fields it can have. */
   private StateEntry createEntry(int index) {
-    return stream.state.isApplying(Rule.STATE_WRITERS)
-        ? EntryWriters.markEntry(
+    return revision != null && newestWriter != null
+        ? EntryMarks.markEntry(
             changes.get(index), updatesOfNewerEntries.get(index) ? newestWriter : revision)
         : changes.get(index);
   }

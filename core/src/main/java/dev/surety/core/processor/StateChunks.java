@@ -1,17 +1,19 @@
 package dev.surety.core.processor;
 
 import com.google.protobuf.BytesValue;
+import dev.surety.core.replay.CodeRevision;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.core.state.Table;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.Checkpoint;
-import dev.surety.protocol.CodeRevision;
 import dev.surety.protocol.Commit;
 import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.MergeState;
+import dev.surety.protocol.Rule;
 import dev.surety.protocol.UnmergedChanges;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the state changes of a large commit in a few values, and merges one of them into the
@@ -23,13 +25,13 @@ public final class StateChunks implements StateUpdate {
 
   private final StreamWriter stream;
   private final Commit commit;
-  private final CodeRevision revision;
+  private final @Nullable CodeRevision revision;
   private final EncodedStateEntries changes;
 
   /**
    * @param commit has {@code state_totals}, and at most one encoded change for each key
    */
-  StateChunks(StreamWriter stream, Commit commit, CodeRevision revision) {
+  StateChunks(StreamWriter stream, Commit commit, @Nullable CodeRevision revision) {
     this.stream = stream;
     this.commit = commit;
     this.revision = revision;
@@ -78,8 +80,8 @@ public final class StateChunks implements StateUpdate {
             UnmergedChanges.newBuilder()
                 .setChunkCount(chunkCount)
                 .setChangeCount(changes.size())
-                .setProcessorVersion(revision.version())
-                .setBuildNumber(revision.buildNumber()));
+                .setProcessorVersion(commit.getProcessorVersion())
+                .setBuildNumber(revision == null ? 0 : revision.buildNumber()));
   }
 
   /** Has no condition, because it only completes a commit: also that of a stopped processor. */
@@ -91,7 +93,10 @@ public final class StateChunks implements StateUpdate {
     UnmergedChanges unmerged = checkpoint.getUnmergedChanges();
     Key key = createChunkKey(stream, command.getProcessorId(), unmerged.getNextChunkIndex());
     BytesValue chunk = Objects.requireNonNull(stream.store.get(key, BytesValue.parser()), "chunk");
-    var revision = new CodeRevision(unmerged.getProcessorVersion(), unmerged.getBuildNumber());
+    CodeRevision revision =
+        stream.state.isApplying(Rule.BUILD_IDS)
+            ? null
+            : new CodeRevision(unmerged.getProcessorVersion(), unmerged.getBuildNumber());
     Checkpoint.Builder result = checkpoint.toBuilder();
     new StateChanges(stream, checkpoint, new EncodedStateEntries(chunk.getValue()), revision)
         .storeInto(result);

@@ -3,7 +3,7 @@ package dev.surety.core.processor;
 import dev.surety.protocol.Checkpoint;
 
 /** The state changes of one commit. Only {@link #storeInto} changes the store. */
-interface StateUpdate {
+public interface StateUpdate {
   /** Returns the size of the state after the changes. */
   long getStateBytes();
 

@@ -3,6 +3,8 @@ package dev.surety.core.query;
 import dev.surety.core.dispatch.Dispatcher;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.processor.FailureDecisions;
+import dev.surety.core.processor.Failures;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
@@ -15,13 +17,16 @@ import dev.surety.protocol.BulkRequest;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.FailureReason;
 import dev.surety.protocol.OffsetValue;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.ParkedEvent;
 import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.ProcessorFailure;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.RequestRerun;
+import dev.surety.protocol.Rule;
 import dev.surety.protocol.StreamRecord;
 import java.util.List;
 import java.util.Objects;
@@ -77,7 +82,8 @@ final class BulkOperation {
     }
     switch (request.getAction()) {
       case BULK_ACTION_CANCEL -> cancelObligations(keys);
-      case BULK_ACTION_RETRY, BULK_ACTION_SKIP -> releaseParkedEvents(keys);
+      case BULK_ACTION_RETRY, BULK_ACTION_SKIP, BULK_ACTION_DELIVER_TIMERS ->
+          releaseParkedEvents(keys);
       case BULK_ACTION_RERUN -> rerunEvents(keys);
       case BULK_ACTION_CONFIRM_CREDENTIALS -> confirmCredentials();
       case BULK_ACTION_NONE, UNRECOGNIZED -> {}
@@ -168,19 +174,37 @@ final class BulkOperation {
           Objects.requireNonNull(
               state.findCheckpoint(new StreamKeys(stream), StreamKeys.parseScope(entry.key())));
       if (checkpoint.getFailure().getParked()
-          && Selectors.matchesFailure(request.getSelector(), stream, checkpoint)) {
-        long offset = checkpoint.getFailure().getEventOffset();
-        ParkedEvent.Builder event =
-            ParkedEvent.newBuilder()
-                .setProcessorId(checkpoint.getProcessorId())
-                .setEventOffset(offset);
-        OperatorRequest.Builder decision = OperatorRequest.newBuilder();
-        submitDecision(
-            page.addItemsBuilder().setStream(stream).setOffset(offset),
-            request.getAction() == BulkAction.BULK_ACTION_SKIP
-                ? decision.setSkip(event)
-                : decision.setRetry(event));
+          && Selectors.matchesFailure(state, request.getSelector(), stream, checkpoint)) {
+        releaseParkedEvent(stream, checkpoint);
       }
+    }
+  }
+
+  /** A decision about a rebuild needs a request that selects the failure's reason. */
+  private void releaseParkedEvent(String stream, Checkpoint checkpoint) {
+    ProcessorFailure failure = checkpoint.getFailure();
+    boolean skips = request.getAction() == BulkAction.BULK_ACTION_SKIP;
+    ParkedEvent event =
+        ParkedEvent.newBuilder()
+            .setProcessorId(checkpoint.getProcessorId())
+            .setEventOffset(failure.getEventOffset())
+            .setFailureId(Failures.getId(failure))
+            .setDeliversTimer(request.getAction() == BulkAction.BULK_ACTION_DELIVER_TIMERS)
+            .build();
+    BulkItem.Builder item =
+        page.addItemsBuilder().setStream(stream).setOffset(failure.getEventOffset());
+    FailureReason reason = Failures.getReason(failure);
+    boolean hasFailureIds = state.hasCommitted(Rule.FAILURE_IDS);
+    if (hasFailureIds
+        && Failures.decidesRebuild(reason)
+        && request.getSelector().getFailureReason() != reason) {
+      item.setRefusal("needs_reason");
+    } else if (hasFailureIds
+        && FailureDecisions.findRefusal(state, checkpoint, event, skips) != null) {
+      item.setRefusal("not_allowed");
+    } else {
+      OperatorRequest.Builder decision = OperatorRequest.newBuilder();
+      submitDecision(item, skips ? decision.setSkip(event) : decision.setRetry(event));
     }
   }
 

@@ -14,11 +14,13 @@ import dev.surety.protocol.BulkItem;
 import dev.surety.protocol.BulkPage;
 import dev.surety.protocol.BulkRequest;
 import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.Declarations;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.RequestRerun;
 import dev.surety.protocol.RerunEvent;
 import dev.surety.protocol.RerunPosition;
+import dev.surety.protocol.Rule;
 import dev.surety.protocol.Selector;
 import dev.surety.protocol.StreamHead;
 import dev.surety.protocol.StreamRecord;
@@ -79,6 +81,11 @@ final class RerunScanner {
 
   /** Returns why the request cannot continue with this page, or null. */
   @Nullable String findConflict() {
+    if (state.hasCommitted(Rule.DECLARED_STATE_CHANGES) && !Declarations.allowsRebuild(processor)) {
+      return ("A rerun rebuilds the state, and version %d of '%s' does not declare onStateVersionChange = REBUILD."
+              + " Deploy code that declares it, if the state depends only on the stream's events")
+          .formatted(processor.getVersion(), processor.getId());
+    }
     return position.hasProcessorVersion()
             && position.getProcessorVersion() != processor.getVersion()
         ? "Version %d has replaced version %d since the rerun began. Request it again"

@@ -1,10 +1,16 @@
 package dev.surety.core.query;
 
+import dev.surety.core.processor.Failures;
+import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.Declarations;
+import dev.surety.protocol.FailureReason;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ProcessorFailure;
 import dev.surety.protocol.Selector;
 import dev.surety.protocol.StreamRecord;
+import org.jspecify.annotations.Nullable;
 
 /** Evaluates a {@link Selector}. */
 final class Selectors {
@@ -21,12 +27,25 @@ final class Selectors {
                 && recorded.getProcessorVersion() == selector.getProcessorVersion()));
   }
 
-  static boolean matchesFailure(Selector selector, String stream, Checkpoint checkpoint) {
+  static boolean matchesFailure(
+      PartitionState state, Selector selector, String stream, Checkpoint checkpoint) {
     ProcessorFailure failure = checkpoint.getFailure();
     return matchesHost(selector, stream, checkpoint.getProcessorId())
         && matchesTime(selector, failure.getTimeMs())
         && (!selector.hasProcessorVersion()
-            || failure.getProcessorVersion() == selector.getProcessorVersion());
+            || failure.getProcessorVersion() == selector.getProcessorVersion())
+        && (selector.getFailureReason() == FailureReason.FAILURE_REASON_UNSPECIFIED
+            || selector.getFailureReason() == Failures.getReason(failure))
+        && (selector.getTimerName().isEmpty()
+            || matchesTimer(
+                selector,
+                state.findStoredRecord(new StreamKeys(stream), failure.getEventOffset())));
+  }
+
+  private static boolean matchesTimer(Selector selector, @Nullable StreamRecord record) {
+    return record != null
+        && record.hasTimerFired()
+        && Declarations.matchesPattern(selector.getTimerName(), record.getTimerFired().getName());
   }
 
   static boolean matchesTime(Selector selector, long timeMs) {

@@ -1,6 +1,7 @@
 package dev.surety.core.record;
 
 import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.Declarations;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.ObligationSettled;
 import dev.surety.protocol.ProcessorDefinition;
@@ -52,16 +53,10 @@ public final class EventFilter {
     for (int index = 0; index < patterns.size(); index++) {
       String pattern = patterns.get(index);
       if ((record.hasEvent() || pattern.startsWith(Limits.RESERVED_PREFIX))
-          && matchesPattern(pattern, type)) {
+          && Declarations.matchesPattern(pattern, type)) {
         return true;
       }
     }
     return false;
-  }
-
-  private static boolean matchesPattern(String pattern, String type) {
-    return pattern.endsWith("*")
-        ? type.regionMatches(0, pattern, 0, pattern.length() - 1)
-        : type.equals(pattern);
   }
 }

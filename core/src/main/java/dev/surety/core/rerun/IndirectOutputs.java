@@ -1,7 +1,6 @@
 package dev.surety.core.rerun;
 
 import dev.surety.core.record.EventFilter;
-import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.core.state.Table;
@@ -22,14 +21,6 @@ import java.util.stream.Collectors;
  */
 public final class IndirectOutputs {
   private IndirectOutputs() {}
-
-  /** Returns how many timers the first run of the event at {@code offset} has set. */
-  public static int getTimerCount(
-      PartitionState state, StreamKeys keys, String processorId, long offset) {
-    IndirectOutput first =
-        state.store.get(createKey(keys, processorId, offset), IndirectOutput.parser());
-    return first == null ? 0 : first.getTimerNamesCount();
-  }
 
   public static void recordFirstRun(StreamWriter stream, String processorId, EventOutput output) {
     if ((output.getEmittedEventsCount() == 0 && output.getTimerChangesCount() == 0)

@@ -3,9 +3,10 @@ package dev.surety.core.rerun;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.obligation.ObligationWriter;
 import dev.surety.core.processor.CheckpointApplier;
-import dev.surety.core.processor.StateWriters;
-import dev.surety.core.processor.TimerOrigins;
 import dev.surety.core.record.RecordEvents;
+import dev.surety.core.replay.Builds;
+import dev.surety.core.replay.StateWriters;
+import dev.surety.core.replay.TimerOrigins;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.DerivedIds;
 import dev.surety.core.state.HeadUpdater;
@@ -14,6 +15,7 @@ import dev.surety.core.state.Table;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Commit;
+import dev.surety.protocol.Declarations;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.OffsetValue;
@@ -39,7 +41,9 @@ public final class RerunApplier {
   public static CommandResult applyRequest(StreamWriter stream, RequestRerun request) {
     String processorId = request.getProcessorId();
     int version = request.getProcessorVersion();
-    if (stream.state.isRemoved(processorId)) {
+    if (stream.state.isRemoved(processorId)
+        || (stream.state.isApplying(Rule.DECLARED_STATE_CHANGES)
+            && !Declarations.allowsRebuild(stream.state.getProcessor(processorId)))) {
       return CommandResult.STALE;
     }
     var rules = new RerunRules(stream, processorId);
@@ -147,7 +151,7 @@ public final class RerunApplier {
     return Objects.requireNonNull(stream.findCheckpoint(previous.getProcessorId())).toBuilder();
   }
 
-  private static Checkpoint.Builder clearRerun(Checkpoint.Builder checkpoint) {
+  public static Checkpoint.Builder clearRerun(Checkpoint.Builder checkpoint) {
     return checkpoint.clearRerunVersion().clearRerunRequestIds().clearRerunPhase();
   }
 
@@ -192,8 +196,12 @@ public final class RerunApplier {
     }
     int version = request.getProcessorVersion();
     boolean hasIds = stream.state.isApplying(Rule.RERUN_TRACKING);
-    if (hasIds) {
+    if (stream.state.isApplying(Rule.BUILD_IDS)) {
+      checkpoint.setRebuildingVersion(version);
+    } else if (hasIds) {
       StateWriters.recordRerunRequest(stream.state, checkpoint);
+    }
+    if (hasIds) {
       addRequestId(checkpoint, request);
     }
     stream.setCheckpoint(checkpoint.setRebuildRequired(true).setRerunVersion(version));
@@ -247,10 +255,11 @@ public final class RerunApplier {
 
   /** Only the commit shows which build runs the event. */
   private static boolean isTimerOfNewerBuild(StreamWriter stream, Commit commit, long offset) {
-    return TimerOrigins.isNewerTimer(
-        stream.state,
-        stream.state.getRecord(stream.keys, offset),
-        CheckpointApplier.getRevision(stream, commit));
+    return !stream.state.isApplying(Rule.BUILD_IDS)
+        && TimerOrigins.isNewerTimer(
+            stream.state,
+            stream.state.getRecord(stream.keys, offset),
+            Builds.getRevision(stream.state, commit));
   }
 
   /** Returns their offsets. The emitted events and timers of {@code output} are discarded. */

@@ -1,7 +1,9 @@
 package dev.surety.core.rerun;
 
 import dev.surety.core.obligation.OutcomeResolutions;
-import dev.surety.core.processor.TimerOrigins;
+import dev.surety.core.processor.TimerOwnership;
+import dev.surety.core.replay.CodeRevision;
+import dev.surety.core.replay.TimerOrigins;
 import dev.surety.core.state.HeadUpdater;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StateObserver;
@@ -11,7 +13,6 @@ import dev.surety.core.state.Table;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Checkpoint;
-import dev.surety.protocol.CodeRevision;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.RerunEvent;
 import dev.surety.protocol.RerunMark;
@@ -115,7 +116,13 @@ public final class RerunRules {
     if (ReplacedOutcomes.isReplaced(stream.state, stream.keys, event)) {
       return new Refusal("replaced", -1);
     }
-    if (TimerOrigins.isNewerTimer(stream.state, event, new CodeRevision(version, 0))) {
+    if (event.hasTimerFired()
+        && TimerOwnership.excludesTimer(
+            stream.state.getProcessor(processorId), event.getTimerFired().getName())) {
+      return new Refusal("undeclared_timer", -1);
+    }
+    if (!stream.state.hasCommitted(Rule.BUILD_IDS)
+        && TimerOrigins.isNewerTimer(stream.state, event, new CodeRevision(version, 0))) {
       return new Refusal("newer_timer", -1);
     }
     for (long offset : mark.getObligationOffsetsList()) {

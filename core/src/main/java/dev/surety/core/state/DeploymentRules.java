@@ -38,7 +38,8 @@ public final class DeploymentRules {
       List<ProcessorDefinition> oldProcessors,
       List<ProcessorDefinition> processors,
       List<ProcessorDefinition> rolledBackProcessors,
-      boolean tracksRolledBackVersions) {
+      boolean tracksRolledBackVersions,
+      boolean hasDeclaredChanges) {
     long generation = old.getGeneration() + 1;
     Deployments.Builder result = old.toBuilder();
     for (int index = 0; index < processors.size(); index++) {
@@ -48,6 +49,11 @@ public final class DeploymentRules {
       } else if (!Declarations.areCompatible(oldProcessors.get(index), processor)) {
         recordHandover(
             result.getProcessorsBuilder(index), oldProcessors.get(index), processor, generation);
+        recordStateVersion(
+            result.getProcessorsBuilder(index),
+            oldProcessors.get(index),
+            processor,
+            hasDeclaredChanges);
       }
       if (tracksRolledBackVersions) {
         recordRolledBackVersions(
@@ -112,13 +118,27 @@ public final class DeploymentRules {
               .setEnd(generation));
     }
     deployment.setHandoverGeneration(generation).setAbsenceGeneration(generation);
-    if (next.getStateVersion() != previous.getStateVersion()) {
-      deployment.setRebuildGeneration(generation);
-    }
+
     if (!Declarations.haveSameTypes(previous, next)) {
       Set<String> patterns = new LinkedHashSet<>(deployment.getFormerEventTypesList());
       patterns.addAll(Declarations.getPatterns(previous));
       deployment.clearFormerEventTypes().addAllFormerEventTypes(patterns);
+    }
+  }
+
+  /** Without declarations, any change of the state version rebuilds every stream. */
+  private static void recordStateVersion(
+      ProcessorDeployment.Builder deployment,
+      ProcessorDefinition previous,
+      ProcessorDefinition next,
+      boolean hasDeclaredChanges) {
+    if (!hasDeclaredChanges && next.getStateVersion() != previous.getStateVersion()) {
+      deployment.setRebuildGeneration(deployment.getHandoverGeneration());
+    } else if (next.getStateVersion() > previous.getStateVersion()
+        && Declarations.allowsRebuild(next)) {
+      deployment
+          .setRaiseGeneration(deployment.getHandoverGeneration())
+          .setRaisedFromStateVersion(previous.getStateVersion());
     }
   }
 

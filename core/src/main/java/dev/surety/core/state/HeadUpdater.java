@@ -2,11 +2,13 @@ package dev.surety.core.state;
 
 import dev.surety.core.rerun.SupersedeKeyScan;
 import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.Declarations;
 import dev.surety.protocol.Deployments;
 import dev.surety.protocol.GenerationRange;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProcessorDeployment;
 import dev.surety.protocol.ProcessorOffsets;
+import dev.surety.protocol.Rule;
 import dev.surety.protocol.StartPosition;
 import dev.surety.protocol.StreamHead;
 import dev.surety.protocol.StreamHeadOrBuilder;
@@ -37,13 +39,22 @@ public final class HeadUpdater {
       ProcessorDefinition processor = processors.get(index);
       ProcessorDefinition successor = findSuccessor.apply(processor.getId());
       if (successor != null && state.isAbsent(processor.getId())) {
-        boolean rebuilds = successor.getStateVersion() != processor.getStateVersion();
+        boolean rebuilds =
+            state.hasCommitted(Rule.DECLARED_STATE_CHANGES)
+                ? successor.getStateVersion() > processor.getStateVersion()
+                    && Declarations.allowsRebuild(successor)
+                : successor.getStateVersion() != processor.getStateVersion();
         handOverCheckpoint(
-            state, head, index, getOffsets(head, index).getAbsenceOffset(), rebuilds);
+            state,
+            head,
+            index,
+            getOffsets(head, index).getAbsenceOffset(),
+            rebuilds,
+            /* isRaised= */ false);
       }
     }
     for (Checkpoint.Builder checkpoint : head.getCheckpointsBuilderList()) {
-      if (checkpoint.getRebuildRequired()) {
+      if (state.needsRebuild(checkpoint.build()) && !state.isRemoved(checkpoint.getProcessorId())) {
         checkpoint.setCursor(Math.min(checkpoint.getStartOffset(), checkpoint.getPendingEnd() - 1));
       } else if (SupersedeKeyScan.isActive(checkpoint)) {
         checkpoint.setCursor(
@@ -84,7 +95,8 @@ public final class HeadUpdater {
             isInInheritedAbsence(stored, deployment)
                 ? getOffsets(stored, index).getAbsenceOffset()
                 : nextOffset;
-        handOverCheckpoint(state, head, index, handoverOffset, rebuilds);
+        boolean isRaised = stored.getGeneration() < deployment.getRaiseGeneration();
+        handOverCheckpoint(state, head, index, handoverOffset, rebuilds, isRaised);
       }
     }
     return head.build();
@@ -164,25 +176,31 @@ public final class HeadUpdater {
   /**
    * Makes every record pending that the previous code has not passed: its backlog, and all records
    * from {@code handoverOffset} on. The dispatcher filters them by the new code's event types.
+   *
+   * @param rebuilds whether the state is discarded whatever its version is
+   * @param isRaised whether a stream without a checkpoint has missed a declared rebuild
    */
   private static void handOverCheckpoint(
       PartitionState state,
       StreamHead.Builder head,
       int processorIndex,
       long handoverOffset,
-      boolean rebuilds) {
+      boolean rebuilds,
+      boolean isRaised) {
     ProcessorDefinition processor = state.getConfiguration().getProcessors(processorIndex);
     int index = findCheckpointIndex(head, processor.getId());
     if (index < 0) {
       ProcessorDeployment deployment = state.getDeployments().getProcessors(processorIndex);
       boolean historyMayMatch =
           deployment.getFormerEventTypesCount() > 0 || deployment.hasUnversionedDefinition();
-      if (handoverOffset == head.getNextOffset() && !(rebuilds && historyMayMatch)) {
+      if (handoverOffset == head.getNextOffset() && !((rebuilds || isRaised) && historyMayMatch)) {
         return;
       }
       index = head.getCheckpointsCount();
       head.addCheckpoints(
-          createCheckpoint(processor, getOffsets(head, processorIndex).getStartOffset()));
+          createCheckpoint(processor, getOffsets(head, processorIndex).getStartOffset())
+              .setStateVersion(
+                  isRaised ? deployment.getRaisedFromStateVersion() : processor.getStateVersion()));
     }
     Checkpoint old = head.getCheckpoints(index);
     boolean hasBacklog = old.getCursor() < old.getPendingEnd();

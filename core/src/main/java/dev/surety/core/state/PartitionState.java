@@ -18,6 +18,7 @@ import dev.surety.protocol.ArchiveState;
 import dev.surety.protocol.Backfill;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.Declarations;
 import dev.surety.protocol.Deployments;
 import dev.surety.protocol.EncodedAttributes;
 import dev.surety.protocol.FeatureVersions;
@@ -239,9 +240,11 @@ public final class PartitionState {
   }
 
   public boolean needsRebuild(Checkpoint checkpoint) {
+    ProcessorDefinition processor = getProcessor(checkpoint.getProcessorId());
     return checkpoint.getRebuildRequired()
-        || checkpoint.getStateVersion()
-            < getProcessor(checkpoint.getProcessorId()).getStateVersion();
+        || (checkpoint.getStateVersion() < processor.getStateVersion()
+            && (Declarations.allowsRebuild(processor)
+                || !hasCommitted(Rule.DECLARED_STATE_CHANGES)));
   }
 
   /** Returns the inline entries, then the spilled ones. */

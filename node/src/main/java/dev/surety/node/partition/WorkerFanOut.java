@@ -6,25 +6,20 @@ import dev.surety.node.WorkerRegistry;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.DeliveryStarted;
 import dev.surety.protocol.ProcessorDefinition;
-import dev.surety.protocol.WorkerHello;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Passes what workers do on to the partitions. A worker is added only after its registration. */
 public final class WorkerFanOut implements WorkerRegistry {
   private final LocalPartitions partitions;
   private final Function<List<ProcessorDefinition>, CompletableFuture<Void>> registrar;
-  private final Consumer<WorkerHello> onWorkerAdded;
 
   public WorkerFanOut(
       LocalPartitions partitions,
-      Function<List<ProcessorDefinition>, CompletableFuture<Void>> registrar,
-      Consumer<WorkerHello> onWorkerAdded) {
+      Function<List<ProcessorDefinition>, CompletableFuture<Void>> registrar) {
     this.partitions = partitions;
     this.registrar = registrar;
-    this.onWorkerAdded = onWorkerAdded;
   }
 
   @Override
@@ -39,7 +34,7 @@ public final class WorkerFanOut implements WorkerRegistry {
 
   @Override
   public void addWorker(WorkerLink worker) {
-    onWorkerAdded.accept(worker.getHello());
+
     partitions.postToAll(partition -> partition.addWorker(worker));
   }
 

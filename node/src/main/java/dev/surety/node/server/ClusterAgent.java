@@ -14,7 +14,6 @@ import dev.surety.node.Replica;
 import dev.surety.node.RequestRouter;
 import dev.surety.node.StatusService;
 import dev.surety.node.WorkerRegistry;
-import dev.surety.node.cluster.BuildRecorder;
 import dev.surety.node.cluster.ClusterOptions;
 import dev.surety.node.cluster.ClusterView;
 import dev.surety.node.cluster.ControllerRunner;
@@ -123,7 +122,6 @@ public final class ClusterAgent implements AutoCloseable {
   private final HealthProbes probes;
   private final ControllerRunner controller;
   private final RegistrationUpdater registrations;
-  private final BuildRecorder builds;
 
   // These belong to the supervisor thread.
   private boolean joined;
@@ -242,7 +240,7 @@ public final class ClusterAgent implements AutoCloseable {
     controller =
         new ControllerRunner(options.createControllerOptions(), view, metadata, replicas, health);
     registrations = new RegistrationUpdater(nodeId, view, metadata);
-    builds = new BuildRecorder(metadata);
+
     copy.addListener(next -> partitions.applyMetadata(next, router));
     restores = new RestoreRecorder(raft, metadata, view);
     copy.addListener(usedCounts::recordCount);
@@ -267,7 +265,7 @@ public final class ClusterAgent implements AutoCloseable {
 
   public WorkerRegistry createWorkerRegistry() {
     var registrar = new ProcessorRegistrar(metadata, view, () -> partitions.getCount() > 0);
-    return new WorkerFanOut(partitions, registrar::registerProcessors, builds::addBuilds);
+    return new WorkerFanOut(partitions, registrar::registerProcessors);
   }
 
   /** Starts to join in the background. */
@@ -372,7 +370,6 @@ public final class ClusterAgent implements AutoCloseable {
       }
 
       registrations.updateRegistrations(current, clock.getMonotonicNs());
-      builds.recordBuilds(current.getConfiguration());
     }
     logReadiness();
   }

@@ -14,13 +14,17 @@ import java.util.stream.Collectors;
 final class Registrations {
   private final Map<String, ProcessorDefinition> definitions;
 
-  private final List<String> removedIds;
+  private final ClusterConfiguration configuration;
 
   Registrations(ClusterConfiguration configuration) {
-    removedIds = configuration.getRemovedProcessorIdsList();
+    this.configuration = configuration;
     definitions =
         configuration.getProcessorsList().stream()
             .collect(Collectors.toUnmodifiableMap(ProcessorDefinition::getId, each -> each));
+  }
+
+  int getFeatureVersion() {
+    return configuration.getFeatureVersion();
   }
 
   /**
@@ -30,7 +34,7 @@ final class Registrations {
   String findStandbyReason(List<ProcessorDefinition> processors) {
     var reasons = new StringJoiner("; ");
     for (ProcessorDefinition processor : processors) {
-      if (removedIds.contains(processor.getId())) {
+      if (configuration.getRemovedProcessorIdsList().contains(processor.getId())) {
         reasons.add("processor '" + processor.getId() + "' was removed by an operator");
         continue;
       }
@@ -39,6 +43,11 @@ final class Registrations {
         throw new InvalidInputException(
             "Processor '%s' is now registered in version %d with another declaration"
                 .formatted(processor.getId(), registered.getVersion()));
+      }
+      String refusal =
+          RegistrationPolicy.findStateVersionRefusal(configuration, registered, processor);
+      if (refusal != null) {
+        throw new InvalidInputException(refusal);
       }
       if (registered.getVersion() > processor.getVersion()) {
         reasons.add(

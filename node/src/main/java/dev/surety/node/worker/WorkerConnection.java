@@ -143,7 +143,7 @@ final class WorkerConnection implements WorkerLink {
 
   /** Returns nothing unless the worker waits for its registration. */
   List<ProcessorDefinition> listRegisteringProcessors() {
-    return isRegistering() ? hello.getProcessorsList() : List.of();
+    return isRegistering() && !isAboveFeatureVersion() ? hello.getProcessorsList() : List.of();
   }
 
   @Override
@@ -239,7 +239,13 @@ final class WorkerConnection implements WorkerLink {
   }
 
   private void registerProcessors() {
-    if (isRegistering()) {
+    if (isRegistering() && isAboveFeatureVersion()) {
+      writeStandbyReason(
+          "the cluster has not reached feature version "
+              + hello.getFeatureVersion()
+              + ". Upgrade every node");
+      eventLoop.schedule(this::registerProcessors, REGISTRATION_RETRY_MS, TimeUnit.MILLISECONDS);
+    } else if (isRegistering()) {
       registry
           .registerProcessors(hello.getProcessorsList())
           .whenComplete((ignored, error) -> eventLoop.execute(() -> finishRegistration(error)));
@@ -273,6 +279,11 @@ final class WorkerConnection implements WorkerLink {
     if (!wasAdded) {
       registry.addWorker(this);
     }
+  }
+
+  /** A node of an earlier release would ignore such a worker's declarations. */
+  private boolean isAboveFeatureVersion() {
+    return hello.getFeatureVersion() > registrations.get().getFeatureVersion();
   }
 
   private boolean isRegistering() {

@@ -33,7 +33,7 @@ public final class WorkerGateway implements RequestHandler {
   private final WorkerRegistry registry;
   private final Set<WorkerConnection> connections = ConcurrentHashMap.newKeySet();
   private volatile Map<String, String> nodeUrls = Map.of();
-  private volatile int featureVersion;
+
   private volatile Registrations registrations =
       new Registrations(ClusterConfiguration.getDefaultInstance());
 
@@ -74,7 +74,9 @@ public final class WorkerGateway implements RequestHandler {
     } else {
       client.addHeader(HttpHeaderNames.UPGRADE, WorkerProtocol.UPGRADE_TOKEN);
       client.addHeader(WorkerProtocol.NODE_ID_HEADER, nodeId);
-      client.addHeader(WorkerProtocol.FEATURE_VERSION_HEADER, Integer.toString(featureVersion));
+      client.addHeader(
+          WorkerProtocol.FEATURE_VERSION_HEADER,
+          Integer.toString(registrations.getFeatureVersion()));
       client.switchProtocol(this::addConnection);
     }
   }
@@ -89,7 +91,6 @@ public final class WorkerGateway implements RequestHandler {
 
   void updateRegistrations(ClusterMetadata metadata) {
     registrations = new Registrations(metadata.getConfiguration());
-    featureVersion = metadata.getConfiguration().getFeatureVersion();
   }
 
   void updateNodeUrls(ClusterMetadata metadata) {

@@ -38,7 +38,7 @@ components:
                     stream: {type: string}
                     offset: {type: integer}
                     obligation_id: {type: [string, "null"]}
-                    refusal: {enum: [too_late, already_withdrawn, changed, open, fulfilled, unproven, superseded, followed_up, replaced, already_rerun, newer_timer, predates_upgrade, predates_restore, may_precede_registration, null]}
+                    refusal: {enum: [too_late, already_withdrawn, changed, needs_reason, not_allowed, open, fulfilled, unproven, superseded, followed_up, replaced, already_rerun, undeclared_timer, newer_timer, predates_upgrade, predates_restore, may_precede_registration, null]}
               next_page_token: {type: [string, "null"]}
     ConfirmationPage:
       description: One page of accounts is confirmed. Repeat the request with next_page_token until that is null
@@ -92,6 +92,7 @@ components:
     provider_filter: {name: provider, in: query, schema: {type: string}}
     processor_filter: {name: processor, in: query, schema: {type: string}}
     stream_filter: {name: stream, in: query, description: Only this stream, schema: {type: string}}
+    reason: {name: reason, in: query, description: "Selects parked streams. A decision about a rebuild requires it", schema: {$ref: "#/components/schemas/FailureReason"}}
     version: {name: version, in: query, description: The processor version that recorded the obligation or failed, schema: {type: integer, minimum: 0}}
     since: {name: since, in: query, description: When the obligation or event or failure was committed. An RFC 3339 timestamp or a date in UTC, schema: {type: string}}
     until: {name: until, in: query, description: Exclusive, schema: {type: string}}
@@ -104,7 +105,7 @@ components:
       content: {application/json: {schema: {type: object, properties: {comment: {type: string, maxLength: 4096}}}}}
     ParkedEvent:
       required: true
-      content: {application/json: {schema: {type: object, required: [event_offset], properties: {event_offset: {type: integer}, comment: {type: string, maxLength: 4096}}}}}
+      content: {application/json: {schema: {type: object, required: [event_offset], properties: {event_offset: {type: integer}, failure_id: {type: string, description: "Refuses the request for another failure. A decision about a rebuild requires it"}, comment: {type: string, maxLength: 4096}}}}}
   schemas:
     Time: {type: [string, "null"], format: date-time}
     Strings: {type: array, items: {type: string}}
@@ -142,13 +143,18 @@ components:
         offset: {type: integer}
         committed_at: {$ref: "#/components/schemas/Time"}
         event: {$ref: "#/components/schemas/Event"}
+    FailureReason:
+      enum: [event_failed, undeclared_type, undeclared_timer, lower_state_version, higher_state_version, unfinished_rebuild, state_rebuilt, registration_unknown, rerun_unsupported]
     Failure:
       type: [object, "null"]
-      required: [event_offset, parked, error]
+      required: [failure_id, reason, event_offset, parked, error]
       properties:
         stream: {type: string, description: Only in /v1/failures}
         processor: {type: string, description: Only in /v1/failures}
         event_offset: {type: integer}
+        failure_id: {type: string, description: "Changes with the offset, the reason or the version"}
+        reason: {$ref: "#/components/schemas/FailureReason"}
+        failed_build_ids: {type: array, items: {type: string}, description: Any other build tries again}
         parked: {type: boolean}
         failure_count: {type: integer}
         error: {type: string}
@@ -172,6 +178,7 @@ components:
               behind: {type: boolean}
               lag: {type: integer, description: Records up to the last event that it has to see}
               state_bytes: {type: integer}
+              state_version: {type: integer, description: Of the stored state}
               failure: {$ref: "#/components/schemas/Failure"}
     Note:
       type: object
@@ -407,6 +414,8 @@ components:
               id: {type: string}
               version: {type: integer}
               state_version: {type: integer}
+              timer_names: {type: array, items: {type: string}}
+              on_state_version_change: {enum: [undeclared, migrate, rebuild]}
               start_position: {enum: [earliest, latest]}
               event_types: {$ref: "#/components/schemas/Strings"}
               state: {enum: [active, paused, removed]}
@@ -587,6 +596,7 @@ paths:
       x-scope: admin
       parameters:
         - {$ref: "#/components/parameters/version"}
+        - {$ref: "#/components/parameters/reason"}
         - {$ref: "#/components/parameters/since"}
         - {$ref: "#/components/parameters/until"}
         - {$ref: "#/components/parameters/prefix"}
@@ -604,6 +614,25 @@ paths:
       x-scope: admin
       parameters:
         - {$ref: "#/components/parameters/version"}
+        - {$ref: "#/components/parameters/reason"}
+        - {$ref: "#/components/parameters/since"}
+        - {$ref: "#/components/parameters/until"}
+        - {$ref: "#/components/parameters/prefix"}
+        - {$ref: "#/components/parameters/stream_filter"}
+        - {$ref: "#/components/parameters/dry_run"}
+        - {$ref: "#/components/parameters/limit"}
+        - {$ref: "#/components/parameters/page_token"}
+      requestBody: {$ref: "#/components/requestBodies/Comment"}
+      responses: {"200": {$ref: "#/components/responses/BulkPage"}, default: *problem}
+  /v1/processors/{processor}/deliver-timers:
+    parameters: [{$ref: "#/components/parameters/processor"}]
+    post:
+      operationId: deliverParkedTimers
+      summary: Give the running build the parked timers that other builds have set
+      x-scope: admin
+      parameters:
+        - {$ref: "#/components/parameters/version"}
+        - {name: timer_name, in: query, description: "An exact name, or a prefix that ends in *", schema: {type: string}}
         - {$ref: "#/components/parameters/since"}
         - {$ref: "#/components/parameters/until"}
         - {$ref: "#/components/parameters/prefix"}

@@ -1,6 +1,6 @@
 package dev.surety.simulation.cluster;
 
-import static dev.surety.simulation.cluster.LedgerRelease.declaresType;
+import static dev.surety.simulation.cluster.LedgerBuild.declaresType;
 import static dev.surety.simulation.cluster.PromiseChecker.require;
 
 import dev.surety.core.state.CommandResult;
@@ -10,9 +10,15 @@ import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
+import dev.surety.protocol.Commit;
 import dev.surety.protocol.Event;
+import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.RecordFailure;
+import dev.surety.protocol.ResetState;
+import dev.surety.protocol.Rule;
 import dev.surety.protocol.StartPosition;
+import dev.surety.protocol.StateChange;
 import dev.surety.protocol.StreamHash;
 import dev.surety.protocol.StreamRecord;
 import java.util.ArrayList;
@@ -20,11 +26,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The model of "Deploys and rollbacks" in docs/writing-processors.md, for {@link LedgerRelease}. It
+ * The model of "Deploys and rollbacks" in docs/writing-processors.md, for {@link LedgerBuild}. It
  * keeps every event and every registration of the committed logs, and folds each stream's history.
  */
 final class DeployChecker {
@@ -72,21 +79,29 @@ final class DeployChecker {
 
     long configurationVersion;
 
-    /** The index of the last registration that changed the state version. */
-    int rebuildIndex;
+    /**
+     * The index of the last registration that feature version 2 made rebuild every stream, or -1.
+     */
+    int rebuildIndex = -1;
 
-    final RebuildChecker rebuilds;
+    /** The index since which a declared rebuild is due for a new state version, or -1. */
+    int raiseIndex = -1;
+
+    final Map<String, RebuildChecker> streams = new HashMap<>();
+
+    /** Null until they are recorded. */
+    @Nullable List<Long> upgradeBuildIds;
+
+    boolean predatesUpgrade;
+    boolean hasEarlierRebuild;
     boolean running;
-
-    PartitionHistory(RebuildChecker rebuilds) {
-      this.rebuilds = rebuilds;
-    }
   }
 
   /** What the runs have exercised. */
   final Map<String, Long> counts = new TreeMap<>();
 
-  final BuildOrderChecker builds = new BuildOrderChecker();
+  /** Every build that was deployed, by its id. */
+  final Map<Long, LedgerBuild> builds = new HashMap<>();
 
   private final Map<Integer, PartitionHistory> partitions = new HashMap<>();
   private final List<String> violations = new ArrayList<>();
@@ -96,10 +111,7 @@ final class DeployChecker {
   }
 
   private static @Nullable ProcessorDefinition findDefinition(List<ProcessorDefinition> all) {
-    return all.stream()
-        .filter(each -> each.getId().equals(LedgerRelease.ID))
-        .findAny()
-        .orElse(null);
+    return all.stream().filter(each -> each.getId().equals(LedgerBuild.ID)).findAny().orElse(null);
   }
 
   void recordViolation(String message) {
@@ -109,7 +121,6 @@ final class DeployChecker {
   /** The restored logs are then recorded again. */
   void clearHistory() {
     partitions.clear();
-    builds.clearHistory();
   }
 
   boolean isRunningEverywhere() {
@@ -121,11 +132,12 @@ final class DeployChecker {
     require(violations.isEmpty(), "wrong delivery", violations);
     PartitionHistory history = getHistory(partition);
     history.registrationCounts.clear();
+    history.predatesUpgrade = !Rule.BUILD_IDS.holdsAt(batch.getFeatureVersion());
     for (Command command : batch.getCommandsList()) {
       history.registrationCounts.add(history.registrations.size());
       if (command.getConfigure().getVersion() > history.configurationVersion) {
         history.configurationVersion = command.getConfigure().getVersion();
-        recordRegistration(history, findDefinition(command.getConfigure()));
+        recordRegistration(history, command.getConfigure());
       } else if (command.hasSetRunningProcessors()) {
         ProcessorDefinition code =
             findDefinition(command.getSetRunningProcessors().getProcessorsList());
@@ -147,12 +159,10 @@ final class DeployChecker {
     for (int index = 0; index < results.size(); index++) {
       Command command = batch.getCommands(index);
       if (results.get(index) instanceof CommandResult.Applied) {
-        PartitionHistory history = getHistory(partition);
-        history.rebuilds.checkCommand(
-            command, history.registrations.subList(0, history.registrationCounts.get(index)));
+        checkCommand(getHistory(partition), command, index);
       }
       if (results.get(index) instanceof CommandResult.Applied
-          && command.getCommit().getCondition().getProcessorId().equals(LedgerRelease.ID)) {
+          && command.getCommit().getCondition().getProcessorId().equals(LedgerBuild.ID)) {
         for (LedgerEvent event : listEvents(command.getStream())) {
           if (command.getCommit().getOutputsList().stream()
               .anyMatch(output -> output.getSourceOffset() == event.offset)) {
@@ -171,9 +181,36 @@ final class DeployChecker {
     }
   }
 
+  /** Checks the applied command at {@code index} of the latest batch. */
+  private void checkCommand(PartitionHistory history, Command command, int index) {
+    RebuildChecker stream = getStream(history, command.getStream());
+    Commit commit = command.getCommit();
+    ResetState reset = command.getResetState();
+    RecordFailure failure = command.getRecordFailure();
+    OperatorRequest decision = command.getOperator();
+    if (isLedger(commit.getCondition().getProcessorId())) {
+      stream.checkCommit(commit, getBuild(commit.getBuildId()), history.predatesUpgrade);
+    } else if (isLedger(reset.getCondition().getProcessorId())) {
+      stream.checkReset(
+          reset, getBuild(reset.getBuildId()), history.predatesUpgrade, history.hasEarlierRebuild);
+      stream.resetIndex = history.registrationCounts.get(index) - 1;
+    } else if (isLedger(failure.getCondition().getProcessorId())) {
+      stream.checkFailure(failure, getBuild(failure.getBuildId()));
+    } else if (isLedger(decision.getRetry().getProcessorId())
+        || isLedger(decision.getSkip().getProcessorId())) {
+      stream.recordDecision(decision, history.predatesUpgrade);
+    } else if (isLedger(command.getRequestRerun().getProcessorId())
+        && command.getRequestRerun().getStartsRebuild()) {
+      stream.recordRerun(command.getRequestRerun().getProcessorVersion(), history.predatesUpgrade);
+      history.hasEarlierRebuild |= history.predatesUpgrade;
+    } else if (isLedger(command.getRecordUpgradeBuilds().getProcessorId())) {
+      history.upgradeBuildIds = command.getRecordUpgradeBuilds().getBuildIdsList();
+    }
+  }
+
   /** A processor that is behind has not passed the stream's newest events. */
   void recordBacklog(String stream, PartitionState state) {
-    Checkpoint checkpoint = state.findCheckpoint(new StreamKeys(stream), LedgerRelease.ID);
+    Checkpoint checkpoint = state.findCheckpoint(new StreamKeys(stream), LedgerBuild.ID);
     if (checkpoint != null && state.isBehind(checkpoint)) {
       listEvents(stream).forEach(event -> event.mustBePassed &= event.offset >= 0);
     }
@@ -184,7 +221,7 @@ final class DeployChecker {
     LedgerEvent appended = history.events.get(record.getEvent().getId());
     if (appended != null) {
       appended.offset = offset;
-    } else if (record.getEvent().getType().equals(LedgerRelease.RECEIPT_TYPE)) {
+    } else if (record.getEvent().getType().equals(LedgerBuild.RECEIPT_TYPE)) {
       long sourceOffset = Long.parseLong(record.getEvent().getData().toStringUtf8());
       for (LedgerEvent event : listEvents(stream)) {
         require(
@@ -201,6 +238,8 @@ final class DeployChecker {
               Long::sum);
         }
       }
+    } else if (isLedger(record.getTimerFired().getProcessorId())) {
+      getStream(history, stream).timers.recordFiredTimer(offset, record.getTimerFired().getName());
     } else if (record.getOperatorAction().getAction().equals("skip_undeclared")) {
       long firstOffset = record.getOperatorAction().getEventOffset();
       listEvents(stream).forEach(event -> event.reportedAsSkipped |= event.offset >= firstOffset);
@@ -212,9 +251,11 @@ final class DeployChecker {
   void checkStream(String stream, PartitionState state) {
     PartitionHistory history = getHistory(stream);
     int rebuildIndex =
-        Math.max(history.rebuildIndex, history.rebuilds.getRepeatedRebuildIndex(stream));
+        Math.max(
+            Math.max(history.rebuildIndex, history.raiseIndex),
+            getStream(history, stream).resetIndex);
     List<ProcessorDefinition> stateWriters =
-        history.registrations.subList(rebuildIndex, history.registrations.size());
+        history.registrations.subList(Math.max(0, rebuildIndex), history.registrations.size());
     String actual = readOffsets(stream, state);
     var expected = new StringBuilder();
     for (LedgerEvent event : listEvents(stream)) {
@@ -232,11 +273,11 @@ final class DeployChecker {
           stateWriters.stream().filter(code -> declaresType(code, event.type)).count();
       // If the types changed after the state version, either code may have replayed the event.
       boolean replayed =
-          rebuildIndex > 0
+          rebuildIndex >= 0
               && (declaringCount == stateWriters.size()
                   || (declaringCount > 0 && ("," + actual).contains("," + event.offset + ",")));
       boolean processedSinceRebuild =
-          event.receiptRegistrationCount > rebuildIndex && declaringCount > 0;
+          event.receiptRegistrationCount > Math.max(0, rebuildIndex) && declaringCount > 0;
       if (replayed || processedSinceRebuild) {
         expected.append(event.offset).append(',');
       }
@@ -247,7 +288,8 @@ final class DeployChecker {
         "%s: expected [%s], actual [%s]".formatted(stream, expected, actual));
   }
 
-  private void recordRegistration(PartitionHistory history, @Nullable ProcessorDefinition next) {
+  private void recordRegistration(PartitionHistory history, ClusterConfiguration configuration) {
+    ProcessorDefinition next = findDefinition(configuration);
     if (next == null) {
       return;
     }
@@ -257,10 +299,7 @@ final class DeployChecker {
     } else {
       ProcessorDefinition previous = history.registrations.getLast();
       history.running &= haveSameDeclaration(previous, next);
-      if (next.getStateVersion() != previous.getStateVersion()) {
-        history.rebuildIndex = history.registrations.size();
-        counts.merge("deploy/rebuild", 1L, Long::sum);
-      }
+      recordStateVersion(history, previous, next);
       if (next.getVersion() < previous.getVersion()) {
         counts.merge("deploy/rollback", 1L, Long::sum);
       }
@@ -268,9 +307,29 @@ final class DeployChecker {
     if (!history.registrations.isEmpty()) {
       history.rolledBack.add(history.registrations.getLast());
     }
+    configuration.getRolledBackProcessorsList().stream()
+        .filter(code -> isLedger(code.getId()))
+        .forEach(history.rolledBack::add);
     history.rolledBack.removeIf(code -> code.getVersion() <= next.getVersion());
     history.registrations.add(next);
     history.events.values().forEach(event -> event.mayBePassed |= isPassing(history, event));
+  }
+
+  private static void recordStateVersion(
+      PartitionHistory history, ProcessorDefinition previous, ProcessorDefinition next) {
+    boolean isChanged = next.getStateVersion() != previous.getStateVersion();
+    if (isChanged && history.predatesUpgrade) {
+      history.rebuildIndex = history.registrations.size();
+      history.hasEarlierRebuild = true;
+    } else if (next.getOnStateVersionChange() != StateChange.STATE_CHANGE_REBUILD) {
+      history.raiseIndex = -1;
+    } else if (isChanged) {
+      // A stream can still have a state version that was registered before.
+      boolean isNew =
+          history.registrations.stream()
+              .allMatch(code -> code.getStateVersion() < next.getStateVersion());
+      history.raiseIndex = isNew ? history.registrations.size() : -1;
+    }
   }
 
   private static LedgerEvent createEvent(PartitionHistory history, String stream, String type) {
@@ -296,12 +355,12 @@ final class DeployChecker {
 
   private static String readOffsets(String stream, PartitionState state) {
     var keys = new StreamKeys(stream);
-    Checkpoint checkpoint = state.findCheckpoint(keys, LedgerRelease.ID);
+    Checkpoint checkpoint = state.findCheckpoint(keys, LedgerBuild.ID);
     return checkpoint == null
         ? ""
         : state.getProcessorState(keys, checkpoint).stream()
-            .filter(entry -> entry.getKey().equals(LedgerRelease.OFFSETS.name()))
-            .map(entry -> LedgerRelease.OFFSETS.decodeValue(entry.getValueJson().toByteArray()))
+            .filter(entry -> entry.getKey().equals(LedgerBuild.OFFSETS.name()))
+            .map(entry -> LedgerBuild.OFFSETS.decodeValue(entry.getValueJson().toByteArray()))
             .findAny()
             .orElse("");
   }
@@ -317,8 +376,24 @@ final class DeployChecker {
   }
 
   private PartitionHistory getHistory(int partition) {
-    return partitions.computeIfAbsent(
-        partition,
-        index -> new PartitionHistory(new RebuildChecker(builds.getOrderedBuilds(index), counts)));
+    return partitions.computeIfAbsent(partition, index -> new PartitionHistory());
+  }
+
+  private RebuildChecker getStream(PartitionHistory history, String stream) {
+    return history.streams.computeIfAbsent(
+        stream,
+        name ->
+            new RebuildChecker(
+                build ->
+                    history.upgradeBuildIds == null || history.upgradeBuildIds.contains(build.id()),
+                counter -> counts.merge(counter, 1L, Long::sum)));
+  }
+
+  private LedgerBuild getBuild(long id) {
+    return Objects.requireNonNull(builds.get(id), "build");
+  }
+
+  private static boolean isLedger(String processorId) {
+    return processorId.equals(LedgerBuild.ID);
   }
 }

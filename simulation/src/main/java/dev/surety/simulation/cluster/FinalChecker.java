@@ -150,7 +150,7 @@ final class FinalChecker {
 
   private static boolean isTimerOfMain(StreamRecord record) {
     return record.hasTimerFired()
-        && !record.getTimerFired().getProcessorId().equals(SimulatedBilling.ID);
+        && record.getTimerFired().getProcessorId().equals(SimulatedProcessors.MAIN_ID);
   }
 
   private static boolean hasType(StreamRecord record, String type) {

@@ -180,7 +180,7 @@ final class PromiseChecker {
                 deploys.recordBacklog(stream, machine.getState());
               }
             });
-    deploys.builds.checkBatch(partition, batch, machine.getState());
+
     deploys.recordResults(partition, batch, results);
     for (int index = 0; index < results.size(); index++) {
       if (results.get(index) instanceof CommandResult.AttemptStarted started) {

@@ -2,162 +2,274 @@ package dev.surety.simulation.cluster;
 
 import static dev.surety.simulation.cluster.PromiseChecker.require;
 
-import dev.surety.protocol.Command;
+import com.google.protobuf.ByteString;
+import dev.surety.core.processor.Failures;
+import dev.surety.core.record.WireNames;
 import dev.surety.protocol.Commit;
-import dev.surety.protocol.ProcessorDefinition;
-import dev.surety.simulation.cluster.BuildOrderChecker.Build;
+import dev.surety.protocol.FailureReason;
+import dev.surety.protocol.OperatorRequest;
+import dev.surety.protocol.RecordFailure;
+import dev.surety.protocol.ResetState;
+import dev.surety.protocol.StateChange;
+import dev.surety.protocol.StateEntry;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The model of "Choose a state after a rollback" in docs/bad-deploys.md, for one partition. Code
- * never continues a state that older code has rebuilt without its changes, and no stream is parked
- * or rebuilt without such a cause.
+ * The model of "Parked streams" in docs/bad-deploys.md, for {@link LedgerBuild} in one stream. It
+ * knows no order of builds. Only declared code rebuilds a state, one build at a time. No build
+ * continues a state that another has rebuilt without its changes. Nothing is parked or rebuilt
+ * without a cause.
  */
 final class RebuildChecker {
   /**
-   * @param buildId 0 if the worker reports none
+   * @param predatesUpgrade the change counts as one of each build of that version at the upgrade
    */
-  private record Code(int version, long buildId, int stateVersion) {}
+  private record Writer(LedgerBuild build, boolean predatesUpgrade) {}
 
-  private static final class StateHistory {
-    /** The code that has changed the state, other than in an unfinished rebuild. */
-    final Set<Code> writers = new HashSet<>();
-
-    final Set<Code> unfinishedWriters = new HashSet<>();
-
-    /** The writers whose changes the last rebuild may have dropped. */
-    final Set<Code> droppedWriters = new HashSet<>();
-
-    /** The index of the registration at the last reset. */
-    int resetIndex;
-
-    /** The index of the registration at the last reset without a change of the state version. */
-    int repeatedRebuildIndex;
-
-    long rebuildEndOffset;
-
-    /** Code that is older than one of {@code unfinishedWriters} has continued their rebuild. */
-    boolean isRebuildInterrupted;
-
-    boolean awaitsDecision;
-    boolean isRebuildRequested;
+  /** No build of at least {@code version}, other than {@code rebuilder}, can rely on the state. */
+  private record Loss(int version, LedgerBuild rebuilder) {
+    boolean affectsBuild(LedgerBuild build) {
+      return build.getVersion() >= version && !build.equals(rebuilder);
+    }
   }
 
-  /** The oldest first. {@link BuildOrderChecker} updates and checks it. */
-  private final List<Build> builds;
+  final TimerChecker timers;
 
-  /** By stream. */
-  private final Map<String, StateHistory> states = new HashMap<>();
+  /** The index of the registration at the last reset, or -1. */
+  int resetIndex = -1;
 
-  private final Map<String, Long> counts;
+  private final FieldChecker fields;
+  private final Predicate<LedgerBuild> isUpgradeBuild;
+  private final Consumer<String> onCase;
+  private final Set<Writer> writers = new HashSet<>();
+  private final Map<String, ByteString> entries = new HashMap<>();
 
-  RebuildChecker(List<Build> builds, Map<String, Long> counts) {
-    this.builds = builds;
-    this.counts = counts;
+  /** The entries before the unfinished rebuild, if reproducing them undoes its {@link #loss}. */
+  private @Nullable Map<String, ByteString> previousEntries;
+
+  private @Nullable Loss loss;
+
+  /** The build of the unfinished rebuild. Null also if feature version 2 began it. */
+  private @Nullable LedgerBuild rebuilder;
+
+  /** The build that an operator has told to take over the unfinished rebuild. */
+  private @Nullable LedgerBuild permittedBuild;
+
+  private RecordFailure failure = RecordFailure.getDefaultInstance();
+  private @Nullable LedgerBuild failedBuild;
+
+  /** 0 until code has run. */
+  private int stateVersion;
+
+  /** The version for which a rerun or a retry has requested a rebuild, or 0. */
+  private int requestedVersion;
+
+  private long rebuildEndOffset;
+  private boolean isPartlyReset;
+  private boolean isRerun;
+
+  /** Feature version 2 has rebuilt the state, and its own rules say whom that parks. */
+  private boolean hasEarlierLoss;
+
+  /** A rebuild was requested or begun under feature version 3. */
+  private boolean hasDeclaredRebuild;
+
+  RebuildChecker(Predicate<LedgerBuild> isUpgradeBuild, Consumer<String> onCase) {
+    this.isUpgradeBuild = isUpgradeBuild;
+    this.onCase = onCase;
+    timers = new TimerChecker(isUpgradeBuild, onCase);
+    fields = new FieldChecker(onCase);
   }
 
-  int getRepeatedRebuildIndex(String stream) {
-    return getHistory(stream).repeatedRebuildIndex;
+  void checkCommit(Commit commit, LedgerBuild build, boolean predatesUpgrade) {
+    boolean isRebuilding = commit.getCondition().getCursor() < rebuildEndOffset;
+    if (isRebuilding && rebuilder == null && !predatesUpgrade) {
+      beginRebuild(build);
+    }
+    require(
+        !isRebuilding || rebuilder == null || rebuilder.equals(build),
+        "rebuild mixes two builds",
+        commit);
+    if (commit.getNewEpoch() != commit.getCondition().getEpoch()) {
+      require(
+          loss == null || !loss.affectsBuild(build), "code continues without its state", commit);
+      if (stateVersion != 0 && stateVersion < build.definition().getStateVersion()) {
+        onCase.accept("deploy/migration");
+      }
+      stateVersion = build.definition().getStateVersion();
+    }
+    for (StateEntry change : commit.getStateChangesList()) {
+      entries.put(change.getKey(), change.getValueJson());
+      if (change.getKey().equals(LedgerBuild.ACCOUNT_KEY)) {
+        fields.checkChange(change, build, predatesUpgrade);
+      }
+    }
+    String timerOffsets =
+        entries
+            .getOrDefault(LedgerBuild.TIMER_OFFSETS.name(), ByteString.EMPTY)
+            .toStringUtf8()
+            .replace("\"", "");
+    timers.checkCommit(commit, build, timerOffsets, rebuildEndOffset, predatesUpgrade);
+    if (commit.getStateChangesCount() > 0 && (rebuilder == null || isRerun)) {
+      writers.add(new Writer(build, predatesUpgrade));
+    }
+    if (commit.getNewCursor() >= rebuildEndOffset && requestedVersion == 0) {
+      finishRebuild();
+    }
   }
 
   /**
-   * @param command one that was applied
-   * @param registrations those that preceded {@code command}
+   * @param hasEarlierChange feature version 2 has changed the state version, or requested a rerun
    */
-  void checkCommand(Command command, List<ProcessorDefinition> registrations) {
-    StateHistory state = getHistory(command.getStream());
-    if (isLedger(command.getCommit().getCondition().getProcessorId())) {
-      checkCommit(state, command, registrations.getLast().getStateVersion());
-    } else if (isLedger(command.getResetState().getCondition().getProcessorId())) {
-      checkReset(state, command, registrations);
-    } else if (isLedger(command.getRecordFailure().getCondition().getProcessorId())) {
-      state.awaitsDecision = command.getRecordFailure().getAwaitsRebuildDecision();
-      require(!state.awaitsDecision || !state.droppedWriters.isEmpty(), "needless park", command);
-    } else if (state.awaitsDecision
-        && isLedger(command.getOperator().getRetry().getProcessorId())) {
-      state.awaitsDecision = false;
-      state.isRebuildRequested = true;
-    } else if (state.awaitsDecision && isLedger(command.getOperator().getSkip().getProcessorId())) {
-      state.awaitsDecision = false;
-      state.droppedWriters.clear();
-      counts.merge("deploy/skip_rebuild", 1L, Long::sum);
+  void checkReset(
+      ResetState reset, LedgerBuild build, boolean predatesUpgrade, boolean hasEarlierChange) {
+    long cursor = reset.getCondition().getCursor();
+    if (predatesUpgrade) {
+      hasEarlierLoss = true;
+    } else {
+      checkCause(reset, build, hasEarlierChange && !hasDeclaredRebuild);
+      boolean isComparable =
+          rebuilder == null
+              && cursor >= rebuildEndOffset
+              && loss == null
+              && stateVersion == build.definition().getStateVersion();
+      if (!build.equals(rebuilder)) {
+        previousEntries = isComparable ? Map.copyOf(entries) : null;
+      }
+      beginRebuild(build);
+      hasEarlierLoss &= loss != null;
+    }
+    isPartlyReset = reset.hasPartialBytes();
+    if (!isPartlyReset) {
+      rebuildEndOffset = Math.max(rebuildEndOffset, cursor);
+      stateVersion = build.definition().getStateVersion();
+      requestedVersion = 0;
+      entries.clear();
+      fields.recordReset();
+      if (reset.getStartOffset() >= rebuildEndOffset && !isRerun) {
+        finishRebuild();
+      }
     }
   }
 
-  private void checkCommit(StateHistory state, Command command, int stateVersion) {
-    Commit commit = command.getCommit();
-    var code = new Code(commit.getProcessorVersion(), commit.getBuildId(), stateVersion);
-    require(!state.droppedWriters.contains(code), "code continues without its state", command);
-    if (commit.getCondition().getCursor() < state.rebuildEndOffset) {
-      state.isRebuildInterrupted |=
-          state.unfinishedWriters.stream().anyMatch(writer -> isOlder(code, writer));
-      state.writers.stream()
-          .filter(writer -> isOlder(code, writer))
-          .forEach(state.droppedWriters::add);
+  void checkFailure(RecordFailure command, LedgerBuild build) {
+    failure = command;
+    failedBuild = build;
+    int buildStateVersion = build.definition().getStateVersion();
+    boolean hasCause =
+        switch (command.getReason()) {
+          case FAILURE_REASON_STATE_REBUILT ->
+              hasEarlierLoss || (loss != null && loss.affectsBuild(build));
+          case FAILURE_REASON_HIGHER_STATE_VERSION ->
+              stateVersion > buildStateVersion || stateVersion == 0 && requestedVersion != 0;
+          case FAILURE_REASON_LOWER_STATE_VERSION ->
+              stateVersion < buildStateVersion
+                  && build.definition().getOnStateVersionChange()
+                      != StateChange.STATE_CHANGE_MIGRATE;
+          case FAILURE_REASON_UNFINISHED_REBUILD -> !build.declaresRebuild();
+          default -> true;
+        };
+    require(hasCause, "needless park", command);
+    if (command.getReason() == FailureReason.FAILURE_REASON_UNDECLARED_TIMER) {
+      timers.checkPark(command, build);
     }
-    if (commit.getStateChangesCount() > 0) {
-      state.unfinishedWriters.add(code);
-    }
-    if (commit.getNewCursor() >= state.rebuildEndOffset || !state.droppedWriters.isEmpty()) {
-      state.writers.addAll(state.unfinishedWriters);
-      state.unfinishedWriters.clear();
-      state.isRebuildInterrupted = false;
-    }
-    if (state.writers.stream()
-        .anyMatch(writer -> writer.version() == code.version() && isOlder(code, writer))) {
-      counts.merge("deploy/older_build", 1L, Long::sum);
+    onCase.accept("deploy/" + WireNames.getName(command.getReason()));
+  }
+
+  void recordDecision(OperatorRequest decision, boolean predatesUpgrade) {
+    FailureReason reason = failure.getReason();
+    if (decision.getRetry().getDeliversTimer()) {
+      timers.recordRelease(
+          failure.getEventOffset(), Predicate.<LedgerBuild>isEqual(failedBuild).or(isUpgradeBuild));
+    } else if (decision.hasSkip() && reason == FailureReason.FAILURE_REASON_UNFINISHED_REBUILD) {
+      require(rebuilder == null, "code continues half of a state", failure);
+      requestedVersion = 0;
+      isRerun = false;
+      onCase.accept("deploy/cancelled_rebuild");
+    } else if (decision.hasSkip()) {
+      require(
+          reason == FailureReason.FAILURE_REASON_STATE_REBUILT, "late skip is applied", failure);
+      loss = null;
+      hasEarlierLoss = false;
+      onCase.accept("deploy/skip_rebuild");
+    } else if (Failures.decidesRebuild(reason)) {
+      requestRebuild(failure.getProcessorVersion(), predatesUpgrade);
+      permittedBuild =
+          reason == FailureReason.FAILURE_REASON_UNFINISHED_REBUILD ? failedBuild : permittedBuild;
+      onCase.accept("deploy/retry_rebuild");
     }
   }
 
-  /** Newer code restarts an unfinished rebuild by itself, and a finished one only on request. */
-  private void checkReset(
-      StateHistory state, Command command, List<ProcessorDefinition> registrations) {
-    long cursor = command.getResetState().getCondition().getCursor();
-    long stateVersionCount =
-        registrations.subList(state.resetIndex, registrations.size()).stream()
-            .map(ProcessorDefinition::getStateVersion)
-            .distinct()
-            .count();
-    boolean isRestart =
-        cursor < state.rebuildEndOffset
-            && (state.isRebuildInterrupted || !state.droppedWriters.isEmpty());
+  void recordRerun(int version, boolean predatesUpgrade) {
+    requestRebuild(version, predatesUpgrade);
+    isRerun = true;
+    onCase.accept("deploy/rerun");
+  }
+
+  private void requestRebuild(int version, boolean predatesUpgrade) {
+    requestedVersion = version;
+    hasDeclaredRebuild |= !predatesUpgrade;
+  }
+
+  /**
+   * @param isPromised feature version 2 may have requested this rebuild, for undeclared code
+   */
+  private void checkCause(ResetState reset, LedgerBuild build, boolean isPromised) {
+    if (isPromised) {
+      return;
+    }
+    int buildStateVersion = build.definition().getStateVersion();
     require(
-        stateVersionCount > 1 || isRestart || state.isRebuildRequested,
+        build.declaresRebuild() || build.equals(permittedBuild) || build.equals(rebuilder),
+        "rebuild without a declaration",
+        reset);
+    require(
+        stateVersion <= buildStateVersion || requestedVersion == build.getVersion(),
+        "higher state is discarded",
+        reset);
+    boolean isRestart = rebuilder != null && !rebuilder.equals(build);
+    require(
+        stateVersion < buildStateVersion || requestedVersion != 0 || isRestart || isPartlyReset,
         "needless rebuild",
-        command);
-    if (stateVersionCount == 1) {
-      state.repeatedRebuildIndex = registrations.size() - 1;
-      counts.merge("deploy/repeated_rebuild", 1L, Long::sum);
+        reset);
+    onCase.accept(isRestart ? "deploy/restarted_rebuild" : "deploy/rebuild");
+  }
+
+  private void beginRebuild(LedgerBuild build) {
+    rebuilder = build;
+    permittedBuild = null;
+    hasDeclaredRebuild = true;
+    boolean discardsOtherCode = writers.stream().anyMatch(writer -> isOtherCode(writer, build));
+    loss =
+        discardsOtherCode
+            ? new Loss(
+                Math.min(build.getVersion(), loss == null ? Integer.MAX_VALUE : loss.version()),
+                build)
+            : null;
+  }
+
+  private boolean isOtherCode(Writer writer, LedgerBuild build) {
+    return writer.build().getVersion() == build.getVersion()
+        ? !(writer.predatesUpgrade() ? isUpgradeBuild.test(build) : writer.build().equals(build))
+        : writer.build().getVersion() > build.getVersion();
+  }
+
+  private void finishRebuild() {
+    if (rebuilder != null && !entries.isEmpty()) {
+      writers.add(new Writer(rebuilder, false));
     }
-    state.resetIndex = registrations.size() - 1;
-    state.rebuildEndOffset = Math.max(state.rebuildEndOffset, cursor);
-    state.droppedWriters.clear();
-    state.isRebuildInterrupted = false;
-    state.awaitsDecision = false;
-    state.isRebuildRequested = false;
-  }
-
-  private boolean isOlder(Code first, Code second) {
-    return first.version() == second.version()
-        ? first.buildId() != 0 && getBuildIndex(first) < getBuildIndex(second)
-        : first.version() < second.version();
-  }
-
-  private int getBuildIndex(Code code) {
-    int index = builds.indexOf(new Build(code.version(), code.buildId()));
-    require(index >= 0, "build has no number", code);
-    return index;
-  }
-
-  private StateHistory getHistory(String stream) {
-    return states.computeIfAbsent(stream, name -> new StateHistory());
-  }
-
-  private static boolean isLedger(String processorId) {
-    return processorId.equals(LedgerRelease.ID);
+    if (loss != null && entries.equals(previousEntries)) {
+      loss = null;
+      onCase.accept("deploy/reproduced_state");
+    }
+    rebuilder = null;
+    previousEntries = null;
+    isRerun = false;
   }
 }

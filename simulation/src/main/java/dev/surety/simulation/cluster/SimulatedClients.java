@@ -1,13 +1,17 @@
 package dev.surety.simulation.cluster;
 
+import dev.surety.core.processor.Failures;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.Event;
+import dev.surety.protocol.FailureReason;
 import dev.surety.protocol.GetObligationRequest;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.ProcessorFailure;
 import dev.surety.protocol.ReadRequest;
+import dev.surety.protocol.Rule;
 import dev.surety.protocol.StreamHash;
 import dev.surety.protocol.WaitReason;
 import dev.surety.simulation.cluster.SimulatedProcessors.Effect;
@@ -67,24 +71,28 @@ final class SimulatedClients {
     }
   }
 
-  /**
-   * An operator decides on each state that rolled-back code has rebuilt.
-   *
-   * @param maySkip whether some states are kept. Otherwise newer code rebuilds all of them
-   */
-  void decideParkedRebuilds(boolean maySkip) {
+  /** An operator decides on each parked rebuild, and delivers each parked timer. */
+  void decideParkedStreams() {
     for (String stream : STREAMS) {
       var head = cluster.checker.getState(stream).getHead(new StreamKeys(stream));
       for (var checkpoint : head.getCheckpointsList()) {
-        if (checkpoint.getFailure().getAwaitsRebuildDecision()) {
+        ProcessorFailure failure = checkpoint.getFailure();
+        FailureReason reason = Failures.getReason(failure);
+        boolean isTimer = reason == FailureReason.FAILURE_REASON_UNDECLARED_TIMER;
+        // Before the upgrade, a late decision could skip an event instead.
+        if ((isTimer || Failures.decidesRebuild(reason))
+            && cluster.checker.getState(stream).hasCommitted(Rule.FAILURE_IDS)) {
           var decision = OperatorRequest.newBuilder().setOperator("root");
-          boolean skips = maySkip && timeline.drawChance(0.5);
+          boolean skips = !isTimer && timeline.drawChance(0.5);
           (skips ? decision.getSkipBuilder() : decision.getRetryBuilder())
               .setProcessorId(checkpoint.getProcessorId())
-              .setEventOffset(checkpoint.getFailure().getEventOffset());
-          sendRequest(
-              PartitionRequest.newBuilder().setStream(stream).setOperator(decision),
-              response -> {});
+              .setEventOffset(failure.getEventOffset())
+              .setFailureId(Failures.getId(failure))
+              .setDeliversTimer(isTimer);
+          var request = PartitionRequest.newBuilder().setStream(stream).setOperator(decision);
+          timeline.schedule(
+              cluster.hasFaults() ? timeline.drawNs(2_000) : 0,
+              () -> sendRequest(request, response -> {}));
         }
       }
     }

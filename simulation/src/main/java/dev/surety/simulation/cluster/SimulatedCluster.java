@@ -9,7 +9,6 @@ import dev.surety.core.schedule.IssuerLease;
 import dev.surety.core.state.Table;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
-import dev.surety.protocol.ConnectedBuild;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.MetadataResponse;
@@ -73,9 +72,6 @@ public final class SimulatedCluster {
   private final boolean replacesMachines;
   private final boolean changesDeclarations;
 
-  /** Workers of release 0.2.0 report none. */
-  final boolean reportsBuilds;
-
   private @Nullable SimulatedDeploys deploys;
   private ClusterConfiguration configuration;
   private int release = 1;
@@ -92,13 +88,14 @@ public final class SimulatedCluster {
     rerunsEvents = seed >= FIRST_RERUN_SEED;
     removesProcessor = seed >= FIRST_REMOVAL_SEED;
     changesDeclarations = seed % 3 == 0;
-    reportsBuilds = changesDeclarations && seed % 9 != 3;
+
     runsBilling = seed >= FIRST_BILLING_SEED && seed < FIRST_RERUN_SEED;
     restoresCopies = runsBilling || seed % 5 == 2;
     restoreCount = restoresCopies ? 1 + (int) (seed % 2) : 0;
     configuration =
         ClusterConfiguration.newBuilder()
-            .setFeatureVersion(FeatureVersions.LATEST)
+            .setFeatureVersion(
+                seed % 7 == 3 ? FeatureVersions.OLDEST_SERVED : FeatureVersions.LATEST)
             .setClusterId("cluster-" + seed)
             .addAllProviders(scenario.providers())
             .build();
@@ -115,6 +112,11 @@ public final class SimulatedCluster {
 
   boolean hasFaults() {
     return faults;
+  }
+
+  /** Some seeds start at the previous feature version, and raise it under faults. */
+  boolean isUpgraded() {
+    return configuration.getFeatureVersion() == FeatureVersions.LATEST;
   }
 
   boolean drawFault(double probability) {
@@ -142,25 +144,12 @@ public final class SimulatedCluster {
         MetadataRules.applyCommand(
             ClusterMetadata.newBuilder().setVersion(1).setConfiguration(configuration).build(),
             registration);
-    var processors = response.getMetadata().getConfiguration().getProcessorsList();
-    if (response.hasMetadata() && !processors.equals(configuration.getProcessorsList())) {
-      publishConfiguration(
-          configuration.toBuilder().clearProcessors().addAllProcessors(processors));
+    ClusterConfiguration next = response.getMetadata().getConfiguration();
+    if (response.hasMetadata()
+        && !next.getProcessorsList().equals(configuration.getProcessorsList())) {
+      publishConfiguration(next.toBuilder());
     }
     return response.hasMetadata();
-  }
-
-  void recordBuild(ConnectedBuild build) {
-    ClusterConfiguration next =
-        MetadataRules.applyCommand(
-                ClusterMetadata.newBuilder().setVersion(1).setConfiguration(configuration).build(),
-                RegistrationPolicy.createBuildRecord(List.of(build)))
-            .getMetadata()
-            .getConfiguration();
-    if (!next.equals(configuration)) {
-      publishConfiguration(next.toBuilder());
-      checker.deploys.builds.recordConfiguration(configuration);
-    }
   }
 
   void setProcessorPaused(boolean paused) {
@@ -216,6 +205,10 @@ public final class SimulatedCluster {
     if (removesProcessor) {
       var _ = new SimulatedRemoval(this, clients);
     }
+    if (!isUpgraded()) {
+      timeline.schedule(
+          timeline.drawNs(scenario.faultDurationMs() * 9 / 10), this::raiseFeatureVersion);
+    }
     runWithFaults();
     for (int count = 0; count < restoreCount; count++) {
       restore.restoreCopies(clients);
@@ -242,7 +235,7 @@ public final class SimulatedCluster {
     var finalChecker = new FinalChecker(this);
     Map<ObligationId, Long> unrecordedSinceMs = new HashMap<>();
     for (long waitedMs = 0; !hasSettled(clients, finalChecker); waitedMs += 2_000) {
-      clients.decideParkedRebuilds(reportsBuilds);
+      clients.decideParkedStreams();
       List<Table> indexes = finalChecker.listNonEmptyIndexes();
       var unrecorded = checker.listUnrecordedEffects();
       unrecordedSinceMs.keySet().retainAll(unrecorded);
@@ -257,6 +250,11 @@ public final class SimulatedCluster {
     SimulatedClients.STREAMS.forEach(
         stream -> finalChecker.checkStream(stream, rebuilds || rerunsEvents));
     return new Result(timeline.getStepCount(), finalChecker.checkReplicas(), countRecords());
+  }
+
+  private void raiseFeatureVersion() {
+    publishConfiguration(configuration.toBuilder().setFeatureVersion(FeatureVersions.LATEST));
+    checker.deploys.counts.merge("upgrade", 1L, Long::sum);
   }
 
   private void runWithFaults() {
@@ -341,7 +339,8 @@ public final class SimulatedCluster {
 
   void deployRelease(int newRelease) {
     List<LoadedProcessor> processors =
-        new ArrayList<>(SimulatedProcessors.loadRelease(newRelease, rebuilds, timeline));
+        new ArrayList<>(
+            SimulatedProcessors.loadRelease(newRelease, rebuilds, isUpgraded(), timeline));
     if (restoresCopies) {
       processors.add(
           runsBilling ? SimulatedBilling.loadProcessor() : SimulatedProcessors.loadChain());
@@ -390,7 +389,7 @@ public final class SimulatedCluster {
           counts.merge(BillingChecker.getCountName(record.getObligationSettled()), 1L, Long::sum);
         }
         if (record.hasEmitOrigin()
-            && record.getEvent().getType().equals(LedgerRelease.RECEIPT_TYPE)) {
+            && record.getEvent().getType().equals(LedgerBuild.RECEIPT_TYPE)) {
           counts.merge("restore/receipt", 1L, Long::sum);
         }
         if (record.getRecoveryCount() > 1) {

@@ -1,29 +1,39 @@
 package dev.surety.simulation.cluster;
 
 import dev.surety.core.metadata.RegistrationPolicy;
+import dev.surety.core.processor.Failures;
+import dev.surety.core.processor.TimerOwnership;
+import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.AppendRequest;
-import dev.surety.protocol.ConnectedBuild;
+import dev.surety.protocol.BulkAction;
+import dev.surety.protocol.BulkRequest;
+import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Declarations;
+import dev.surety.protocol.FailureReason;
 import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.Selector;
 import dev.surety.protocol.StartPosition;
+import dev.surety.protocol.StateChange;
 import dev.surety.worker.host.LoadedProcessor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Starts and kills workers of one processor, with random versions, builds, types and state
- * versions, while clients append. That makes deploys, overlaps, rollbacks and times without a
- * worker.
+ * Starts and kills workers of one processor, with random versions, types, state versions, fields,
+ * timers and declarations, while clients append. That makes deploys, overlaps, rollbacks and times
+ * without a worker.
  */
 final class SimulatedDeploys {
   static final List<String> TYPES = List.of("usage.recorded", "usage.estimated", "discount");
 
   private static final int MAX_VERSION = 4;
-  private static final int MAX_BUILD_ID = 3;
+  private static final int MAX_STATE_VERSION = 3;
 
-  /** Above every version that is drawn, faulty ones included. */
+  /** Above every version that is drawn. */
   private static final int CONFIRMING_VERSION = 2 * MAX_VERSION;
 
   private static final int MAX_FINAL_UPDATE_COUNT = 500;
@@ -35,6 +45,8 @@ final class SimulatedDeploys {
           List.of("usage.*"),
           TYPES);
 
+  private static final List<String> TIMER_PREFIXES = List.of("", "charge/", "reminder/");
+
   private record RunningWorker(ProcessorDefinition definition, SimulatedWorker process) {}
 
   private final SimulatedCluster cluster;
@@ -42,9 +54,9 @@ final class SimulatedDeploys {
   private final Timeline timeline;
   private final RegistrationPolicy policy = new RegistrationPolicy();
   private final List<ProcessorDefinition> releases = new ArrayList<>();
+  private final List<LedgerBuild> builds = new ArrayList<>();
   private final List<RunningWorker> workers = new ArrayList<>();
   private final StartPosition startPosition;
-  private final int faultyVersion;
 
   /** Shortens the rollback delay, so that a short run has several rollbacks. */
   private final long policyClockRate;
@@ -62,7 +74,7 @@ final class SimulatedDeploys {
     startPosition =
         timeline.drawItem(
             List.of(StartPosition.START_POSITION_EARLIEST, StartPosition.START_POSITION_LATEST));
-    faultyVersion = timeline.random.nextInt(2 * MAX_VERSION);
+
     policyClockRate = timeline.drawItem(List.of(1L, 10L, 50L));
     startChanges();
   }
@@ -76,11 +88,9 @@ final class SimulatedDeploys {
     timeline.repeatWhile(cluster::hasFaults, durationMs / 12, this::appendEvents);
     timeline.repeatWhile(
         cluster::hasFaults, durationMs / timeline.drawItem(List.of(2, 5, 12)), this::changeWorkers);
-    timeline.repeatWhile(() -> !finished && period == periodCount, 300, this::updateRegistration);
-    if (cluster.reportsBuilds) {
-      timeline.repeatWhile(
-          cluster::hasFaults, durationMs / 4, () -> clients.decideParkedRebuilds(true));
-    }
+    timeline.repeatWhile(() -> period == periodCount, 300, this::updateRegistration);
+    timeline.repeatWhile(cluster::hasFaults, durationMs / 6, clients::decideParkedStreams);
+    timeline.repeatWhile(cluster::hasFaults, durationMs / 4, this::requestRerun);
   }
 
   /** Whether the registration has reached the highest version that is left running. */
@@ -106,48 +116,90 @@ final class SimulatedDeploys {
     }
   }
 
-  private void startWorker() {
-    if (releases.size() < 2 || timeline.drawChance(0.4)) {
-      releases.add(
-          ProcessorDefinition.newBuilder()
-              .setId(LedgerRelease.ID)
-              .setStartPosition(startPosition)
-              .setVersion(timeline.random.nextInt(1, MAX_VERSION + 1))
-              .setStateVersion(timeline.drawItem(List.of(1, 1, 2, 3)))
-              .addAllEventTypes(timeline.drawItem(PATTERN_LISTS))
-              .build());
+  private void requestRerun() {
+    if (DeployChecker.findDefinition(cluster.getConfiguration()) == null) {
+      return;
     }
-    startRelease(timeline.drawItem(releases));
+    BulkRequest.Builder rerun =
+        BulkRequest.newBuilder()
+            .setAction(BulkAction.BULK_ACTION_RERUN)
+            .setSelector(Selector.newBuilder().setProcessorId(LedgerBuild.ID))
+            .setOperator("root")
+            .setConfigurationVersion(cluster.getConfiguration().getVersion())
+            .setLimit(100);
+    clients.sendRequest(
+        PartitionRequest.newBuilder()
+            .setStream(timeline.drawItem(SimulatedClients.STREAMS))
+            .setBulk(rerun),
+        response -> {});
   }
 
-  private void startRelease(ProcessorDefinition definition) {
+  private void startWorker() {
+    if (releases.size() < 2 || timeline.drawChance(0.3)) {
+      releases.add(drawRelease());
+    }
+    boolean isNew = builds.isEmpty() || timeline.drawChance(0.6);
+    startBuild(isNew ? drawBuild(timeline.drawItem(releases)) : timeline.drawItem(builds));
+  }
+
+  private ProcessorDefinition drawRelease() {
+    return ProcessorDefinition.newBuilder()
+        .setId(LedgerBuild.ID)
+        .setStartPosition(startPosition)
+        .setVersion(timeline.random.nextInt(1, MAX_VERSION + 1))
+        .setStateVersion(timeline.drawItem(List.of(1, 1, 2, MAX_STATE_VERSION)))
+        .addAllEventTypes(timeline.drawItem(PATTERN_LISTS))
+        .addAllTimerNames(
+            timeline.drawItem(
+                List.of(List.of(), List.of("charge/*"), List.of("reminder/*"), List.of("*"))))
+        .setOnStateVersionChange(
+            timeline.drawChance(0.2) ? StateChange.STATE_CHANGE_UNDECLARED : drawStateChange())
+        .build();
+  }
+
+  private StateChange drawStateChange() {
+    return timeline.drawChance(0.6)
+        ? StateChange.STATE_CHANGE_REBUILD
+        : StateChange.STATE_CHANGE_MIGRATE;
+  }
+
+  /** A build for release 0.3.0 lacks the declarations that a later one of its version has. */
+  private LedgerBuild drawBuild(ProcessorDefinition release) {
+    ProcessorDefinition definition =
+        cluster.isUpgraded() && timeline.drawChance(0.9)
+            ? release
+            : release.toBuilder().clearTimerNames().clearOnStateVersionChange().build();
+    String timerPrefix = timeline.drawItem(TIMER_PREFIXES);
+    return addBuild(
+        definition,
+        timeline.random.nextInt(LedgerBuild.FIELDS.size() + 1),
+        TimerOwnership.excludesTimer(definition, timerPrefix) ? "" : timerPrefix,
+        timeline.drawChance(0.12));
+  }
+
+  private LedgerBuild addBuild(
+      ProcessorDefinition definition, int fieldCount, String timerPrefix, boolean faulty) {
+    var build =
+        new LedgerBuild(
+            timeline.random.nextLong(1, Long.MAX_VALUE),
+            definition,
+            fieldCount,
+            timeline.drawItem(List.of(LedgerBuild.FieldRule.values())),
+            timerPrefix,
+            faulty,
+            cluster.checker.deploys::recordViolation);
+    builds.add(build);
+    cluster.checker.deploys.builds.put(build.id(), build);
+    return build;
+  }
+
+  private void startBuild(LedgerBuild build) {
+    ProcessorDefinition definition = build.definition();
     if (cluster.tryRegister(RegistrationPolicy.createRegistration(List.of(definition)))) {
       highestVersion = Math.max(highestVersion, definition.getVersion());
-      var code =
-          new LedgerRelease(
-              definition,
-              definition.getVersion() == faultyVersion,
-              cluster.checker.deploys::recordViolation);
-      var loaded = new LoadedProcessor(definition, code).withBuildId(drawBuildId(definition));
+      var loaded = new LoadedProcessor(definition, build).withBuildId(build.id());
       workers.add(new RunningWorker(definition, new SimulatedWorker(cluster, List.of(loaded))));
     }
-  }
-
-  /** The metadata group learns of a build before or after the partitions do. */
-  private long drawBuildId(ProcessorDefinition definition) {
-    if (!cluster.reportsBuilds) {
-      return 0;
-    }
-    ConnectedBuild build =
-        ConnectedBuild.newBuilder()
-            .setProcessorId(definition.getId())
-            .setVersion(definition.getVersion())
-            .setBuildId(timeline.random.nextInt(1, MAX_BUILD_ID + 1))
-            .setStartedAtMs(timeline.getWallMs())
-            .build();
-    cluster.checker.deploys.builds.recordDeploy(build);
-    timeline.schedule(timeline.drawNs(2_000), () -> cluster.recordBuild(build));
-    return build.getBuildId();
   }
 
   private void killWorkers(Predicate<ProcessorDefinition> condition) {
@@ -172,24 +224,62 @@ final class SimulatedDeploys {
       PromiseChecker.require(cluster.tryRegister(command), "rollback is refused", command);
     }
     ProcessorDefinition registered = DeployChecker.findDefinition(cluster.getConfiguration());
-    killWorkers(each -> registered != null && Declarations.areConflicting(registered, each));
+    killWorkers(each -> registered != null && isRefused(registered, each));
     if (!cluster.hasFaults() && !cluster.restore.isInProgress()) {
-      killWorkers(definition -> definition.getVersion() == faultyVersion);
       int version =
           workers.stream().mapToInt(worker -> worker.definition().getVersion()).max().orElse(0);
       finished = registered != null && registered.getVersion() == version;
-      if (registered != null && finished && version < highestVersion) {
-        // The operator confirms the rollback, so that no stream waits for the higher version.
-        startRelease(registered.toBuilder().setVersion(CONFIRMING_VERSION).build());
+      if (registered != null
+          && finished
+          && version < CONFIRMING_VERSION
+          && (version < highestVersion || needsOtherCode(registered))) {
+        confirmRollback(registered);
         finished = false;
       }
       PromiseChecker.require(
-          ++finalUpdateCount < MAX_FINAL_UPDATE_COUNT,
+          finished || ++finalUpdateCount < MAX_FINAL_UPDATE_COUNT,
           "registered version has no worker",
           connected);
       if (workers.isEmpty()) {
         startWorker();
       }
     }
+  }
+
+  private boolean isRefused(ProcessorDefinition registered, ProcessorDefinition offered) {
+    return Declarations.areConflicting(registered, offered)
+        || RegistrationPolicy.findStateVersionRefusal(
+                cluster.getConfiguration(), registered, offered)
+            != null;
+  }
+
+  /** Whether a stream is parked for a reason that no decision of the operator ends. */
+  private boolean needsOtherCode(ProcessorDefinition registered) {
+    for (String stream : SimulatedClients.STREAMS) {
+      PartitionState state = cluster.checker.getState(stream);
+      Checkpoint checkpoint = state.findCheckpoint(new StreamKeys(stream), LedgerBuild.ID);
+      if (checkpoint != null && checkpoint.getFailure().getParked()) {
+        FailureReason reason = Failures.getReason(checkpoint.getFailure());
+        if (reason == FailureReason.FAILURE_REASON_HIGHER_STATE_VERSION
+            ? !Declarations.allowsRebuild(registered)
+            : !Failures.decidesRebuild(reason)
+                && reason != FailureReason.FAILURE_REASON_UNDECLARED_TIMER) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Deploys correct code above every version, so that no stream waits for another one. */
+  private void confirmRollback(ProcessorDefinition registered) {
+    ProcessorDefinition.Builder definition =
+        registered.toBuilder()
+            .setVersion(CONFIRMING_VERSION)
+            .setOnStateVersionChange(drawStateChange());
+    if (definition.getOnStateVersionChange() == StateChange.STATE_CHANGE_MIGRATE) {
+      definition.setStateVersion(MAX_STATE_VERSION);
+    }
+    startBuild(addBuild(definition.build(), LedgerBuild.FIELDS.size(), "", /* faulty= */ false));
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.StartPosition;
+import dev.surety.protocol.StateChange;
 import dev.surety.sdk.Event;
 import dev.surety.sdk.Obligation;
 import dev.surety.sdk.Outcome;
@@ -62,13 +63,21 @@ final class SimulatedProcessors {
     return hash * 31 + offset + 1;
   }
 
-  /** Release 2 fixes a bug and adds a processor. Release 3 may rebuild the state. */
-  static List<LoadedProcessor> loadRelease(int release, boolean rebuilds, Timeline timeline) {
+  /**
+   * Release 2 fixes a bug and adds a processor. Release 3 may rebuild the state.
+   *
+   * @param isUpgraded whether the cluster accepts the declarations of feature version 3
+   */
+  static List<LoadedProcessor> loadRelease(
+      int release, boolean rebuilds, boolean isUpgraded, Timeline timeline) {
     ProcessorDefinition.Builder definition =
         ProcessorDefinition.newBuilder()
             .setVersion(release)
             .setStateVersion(release == LAST_RELEASE && rebuilds ? 2 : 1)
             .setStartPosition(StartPosition.START_POSITION_EARLIEST);
+    if (isUpgraded) {
+      definition.addTimerNames("timer-*").setOnStateVersionChange(StateChange.STATE_CHANGE_REBUILD);
+    }
     var main =
         new LoadedProcessor(
             definition.setId(MAIN_ID).addEventTypes(ORDER_TYPE).build(),

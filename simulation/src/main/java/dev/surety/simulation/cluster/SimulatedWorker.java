@@ -5,6 +5,7 @@ import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.DeliveryStarted;
 import dev.surety.protocol.WorkerHello;
+import dev.surety.protocol.WorkerProtocol;
 import dev.surety.worker.host.HostRunner;
 import dev.surety.worker.host.LoadedProcessor;
 import dev.surety.worker.host.StateCache;
@@ -26,7 +27,7 @@ final class SimulatedWorker {
     runner = new HostRunner(processors, new StateCache(timeline.drawChance(0.3) ? 4096 : 1 << 20));
     hello =
         runner.createHello("worker-" + timeline.random.nextLong()).toBuilder()
-            .setStartedAtMs(timeline.getWallMs())
+            .setFeatureVersion(cluster.isUpgraded() ? WorkerProtocol.FEATURE_VERSION : 0)
             .build();
     timeline.repeatWhile(() -> alive, 1_000, this::connectToNodes);
   }

@@ -10,6 +10,7 @@ import dev.surety.core.store.MemoryStore;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.Event;
+import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.StreamHash;
 import dev.surety.protocol.StreamRecord;
 import java.util.Collections;
@@ -26,6 +27,16 @@ class DeployCheckerTest {
 
   @BeforeEach
   void appendDiscount() {
+    checker.builds.put(
+        0L,
+        new LedgerBuild(
+            0,
+            ProcessorDefinition.getDefaultInstance(),
+            0,
+            LedgerBuild.FieldRule.NONE,
+            "",
+            false,
+            checker::recordViolation));
     Event event = Event.newBuilder().setId("0").setType("discount").build();
     Command.Builder append = Command.newBuilder().setStream(STREAM);
     append.getAppendBuilder().addEvents(event);
@@ -50,9 +61,7 @@ class DeployCheckerTest {
 
   private void checkEmptyStateAfterTypeRemoval() {
     Event.Builder receipt =
-        Event.newBuilder()
-            .setType(LedgerRelease.RECEIPT_TYPE)
-            .setData(ByteString.copyFromUtf8("0"));
+        Event.newBuilder().setType(LedgerBuild.RECEIPT_TYPE).setData(ByteString.copyFromUtf8("0"));
     checker.checkRecord(STREAM, 1, StreamRecord.newBuilder().setEvent(receipt).build());
     applyBatch(createRegistration(3, 2, "usage.recorded"));
     checker.checkStream(STREAM, new StateMachine(new MemoryStore(), /* hashSeed= */ 0).getState());
@@ -71,7 +80,7 @@ class DeployCheckerTest {
         .getConfigureBuilder()
         .setVersion(version)
         .addProcessorsBuilder()
-        .setId(LedgerRelease.ID)
+        .setId(LedgerBuild.ID)
         .setVersion(version)
         .setStateVersion(stateVersion)
         .addEventTypes(type);
@@ -80,7 +89,7 @@ class DeployCheckerTest {
 
   private static Command createCommit() {
     Command.Builder command = Command.newBuilder().setStream(STREAM);
-    command.getCommitBuilder().getConditionBuilder().setProcessorId(LedgerRelease.ID);
+    command.getCommitBuilder().getConditionBuilder().setProcessorId(LedgerBuild.ID);
     command.getCommitBuilder().setNewCursor(1).addOutputsBuilder().setSourceOffset(0);
     return command.build();
   }

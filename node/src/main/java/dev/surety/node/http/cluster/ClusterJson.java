@@ -160,6 +160,9 @@ record ClusterJson(
     json.writeNumberField("state_version", processor.getStateVersion());
     json.writeStringField("start_position", WireNames.getName(processor.getStartPosition()));
     Json.writeStrings(json, "event_types", processor.getEventTypesList());
+    Json.writeStrings(json, "timer_names", processor.getTimerNamesList());
+    json.writeStringField(
+        "on_state_version_change", WireNames.getName(processor.getOnStateVersionChange()));
     Json.writeLowerBound(
         json, "lag_ms", statistics.isComplete(), statistics.getLagMs(processor.getId()));
     Json.writeLowerBound(

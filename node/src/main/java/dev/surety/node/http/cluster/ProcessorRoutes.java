@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
 import dev.surety.node.http.ApiContext;
 import dev.surety.node.http.ApiException;
+import dev.surety.node.http.EnumNames;
 import dev.surety.node.http.Exchange;
 import dev.surety.node.http.Json;
 import dev.surety.node.http.Listing;
@@ -17,14 +18,17 @@ import dev.surety.protocol.BulkItem;
 import dev.surety.protocol.BulkRequest;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.FailureReason;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.ObligationId;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.RerunPosition;
+import dev.surety.protocol.Rule;
 import dev.surety.protocol.Selector;
 import java.io.IOException;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -33,6 +37,10 @@ import java.util.stream.Stream;
 /** Pauses, resumes and removes a processor, and acts on its obligations and events in bulk. */
 public final class ProcessorRoutes {
   private static final String PATH = "/v1/processors/{processor}";
+  private static final List<FailureReason> FAILURE_REASONS =
+      List.copyOf(
+          EnumSet.complementOf(
+              EnumSet.of(FailureReason.FAILURE_REASON_UNSPECIFIED, FailureReason.UNRECOGNIZED)));
 
   /**
    * @param query the fields of {@code request} that are the same on every page
@@ -122,8 +130,10 @@ public final class ProcessorRoutes {
             exchange ->
                 changeProcessor(exchange, MetadataCommand.newBuilder()::setRemoveProcessorId)),
         createBulkRoute("/cancel", BulkAction.BULK_ACTION_CANCEL, "version", "provider"),
-        createBulkRoute("/retry", BulkAction.BULK_ACTION_RETRY, "version"),
-        createBulkRoute("/skip", BulkAction.BULK_ACTION_SKIP, "version"),
+        createBulkRoute("/retry", BulkAction.BULK_ACTION_RETRY, "version", "reason"),
+        createBulkRoute("/skip", BulkAction.BULK_ACTION_SKIP, "version", "reason"),
+        createBulkRoute(
+            "/deliver-timers", BulkAction.BULK_ACTION_DELIVER_TIMERS, "version", "timer_name"),
         createBulkRoute("/rerun", BulkAction.BULK_ACTION_RERUN));
   }
 
@@ -179,13 +189,14 @@ public final class ProcessorRoutes {
     if (action == BulkAction.BULK_ACTION_RERUN && !selector.hasSinceMs()) {
       throw Refusals.createInvalid("since", "is required");
     }
+    selectFailures(exchange, action, selector, configuration);
     BulkRequest.Builder request =
         BulkRequest.newBuilder()
             .setAction(action)
             .setSelector(selector)
             .setDryRun(QueryParameters.parseFlag(exchange, "dry_run"));
     String query = request.toString();
-    if (action == BulkAction.BULK_ACTION_SKIP) {
+    if (action == BulkAction.BULK_ACTION_SKIP || action == BulkAction.BULK_ACTION_DELIVER_TIMERS) {
       // The router repeats a page after an election. That must not skip an event that parked since.
       long nowMs = api.backend().clock().getTimeRange().latestMs() + 1;
       selector.setUntilMs(selector.hasUntilMs() ? Math.min(selector.getUntilMs(), nowMs) : nowMs);
@@ -201,6 +212,28 @@ public final class ProcessorRoutes {
             new BulkSource(
                 request.build(), query, exchange.getDeadlineMs(), processor.getVersion()))
         .fillPage();
+  }
+
+  private static void selectFailures(
+      Exchange exchange,
+      BulkAction action,
+      Selector.Builder selector,
+      ClusterConfiguration configuration) {
+    String reason = exchange.getParameter("reason");
+    if (action == BulkAction.BULK_ACTION_DELIVER_TIMERS) {
+      selector
+          .setFailureReason(FailureReason.FAILURE_REASON_UNDECLARED_TIMER)
+          .setTimerName(exchange.getParameter("timer_name"));
+    } else if (!reason.isEmpty()) {
+      selector.setFailureReason(EnumNames.parseName("reason", reason, FAILURE_REASONS));
+    } else {
+      return;
+    }
+    // A leader of release 0.3.0 would ignore the selection.
+    if (!Rule.FAILURE_IDS.holdsAt(configuration.getFeatureVersion())) {
+      throw new ApiException(
+          409, "Selecting failures by their reason needs feature version 3. Upgrade every node");
+    }
   }
 
   private void changeProcessor(

@@ -2,7 +2,9 @@ package dev.surety.node.http.stream;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
+import dev.surety.core.processor.Failures;
 import dev.surety.core.record.StoredJson;
+import dev.surety.core.record.WireNames;
 import dev.surety.node.http.ApiContext;
 import dev.surety.node.http.ApiException;
 import dev.surety.node.http.Exchange;
@@ -28,6 +30,7 @@ import dev.surety.protocol.StateEntry;
 import dev.surety.protocol.StreamHead;
 import dev.surety.protocol.StreamSummary;
 import java.io.IOException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.BiFunction;
 
@@ -179,12 +182,13 @@ public final class StreamRoutes {
       BiFunction<OperatorRequest.Builder, ParkedEvent, OperatorRequest.Builder> setAction) {
     RequestFields.readFields(
         exchange,
-        List.of("event_offset", "comment"),
+        List.of("event_offset", "failure_id", "comment"),
         fields -> {
           ParkedEvent event =
               ParkedEvent.newBuilder()
                   .setProcessorId(exchange.getParameter("processor"))
                   .setEventOffset(fields.getLong("event_offset", 0, Long.MAX_VALUE))
+                  .setFailureId(parseFailureId(fields.getName("failure_id")))
                   .build();
           var action = setAction.apply(ObligationRoutes.createAction(exchange, fields), event);
           sendStream(
@@ -193,6 +197,15 @@ public final class StreamRoutes {
                   .setOperator(action)
                   .setDeadlineMs(exchange.getDeadlineMs()));
         });
+  }
+
+  /** Returns 0 if {@code text} is empty. */
+  private static long parseFailureId(String text) {
+    if (!text.isEmpty() && !text.matches("(?!0{16})[0-9a-f]{16}")) {
+      throw Refusals.createUnexpected(
+          "failure_id", "the 16 hexadecimal digits of a listed failure", text);
+    }
+    return HexFormat.fromHexDigitsToLong(text);
   }
 
   private void sendStream(Exchange exchange, PartitionRequest.Builder request) {
@@ -215,6 +228,7 @@ public final class StreamRoutes {
     json.writeBooleanField("behind", checkpoint.getCursor() < checkpoint.getPendingEnd());
     json.writeNumberField("lag", Math.max(0, checkpoint.getPendingEnd() - checkpoint.getCursor()));
     json.writeNumberField("state_bytes", checkpoint.getStateBytes());
+    json.writeNumberField("state_version", checkpoint.getStateVersion());
     Json.writeObject(
         json,
         "failure",
@@ -225,11 +239,17 @@ public final class StreamRoutes {
 
   private static void writeFailure(JsonGenerator json, ProcessorFailure failure)
       throws IOException {
+    json.writeStringField("failure_id", HexFormat.of().toHexDigits(Failures.getId(failure)));
+    json.writeStringField("reason", WireNames.getName(Failures.getReason(failure)));
     json.writeNumberField("event_offset", failure.getEventOffset());
     json.writeBooleanField("parked", failure.getParked());
     json.writeNumberField("failure_count", failure.getFailureCount());
     json.writeStringField("error", failure.getError());
     Json.writeTime(json, "time", failure.getTimeMs());
     json.writeNumberField("processor_version", failure.getProcessorVersion());
+    Json.writeStrings(
+        json,
+        "failed_build_ids",
+        failure.getFailedBuildIdsList().stream().map(HexFormat.of()::toHexDigits).toList());
   }
 }

@@ -1,18 +1,17 @@
-package dev.surety.core.processor;
+package dev.surety.core.replay;
 
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
 import dev.surety.core.store.Key;
-import dev.surety.protocol.CodeRevision;
+import dev.surety.protocol.Commit;
 import dev.surety.protocol.ConnectedBuild;
 import dev.surety.protocol.Deployments;
 import dev.surety.protocol.ProcessorBuild;
 import dev.surety.protocol.ProcessorDeployment;
 import dev.surety.protocol.RecordBuilds;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Numbers a processor's builds in the order in which a partition learns of them, from its leader's
@@ -36,6 +35,14 @@ public final class Builds {
     return new CodeRevision(version, getNumber(state, builds, processorId, version, buildId));
   }
 
+  public static CodeRevision getRevision(PartitionState state, Commit commit) {
+    return getRevision(
+        state,
+        commit.getCondition().getProcessorId(),
+        commit.getProcessorVersion(),
+        commit.getBuildId());
+  }
+
   /**
    * Whether another build of the same version has followed {@code revision}. That is assumed for
    * one that has left the header.
@@ -50,14 +57,6 @@ public final class Builds {
                     build ->
                         build.getVersion() == revision.version()
                             && build.getNumber() > revision.buildNumber()));
-  }
-
-  /** Returns the keys of {@code startTimesMs} with those times set, the earliest first. */
-  public static List<ConnectedBuild> sortByStartTime(Map<ConnectedBuild, Long> startTimesMs) {
-    return startTimesMs.entrySet().stream()
-        .sorted(Map.Entry.comparingByValue())
-        .map(entry -> entry.getKey().toBuilder().setStartedAtMs(entry.getValue()).build())
-        .toList();
   }
 
   public static CommandResult applyBuilds(PartitionState state, RecordBuilds command) {

@@ -1,10 +1,11 @@
-package dev.surety.core.processor;
+package dev.surety.core.replay;
 
+import dev.surety.core.processor.StateChanges;
+import dev.surety.core.processor.StateUpdate;
 import dev.surety.core.rerun.SupersedeKeyScan;
 import dev.surety.core.state.PartitionState;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.CheckpointOrBuilder;
-import dev.surety.protocol.CodeRevision;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.StateEntry;
 import java.util.List;
@@ -19,14 +20,8 @@ import java.util.stream.Stream;
 public final class StateWriters {
   private StateWriters() {}
 
-  /** Whether code that is newer than {@code revision} may have changed the state. */
-  public static boolean hasNewerWriter(
-      PartitionState state, Checkpoint checkpoint, CodeRevision revision) {
-    return revision.isOlderThan(getNewestWriter(state, checkpoint));
-  }
-
   /** Whether a rebuild by older code may have dropped state that {@code revision} relies on. */
-  public static boolean mustRepeatRebuild(CheckpointOrBuilder checkpoint, CodeRevision revision) {
+  private static boolean mustRepeatRebuild(CheckpointOrBuilder checkpoint, CodeRevision revision) {
     return checkpoint.hasRebuildAtVersion()
         && !revision.isOlderThan(
             new CodeRevision(
@@ -46,7 +41,7 @@ public final class StateWriters {
   /**
    * @param removedEntries those that the reset deletes, if a rerun compares states
    */
-  static void recordReset(
+  public static void recordReset(
       PartitionState state,
       Checkpoint previous,
       Checkpoint.Builder result,
@@ -68,7 +63,7 @@ public final class StateWriters {
     }
   }
 
-  static void recordCommit(
+  public static void recordCommit(
       PartitionState state,
       Checkpoint previous,
       Checkpoint.Builder result,
@@ -134,7 +129,7 @@ public final class StateWriters {
   }
 
   /** Any version that was registered may have written a state from before feature version 2. */
-  static CodeRevision getNewestWriter(PartitionState state, Checkpoint checkpoint) {
+  public static CodeRevision getNewestWriter(PartitionState state, Checkpoint checkpoint) {
     if (checkpoint.hasWriterVersion()) {
       return new CodeRevision(checkpoint.getWriterVersion(), checkpoint.getWriterBuildNumber());
     }

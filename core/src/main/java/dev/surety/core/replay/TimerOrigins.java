@@ -1,7 +1,6 @@
-package dev.surety.core.processor;
+package dev.surety.core.replay;
 
 import dev.surety.core.state.PartitionState;
-import dev.surety.protocol.CodeRevision;
 import dev.surety.protocol.ProcessorDeployment;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.StreamRecord;

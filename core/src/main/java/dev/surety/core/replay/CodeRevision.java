@@ -1,4 +1,4 @@
-package dev.surety.protocol;
+package dev.surety.core.replay;
 
 /**
  * A processor's version, and one build of it.
