@@ -14,6 +14,7 @@
     <module>sdk</module>
     <module>connectors</module>
     <module>raft</module>
+    <module>archive</module>
     <module>node</module>
     <module>worker</module>
     <module>client</module>
@@ -85,6 +86,11 @@
       <dependency>
         <groupId>dev.surety</groupId>
         <artifactId>surety-raft</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.surety</groupId>
+        <artifactId>surety-archive</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

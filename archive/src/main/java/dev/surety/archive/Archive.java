@@ -1,0 +1,267 @@
+package dev.surety.archive;
+
+import com.google.protobuf.ByteString;
+import dev.surety.archive.proto.ArchiveObject.ContentCase;
+import dev.surety.archive.proto.Base;
+import dev.surety.archive.proto.Cut;
+import dev.surety.archive.proto.History;
+import dev.surety.archive.proto.Run;
+import dev.surety.archive.store.ObjectStore;
+import dev.surety.archive.store.ObjectStores;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The archive of a cluster's replicated logs. Methods block, are thread-safe, and can be repeated
+ * after an {@link IOException} that is no {@link ArchiveException}.
+ *
+ * <p>A process calls {@link #joinHistory} and {@link #startWriter}. For each group that it starts
+ * to lead, it passes the index from {@link #readCuts} to {@link ArchiveWriter#markArchived}, and
+ * offers the entries after it. Without a cut or those entries, it offers what it has, and marks the
+ * index of a base from {@link #uploadBase} that they continue.
+ */
+public final class Archive implements AutoCloseable {
+  private static final int PARALLELISM = 8;
+
+  /**
+   * What {@link #verifyRestore} has read.
+   *
+   * @param plan has the cuts
+   */
+  public record Verification(
+      History plan, Map<Integer, Base> bases, long baseBytes, long entryCount, long entryBytes) {}
+
+  private record RunId(long historyNumber, long runNumber) {}
+
+  private final ArchiveContext context;
+  private final Histories histories;
+  private final Map<RunId, Map<Integer, Cut>> terminatedRunCuts = new ConcurrentHashMap<>();
+
+  public Archive(ObjectStore store, InstantSource clock) {
+    this(new ArchiveContext(store, clock, () -> UUID.randomUUID().toString(), PARALLELISM));
+  }
+
+  Archive(ArchiveContext context) {
+    this.context = context;
+    this.histories = new Histories(context);
+  }
+
+  /** Makes no request. {@link ObjectStores#openStore} describes {@code url}. */
+  public static Archive openArchive(String url) {
+    return new Archive(ObjectStores.openStore(url), InstantSource.system());
+  }
+
+  /** Refuses a store that accepts two conditional PUTs of one key, or hides a new object. */
+  public void probeStore() throws IOException {
+    histories.probeStore();
+  }
+
+  /**
+   * Probes the store and creates a history without a parent, after fencing an earlier one of this
+   * cluster. Refuses another cluster's archive.
+   *
+   * @param requestId if the newest history has this id, the call only returns it
+   */
+  public History startHistory(String clusterId, List<Integer> groups, String requestId)
+      throws IOException {
+    return histories.startHistory(clusterId, groups, requestId);
+  }
+
+  public @Nullable History findNewestHistory() throws IOException {
+    StoredHistory newest = histories.findNewest();
+    return newest == null ? null : newest.history();
+  }
+
+  public History readHistory(long number) throws IOException {
+    return StoredHistory.readHistory(context, number).history();
+  }
+
+  /** Adds a run to the list of {@code history}, or fails with the reason {@code FENCED}. */
+  public Run joinHistory(History history, String nodeId) throws IOException {
+    return wrapHistory(history).joinRun(nodeId);
+  }
+
+  public List<Run> listRuns(History history) throws IOException {
+    StoredHistory stored = wrapHistory(history);
+    return context.mapConcurrently(stored.listRunNumbers(), stored::readRun);
+  }
+
+  /** Fences the runs that the node of {@code run} joined before it. */
+  public void fenceEarlierRuns(History history, Run run) throws IOException {
+    wrapHistory(history)
+        .fenceRuns(
+            listRuns(history).stream()
+                .filter(other -> other.getNodeId().equals(run.getNodeId()))
+                .map(Run::getNumber)
+                .filter(number -> number < run.getNumber())
+                .toList());
+  }
+
+  /** Starts the only writer that {@code run} ever has. Makes no request. */
+  public ArchiveWriter startWriter(History history, Run run, ArchiveWriter.Listener listener) {
+    var writer = new ArchiveWriter(context, history, run, listener);
+    writer.startThread();
+    return writer;
+  }
+
+  /**
+   * Returns the cut of each group that has one. It includes every upload that completed before this
+   * call. It takes about four requests for each run that is not fenced, and ten more.
+   */
+  public Map<Integer, Cut> readCuts(History history) throws IOException {
+    StoredHistory stored = wrapHistory(history);
+    Map<RunId, Map<Integer, Cut>> newlyTerminated = new ConcurrentHashMap<>();
+    Map<Integer, Cut> result =
+        stored.runWithStableRetention(
+            state -> {
+              newlyTerminated.clear();
+              Map<Integer, Cut> cuts = new TreeMap<>();
+              List<Long> openRuns = new ArrayList<>();
+              for (long run : stored.listRunNumbers()) {
+                Map<Integer, Cut> known =
+                    terminatedRunCuts.get(new RunId(history.getNumber(), run));
+                if (known == null) {
+                  openRuns.add(run);
+                } else {
+                  StoredHistory.mergeCuts(cuts, known);
+                }
+              }
+              List<RunLog> logs = stored.openRunLogs(openRuns, state);
+              StoredHistory.mergeCuts(cuts, stored.computeCuts(logs, state, Long.MAX_VALUE));
+              for (RunLog log : logs) {
+                if (log.isTerminated()) {
+                  newlyTerminated.put(
+                      new RunId(history.getNumber(), log.getRunNumber()),
+                      log.readCuts(Long.MAX_VALUE));
+                }
+              }
+              return cuts;
+            });
+    terminatedRunCuts.putAll(newlyTerminated);
+    return result;
+  }
+
+  /**
+   * Uploads the files of the flat {@code directory}, which must not change meanwhile, as the state
+   * of {@code group} at {@code index}. Pass the index to {@link ArchiveWriter#markArchived} then.
+   *
+   * @param reusesChunks whether to refer to equal chunks of the newest base without reading them.
+   *     Pass false to replace a damaged base
+   */
+  public Base uploadBase(
+      History history,
+      int group,
+      long index,
+      Path directory,
+      ByteString attributes,
+      boolean reusesChunks)
+      throws IOException {
+    long minIndex =
+        Math.max(1, history.getCutsOrDefault(group, Cut.getDefaultInstance()).getIndex());
+    if (index < minIndex || !history.getGroupsList().contains(group)) {
+      throw new IllegalArgumentException(
+          "expected a group in %s and an index from %d, actual group %d and index %d"
+              .formatted(history.getGroupsList(), minIndex, group, index));
+    }
+    Base header =
+        Base.newBuilder()
+            .setGroup(group)
+            .setIndex(index)
+            .setTimeMs(context.clock().millis())
+            .setAttributes(attributes)
+            .build();
+    return new BaseSnapshots(context)
+        .uploadBase(wrapHistory(history), header, directory, reusesChunks);
+  }
+
+  /** Returns the base of {@code group} with the highest index in {@code history} itself. */
+  public @Nullable Base findNewestBase(History history, int group) throws IOException {
+    StoredHistory stored = wrapHistory(history);
+    List<String> keys = stored.listBaseKeys(group, 0, Long.MAX_VALUE);
+    return keys.isEmpty() ? null : context.readObject(keys.getLast(), ContentCase.BASE).getBase();
+  }
+
+  /**
+   * Fences the newest history, and creates the next with each group's cut. It first checks that
+   * {@link #planRestore} succeeds. Of concurrent calls with different ids, only one may succeed.
+   *
+   * @param requestId the same on all nodes of the new cluster, and different for every restore. If
+   *     the newest history has this id, the call only returns it
+   * @param until null for the archive's end, and otherwise the latest start of an included upload
+   * @param attributes stored in the history, if this call is the one that creates it
+   */
+  public History restoreHistory(String requestId, @Nullable Instant until, ByteString attributes)
+      throws IOException {
+    return histories.restoreHistory(requestId, until, attributes);
+  }
+
+  /** Returns the history that a restore would create, with the number 0. Writes nothing. */
+  public History planRestore(@Nullable Instant until) throws IOException {
+    return histories.planRestore(histories.readNewest(), until);
+  }
+
+  /** Opens the result of {@link #restoreHistory} or {@link #planRestore}. Writes nothing. */
+  public RestoreReader openReader(History history) throws IOException {
+    return new RestoreReader(context, history);
+  }
+
+  /** Reads and checks every object that a restore to {@code until} needs. Writes nothing. */
+  public Verification verifyRestore(@Nullable Instant until) throws IOException {
+    StoredHistory newest = histories.readNewest();
+    return newest.runWithStableRetention(_ -> verifyPlan(histories.planRestore(newest, until)));
+  }
+
+  private Verification verifyPlan(History plan) throws IOException {
+    RestoreReader reader = openReader(plan);
+    Map<Integer, Base> bases = new TreeMap<>();
+    long baseBytes = 0;
+    for (int group : plan.getGroupsList()) {
+      bases.put(group, reader.getBase(group));
+      baseBytes += new BaseSnapshots(context).verifyBase(reader.getBase(group));
+    }
+    var sizes = new LongSummaryStatistics();
+    reader.readEntries(plan.getGroupsList(), (_, entry) -> sizes.accept(entry.getData().size()));
+    return new Verification(plan, bases, baseBytes, sizes.getCount(), sizes.getSum());
+  }
+
+  /**
+   * Deletes the objects that no restore to {@code earliestTime} or later needs, and returns their
+   * number. Nothing is deleted until every group has a base in {@code history} itself from before
+   * that time. Then all earlier histories are deleted too. It reads each base that becomes the
+   * oldest, and deletes nothing if one is damaged.
+   */
+  public long deleteExpired(History history, Instant earliestTime) throws IOException {
+    return new RetentionCleaner(context, wrapHistory(history))
+        .deleteExpired(earliestTime.toEpochMilli());
+  }
+
+  /** Returns the time before which the retention of {@code history} has deleted, if it has. */
+  public @Nullable Instant findEarliestRetainedTime(History history) throws IOException {
+    StoredHistory.RetentionState state = wrapHistory(history).readRetention();
+    return state.sequence() == 0
+        ? null
+        : Instant.ofEpochMilli(state.retention().getEarliestTimeMs());
+  }
+
+  private StoredHistory wrapHistory(History history) {
+    if (history.getNumber() == 0) {
+      throw new IllegalArgumentException("history is the plan of a test copy, which is not stored");
+    }
+    return new StoredHistory(context, history);
+  }
+
+  @Override
+  public void close() {
+    context.store().close();
+  }
+}

@@ -1,0 +1,98 @@
+package dev.surety.archive;
+
+import dev.surety.archive.proto.ArchiveObject;
+import dev.surety.archive.proto.Terminal;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * Objects that are numbered from 1. Each is created conditionally, after its predecessor and never
+ * after a terminal object. A thousand share a prefix, so that finding the last needs two short
+ * lists.
+ */
+record ObjectSequence(ArchiveContext context, String prefix) {
+  private static final int BLOCK_SIZE = 1000;
+
+  /**
+   * @param lastSequence of the last object that is not terminal. It may have been deleted, or be 0
+   */
+  record End(long lastSequence, boolean isTerminated) {}
+
+  String getKey(long sequence) {
+    return String.format(
+        Locale.ROOT, "%s%06d/%03d", prefix, sequence / BLOCK_SIZE, sequence % BLOCK_SIZE);
+  }
+
+  /**
+   * Finds the end by listing, so that a missing object in the middle is not taken for it.
+   *
+   * @param firstSequence objects before this one may have been deleted, and are ignored
+   */
+  End findEnd(long firstSequence) throws IOException {
+    long sequence = findHighestListed();
+    if (sequence < firstSequence) {
+      return new End(firstSequence - 1, false);
+    }
+    ArchiveObject object = context.findObject(getKey(sequence));
+    boolean isTerminated = object != null && object.hasTerminal();
+    return new End(isTerminated ? sequence - 1 : sequence, isTerminated);
+  }
+
+  /**
+   * Writes the terminal object, unless it exists. The caller checks that the retention has not
+   * passed {@code firstSequence} meanwhile, which would have freed the key of an older object.
+   */
+  void terminate(long firstSequence) throws IOException {
+    ArchiveObject terminal =
+        context.createObjectBuilder().setTerminal(Terminal.getDefaultInstance()).build();
+    End end = findEnd(firstSequence);
+    if (end.isTerminated()) {
+      return;
+    }
+    long sequence = end.lastSequence() + 1;
+    while (!context.createObject(getKey(sequence), terminal).hasTerminal()) {
+      sequence++;
+    }
+  }
+
+  long findHighestListed() throws IOException {
+    for (long block : listNumbers(prefix).reversed()) {
+      List<Long> sequences = listBlock(block);
+      if (!sequences.isEmpty()) {
+        return sequences.getLast();
+      }
+    }
+    return 0;
+  }
+
+  /** Deletes the objects before {@code sequence}, and returns their number. */
+  long deleteBefore(long sequence) throws IOException {
+    long deletedCount = 0;
+    for (long block : listNumbers(prefix)) {
+      if (block * BLOCK_SIZE < sequence) {
+        List<String> keys =
+            listBlock(block).stream()
+                .filter(listed -> listed < sequence)
+                .map(this::getKey)
+                .toList();
+        deletedCount += context.deleteObjects(keys);
+      }
+    }
+    return deletedCount;
+  }
+
+  private List<Long> listBlock(long block) throws IOException {
+    return listNumbers(prefix + Keys.formatNumber(block) + "/").stream()
+        .map(offset -> block * BLOCK_SIZE + offset)
+        .toList();
+  }
+
+  private List<Long> listNumbers(String listedPrefix) throws IOException {
+    return context.store().listNames(listedPrefix).stream()
+        .filter(name -> name.matches("[0-9]{1,15}/?"))
+        .map(name -> Long.parseLong(name.replace("/", "")))
+        .sorted()
+        .toList();
+  }
+}

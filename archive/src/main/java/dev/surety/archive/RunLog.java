@@ -1,0 +1,137 @@
+package dev.surety.archive;
+
+import dev.surety.archive.ObjectSequence.End;
+import dev.surety.archive.proto.ArchiveObject.ContentCase;
+import dev.surety.archive.proto.Cut;
+import dev.surety.archive.proto.GroupSummary;
+import dev.surety.archive.proto.LogObject;
+import dev.surety.archive.proto.Span;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+
+/** The log objects that one run had when this was opened. Thread-safe. */
+final class RunLog {
+  private final ObjectSequence objects;
+  private final long runNumber;
+  private final long firstSequence;
+  private final End end;
+  private final Map<Long, LogObject> headers = new ConcurrentHashMap<>();
+
+  private RunLog(ObjectSequence objects, long runNumber, long firstSequence, End end) {
+    this.objects = objects;
+    this.runNumber = runNumber;
+    this.firstSequence = firstSequence;
+    this.end = end;
+  }
+
+  static RunLog openLog(ObjectSequence objects, long runNumber, long firstSequence)
+      throws IOException {
+    return new RunLog(objects, runNumber, firstSequence, objects.findEnd(firstSequence));
+  }
+
+  long getRunNumber() {
+    return runNumber;
+  }
+
+  boolean isTerminated() {
+    return end.isTerminated();
+  }
+
+  String getKey(long sequence) {
+    return objects.getKey(sequence);
+  }
+
+  LogObject readObject(long sequence) throws IOException {
+    return objects.context().readObject(getKey(sequence), ContentCase.LOG).getLog();
+  }
+
+  /** Returns the object without its batches. */
+  private LogObject readHeader(long sequence) throws IOException {
+    LogObject header = headers.get(sequence);
+    if (header == null) {
+      header = readObject(sequence).toBuilder().clearBatches().build();
+      headers.put(sequence, header);
+    }
+    return header;
+  }
+
+  /** Returns the archived indexes in the last object whose upload started by {@code timeMs}. */
+  Map<Integer, Cut> readCuts(long timeMs) throws IOException {
+    long sequence =
+        timeMs == Long.MAX_VALUE
+            ? end.lastSequence()
+            : findFirstSequence(header -> header.getStartTimeMs() > timeMs) - 1;
+    Map<Integer, Cut> cuts = new TreeMap<>();
+    if (sequence >= firstSequence) {
+      for (var summary : readHeader(sequence).getSummariesMap().entrySet()) {
+        if (summary.getValue().hasArchived()) {
+          cuts.put(summary.getKey(), summary.getValue().getArchived());
+        }
+      }
+    }
+    return cuts;
+  }
+
+  /** Returns the first retained object with the monotonic {@code condition}, or the last plus 1. */
+  long findFirstSequence(Predicate<LogObject> condition) throws IOException {
+    return searchSequence(firstSequence, end.lastSequence() + 1, condition);
+  }
+
+  private long searchSequence(long low, long high, Predicate<LogObject> condition)
+      throws IOException {
+    while (low < high) {
+      long middle = (low + high) >>> 1;
+      if (condition.test(readHeader(middle))) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+
+  /**
+   * Returns the spans of {@code group}, reduced to the indexes from {@code firstIndex} to {@code
+   * lastIndex}. A span's {@code last_sequence} remains an upper bound.
+   */
+  List<Span> findSpans(int group, long firstIndex, long lastIndex) throws IOException {
+    List<Span> spans = new ArrayList<>();
+    long sequence = end.lastSequence();
+    while (sequence >= firstSequence) {
+      GroupSummary summary = getSummary(readHeader(sequence), group);
+      if (summary.getMaxIndex() < firstIndex) {
+        break;
+      }
+      Span span = summary.getNewestSpan();
+      long from = Math.max(firstIndex, span.getFirstIndex());
+      long to = Math.min(lastIndex, span.getLastIndex());
+      if (from <= to) {
+        long startSequence = Math.max(firstSequence, span.getFirstSequence());
+        if (from > span.getFirstIndex()) {
+          startSequence =
+              searchSequence(
+                  startSequence,
+                  span.getLastSequence(),
+                  header -> getSummary(header, group).getNewestSpan().getLastIndex() >= from);
+        }
+        spans.add(
+            span.toBuilder()
+                .setFirstIndex(from)
+                .setLastIndex(to)
+                .setFirstSequence(startSequence)
+                .build());
+      }
+      sequence = span.getPreviousSequence();
+    }
+    return spans;
+  }
+
+  private static GroupSummary getSummary(LogObject header, int group) {
+    return header.getSummariesOrDefault(group, GroupSummary.getDefaultInstance());
+  }
+}
