@@ -90,6 +90,8 @@ public enum Rule {
   RECORDED_RESUME(2),
   /** A partition records the provider and processor versions from which a recovery continued. */
   RECOVERED_VERSIONS(2),
+  /** A start after which most disks of a partition may be old images is recorded. */
+  UNPROVED_STARTS(3),
   /** Work from before a recovery has bounds on when a lost history may have sent it. */
   RECOVERY_BOUNDS(2),
 

@@ -3,6 +3,7 @@ package dev.surety.raft;
 import dev.surety.raft.proto.LogPosition;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The restores that a cluster has committed, as far as this node has stored them.
@@ -13,12 +14,16 @@ import java.util.Map;
  * @param placedIds by group id, the nodes that hold a replica or are about to
  * @param voterChanges by group id, the present {@link KnownVoters#committed}, which a restore
  *     resets
+ * @param startIds by node id, the last start that was recorded because most voters of a group could
+ *     not prove that their disks are current. Null if the cluster cannot record such starts yet
  */
 public record RestoreRecord(
     String recordingGroupId,
     int recoveryCount,
     Map<String, Long> diskIds,
     Map<String, List<String>> placedIds,
-    Map<String, LogPosition> voterChanges) {
-  public static final RestoreRecord NONE = new RestoreRecord("", 0, Map.of(), Map.of(), Map.of());
+    Map<String, LogPosition> voterChanges,
+    @Nullable Map<String, Long> startIds) {
+  public static final RestoreRecord NONE =
+      new RestoreRecord("", 0, Map.of(), Map.of(), Map.of(), null);
 }

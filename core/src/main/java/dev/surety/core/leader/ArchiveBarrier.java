@@ -79,7 +79,9 @@ public final class ArchiveBarrier {
 
   public boolean allowsCalls() {
     ArchiveConfiguration archive = state.getConfiguration().getArchive();
-    return !archive.getAwaitsConfirmation() && !archive.getTestCopy();
+    return !archive.getAwaitsConfirmation()
+        && !archive.getTestCopy()
+        && !state.getConfiguration().getAwaitsDiskConfirmation();
   }
 
   public long getArchivedIndex() {

@@ -95,6 +95,8 @@ public final class MetadataRules {
       case RECORD_PARTITIONS_STARTED -> next.setPartitionsStarted(true);
       case RECORD_RECOVERY -> recordRecovery(next, command.getRecordRecovery());
       case RECORD_RESTORE -> RestoreRules.recordRestore(next, command.getRecordRestore());
+      case RECORD_UNPROVED_START ->
+          RestoreRules.recordUnprovedStart(next, command.getRecordUnprovedStart());
       case RECORD_SOLE_START_ID ->
           RestoreRules.recordSoleStart(next, command.getRecordSoleStartId());
       case APPLY_CONFIGURATION_FILE -> {
@@ -208,7 +210,7 @@ public final class MetadataRules {
   static void startRecovery(ClusterMetadata.Builder state, int recoveryCount) {
     state.setVersion((long) recoveryCount << RECOVERY_VERSION_SHIFT);
     ClusterConfiguration.Builder configuration = state.getConfigurationBuilder();
-    configuration.setRecoveryCount(recoveryCount);
+    configuration.setRecoveryCount(recoveryCount).clearAwaitsDiskConfirmation();
     configuration.getProvidersBuilderList().forEach(provider -> provider.setPaused(true));
     // No disk may have the entries of the last moves.
     state.getPartitionsBuilderList().forEach(each -> each.clearVotersTerm().clearVotersIndex());

@@ -1,10 +1,12 @@
 package dev.surety.core.metadata;
 
+import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.ClusterMetadataOrBuilder;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.RecordRestore;
+import dev.surety.protocol.RecordUnprovedStart;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.SetProviderPaused;
 import java.util.List;
@@ -31,6 +33,23 @@ public final class RestoreRules {
     command.getDiskIdsMap().values().stream().sorted().forEach(id -> recordSoleStart(state, id));
   }
 
+  /** With the barrier, each partition doubts its reservations instead, and checks the archive. */
+  static void recordUnprovedStart(ClusterMetadata.Builder state, RecordUnprovedStart command) {
+    if (state
+        .getUnprovedStartIdsMap()
+        .entrySet()
+        .containsAll(command.getStartIdsMap().entrySet())) {
+      return;
+    }
+    state.putAllUnprovedStartIds(command.getStartIdsMap());
+    ClusterConfiguration.Builder configuration = state.getConfigurationBuilder();
+    configuration.setUnprovedStartCount(configuration.getUnprovedStartCount() + 1);
+    if (!configuration.getArchive().getBarrier() && configuration.getProvidersCount() > 0) {
+      configuration.setAwaitsDiskConfirmation(true);
+      configuration.getProvidersBuilderList().forEach(provider -> provider.setPaused(true));
+    }
+  }
+
   static boolean isRecorded(ClusterMetadataOrBuilder state, Map<String, Long> diskIds) {
     return state.getRestoredDiskIdsMap().entrySet().containsAll(diskIds.entrySet());
   }
@@ -38,6 +57,9 @@ public final class RestoreRules {
   /** A recovery pauses every provider, so one that runs before {@code command} was resumed too. */
   static void recordResume(ClusterMetadata.Builder state, MetadataCommand command) {
     SetProviderPaused change = command.getSetProviderPaused();
+    if (!change.getPaused() && change.getAccount().isEmpty()) {
+      state.getConfigurationBuilder().clearAwaitsDiskConfirmation();
+    }
     if (Rule.RECORDED_RESUME.holdsAt(command.getFeatureVersion())
         && change.getAccount().isEmpty()
         && !(change.getPaused() && areAllProvidersPaused(state))) {

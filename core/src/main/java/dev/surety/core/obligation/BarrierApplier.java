@@ -95,7 +95,8 @@ public final class BarrierApplier {
       // Outcomes since an earlier barrier have raised no barrier_index.
       state.setArchive(startEpoch(state, Reservations.VALID_EPOCH_COUNT, nowMs));
     } else if (state.hasBarrier()
-        && next.getRecoveryCount() > state.getConfiguration().getRecoveryCount()) {
+        && (next.getRecoveryCount() > state.getConfiguration().getRecoveryCount()
+            || next.getUnprovedStartCount() > state.getConfiguration().getUnprovedStartCount())) {
       recordLostSuffix(state, nowMs);
     }
   }

@@ -103,7 +103,10 @@ public final class ObligationWriter {
   /** Stores a changed obligation, or records its outcome if it is withdrawn without doubt (R1). */
   public static void updateObligation(StreamWriter stream, long offset, OpenObligation obligation) {
     obligation = EffectRules.applyDeferredWithdrawal(obligation);
-    if (EffectRules.isWithdrawn(obligation) && !EffectRules.mayHaveEffect(obligation)) {
+    // If the disks are images, a history that they lack may have sent the obligation.
+    if (EffectRules.isWithdrawn(obligation)
+        && !EffectRules.mayHaveEffect(obligation)
+        && !stream.state.getConfiguration().getAwaitsDiskConfirmation()) {
       settleObligation(stream, offset, obligation, EffectRules.getWithdrawalOutcome(obligation));
     } else {
       storeObligation(stream, offset, obligation);

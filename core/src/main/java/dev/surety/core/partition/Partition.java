@@ -327,6 +327,8 @@ public final class Partition {
     ClusterConfiguration applied = getConfiguration();
     return applied.getVersion() > 0
         && getState().getFeatureVersion() >= settings.minFeatureVersion()
-        && applied.getRecoveryCount() >= offeredConfiguration.getRecoveryCount();
+        && applied.getRecoveryCount() >= offeredConfiguration.getRecoveryCount()
+        && (applied.getRecoveryCount() > offeredConfiguration.getRecoveryCount()
+            || applied.getUnprovedStartCount() >= offeredConfiguration.getUnprovedStartCount());
   }
 }

@@ -164,6 +164,9 @@ public final class Reconciler {
       return WaitReason.WAIT_REASON_BEHIND_EARLIER_OBLIGATION;
     }
     Lane lane = lanes.findLane(stream, obligation.getProvider(), obligation.getTarget());
+    if (state.getConfiguration().getAwaitsDiskConfirmation()) {
+      return WaitReason.WAIT_REASON_PAUSED;
+    }
     if (!context.barrier().allowsCalls() || (lane != null && lane.awaitsArchive)) {
       return WaitReason.WAIT_REASON_ARCHIVE;
     }

@@ -10,6 +10,8 @@ import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.NodeStatus;
 import dev.surety.protocol.Placement;
 import dev.surety.protocol.RecordRestore;
+import dev.surety.protocol.RecordUnprovedStart;
+import dev.surety.protocol.Rule;
 import dev.surety.raft.RestoreRecord;
 import dev.surety.raft.consensus.LogPositions;
 import dev.surety.raft.node.RaftNode;
@@ -52,7 +54,10 @@ public final class RestoreRecorder {
             mapGroups(
                 stored,
                 placement ->
-                    LogPositions.of(placement.getVotersTerm(), placement.getVotersIndex()))));
+                    LogPositions.of(placement.getVotersTerm(), placement.getVotersIndex())),
+            Rule.UNPROVED_STARTS.holdsAt(stored.getConfiguration().getFeatureVersion())
+                ? stored.getUnprovedStartIdsMap()
+                : null));
     int voterCount = stored.getMetadataGroup().getReplicaIdsCount();
     if (voterCount > 1) {
       raft.getDiskIdentity().recordVoterCount(voterCount);
@@ -105,7 +110,11 @@ public final class RestoreRecorder {
   /** Called on the supervisor thread. Does not block. */
   public void submitRestores() {
     Map<String, Long> diskIds = raft.getUnrecordedRestores();
-    if (diskIds.isEmpty() || !submission.isDone()) {
+    if (!submission.isDone()) {
+      return;
+    }
+    if (diskIds.isEmpty()) {
+      submitUnprovedStarts();
       return;
     }
     RecordRestore.Builder command =
@@ -126,6 +135,30 @@ public final class RestoreRecorder {
                         .addKeyValue("nodes", String.join(",", diskIds.keySet()))
                         .log(
                             "The cluster was restored from copies; every provider is paused until an operator resumes it");
+                  }
+                });
+  }
+
+  private void submitUnprovedStarts() {
+    Map<String, Long> startIds = raft.getUnrecordedStarts();
+    if (metadata
+        .getMetadata()
+        .getUnprovedStartIdsMap()
+        .entrySet()
+        .containsAll(startIds.entrySet())) {
+      return;
+    }
+    RecordUnprovedStart.Builder command = RecordUnprovedStart.newBuilder().putAllStartIds(startIds);
+    submission =
+        metadata
+            .submitCommand(MetadataCommand.newBuilder().setRecordUnprovedStart(command).build())
+            .thenAccept(
+                response -> {
+                  if (response.getMetadata().getConfiguration().getAwaitsDiskConfirmation()) {
+                    LOG.atWarn()
+                        .addKeyValue("nodes", String.join(",", startIds.keySet()))
+                        .log(
+                            "Every provider is paused, because these nodes cannot prove that their disks are current. If they are, run `surety providers resume`. If they are images, restart the nodes with --restore");
                   }
                 });
   }

@@ -190,6 +190,16 @@ public final class RaftNode implements AutoCloseable {
     return diskIds;
   }
 
+  /**
+   * Returns the starts, by node id, that this node's replicas wait to have in {@link
+   * RestoreRecord#startIds}, because most disks of their groups may be old images.
+   */
+  public Map<String, Long> getUnrecordedStarts() {
+    Map<String, Long> startIds = new TreeMap<>();
+    replicas.values().forEach(replica -> startIds.putAll(replica.getUnrecordedStarts()));
+    return startIds;
+  }
+
   /** Requires that {@code record} is durable, and known to this node's state machines. */
   public void setRestoreRecord(RestoreRecord record) {
     restores = record;

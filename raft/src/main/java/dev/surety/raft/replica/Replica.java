@@ -78,6 +78,7 @@ public final class Replica implements ReplicatedLog {
   private volatile Voters voters = Voters.getDefaultInstance();
   private volatile @Nullable String quarantineReason;
   private volatile Map<String, Long> unrecordedRestore = Map.of();
+  private volatile Map<String, Long> unrecordedStarts = Map.of();
 
   /** Loads the newest snapshot on the calling thread. */
   public Replica(
@@ -151,6 +152,7 @@ public final class Replica implements ReplicatedLog {
     voters = core.getVoters();
     quarantineReason = check.getQuarantineReason();
     unrecordedRestore = check.getUnrecordedRestore();
+    unrecordedStarts = check.getUnrecordedStarts();
   }
 
   /** Thread-safe, because the log writer sends the messages that wait for it. */
@@ -279,6 +281,10 @@ public final class Replica implements ReplicatedLog {
   /** Returns the disks of the restore that this replica waits for, by node id. */
   public Map<String, Long> getUnrecordedRestore() {
     return unrecordedRestore;
+  }
+
+  public Map<String, Long> getUnrecordedStarts() {
+    return unrecordedStarts;
   }
 
   /** Stops the replica for good. Thread-safe. */

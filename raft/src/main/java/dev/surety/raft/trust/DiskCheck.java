@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -61,6 +62,7 @@ public final class DiskCheck {
   private @Nullable DiskVerdict passedVerdict;
   private @Nullable String quarantineReason = "checking the disk";
   private Map<String, Long> unrecordedRestore = Map.of();
+  private Map<String, Long> unrecordedStarts = Map.of();
   private long nextRequestNs = Long.MIN_VALUE;
   private boolean isSoleVoter;
   private boolean hasNewReports;
@@ -105,7 +107,8 @@ public final class DiskCheck {
               "the data of group %s is damaged and has no other replica; restore it, or force a recovery"
                   .formatted(groupId)));
     }
-    if ((hasNoPeerVoters && getCondition() != DiskCondition.COPIED)
+    boolean mayBeImage = recordsStarts() && isUnproved() && core.getLog().getLastIndex() > 0;
+    if ((hasNoPeerVoters && getCondition() != DiskCondition.COPIED && !mayBeImage)
         || mode == StartMode.UNCHECKED) {
       passCheck(DiskVerdict.UNCHECKED, nowNs);
     } else if (isResumed) {
@@ -121,6 +124,11 @@ public final class DiskCheck {
   /** Returns the disks of the restore that this replica waits for, by node id. */
   public Map<String, Long> getUnrecordedRestore() {
     return unrecordedRestore;
+  }
+
+  /** Returns the {@link UnprovedStarts} that this replica waits for, by node id. */
+  public Map<String, Long> getUnrecordedStarts() {
+    return unrecordedStarts;
   }
 
   /** Passes {@code message} to the core if the check allows it. */
@@ -313,6 +321,7 @@ public final class DiskCheck {
     if (!groupId.equals(restores.recordingGroupId())) {
       verdict = verdict.requireRecordedRestore(allReports);
     }
+    unrecordedStarts = Map.of();
     unrecordedRestore =
         verdict.isRecordedIn(restores.diskIds()) ? Map.of() : verdict.restoredDiskIds();
     if (verdict.quarantineReason() != null) {
@@ -321,13 +330,43 @@ public final class DiskCheck {
               + foreignClusterIds.entrySet().stream()
                   .map(entry -> "; " + entry.getKey() + " belongs to cluster " + entry.getValue())
                   .collect(Collectors.joining());
-    } else if (earlierReporterIds.containsAll(reports.keySet())) {
+    } else if (!earlierReporterIds.containsAll(reports.keySet())) {
+      startRound();
+    } else if (!awaitStartRecord(verdict, allReports)) {
       passCheck(verdict, nowNs);
       return;
-    } else {
-      startRound();
     }
     Quorums.listMembers(verdict.voters()).forEach(this::addContact);
+  }
+
+  /** Returns whether a leader could still act without knowing that entries may be lost. */
+  private boolean awaitStartRecord(DiskVerdict verdict, Map<String, DiskReport> allReports) {
+    Map<String, Long> startIds =
+        recordsStarts() ? UnprovedStarts.findStartIds(verdict, allReports) : Map.of();
+    if (UnprovedStarts.isRecordedEverywhere(startIds, allReports)) {
+      return false;
+    }
+    unrecordedStarts = startIds;
+    quarantineReason =
+        "the disks of %s may be old images; waiting for the cluster to record that"
+            .formatted(String.join(", ", startIds.keySet()));
+    return true;
+  }
+
+  private boolean recordsStarts() {
+    RestoreRecord restores = ports.getRestores();
+    return restores.startIds() != null
+        && recoveryTerm == 0
+        && !groupId.equals(restores.recordingGroupId());
+  }
+
+  private boolean isUnproved() {
+    return !(isTrusted && hasReachedFloor)
+        && UnprovedStarts.isUnproved(
+            tokens.getStateOrDefault(),
+            ports.getDisk().marker(),
+            getCondition(),
+            core.getLog().getLastPosition());
   }
 
   /**
@@ -425,6 +464,12 @@ public final class DiskCheck {
     boolean passesFloor =
         (getCondition() != DiskCondition.INTACT || recoveryTerm != 0)
             && Quorums.listMembers(verdict.voters()).contains(nodeId);
+    // A replica that is known to have lost data passes its floor on instead.
+    boolean staysUnproved =
+        isUnproved()
+            && getCondition() == DiskCondition.INTACT
+            && verdict.restoredDiskIds().isEmpty()
+            && recoveryTerm == 0;
     NodeDisk disk = ports.getDisk();
     ports.updateState(
         state -> {
@@ -433,6 +478,8 @@ public final class DiskCheck {
           }
           return DiskProofs.recordCheck(
                   state, disk.marker(), tokens.getToken(), verdict.getTokenFloor())
+              .setCheckedWitnessId(disk.marker().getWitnessId())
+              .setUnprovedBelowFloor(staysUnproved)
               .setCheckedDamageId(disk.damageId())
               .setLogFloor(passesFloor ? verdict.logFloor() : state.getLogFloor());
         });
@@ -459,6 +506,8 @@ public final class DiskCheck {
     }
     return report
         .setIsTrusted(isTrusted)
+        .setUnprovedStartId(isUnproved() ? ports.getDisk().marker().getWitnessId() : 0)
+        .putAllRecordedStartIds(Objects.requireNonNullElse(restores.startIds(), Map.of()))
         .setKnownRuns(fence.describeRuns())
         .setCondition(getCondition())
         .setLastLog(core.getLog().getLastPosition())

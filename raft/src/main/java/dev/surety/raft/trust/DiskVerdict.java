@@ -153,7 +153,7 @@ record DiskVerdict(
   }
 
   /** Returns two sets during a change of voters, and otherwise one. */
-  private static List<List<String>> listVoterSets(Voters voters) {
+  static List<List<String>> listVoterSets(Voters voters) {
     return voters.getOldNodeIdsCount() == 0
         ? List.of(voters.getNodeIdsList())
         : List.of(voters.getNodeIdsList(), voters.getOldNodeIdsList());
@@ -209,7 +209,7 @@ record DiskVerdict(
     return null;
   }
 
-  private static boolean hasMajority(List<String> voterIds, Collection<String> nodeIds) {
+  static boolean hasMajority(List<String> voterIds, Collection<String> nodeIds) {
     return voterIds.stream().filter(nodeIds::contains).count() > voterIds.size() / 2;
   }
 

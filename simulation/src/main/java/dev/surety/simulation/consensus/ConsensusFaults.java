@@ -132,6 +132,7 @@ final class ConsensusFaults {
     group.listMachines().forEach(group::stopPredecessor);
     for (ReplicaProcess process : processes) {
       discardedLogCount++;
+      group.starts.recordDiskRisk();
       group.checker.discardedReplicas.put(process.machine.nodeId, process);
       owner.reopenReplica(process, /* discardsLog= */ true);
     }
@@ -220,6 +221,7 @@ final class ConsensusFaults {
    */
   private void startDiskFault(Machine machine) {
     diskFaultCount++;
+    group.starts.recordDiskRisk();
     group.checker.faultyDiskId = machine.nodeId;
     List<Machine> peers =
         owner.getReplicaIds().stream()

@@ -88,6 +88,8 @@ public final class ConsensusSimulation {
             checker.getCommitIndex(),
             "terms",
             (long) checker.getTermCount(),
+            "unproved starts",
+            group.starts.hasRecordedStart() ? 1L : 0,
             "reads",
             readCount,
             "voter changes",
@@ -115,12 +117,15 @@ public final class ConsensusSimulation {
     }
     int termCount = checker.getTermCount();
     long earlierReadCount = readCount;
+    Map<String, LogDisk> images = new TreeMap<>();
+    group.listMachines().forEach(machine -> images.put(machine.nodeId, machine.disk.copy()));
     timeline.runFor(STABLE_DURATION_MS);
     require(checker.getTermCount() == termCount, "liveness: the leader changed without a fault");
     require(readCount > earlierReadCount, "liveness: no read succeeds");
     require(
         group.listProcesses().stream().noneMatch(each -> each.snapshots.hasAcquiredSnapshots()),
         "liveness: a snapshot is never released");
+    group.starts.checkImages(owner, images);
   }
 
   private boolean hasRecovered(String nodeId, long index) {

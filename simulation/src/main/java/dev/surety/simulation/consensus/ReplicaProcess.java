@@ -203,7 +203,9 @@ final class ReplicaProcess implements DiskCheckPorts {
       group.killProcess(machine);
       return;
     }
-    group.checker.checkReplica(this);
+    if (!group.starts.hasInstalledImages()) {
+      group.checker.checkReplica(this);
+    }
     if (!isStopping) {
       // Sometimes the next input joins the same burst.
       setTimer(timeline.drawChance(0.1) ? getNowNs() + timeline.drawNs(1) : runPending());
@@ -211,7 +213,9 @@ final class ReplicaProcess implements DiskCheckPorts {
   }
 
   private long runPending() {
-    return Math.min(check.runPending(getNowNs()), core.runPending(getNowNs()));
+    long nextCheckNs = check.runPending(getNowNs());
+    group.starts.submitStarts(check.getUnrecordedStarts());
+    return Math.min(nextCheckNs, core.runPending(getNowNs()));
   }
 
   private void setTimer(long dueNs) {
@@ -266,7 +270,7 @@ final class ReplicaProcess implements DiskCheckPorts {
 
   @Override
   public RestoreRecord getRestores() {
-    return RestoreRecord.NONE;
+    return group.starts.getRecord(machine.nodeId);
   }
 
   @Override

@@ -21,6 +21,7 @@ final class SimulatedGroup {
   final Timeouts timeouts = Timeouts.of(RaftNodeOptions.DEFAULT_ELECTION_TIMEOUT);
   final int windowBytes;
   final boolean hasWitnesses;
+  final StartRecorder starts;
 
   /**
    * Safety must not depend on the wall clocks. Only they order two runs that no peer has seen in
@@ -38,6 +39,7 @@ final class SimulatedGroup {
     network = new SimulatedNetwork(timeline, minLatencyMs);
     windowBytes = timeline.drawItem(List.of(2 << 10, 8 << 10, 1 << 20));
     hasWitnesses = timeline.drawChance(0.8);
+    starts = new StartRecorder(this);
     nodeIds.forEach(nodeId -> machines.put(nodeId, new Machine(nodeId)));
   }
 
@@ -146,6 +148,7 @@ final class SimulatedGroup {
   void cutPower(Machine machine) {
     machine.process = null;
     machine.witness = null;
+    starts.recordDiskRisk();
   }
 
   private void announceConnection(String nodeId, boolean isConnected) {
