@@ -23,6 +23,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Some streams refuse appends. Run: surety cluster status"
+      - alert: SuretyDisksUnconfirmed
+        expr: max(surety_disks_unconfirmed) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Every provider is paused after a reboot of most nodes. Run: surety cluster status"
       - alert: SuretyNoWorker
         expr: max(surety_node_workers) == 0
         for: 2m

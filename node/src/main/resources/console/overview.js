@@ -15,6 +15,10 @@ import {
 
 /** @import { Cluster, Figure, Provider, Providers } from "./types.js" */
 
+const DISK_WARNING =
+  'Every provider is paused, because most disks cannot be told from old images after a reboot. ' +
+  'If they are current, resume the providers. If they are images, restart the nodes with --restore.';
+
 /** @type {(Providers & {timeMs: number})[]} */
 let samples = [];
 
@@ -27,6 +31,7 @@ export async function renderOverview() {
   const incomplete = 'The counts are incomplete: a partition is unavailable, or is still reading its indexes.';
   return [
     createTiles(cluster, latest),
+    cluster.awaits_disk_confirmation ? createElement('p', 'panel warning', DISK_WARNING) : null,
     latest.complete ? null : createElement('p', 'panel warning', incomplete),
     createElement('div', 'providers', ...latest.providers.map(createProviderPanel)),
     createElement('div', 'providers', createNodePanel(cluster), createProcessorPanel(cluster)),

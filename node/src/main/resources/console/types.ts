@@ -38,6 +38,7 @@ export interface Providers {
 
 export interface Cluster {
   node_id: string;
+  awaits_disk_confirmation: boolean;
   nodes: {
     id: string;
     url: string | null;

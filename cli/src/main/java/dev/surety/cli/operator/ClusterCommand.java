@@ -103,6 +103,13 @@ public final class ClusterCommand {
             .valueStream()
             .filter(partition -> partition.path("available").asBoolean())
             .count();
+    if (cluster.path("awaits_disk_confirmation").asBoolean()) {
+      output.printLine(
+          "Every provider is paused, because most disks cannot be told from old images after a reboot.");
+      output.printLine(
+          "If they are current, run `surety providers resume`. If they are images, restart the nodes with --restore.");
+      output.printLine("");
+    }
     output.printFields(
         cluster,
         List.of(

@@ -375,6 +375,7 @@ components:
         cluster_id: {type: string}
         recovery_count: {type: integer}
         feature_version: {type: integer, description: The committed version}
+        awaits_disk_confirmation: {type: boolean, description: "Most disks may be old images, so every provider is paused until an operator resumes one"}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         partitions:
           type: array

@@ -29,6 +29,9 @@ final class ConsensusChecker {
   /** The one node whose disk may lack what it has acknowledged, until it has caught up. */
   @Nullable String faultyDiskId;
 
+  /** The last step of a run deliberately loses committed entries. */
+  boolean hasInstalledImages;
+
   /** By node id, the replicas that discard their logs at once, until each has caught up. */
   final Map<String, ReplicaProcess> discardedReplicas = new HashMap<>();
 
@@ -144,7 +147,7 @@ final class ConsensusChecker {
       }
     }
     require(
-        voterIds.isEmpty() || holderCount > voterIds.size() / 2,
+        hasInstalledImages || voterIds.isEmpty() || holderCount > voterIds.size() / 2,
         "durability: committed entry %d is on %d disks of %s",
         getCommitIndex(),
         holderCount,

@@ -203,9 +203,7 @@ final class ReplicaProcess implements DiskCheckPorts {
       group.killProcess(machine);
       return;
     }
-    if (!group.starts.hasInstalledImages()) {
-      group.checker.checkReplica(this);
-    }
+    group.checker.checkReplica(this);
     if (!isStopping) {
       // Sometimes the next input joins the same burst.
       setTimer(timeline.drawChance(0.1) ? getNowNs() + timeline.drawNs(1) : runPending());

@@ -14,7 +14,7 @@ final class StartRecorder {
   private final Timeline timeline;
   private final Map<String, Long> startIds = new HashMap<>();
   private final Map<String, Map<String, Long>> knownStartIds = new HashMap<>();
-  private boolean hasInstalledImages;
+
   private boolean mayHaveLostDisk;
 
   StartRecorder(SimulatedGroup group) {
@@ -27,11 +27,6 @@ final class StartRecorder {
         "metadata", 0, Map.of(), Map.of(), Map.of(), knownStartIds.getOrDefault(nodeId, Map.of()));
   }
 
-  /** Whether the run's last step has deliberately lost committed entries. */
-  boolean hasInstalledImages() {
-    return hasInstalledImages;
-  }
-
   boolean hasRecordedStart() {
     return !startIds.isEmpty();
   }
@@ -42,7 +37,8 @@ final class StartRecorder {
   }
 
   void submitStarts(Map<String, Long> unrecorded) {
-    if (hasInstalledImages || startIds.entrySet().containsAll(unrecorded.entrySet())) {
+    if (group.checker.hasInstalledImages
+        || startIds.entrySet().containsAll(unrecorded.entrySet())) {
       return;
     }
     require(
@@ -59,7 +55,7 @@ final class StartRecorder {
 
   /** Starts most voters from images, which must elect nobody before that is recorded. */
   void checkImages(GroupOwner owner, Map<String, LogDisk> images) {
-    hasInstalledImages = true;
+    group.checker.hasInstalledImages = true;
     List<String> voterIds = owner.getReplicaIds();
     int imageCount = timeline.random.nextInt(voterIds.size() / 2, voterIds.size()) + 1;
 

@@ -35,6 +35,8 @@ record ClusterJson(
     json.writeNumberField("recovery_count", metadata.getConfiguration().getRecoveryCount());
     json.writeNumberField(
         "feature_version", FeatureVersions.getCommitted(metadata.getConfiguration()));
+    json.writeBooleanField(
+        "awaits_disk_confirmation", metadata.getConfiguration().getAwaitsDiskConfirmation());
     Json.writeObjects(json, "nodes", metadata.getMembersList(), this::writeNode);
     Json.writeObjects(
         json,

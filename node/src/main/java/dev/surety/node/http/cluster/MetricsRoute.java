@@ -178,6 +178,10 @@ public final class MetricsRoute {
         "node.clock.uncertainty.seconds",
         "By how much the clocks disagree without a majority, which delays expiry and timers",
         () -> status.getClockUncertaintyMs() / 1e3);
+    addGauge(
+        "disks.unconfirmed",
+        "1 while providers are paused because most disks may be old images",
+        () -> api.getMetadata().getConfiguration().getAwaitsDiskConfirmation() ? 1 : 0);
     addGauge("node.workers", "Workers connected to this node", () -> status.getWorkersCount());
     addGauge(
         "unavailable.partitions",
