@@ -1,7 +1,7 @@
 # Images that start without `--restore` repeat keyless effects
 
-Open. **Found by** the journal's audit (a model), as number 11 of the known bugs. After a reboot, images are identical to disks that lost power.
-`ForgottenHistoryTest.imagesThatStartWithoutTheRestoreOptionRepeatNoKeylessEffect` is expected to fail.
+Fixed by [pausing the providers](../disk-images.md). **Found by** the journal's audit (a model), as number 11 of the known bugs. After a reboot, images are identical to disks that lost power.
+`UnprovedStartTest` fails on 0.3.0.
 
 ## The attempt
 [The patch](../experiments/lookup-after-unwitnessed-start.patch) gives each leader the time of a start without a witness. At a provider with a lookup and no keys, work whose source is older waits for

@@ -1,0 +1,36 @@
+# A start that may be on disk images
+
+## The problem
+After a reboot, an image of a block device is identical to a disk that lost power. Release 0.3.0 took it for the latter, so images that started
+without `--restore` repeated every keyless effect since the image ([the bug](bugs/images-without-restore-repeat-keyless-effects.md)).
+No local fact tells the two apart, so the cluster has to ask.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A lookup before each older send | Built earlier. It repeats effects without a lookup or past the retention, and stalls when lookups fail |
+| Treat every such start as a restore | Not built. Each power loss would end all open work as `outcome_unknown`, although none of it was lost |
+| Each node remembers "rebooted", and leaders ask their peers by gossip | Not built. Whether a replica has caught up is known only in the disk check, and a second restart must not forget the question |
+| **The disk check has the cluster record the start before the group elects** | Chosen. It reuses the way in which a restore is recorded |
+
+A replica is *unproved* if its witness id has changed since its last passed check, until its log reaches the floor of that check. A committed entry is on a majority,
+so entries can be lost only if a majority is unproved. Such a group stays in quarantine until every reporter's node has the record. So no leader acts without it, and a crash before the record asks again.
+
+Without an archive, the record pauses every provider. It also stops expiry and cancellation: the lost history may have fulfilled the obligation, and `--restore` could not take a recorded `expired` back.
+
+## Wrong guesses
+- **A seal proves nothing by itself.** The design said "no majority has a witness or a seal". But nodes without a witness leave a seal at each clean stop, so the images of a node-by-node backup all have one.
+  A seal counts only once a peer that has passed its own check confirms it.
+- **The token's witness id is not enough.** A seal clears it, so two nodes that stop together while the third is down looked rebooted. `checked_witness_id` outlasts the seal.
+- **A replica that is still catching up after an empty start counted as a possible image.** The consensus simulation's check for needless pauses found it once in 3,000 seeds (seed 1955), in a cluster that had only just been created.
+  A replica that is known to have lost data passes its floor on, so it needs no mark.
+
+## Checks
+Each run of the consensus simulation ends by starting a majority from images, and requires that none leaves its quarantine before the record. It also fails if a start is recorded although no machine rebooted or lost a disk.
+In 4,000 seeds, 2,493 recorded a start under their ordinary faults. `UnprovedStartTest` covers real nodes, and `UnconfirmedDisksTest` the partition.
+
+## Costs
+- A power loss of most nodes needs `surety providers resume`. So does every restart of most nodes, or of a single node, where there is no witness.
+- Such a group also needs the metadata group's quorum before it elects.
+- Images from before feature version 3 are not detected, because that cluster cannot record the start.
