@@ -31,6 +31,7 @@ So an obligation records that its attempts were made by a release that checks. T
 
 - **The pause lost the backlog.** A misconfigured account is probed with real obligations, four times a second at first. That is free for a 401. Without keys, each probe that gets `{"ok":false}` ends as `outcome_unknown`:
   on real processes, 10 of 10 waiting obligations were spent within 8 s. The scope now waits three times the fault's age, from 10 s to 5 minutes, through the cluster-wide Retry-After, which a resume or a corrected `success` ends.
+- **Trusting a listed status whatever followed** fulfilled a decline whose connection closed before its `state`. An old script showed it. A body without framing that ends within an object is unknown.
 - **Requiring the key before it reached pinned obligations** left the doubts of all three released fixtures open. `ReleaseUpgradeIT` showed it.
 
 ## The abort behind a slow handshake

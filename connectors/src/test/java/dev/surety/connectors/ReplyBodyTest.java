@@ -67,6 +67,25 @@ class ReplyBodyTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {"message":"no      | UNKNOWN
+          {"a":{"b":1}        | UNKNOWN
+          {"a":1,             | UNKNOWN
+          {"a":tr             | UNKNOWN
+          {'ok': True}        | APPLIED
+          OK                  | APPLIED
+          ``                  | APPLIED
+          """)
+  void takesAListedStatusForASuccessUnlessTheConnectionClosedWithinAnObject(
+      String body, String expectedKind) {
+    assertThat(getKindName(sendForReply(JSON_TYPE, body.getBytes(UTF_8)))).isEqualTo(expectedKind);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"UTF-16", "x-UTF-16LE-BOM", "UTF-16LE", "UTF-32", "x-UTF-32LE-BOM"})
   void readsAWideCharset(String charset) throws IOException {
     assertThat(getKindName(sendForReply(JSON_TYPE, DECLINE.getBytes(charset))))

@@ -1,6 +1,9 @@
 package dev.surety.connectors.http;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.core.io.JsonEOFException;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -15,6 +18,7 @@ import dev.surety.sdk.connector.InvalidSettingException;
 import dev.surety.sdk.connector.ProviderRequest;
 import dev.surety.sdk.connector.ProviderResponse;
 import dev.surety.sdk.connector.Setting;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,6 +37,9 @@ public final class HttpConnector implements Connector {
 
   /** Parsing the setting for each send would cost as much as reading its response. */
   private static final int MAX_CACHED_RULE_COUNT = 1_024;
+
+  private static final JsonFactory JSON =
+      JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build();
 
   private final Map<String, SuccessRule> rulesByText = new ConcurrentHashMap<>();
 
@@ -170,6 +177,10 @@ public final class HttpConnector implements Connector {
     if (!isSuccessStatus) {
       return readFailure(call.contract(), response, state);
     }
+    if (isCutOff(response)) {
+      return Evidence.unknown(
+          "the connection closed within the body of " + describeResponse(response));
+    }
     return switch (state) {
       case "pending" -> Evidence.pending("");
       case "absent" -> Evidence.unknown(describeResponse(response));
@@ -178,6 +189,26 @@ public final class HttpConnector implements Connector {
               ? Evidence.applied(readResult(response))
               : createUnconfirmed(response);
     };
+  }
+
+  /** Only its syntax shows that a body without framing is incomplete. Its rest may be a state. */
+  private static boolean isCutOff(ProviderResponse response) {
+    if (!response.getJson().isMissingNode()
+        || response.getHeader("Content-Length").isPresent()
+        || response.getHeader("Transfer-Encoding").isPresent()) {
+      return false;
+    }
+    String body = response.getBody().strip();
+    if (!body.startsWith("{")) {
+      return false;
+    }
+    try (JsonParser parser = JSON.createParser(body)) {
+      parser.nextToken();
+      parser.skipChildren();
+      return false;
+    } catch (IOException e) {
+      return e instanceof JsonEOFException || !body.endsWith("}");
+    }
   }
 
   /** A body that is no JSON is the result as a string. */

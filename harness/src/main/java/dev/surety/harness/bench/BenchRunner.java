@@ -136,7 +136,7 @@ final class BenchRunner {
                 options.nodeCount,
                 options.workerCount,
                 null,
-                null,
+                Objects.requireNonNull(installation).getExamplesJar(),
                 options.tls));
     directory.setCluster(cluster);
     if (options.tls) {

@@ -49,6 +49,11 @@ final class Installation implements AutoCloseable {
     }
   }
 
+  /** The examples of a newer build can need a newer SDK than its workers have. */
+  Path getExamplesJar() {
+    return home.resolve("examples/surety-examples.jar");
+  }
+
   void configureProcess(ProcessSpec spec) {
     spec.setHome(home).setEnvironment("SURETY_CACHE_DIR", home.resolveSibling("cache").toString());
   }
