@@ -39,7 +39,11 @@ class KitDeployTest {
     }
   }
 
-  @ProcessorSpec(id = "billing", start = StartPosition.EARLIEST, eventTypes = "usage.recorded")
+  @ProcessorSpec(
+      id = "billing",
+      start = StartPosition.EARLIEST,
+      onStateVersionChange = StateChange.REBUILD,
+      eventTypes = "usage.recorded")
   private static final class Earliest1 extends Billing {}
 
   @ProcessorSpec(
@@ -84,6 +88,7 @@ class KitDeployTest {
       id = "billing",
       start = StartPosition.EARLIEST,
       version = 3,
+      onStateVersionChange = StateChange.REBUILD,
       eventTypes = "usage.recorded")
   private static final class Reverted3 extends Billing {}
 
@@ -126,7 +131,8 @@ class KitDeployTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void lowerStateVersionRebuildsTheState(boolean raisesVersion) {
+  void lowerStateVersionRebuildsTheStateOnlyAfterARetry(boolean raisesVersion) {
+    kit.allowFailures();
     kit.deploy(Earliest1::new);
     kit.append("s", DISCOUNT, 0);
     kit.deploy(Earliest2::new);
@@ -134,6 +140,8 @@ class KitDeployTest {
 
     kit.deploy(() -> raisesVersion ? new Reverted3() : new Earliest1());
     kit.append("s", RECORDED, 100);
+    assertThat(listCharges()).containsExactly(50);
+    kit.retryEvent(kit.getFailures().getFirst());
 
     assertThat(listCharges()).containsExactly(50, 100);
     String entry = (raisesVersion ? "Reverted3" : "Earliest1") + ":usage.recorded ";

@@ -12,6 +12,7 @@ import dev.surety.testkit.Releases.Version1;
 import dev.surety.testkit.Releases.Version2;
 import dev.surety.testkit.Releases.Version3;
 import dev.surety.testkit.Releases.Version4;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -54,11 +55,60 @@ class RollbackStateTest {
 
   @ParameterizedTest
   @MethodSource("listDeploys")
+  void revertWithoutADeclarationWaitsAndChargesOneFee(Deploys deploys) {
+    kit.allowFailures();
+    runEvent(deploys.add.apply(COUNTER_WITH_FEE));
+    runEvent(deploys.revert.apply(createCounter(OLD)));
+    kit.advanceTime(Duration.ofMinutes(1));
+    assertThat(kit.getFailures()).singleElement().matches(ProcessorFailure::parked);
+    assertThat(kit.getFailures().getFirst().error()).contains("field \"feeCharged\"");
+
+    runEvent(deploys.restore.apply(COUNTER_WITH_FEE));
+
+    assertThat(payments.getEffects()).hasSize(1);
+    assertThat(getValue(NEW)).isEqualTo(new NewAccount(3, true));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listDeploys")
+  void revertWithAStableIdentityContinuesAndChargesOneFee(Deploys deploys) {
+    runEvent(deploys.add.apply(COUNTER_WITH_FEE));
+    runEvent(deploys.revert.apply(createCounter(OLD.withStableIdentity())));
+    runEvent(deploys.restore.apply(COUNTER_WITH_FEE));
+
+    assertThat(payments.getEffects()).hasSize(1);
+    assertThat(getValue(NEW)).isEqualTo(new NewAccount(3, true));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listDeploys")
   void declaredRemovalDropsTheField(Deploys deploys) {
     runEvent(deploys.add.apply(COUNTER_WITH_FEE));
     runEvent(deploys.revert.apply(createCounter(OLD.withRemovedFields("feeCharged"))));
 
     assertThat(getValue(NEW)).isEqualTo(new NewAccount(2, null));
+  }
+
+  @Test
+  void nextInvoiceIsNotPaidAfterARollback() {
+    record OldInvoice(int number) {}
+    record NewInvoice(int number, Boolean paid) {}
+    StateKey<OldInvoice> oldKey = StateKey.of("invoice", OldInvoice.class);
+    StateKey<NewInvoice> newKey = StateKey.of("invoice", NewInvoice.class);
+    Function<StateKey<OldInvoice>, Processor> openNextInvoice =
+        key ->
+            (event, context) ->
+                context.set(key, new OldInvoice(context.get(key).orElseThrow().number() + 1));
+    kit.allowFailures();
+    runEvent(new Version2((event, context) -> context.set(newKey, new NewInvoice(7, true))));
+
+    runEvent(new Version1(openNextInvoice.apply(oldKey)));
+    assertThat(getValue(newKey)).isEqualTo(new NewInvoice(7, true));
+    assertThat(kit.getFailures().getFirst().error()).contains("field \"paid\"");
+
+    kit.deploy(() -> new Version3(openNextInvoice.apply(oldKey.withStableIdentity("[number]"))));
+    kit.advanceTime(Duration.ofMinutes(1)); // The retry waits for the backoff of the first failure.
+    assertThat(getValue(newKey)).isEqualTo(new NewInvoice(8, null));
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.surety.cli.processors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.harness.cluster.ManagedProcess;
 import dev.surety.harness.cluster.Waits;
 import dev.surety.sdk.StartPosition;
@@ -76,6 +77,7 @@ class DeclarationChangeIT {
 
     deployAndWait(firstVersion);
     List.of("a", "b", "c").forEach(stream -> cluster.append(stream, "down", List.of(USAGE), ""));
+    List.of("a", "b", "c").forEach(this::discardHigherState);
     cluster.awaitEffects("a", List.of("e0:100", "up0:50", "down0:100"));
     cluster.awaitEffects("b", List.of("e1:100", "up0:50", "down0:100"));
     cluster.awaitEffects("c", List.of("up0:50", "down0:100"));
@@ -86,6 +88,21 @@ class DeclarationChangeIT {
     cluster.waitUntil(stream, () -> cluster.getFailure(stream).path("parked").asBoolean());
     String id = cluster.getJson(stream, "").at("/processors/0/id").asText();
     cluster.postJson(stream, "/processors/" + id + "/skip", Map.of("event_offset", 0));
+  }
+
+  /** A state of a higher state version is rebuilt only after an operator's retry. */
+  private void discardHigherState(String stream) {
+    cluster.waitUntil(stream, () -> cluster.getFailure(stream).path("parked").asBoolean());
+    JsonNode failure = cluster.getFailure(stream);
+    assertThat(failure.path("reason").asText()).isEqualTo("higher_state_version");
+    cluster.postJson(
+        stream,
+        "/processors/billing/retry",
+        Map.of(
+            "event_offset",
+            failure.path("event_offset"),
+            "failure_id",
+            failure.path("failure_id")));
   }
 
   private int getRegisteredVersion() {

@@ -14,7 +14,11 @@ import java.util.Map;
 public abstract class UsageProcessor implements Processor {
   private static final StateKey<Boolean> DISCOUNTED = StateKey.of("discounted", Boolean.class);
 
-  @ProcessorSpec(id = "billing", start = StartPosition.EARLIEST, eventTypes = "usage.recorded")
+  @ProcessorSpec(
+      id = "billing",
+      start = StartPosition.EARLIEST,
+      eventTypes = "usage.recorded",
+      onStateVersionChange = StateChange.REBUILD)
   public static final class Earliest1 extends UsageProcessor {}
 
   @ProcessorSpec(
@@ -40,7 +44,11 @@ public abstract class UsageProcessor implements Processor {
       onStateVersionChange = StateChange.REBUILD)
   public static final class Earliest2 extends UsageProcessor {}
 
-  @ProcessorSpec(id = "billing", start = StartPosition.LATEST, eventTypes = "usage.recorded")
+  @ProcessorSpec(
+      id = "billing",
+      start = StartPosition.LATEST,
+      eventTypes = "usage.recorded",
+      onStateVersionChange = StateChange.REBUILD)
   public static final class Latest1 extends UsageProcessor {}
 
   @ProcessorSpec(
