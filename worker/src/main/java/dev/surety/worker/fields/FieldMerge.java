@@ -27,10 +27,10 @@ import org.jspecify.annotations.Nullable;
 final class FieldMerge {
   /**
    * @param owner the nearest written class instance around the position, or null
-   * @param mayBeReplaced whether an enclosing object has changed elsewhere, and so may now describe
-   *     another entity
+   * @param hasChangedAncestor whether an enclosing object has changed elsewhere, and so may now
+   *     describe another entity
    */
-  private record Scope(@Nullable ValueNode owner, boolean mayBeReplaced) {}
+  private record Scope(@Nullable ValueNode owner, boolean hasChangedAncestor) {}
 
   private record RemovedObject(ValueNode node, Location location, @Nullable ValueNode owner) {}
 
@@ -102,7 +102,8 @@ final class FieldMerge {
     boolean isSameEntity =
         identityField != null
             || location.isStable()
-            || (changedNames.isEmpty() && (!scope.mayBeReplaced || known.isSameObject(written)));
+            || (changedNames.isEmpty()
+                && (!scope.hasChangedAncestor || known.isSameObject(written)));
     if (!changedNames.isEmpty()) {
       changedObjects.add(written);
     }
@@ -124,7 +125,7 @@ final class FieldMerge {
         });
     for (String name : listMemberNames(known, written)) {
       boolean hasOtherChange = changedNames.size() > (changedNames.contains(name) ? 1 : 0);
-      var inner = new Scope(written, !isSameEntity && (scope.mayBeReplaced || hasOtherChange));
+      var inner = new Scope(written, !isSameEntity && (scope.hasChangedAncestor || hasOtherChange));
       Location member = location.enterMember(known, name);
       mergeNode(known.members.get(name), written.members.get(name), member, inner);
     }
