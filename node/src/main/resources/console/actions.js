@@ -50,7 +50,8 @@ export function createObligationActions(obligation) {
   const tookEffect = (proof ? [proof] : findings).some((item) => item.outcome === 'fulfilled');
   const buttons = [];
   if (obligation.in_doubt || obligation.accepted || obligation.accepts_finding) {
-    const detail = `Look up the key ${obligation.idempotency_key} at the provider, and record what you found.`;
+    const scope = obligation.withheld || obligation.requires_denial ? ', and its work under any other key,' : '';
+    const detail = `Look up the key ${obligation.idempotency_key}${scope} at the provider, and record what you found.`;
     buttons.push(createDecision('Resolve', 'resolve', detail, { findings: open ? OPEN_FINDINGS : FINDINGS }));
   }
   if (obligation.needs_attention) {
@@ -60,9 +61,10 @@ export function createObligationActions(obligation) {
   if (open && obligation.withdrawn === null) {
     buttons.push(createDecision('Cancel obligation', 'cancel', 'It expires unless it has already taken effect.'));
   }
-  if (!open && !tookEffect && !obligation.resubmitted_as && !obligation.replaced_by_rerun) {
+  if (!open && !tookEffect && !obligation.resubmitted_as && !obligation.replaced_by_rerun && !obligation.requires_denial) {
     const risk = unknown ? ' The first request may have taken effect, so this can duplicate it.' : '';
-    buttons.push(createDecision('Resubmit', 'resubmit', `It is recorded again under a new key.${risk}`));
+    const key = obligation.withheld ? 'the same key' : 'a new key';
+    buttons.push(createDecision('Resubmit', 'resubmit', `It is recorded again under ${key}.${risk}`));
   }
   return buttons;
 }

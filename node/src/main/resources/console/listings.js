@@ -20,7 +20,7 @@ import { createObligationState } from './obligation.js';
 
 const PAGE_SIZE = '50';
 const OBLIGATION_HEADINGS = ['Obligation', 'Stream', 'Provider', 'Target', 'State'];
-const STATES = ['open', 'in_doubt', 'outcome_unknown'];
+const STATES = ['open', 'in_doubt', 'outcome_unknown', 'withheld', 'denied'];
 
 /** @param {URLSearchParams} parameters */
 export async function renderObligations(parameters) {

@@ -33,9 +33,34 @@ export async function renderOverview() {
     createTiles(cluster, latest),
     cluster.awaits_disk_confirmation ? createElement('p', 'panel warning', DISK_WARNING) : null,
     latest.complete ? null : createElement('p', 'panel warning', incomplete),
+    createRecoveryPanel(cluster),
     createElement('div', 'providers', ...latest.providers.map(createProviderPanel)),
     createElement('div', 'providers', createNodePanel(cluster), createProcessorPanel(cluster)),
   ];
+}
+
+/**
+ * Returns null unless something waits for an operator after a recovery.
+ * @param {Cluster} cluster
+ */
+function createRecoveryPanel({ withheld_count, denied_count, unconfirmed_timer_count }) {
+  if (!withheld_count && !denied_count && !unconfirmed_timer_count) return null;
+  /** @param {number | null} count */
+  const formatFigure = (count) => (count === null ? 'unknown' : formatCount(count));
+  const rows = [
+    [
+      createLink('Withheld, without a finding', 'obligations', { state: 'withheld' }),
+      formatFigure(withheld_count),
+      'surety obligations resolve',
+    ],
+    [
+      createLink('Denied, not resubmitted', 'obligations', { state: 'denied' }),
+      formatFigure(denied_count),
+      'surety obligations resubmit',
+    ],
+    ['Unconfirmed timers', formatFigure(unconfirmed_timer_count), 'surety recovery confirm-timers'],
+  ];
+  return createPanel('After a recovery', createTable(['Work', 'Count', 'Next step'], rows, ''));
 }
 
 /**
@@ -99,6 +124,7 @@ function createProviderPanel(provider) {
       expired: provider.expired_count,
       failed: provider.failed_count,
       'unknown outcomes': provider.outcome_unknown_count,
+      withheld: provider.withheld_count,
     }).map(([label, count]) => `${label}: ${formatPartialCount(count, provider.complete)}`),
     ...((provider.oldest_open_age_ms ?? 0) < 1000
       ? []

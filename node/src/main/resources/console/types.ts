@@ -26,6 +26,7 @@ export interface Provider {
   open_count: Figure;
   in_doubt_count: Figure;
   outcome_unknown_count: Figure;
+  withheld_count: Figure;
   fulfilled_count: Figure;
   expired_count: Figure;
   failed_count: Figure;
@@ -62,6 +63,9 @@ export interface Cluster {
   processors: { id: string; version: number; state: string; worker_count: Figure; lag_ms: Figure }[];
   behind_host_count: Figure;
   parked_host_count: Figure;
+  withheld_count: Figure;
+  denied_count: Figure;
+  unconfirmed_timer_count: Figure;
   complete: boolean;
 }
 
@@ -108,6 +112,8 @@ export interface Obligation extends Outcome {
   needs_attention?: boolean;
   entry?: 'outcome' | 'finding';
   replaced_by_rerun: boolean;
+  withheld: boolean;
+  requires_denial: boolean;
 }
 
 export interface OutcomePage {

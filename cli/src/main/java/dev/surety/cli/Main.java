@@ -9,6 +9,7 @@ import dev.surety.cli.operator.OutcomesCommand;
 import dev.surety.cli.operator.ProcessorsCommand;
 import dev.surety.cli.operator.ProvidersCommand;
 import dev.surety.cli.operator.ReadCommand;
+import dev.surety.cli.operator.RecoveryCommand;
 import dev.surety.cli.operator.StandardOutput;
 import dev.surety.cli.operator.StreamsCommand;
 import dev.surety.cli.operator.TailCommand;
@@ -58,6 +59,7 @@ public final class Main {
     commands.put("streams", StreamsCommand::new);
     commands.put("providers", ProvidersCommand::new);
     commands.put("processors", ProcessorsCommand::new);
+    commands.put("recovery", RecoveryCommand::new);
     commands.put("cluster", ClusterCommand::new);
     commands.put("demo", DemoCommand::new);
     commands.put("bench", BenchCommand::new);

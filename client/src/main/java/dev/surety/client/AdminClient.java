@@ -9,8 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -143,19 +141,62 @@ public final class AdminClient {
       String comment,
       Consumer<JsonNode> onItem) {
     Request request =
-        selection
-            .addQuery(
-                Request.create(
-                    "POST",
-                    "processors",
-                    processorId,
-                    action.name().toLowerCase(Locale.ROOT).replace('_', '-')))
-            .withQuery("dry_run", dryRun)
-            .withQuery("limit", Pages.LISTING_PAGE_SIZE)
+        Request.create(
+                "POST",
+                "processors",
+                processorId,
+                action.name().toLowerCase(Locale.ROOT).replace('_', '-'))
             .withJson(Map.of("comment", comment));
     if ((action == BulkAction.SKIP || action == BulkAction.DELIVER_TIMERS) && !dryRun) {
       request = request.withoutRepeat(); // A repeat could skip a stream's next event too.
     }
+    return runPages(request, selection, dryRun, onItem);
+  }
+
+  /**
+   * Records {@code finding} for each selected obligation that a recovery has withheld, and that has
+   * no finding since. A denial must hold for the work under any key, and for the key itself.
+   */
+  public BulkResult resolveWithheld(
+      Selection selection,
+      Finding finding,
+      boolean dryRun,
+      String comment,
+      Consumer<JsonNode> onItem) {
+    Request request =
+        Request.create("POST", "recovery", "resolve")
+            .withJson(finding.fields.deepCopy().put("comment", comment));
+    return runPages(request, selection, dryRun, onItem);
+  }
+
+  /**
+   * Resubmits each selected obligation that a recovery has withheld, and an operator has denied.
+   */
+  public BulkResult resubmitWithheld(
+      Selection selection, boolean dryRun, String comment, Consumer<JsonNode> onItem) {
+    Request request =
+        Request.create("POST", "recovery", "resubmit").withJson(Map.of("comment", comment));
+    return runPages(request, selection, dryRun, onItem);
+  }
+
+  /**
+   * Lets the selected timers from before a recovery cause effects again. If the lost history has
+   * fired, cancelled or replaced one, its work can be repeated. Times select the due time.
+   */
+  public BulkResult confirmTimers(
+      Selection selection, boolean dryRun, String comment, Consumer<JsonNode> onItem) {
+    Request request =
+        Request.create("POST", "recovery", "confirm-timers").withJson(Map.of("comment", comment));
+    return runPages(request, selection, dryRun, onItem);
+  }
+
+  private BulkResult runPages(
+      Request action, Selection selection, boolean dryRun, Consumer<JsonNode> onItem) {
+    Request request =
+        selection
+            .addQuery(action)
+            .withQuery("dry_run", dryRun)
+            .withQuery("limit", Pages.LISTING_PAGE_SIZE);
     long itemCount = 0;
     long refusedCount = 0;
     String pageToken = null;
@@ -219,28 +260,14 @@ public final class AdminClient {
   }
 
   /**
-   * Lets work that restored events and timers will record use the current secrets. Unless they
-   * select the same account as before the restore, an effect can be repeated. A null {@code
-   * account} means all.
+   * Does nothing, and returns no account.
    *
-   * @return the accounts that are not confirmed, because a leader cannot read their secrets. The
-   *     empty name stands for the provider's own secrets
+   * @deprecated Restored work is never sent by itself, so its secrets need no confirmation.
    */
+  @Deprecated
   public List<String> confirmSecrets(String provider, @Nullable String account) {
-    Request request = createProviderAction(provider, account, "confirm-secrets");
-    Set<String> unreadable = new TreeSet<>();
-    String pageToken = null;
-    do {
-      JsonNode page;
-      try {
-        page = transport.fetchJson(request.withQuery("page_token", pageToken));
-      } catch (SuretyException e) {
-        throw pageToken == null ? e : e.asPartialFailure();
-      }
-      page.path("unreadable_accounts").forEach(name -> unreadable.add(name.asText()));
-      pageToken = page.path("next_page_token").textValue();
-    } while (pageToken != null);
-    return List.copyOf(unreadable);
+    transport.fetchJson(createProviderAction(provider, account, "confirm-secrets"));
+    return List.of();
   }
 
   private static Request createProviderAction(

@@ -14,6 +14,10 @@ public record ObligationStatus(JsonNode json) {
     OPEN,
     IN_DOUBT,
     OUTCOME_UNKNOWN,
+    /** Withheld by a recovery, and without a finding since. */
+    WITHHELD,
+    /** Withheld and denied, but not resubmitted. */
+    DENIED,
     SETTLED,
     ALL
   }

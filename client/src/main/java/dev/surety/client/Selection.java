@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Selects one processor's obligations or events. Immutable. A null argument matches all. */
+/** Selects obligations, events or timers. Immutable. A null argument matches all. */
 public final class Selection {
   public static final Selection ALL = new Selection(Map.of());
 
@@ -25,9 +25,14 @@ public final class Selection {
     return withParameter("reason", reason);
   }
 
-  /** Selects parked timers by their exact name, or by a prefix that ends in {@code *}. */
+  /** Selects timers by their exact name, or by a prefix that ends in {@code *}. */
   public Selection withTimerName(@Nullable String pattern) {
     return withParameter("timer_name", pattern);
+  }
+
+  /** Only for the actions on what a recovery has withheld. The others name their processor. */
+  public Selection withProcessor(@Nullable String processorId) {
+    return withParameter("processor", processorId);
   }
 
   public Selection withProvider(@Nullable String provider) {

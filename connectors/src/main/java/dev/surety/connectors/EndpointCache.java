@@ -65,21 +65,6 @@ final class EndpointCache {
     return resolveEndpoint(provider, account, formerSecrets);
   }
 
-  /**
-   * Thread-safe, and caches nothing. Throws as {@link Endpoint#resolve} does, but returns 0 for the
-   * empty account of a provider that leaves a required setting to its accounts.
-   */
-  long readFingerprint(ProviderDefinition provider, String account) {
-    if (account.isEmpty()
-        && Endpoint.listSettings(registry.getConnector(provider.getConnector())).stream()
-            .anyMatch(
-                setting -> setting.required() && !provider.containsSettings(setting.name()))) {
-      return 0;
-    }
-    return Endpoint.resolve(provider, account, registry, Map.of(), fingerprintReader)
-        .credentialFingerprint();
-  }
-
   /** Makes the next call read its secrets again. */
   void evictEndpoints() {
     endpointsByAccount.clear();

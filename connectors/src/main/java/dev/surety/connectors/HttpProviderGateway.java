@@ -31,13 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,8 +55,6 @@ public final class HttpProviderGateway implements ProviderGateway {
   private final ProviderDialer dialer;
   private final long evictionTimerId;
   private final Map<Endpoint.Origin, ConnectionPool> pools = new HashMap<>();
-  private final Executor fingerprintReader = createReader("fingerprint-reader");
-  private final Executor confirmationReader = createReader("confirmation-reader");
   private long nextCleanupWarningNs = Long.MIN_VALUE;
 
   public HttpProviderGateway(Context context, ConnectorRegistry registry, Clock clock) {
@@ -182,45 +174,6 @@ public final class HttpProviderGateway implements ProviderGateway {
     } catch (Throwable e) {
       return UNREADABLE_CREDENTIALS; // The call's evidence reports the error.
     }
-  }
-
-  @Override
-  public long readCredentialFingerprint(ProviderDefinition provider, String account) {
-    try {
-      return endpoints.readFingerprint(provider, account);
-    } catch (Throwable e) {
-      return UNREADABLE_CREDENTIALS;
-    }
-  }
-
-  @Override
-  public void startFingerprintRead(
-      ProviderDefinition provider, String account, LongConsumer onFingerprint) {
-    startRead(fingerprintReader, provider, account, onFingerprint);
-  }
-
-  @Override
-  public void startConfirmationRead(
-      ProviderDefinition provider, String account, LongConsumer onFingerprint) {
-    startRead(confirmationReader, provider, account, onFingerprint);
-  }
-
-  private void startRead(
-      Executor reader, ProviderDefinition provider, String account, LongConsumer onFingerprint) {
-    CompletableFuture.supplyAsync(() -> readCredentialFingerprint(provider, account), reader)
-        .thenAccept(
-            fingerprint -> context.runOnContext(ignored -> onFingerprint.accept(fingerprint)));
-  }
-
-  /** Its thread ends when it is idle, so it needs no shutdown. */
-  private static Executor createReader(String threadName) {
-    return new ThreadPoolExecutor(
-        0,
-        1,
-        10,
-        TimeUnit.SECONDS,
-        new LinkedBlockingQueue<>(),
-        Thread.ofPlatform().name(threadName).daemon().factory());
   }
 
   private Exchange buildExchange(ProviderCall providerCall, Endpoint endpoint) {

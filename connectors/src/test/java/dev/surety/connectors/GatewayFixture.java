@@ -135,32 +135,6 @@ final class GatewayFixture implements Clock, AutoCloseable {
     return result.join();
   }
 
-  CompletableFuture<Long> startConfirmationRead(String account) {
-    var result = new CompletableFuture<Long>();
-    context.runOnContext(
-        ignored -> gateway.startConfirmationRead(provider, account, result::complete));
-    return result;
-  }
-
-  /** Runs {@code onReturned} on the event loop, after the gateway's method has returned. */
-  CompletableFuture<Long> startFingerprintRead(Runnable onReturned) {
-    var result = new CompletableFuture<Long>();
-    context.runOnContext(
-        ignored -> {
-          Thread thread = Thread.currentThread();
-          gateway.startFingerprintRead(
-              provider,
-              request.getAccount(),
-              fingerprint -> {
-                if (!result.complete(fingerprint) || !thread.equals(Thread.currentThread())) {
-                  callbackErrorCount.incrementAndGet();
-                }
-              });
-          onReturned.run();
-        });
-    return result;
-  }
-
   Evidence runCall(CallKind kind) {
     return startCall(kind).join();
   }

@@ -281,23 +281,6 @@ class EvidenceRetentionTest extends EffectTestBase {
     assertThat(getState("s")).isEqualTo(FULFILLED);
   }
 
-  @ParameterizedTest
-  @CsvSource({"EVIDENCE_KIND_APPLIED, fulfilled/none", "EVIDENCE_KIND_ABORTED, failed/declined"})
-  void abortsAKeylessObligationAfterARestore(EvidenceKind abortReply, String expectedState) {
-    startPartition(KEYLESS_ABORT, EVIDENCE_KIND_APPLIED, abortReply);
-    fixture.changeProvider(provider -> provider.setDoubtTimeoutMs(3_600_000));
-    fixture.permitsAvailable = false;
-    recordObligation("s");
-    fixture.configure(next -> next.setRecoveryCount(1));
-    fixture.restart();
-    fixture.grantPermits();
-
-    advanceSeconds(30);
-
-    assertThat(getState("s")).isEqualTo(expectedState);
-    assertThat(countCalls(CALL_KIND_SEND)).isZero();
-  }
-
   private void cancelObligation() {
     assertThat(fixture.operate("s", OperatorRequest.newBuilder().setCancelOffset(1)).hasError())
         .isFalse();

@@ -373,24 +373,6 @@ class ObligationTest {
   }
 
   @Test
-  void treatsWorkFromBeforeAForcedRecoveryAsInDoubt() {
-    var fixture = new PartitionFixture(LOOKUP_ONLY);
-    fixture.permitsAvailable = false;
-    fixture.append("s", createEvent("recorded", "x"));
-    fixture.workerResponds = false;
-    fixture.append("s", createEvent("unprocessed", "y"));
-    fixture.configure(configuration -> configuration.setRecoveryCount(1));
-    fixture.permitsAvailable = true;
-    fixture.workerResponds = true;
-    fixture.restart();
-    fixture.append("s", createEvent("new", "z"));
-
-    assertThat(listTargets(fixture)).containsExactlyInAnyOrder("x", "y", "z");
-    assertThat(fixture.calls).filteredOn(ObligationTest::isSend).hasSize(1);
-    assertThat(isSend(fixture.calls.getLast())).isTrue();
-  }
-
-  @Test
   void servesANewEventBeforeItHasReadTheBacklogOfObligations() {
     var fixture = new PartitionFixture(KEYS_ONLY);
     fixture.permitsAvailable = false;

@@ -61,10 +61,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
@@ -127,8 +125,6 @@ final class PartitionFixture
   long credentialFingerprint = 1;
 
   ToLongFunction<ProviderDefinition> fingerprintResolver = definition -> credentialFingerprint;
-  Executor fingerprintReadExecutor = Runnable::run;
-  int fingerprintReadCount;
 
   boolean peersReachable = true;
   boolean forwardingFails;
@@ -440,19 +436,6 @@ final class PartitionFixture
   @Override
   public long getCredentialFingerprint(ProviderDefinition definition, String account) {
     return fingerprintResolver.applyAsLong(definition);
-  }
-
-  @Override
-  public long readCredentialFingerprint(ProviderDefinition definition, String account) {
-    fingerprintReadCount++;
-    return definition.containsSettings("token") ? credentialFingerprint : 0;
-  }
-
-  @Override
-  public void startFingerprintRead(
-      ProviderDefinition definition, String account, LongConsumer onFingerprint) {
-    long fingerprint = readCredentialFingerprint(definition, account);
-    fingerprintReadExecutor.execute(() -> onFingerprint.accept(fingerprint));
   }
 
   @Override

@@ -94,6 +94,8 @@ public enum Rule {
   UNPROVED_STARTS(3),
   /** Work from before a recovery has bounds on when a lost history may have sent it. */
   RECOVERY_BOUNDS(2),
+  /** Work from before a recovery that lost history is never sent. Replaces the rules above. */
+  WITHHELD_WORK(3),
 
   // Tokens and the cluster.
 

@@ -17,9 +17,10 @@ class BillingSimulationTest {
                 index -> SimulatedCluster.runSeed(SimulatedCluster.FIRST_BILLING_SEED + index))
             .toList();
 
-    assertThat(sumCounts(results, "restore/billing_outcome")).isGreaterThan(500);
-    assertThat(sumCounts(results, "restore/billing_first_step/fulfilled")).isGreaterThan(70);
-    assertThat(sumCounts(results, "restore/billing_later_step/fulfilled")).isGreaterThan(60);
+    assertThat(sumCounts(results, "restore/withheld/billing/failed")).isGreaterThan(300);
+    assertThat(sumCounts(results, "restore/copy/fulfilled")).isGreaterThan(130);
+    assertThat(sumCounts(results, "restore/dismiss")).isPositive();
+    assertThat(sumCounts(results, "restore/confirm_timer")).isPositive();
   }
 
   private static long sumCounts(List<SimulatedCluster.Result> results, String name) {

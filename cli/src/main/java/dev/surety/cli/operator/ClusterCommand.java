@@ -55,6 +55,13 @@ public final class ClusterCommand {
           createColumn("MOVING TO", "moving_to"),
           new Column<>("REPLICAS", ClusterCommand::formatReplicas));
 
+  private static final List<Column<JsonNode>> RECOVERY_FIELDS =
+      List.of(
+          createColumn("Recoveries", "recovery_count"),
+          createCountColumn("Withheld, without a finding", "withheld_count", "complete"),
+          createCountColumn("Denied, not resubmitted", "denied_count", "complete"),
+          createCountColumn("Unconfirmed timers", "unconfirmed_timer_count", "complete"));
+
   @Command(
       name = "status",
       description = "Show nodes, workers, and partitions that need attention.")
@@ -123,6 +130,10 @@ public final class ClusterCommand {
                         c.path("workers").size(), c.path("workers_complete").asBoolean(true))),
             createCountColumn("Hosts behind", "behind_host_count", "complete"),
             createCountColumn("Hosts parked", "parked_host_count", "complete")));
+    if (cluster.path("lossy_recovery_count").asInt() > 0) {
+      output.printLine("");
+      output.printFields(cluster, RECOVERY_FIELDS);
+    }
     output.printSection(cluster.path("nodes"), NODE_COLUMNS);
     output.printSection(
         cluster.path("workers"),

@@ -5,10 +5,13 @@ import static dev.surety.cli.operator.Output.createColumn;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.cli.operator.Converters.TextConverter;
 import dev.surety.cli.operator.Output.Column;
+import dev.surety.client.AdminClient;
 import dev.surety.client.AdminClient.Finding;
 import dev.surety.client.ObligationStatus;
+import dev.surety.client.Selection;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -32,6 +35,52 @@ public final class ObligationsCommand {
         converter = TextConverter.class,
         description = "Recorded in the stream with the token's name.")
     private String comment;
+  }
+
+  /** Obligations by their ids, or a selection of those that a recovery has withheld. */
+  static final class BulkDecision {
+    @Parameters(paramLabel = "ID", arity = "0..*")
+    private List<String> ids = List.of();
+
+    @Mixin private WithheldSelection withheld;
+
+    @Option(
+        names = "--provider",
+        paramLabel = "NAME",
+        converter = TextConverter.class,
+        description = "Instead of IDs: what a recovery has withheld for this provider.")
+    private @Nullable String provider;
+
+    @Option(
+        names = "--comment",
+        defaultValue = "",
+        converter = TextConverter.class,
+        description = "Recorded in the stream with the token's name.")
+    private String comment;
+
+    Selection toSelection() {
+      return withheld.toSelection().withProvider(provider);
+    }
+
+    void runDecision(
+        Connection connection,
+        BiFunction<AdminClient, String, ObligationStatus> decideOne,
+        BulkRunner.Action decideSelected)
+        throws IOException {
+      boolean hasSelection = withheld.hasSelection() || provider != null;
+      if (ids.isEmpty() != hasSelection) {
+        throw connection.createUsageError("expected either an ID, or a selection or --all");
+      }
+      if (hasSelection) {
+        BulkRunner.runAction(connection, withheld.dryRun, BulkRunner.ITEM_COLUMNS, decideSelected);
+      } else if (withheld.dryRun) {
+        throw connection.createUsageError("--dry-run needs a selection instead of an ID");
+      } else {
+        connection.runCommand(
+            (client, output) ->
+                ids.forEach(id -> printObligation(output, decideOne.apply(client.getAdmin(), id))));
+      }
+    }
   }
 
   /** Exactly one of these is given. */
@@ -116,7 +165,7 @@ public final class ObligationsCommand {
               paramLabel = "STATE",
               defaultValue = "open",
               description =
-                  "open (default), in_doubt, outcome_unknown; with --stream also settled, all.")
+                  "open (default), in_doubt, outcome_unknown, withheld, denied; with --stream also settled, all.")
           ObligationStatus.Filter filter,
       @Option(
               names = "--limit",
@@ -161,16 +210,19 @@ public final class ObligationsCommand {
           "Record what you found out at the provider about a doubt or an unknown outcome.")
   void resolveDoubt(
       @Mixin Connection connection,
-      @Mixin Decision decision,
+      @Mixin BulkDecision decision,
       @ArgGroup(multiplicity = "1") FindingOptions finding)
       throws IOException {
-    connection.runCommand(
-        (client, output) ->
-            printObligation(
-                output,
-                client
-                    .getAdmin()
-                    .resolveDoubt(decision.id, finding.toFinding(), decision.comment)));
+    decision.runDecision(
+        connection,
+        (admin, id) -> admin.resolveDoubt(id, finding.toFinding(), decision.comment),
+        (admin, onItem) ->
+            admin.resolveWithheld(
+                decision.toSelection(),
+                finding.toFinding(),
+                decision.withheld.dryRun,
+                decision.comment,
+                onItem));
   }
 
   @Command(
@@ -197,13 +249,16 @@ public final class ObligationsCommand {
 
   @Command(
       name = "resubmit",
-      description = "Record a failed or expired obligation again, under a new idempotency key.")
-  void resubmitObligation(@Mixin Connection connection, @Mixin Decision decision)
+      description =
+          "Record a failed or expired obligation again. It gets a new idempotency key, unless a recovery has withheld it.")
+  void resubmitObligation(@Mixin Connection connection, @Mixin BulkDecision decision)
       throws IOException {
-    connection.runCommand(
-        (client, output) ->
-            printObligation(
-                output, client.getAdmin().resubmitObligation(decision.id, decision.comment)));
+    decision.runDecision(
+        connection,
+        (admin, id) -> admin.resubmitObligation(id, decision.comment),
+        (admin, onItem) ->
+            admin.resubmitWithheld(
+                decision.toSelection(), decision.withheld.dryRun, decision.comment, onItem));
   }
 
   private static void printObligation(Output output, ObligationStatus status) {

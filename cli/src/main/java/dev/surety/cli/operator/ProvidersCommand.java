@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -52,8 +51,6 @@ public final class ProvidersCommand {
         description = "Only this account.")
     private @Nullable String account;
   }
-
-  private static final int MAX_PRINTED_ACCOUNT_COUNT = 10;
 
   private static final List<Column<JsonNode>> DEFINITION_COLUMNS =
       List.of(
@@ -112,14 +109,10 @@ public final class ProvidersCommand {
   @Command(
       name = "repin",
       description =
-          "Confirm that the current settings reach the same account, for each obligation that waits with outdated_settings and for the backlog of a restore.")
+          "Confirm that the current settings reach the same account, for each obligation that waits with outdated_settings.")
   void repinObligations(@Mixin Connection connection, @Mixin PauseScope scope) throws IOException {
     connection.runCommand(
         (client, output) -> {
-          List<String> failures = new ArrayList<>();
-          confirmSecrets(client, scope)
-              .ifPresent(
-                  reason -> failures.add("the backlog of a restore is not confirmed: " + reason));
           List<String> refusals = new ArrayList<>();
           output.printTable(
               client
@@ -134,46 +127,12 @@ public final class ProvidersCommand {
               List.of(createColumn("REPINNED", "obligation_id"), createColumn("STREAM", "stream")),
               "No obligation waits with outdated settings");
           if (!refusals.isEmpty()) {
-            failures.add(
-                "obligations that are not repinned: %d, such as %s"
-                    .formatted(refusals.size(), refusals.getFirst()));
-          }
-          if (!failures.isEmpty()) {
-            throw new IOException(neutralizeText(String.join("; ", failures)));
+            throw new IOException(
+                neutralizeText(
+                    "obligations that are not repinned: %d, such as %s"
+                        .formatted(refusals.size(), refusals.getFirst())));
           }
         });
-  }
-
-  /**
-   * Returns why a restore's backlog is not confirmed. Open obligations can be repinned all the
-   * same, also with a token that has a stream prefix (403), and for a removed account or on release
-   * 0.2.0 (404).
-   */
-  private static Optional<String> confirmSecrets(SuretyClient client, PauseScope scope) {
-    try {
-      List<String> unreadable = client.getAdmin().confirmSecrets(scope.provider, scope.account);
-      return unreadable.isEmpty() ? Optional.empty() : Optional.of(describeUnreadable(unreadable));
-    } catch (SuretyException e) {
-      if (e.getStatus() != 403 && e.getStatus() != 404) {
-        throw e;
-      }
-      return client.getAdmin().hasRecovered()
-          ? Optional.of(Connection.describeFailure(e))
-          : Optional.empty();
-    }
-  }
-
-  private static String describeUnreadable(List<String> accounts) {
-    return accounts.stream()
-        .limit(MAX_PRINTED_ACCOUNT_COUNT)
-        .map(account -> account.isEmpty() ? "the provider" : "account \"" + account + '"')
-        .collect(
-            Collectors.joining(
-                ", ",
-                "a node cannot read the secrets of ",
-                accounts.size() > MAX_PRINTED_ACCOUNT_COUNT
-                    ? " and " + (accounts.size() - MAX_PRINTED_ACCOUNT_COUNT) + " more"
-                    : ""));
   }
 
   /** A node of release 0.2.0 reports only the reason. */
@@ -346,7 +305,8 @@ public final class ProvidersCommand {
     if (provider.path("failing_target_count").asLong() > 0) {
       conditions.add("failing targets: " + provider.get("failing_target_count"));
     }
-    for (String figure : List.of("refused", "outdated_settings", "unanswered", "failing_cleanup")) {
+    for (String figure :
+        List.of("withheld", "refused", "outdated_settings", "unanswered", "failing_cleanup")) {
       long count = provider.path(figure + "_count").asLong();
       if (count > 0) {
         conditions.add(figure.replace('_', ' ') + ": " + count);

@@ -33,6 +33,10 @@ final class SelectionOptions {
       description = "Exclusive.")
   private @Nullable Instant until;
 
+  boolean hasSelection() {
+    return stream != null || prefix != null || since != null || until != null;
+  }
+
   Selection toSelection() {
     return Selection.ALL.withStream(stream).withStreamPrefix(prefix).withTimeRange(since, until);
   }

@@ -1,9 +1,12 @@
 package dev.surety.core.apply;
 
 import dev.surety.core.obligation.BarrierApplier;
+import dev.surety.core.obligation.WithheldIndex;
 import dev.surety.core.processor.UpgradeBuilds;
 import dev.surety.core.replay.Builds;
-import dev.surety.core.restore.ForgottenVersions;
+import dev.surety.core.replay.ForgottenVersions;
+import dev.surety.core.replay.RecoveredProviders;
+import dev.surety.core.restore.RestorePolicy;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.DeploymentRules;
 import dev.surety.core.state.HeadUpdater;
@@ -56,11 +59,16 @@ public final class ConfigurationApplier {
     }
     if (offered.getRecoveryCount() > old.getRecoveryCount()) {
       header.setRecoveredAtMs(nowMs);
-      ProviderVersions.storeRecoveredVersions(state, configuration);
-      // The entry that raises the feature version has the old one, but no old release applies it.
-      if (Rule.RECOVERED_VERSIONS.holdsAt(configuration.getFeatureVersion())) {
-        header.setRecoveredProcessors(ForgottenVersions.recordRecovery(state.getHeader()));
+      if (!state.isApplying(Rule.WITHHELD_WORK)) {
+        RecoveredProviders.storeRecoveredVersions(state, configuration);
+        // The entry that raises the feature version has the old one, but no old release applies it.
+        if (Rule.RECOVERED_VERSIONS.holdsAt(configuration.getFeatureVersion())) {
+          header.setRecoveredProcessors(ForgottenVersions.recordRecovery(state.getHeader()));
+        }
       }
+    }
+    if (RestorePolicy.getLossyCount(configuration) > RestorePolicy.getLossyCount(old)) {
+      WithheldIndex.voidDenials(state);
     }
     if (!Rule.RECOVERED_VERSIONS.holdsAt(old.getFeatureVersion())
         && Rule.RECOVERED_VERSIONS.holdsAt(configuration.getFeatureVersion())) {

@@ -6,12 +6,15 @@ import dev.surety.core.effect.PendingReplies;
 import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.obligation.ObligationWriter;
 import dev.surety.core.obligation.OutcomeResolutions;
+import dev.surety.core.obligation.WithheldIndex;
 import dev.surety.core.port.ProviderGateway;
 import dev.surety.core.processor.FailureDecisions;
+import dev.surety.core.processor.TimerApplier;
+import dev.surety.core.replay.ForgottenRecords;
+import dev.surety.core.replay.RestoredDoubts;
 import dev.surety.core.replay.UnnamedFailures;
-import dev.surety.core.rerun.RerunApplier;
-import dev.surety.core.rerun.RerunRules;
-import dev.surety.core.restore.ForgottenRecords;
+import dev.surety.core.rerun.ResubmitRules;
+import dev.surety.core.restore.RestorePolicy;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.DerivedIds;
 import dev.surety.core.state.ProviderVersions;
@@ -32,6 +35,7 @@ import dev.surety.protocol.ParkedEvent;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.StreamRecord;
+import dev.surety.protocol.TimerReference;
 import java.util.List;
 
 /** Applies an operator's decisions, and records each in the stream. */
@@ -54,8 +58,8 @@ final class OperatorApplier {
       case RETRY -> releaseParkedEvent(request.getRetry(), false);
       case SKIP -> releaseParkedEvent(request.getSkip(), true);
       case DISMISS_OFFSET -> dismissObligation(request.getDismissOffset());
-      case CONFIRM_TIMER, ACTION_NOT_SET ->
-          createRejection(ErrorCode.ERROR_CODE_INVALID, "action: is required");
+      case CONFIRM_TIMER -> confirmTimer(request.getConfirmTimer());
+      case ACTION_NOT_SET -> createRejection(ErrorCode.ERROR_CODE_INVALID, "action: is required");
     };
   }
 
@@ -86,6 +90,12 @@ final class OperatorApplier {
           "outcome: expected fulfilled, expired with a cause, or failed with a reason");
     }
     Outcome outcome = finding.toBuilder().setOperator(request.getOperator()).build();
+    long lapseMs = OutcomeResolutions.deniesEffect(outcome) ? getRemainingLapseMs(offset) : 0;
+    if (lapseMs > 0) {
+      return rejectAsConflict(
+          "A request from before the recovery can still take effect, or its effect may not be"
+              + " visible yet. Try again in %d s".formatted(Math.ceilDiv(lapseMs, 1000)));
+    }
     OpenObligation obligation = stream.state.findOpenObligation(stream.keys, offset);
     if (obligation == null) {
       if (!isObligation(offset)
@@ -133,9 +143,35 @@ final class OperatorApplier {
       return rejectUnlessObligation(offset, "The obligation is not listed under outcome_unknown");
     }
     appendAction(createAction("dismiss").setObligationOffset(offset));
+    WithheldIndex.removeObligation(stream, offset);
     OutcomeResolutions.finishManualResolution(
         stream, offset, getRecorded(offset).getRequest().getProvider());
     return new CommandResult.Applied(List.of(offset));
+  }
+
+  /** Returns 0 unless a lost history may have sent the obligation at {@code offset}. */
+  private long getRemainingLapseMs(long offset) {
+    RestorePolicy policy = stream.state.getRestorePolicy();
+    if (!stream.state.isApplying(Rule.WITHHELD_WORK)
+        || !isObligation(offset)
+        || !policy.predatesLoss(
+            stream.state.getStoredRecord(stream.keys, offset).getRecoveryCount())) {
+      return 0;
+    }
+    String provider = getRecorded(offset).getRequest().getProvider();
+    return policy.getRemainingLapseMs(
+        stream.state.getCurrentProvider(provider).getContract(), stream.now);
+  }
+
+  private CommandResult confirmTimer(TimerReference timer) {
+    if (!stream.state.isApplying(Rule.WITHHELD_WORK) || !TimerApplier.confirmTimer(stream, timer)) {
+      return rejectAsConflict("The timer has fired, or was replaced or confirmed");
+    }
+    appendAction(
+        createAction("confirm_timer")
+            .setProcessorId(timer.getProcessorId())
+            .setTimerName(timer.getName()));
+    return CommandResult.APPLIED;
   }
 
   /** Without keys, a lookup ends the doubt at the lapse that a denial has to wait for. */
@@ -187,50 +223,25 @@ final class OperatorApplier {
     if (!isObligation(offset) || !getRecorded(offset).hasSettledOffset()) {
       return rejectUnlessObligation(offset, "The obligation is still open");
     }
-    ObligationRecorded original = getRecorded(offset);
-    if (original.hasResubmittedAsOffset()) {
-      return rejectAsConflict(
-          "The obligation was already resubmitted, at offset " + original.getResubmittedAsOffset());
-    }
-    if (new RerunRules(stream, original.getProcessorId()).isReplaced(original, offset)) {
-      return rejectAsConflict("A rerun of its event has replaced the obligation");
-    }
-    boolean followsOriginals = stream.state.isApplying(Rule.RESUBMIT_CHAINS);
-    ObligationRecorded first = original;
-    boolean fulfilled = OutcomeResolutions.isKnownToBeFulfilled(stream, original);
-    while (followsOriginals && first.hasResubmittedFromOffset()) {
-      first = getRecorded(first.getResubmittedFromOffset());
-      fulfilled |= OutcomeResolutions.isKnownToBeFulfilled(stream, first);
-    }
-    if (fulfilled) {
-      return rejectAsConflict("The obligation took effect, so resubmitting it would duplicate it");
-    }
-    String supersedeKey = followsOriginals ? first.getRequest().getSupersedeKey() : "";
-    // An old intent must not supersede a newer one, not even one of its own event.
-    if (RerunApplier.isHeldByLaterEvent(
-        stream, original.getProcessorId(), supersedeKey, original.getSourceOffset() - 1)) {
-      return rejectAsConflict("A newer obligation with the same supersede key is open");
-    }
-    if (!ObligationWriter.isProviderAvailable(stream, original.getRequest().getProvider())) {
-      return rejectAsConflict(
-          ObligationWriter.describeUnknownProvider(stream, original.getRequest()));
+    var rules = new ResubmitRules(stream);
+    ResubmitRules.Refusal refusal = rules.findRefusal(offset);
+    if (refusal != null) {
+      return rejectAsConflict(refusal.message());
     }
     appendAction(createAction("resubmit").setObligationOffset(offset));
+    WithheldIndex.removeObligation(stream, offset);
     StreamRecord record = stream.state.getRecord(stream.keys, offset);
-    // A forgotten history may have resubmitted it too, under the same key, so the copy is in doubt.
-    // Once such a doubt has ended as outcome_unknown, the operator's decision gets an unused key.
-    boolean mayRepeatCopy = stream.state.mayRepeatForgottenWork(record.getRecoveryCount());
+    ObligationRecorded original = record.getObligationRecorded();
+    StreamRecord source = stream.createRecord().build();
     String keyScope = "";
-    StreamRecord source = mayRepeatCopy ? record : stream.createRecord().build();
-    if (ForgottenRecords.requiresWithheldCopy(stream, record)) {
-      source = ForgottenRecords.markAmbiguous(record);
-    } else if (mayRepeatCopy && OutcomeResolutions.isUnknownAfterRestore(stream, original)) {
-      source = stream.createRecord().build();
-      keyScope = "\0" + stream.state.getConfiguration().getRecoveryCount();
+    if (RestoredDoubts.mayRepeatWork(stream.state, record.getRecoveryCount())) {
+      source = ForgottenRecords.selectCopySource(stream, record);
+      keyScope = ForgottenRecords.selectCopyKeyScope(stream, record);
     }
     ObligationRecorded.Builder copy =
         ObligationRecorded.newBuilder()
-            .setRequest(original.getRequest().toBuilder().setSupersedeKey(supersedeKey))
+            .setRequest(
+                original.getRequest().toBuilder().setSupersedeKey(rules.getSupersedeKey(original)))
             .setIdempotencyKey(
                 new DerivedIds(stream, keyScope, offset, record).deriveIdempotencyKey(0))
             .setProcessorId(original.getProcessorId())
@@ -239,7 +250,13 @@ final class OperatorApplier {
     if (original.hasProcessorVersion()) {
       copy.setProcessorVersion(original.getProcessorVersion());
     }
-    if (followsOriginals) {
+    if (original.getRestoreMark().getWithheld()) {
+      // A provider with keys then makes a wrong denial harmless.
+      copy.setIdempotencyKey(original.getIdempotencyKey())
+          .setKeyReuseCount(original.getKeyReuseCount() + 1);
+    }
+    if (stream.state.isApplying(Rule.RESUBMIT_CHAINS)) {
+      ObligationRecorded first = rules.listChain(original).getLast();
       copy.setTraceparent(first.getTraceparent()).setTracestate(first.getTracestate());
     }
 

@@ -172,7 +172,6 @@ public final class EffectRules {
         && !mayResend
         && !obligation.hasPreviousOffset()
         && mayHaveEffect(obligation)
-        && !ForgottenAttempts.hasOpenAttempt(obligation)
         && Attempts.haveLapsed(obligation, lapsedAttemptNumbers);
   }
 
@@ -185,9 +184,8 @@ public final class EffectRules {
         && !obligation.hasPreviousOffset()
         && mayHaveEffect(obligation)
         && (hasInconclusiveSend(obligation)
-            || ((obligation.getKeyWindowClosed() || !contract.hasKeyRetentionMs())
-                && !ForgottenAttempts.hasOpenAttempt(obligation))
-            || ForgottenAttempts.isResolvableOnlyByAbort(obligation, contract));
+            || obligation.getKeyWindowClosed()
+            || !contract.hasKeyRetentionMs());
   }
 
   /** Whether the provider has taken a send, whose work can outlast request_lifetime. */

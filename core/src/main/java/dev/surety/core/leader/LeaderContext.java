@@ -3,7 +3,6 @@ package dev.surety.core.leader;
 import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.port.PartitionPorts;
 import dev.surety.core.port.TimeRange;
-import dev.surety.core.restore.CredentialHistory;
 import dev.surety.core.state.PartitionState;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
@@ -17,7 +16,6 @@ public record LeaderContext(
     CommandBatcher batcher,
     ArchiveBarrier barrier,
     WakeQueue wakes,
-    ReplacedSecrets replacedSecrets,
     PartitionPorts ports,
     PartitionSettings settings) {
   private static final int HORIZON_RESCAN_COUNT = 3;
@@ -70,19 +68,8 @@ public record LeaderContext(
       OpenObligation obligation, ProviderDefinition used, long usedFingerprint) {
     ProviderDefinition current = state.getCurrentProvider(obligation.getProvider());
     return !ProviderSettings.haveSameSettings(used, current, obligation.getAccount())
-        || (usedFingerprint != 0 && detectReplacedSecrets(obligation, current, usedFingerprint));
-  }
-
-  /** Has a replacement recorded at once, so that a secret that is put back needs a repin too. */
-  private boolean detectReplacedSecrets(
-      OpenObligation obligation, ProviderDefinition current, long usedFingerprint) {
-    long fingerprint = getCurrentFingerprint(obligation);
-    boolean isReplaced = ProviderSettings.areSecretsReplaced(usedFingerprint, fingerprint);
-    if (isReplaced) {
-      String owner = CredentialHistory.selectSecretOwner(current, obligation.getAccount());
-      replacedSecrets.addAccount(
-          new CredentialRecorder.AccountId(obligation.getProvider(), owner), fingerprint);
-    }
-    return isReplaced;
+        || (usedFingerprint != 0
+            && ProviderSettings.areSecretsReplaced(
+                usedFingerprint, getCurrentFingerprint(obligation)));
   }
 }

@@ -1,5 +1,7 @@
 package dev.surety.core.leader;
 
+import dev.surety.core.restore.RestorePolicy;
+import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
 import dev.surety.core.store.BufferedStore;
@@ -7,8 +9,10 @@ import dev.surety.core.store.Key;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.FireTimer;
 import dev.surety.protocol.OffsetValue;
+import dev.surety.protocol.Rule;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 
 /** Fires due timers from the index that is ordered by time. A waiting timer costs no memory. */
 public final class TimerRunner {
@@ -54,18 +58,19 @@ public final class TimerRunner {
 
   private void firePage(long nowMs) {
     Key from = Table.DUE_TIMERS.createKey(earliestDueMs, earliestTimerKey);
-    BufferedStore.Page<OffsetValue> page;
+    List<BufferedStore.Entry<OffsetValue>> entries;
     do {
-      page =
+      BufferedStore.Page<OffsetValue> page =
           context.state().scan(Table.DUE_TIMERS.createKey(), from, PAGE_SIZE, OffsetValue.parser());
+      entries = omitTimersAwaitingUpgrade(page.entries());
       from = page.nextKey();
-    } while (page.entries().isEmpty() && from != null);
+    } while (entries.isEmpty() && from != null);
     earliestDueMs = Long.MAX_VALUE;
     long byteCount = 0;
-    for (BufferedStore.Entry<OffsetValue> entry : page.entries()) {
+    for (BufferedStore.Entry<OffsetValue> entry : entries) {
       byte[] key = entry.key().getBytes();
       long dueAtMs = ByteBuffer.wrap(key).getLong(1);
-      Key timerKey = new Key(Arrays.copyOfRange(key, 1 + Long.BYTES, key.length));
+      Key timerKey = getTimerKey(entry.key());
       // The next scan starts at this page's first timer, because its command may be rejected.
       if (dueAtMs < earliestDueMs) {
         earliestDueMs = dueAtMs;
@@ -74,7 +79,7 @@ public final class TimerRunner {
       if (dueAtMs > nowMs || byteCount >= PAGE_BYTES) {
         return;
       }
-      byteCount += context.state().getTimerBytes(timerKey);
+      byteCount += context.state().getTimer(timerKey).getSerializedSize();
       FireTimer.Builder fire =
           FireTimer.newBuilder()
               .setProcessorId(StreamKeys.parseScope(timerKey))
@@ -86,6 +91,27 @@ public final class TimerRunner {
               Command.newBuilder().setStream(StreamKeys.parseStream(timerKey)).setFireTimer(fire),
               result -> inFlightCount--);
     }
+  }
+
+  /**
+   * The rules of earlier feature versions could send the work of a timer from before a recovery.
+   */
+  private List<BufferedStore.Entry<OffsetValue>> omitTimersAwaitingUpgrade(
+      List<BufferedStore.Entry<OffsetValue>> entries) {
+    PartitionState state = context.state();
+    RestorePolicy policy = state.getRestorePolicy();
+    if (policy.lossyCount() == 0 || state.hasCommitted(Rule.WITHHELD_WORK)) {
+      return entries;
+    }
+    return entries.stream()
+        .filter(
+            entry ->
+                !policy.predatesLoss(state.getTimer(getTimerKey(entry.key())).getRecoveryCount()))
+        .toList();
+  }
+
+  private static Key getTimerKey(Key dueKey) {
+    return new Key(Arrays.copyOfRange(dueKey.getBytes(), 1 + Long.BYTES, dueKey.getBytes().length));
   }
 
   private void scheduleRescan() {

@@ -211,6 +211,9 @@ public final class MetadataRules {
     state.setVersion((long) recoveryCount << RECOVERY_VERSION_SHIFT);
     ClusterConfiguration.Builder configuration = state.getConfigurationBuilder();
     configuration.setRecoveryCount(recoveryCount).clearAwaitsDiskConfirmation();
+    if (Rule.WITHHELD_WORK.holdsAt(configuration.getFeatureVersion())) {
+      configuration.setLossyRecoveryCount(recoveryCount);
+    }
     configuration.getProvidersBuilderList().forEach(provider -> provider.setPaused(true));
     // No disk may have the entries of the last moves.
     state.getPartitionsBuilderList().forEach(each -> each.clearVotersTerm().clearVotersIndex());

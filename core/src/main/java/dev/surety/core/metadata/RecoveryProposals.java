@@ -134,9 +134,16 @@ public final class RecoveryProposals {
     // The other members return without data, so only the survivors' releases count.
     if (command.getSurvivorIdsList().stream()
         .allMatch(id -> getDisk(command, id).getDiskId() != 0)) {
+      int commonVersion =
+          command.getSurvivorIdsList().stream()
+              .mapToInt(id -> command.getFeatureVersionsOrDefault(id, 0))
+              .min()
+              .orElse(0);
       next.getConfigurationBuilder()
           .setFeatureVersion(
-              Math.max(FeatureVersions.SECOND, base.getConfiguration().getFeatureVersion()));
+              Math.max(
+                  Math.clamp(commonVersion, FeatureVersions.SECOND, FeatureVersions.LATEST),
+                  base.getConfiguration().getFeatureVersion()));
     }
     TokenRules.markUnconfirmed(next);
     command.setNewestMetadata(next);

@@ -25,6 +25,9 @@ public final class CleanupApplier {
   /** Runs in the command that records {@code outcome}, before the open entry is deleted. */
   static void scheduleCleanup(
       StreamWriter stream, long offset, OpenObligation settled, Outcome outcome) {
+    if (settled.getWithheld() && outcome.getKind() != OutcomeKind.OUTCOME_KIND_FULFILLED) {
+      return; // A cleanup would delete what the operator looks for, or what the copy creates.
+    }
     if (needsAbort(stream.state, settled, outcome)) {
       insertCleanup(stream, offset, settled, stream.nowMs);
       return;

@@ -3,11 +3,11 @@ package dev.surety.core.obligation;
 import dev.surety.core.effect.Attempts;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.EvidenceRules;
-import dev.surety.core.effect.ForgottenAttempts;
 import dev.surety.core.effect.PendingReplies;
 import dev.surety.core.effect.Reservations;
 import dev.surety.core.effect.Step;
-import dev.surety.core.restore.ForgottenRecords;
+import dev.surety.core.replay.ForgottenAttempts;
+import dev.surety.core.replay.ForgottenRecords;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.ProviderVersions;
@@ -40,7 +40,8 @@ public final class EffectApplier {
     }
     long offset = lane.getHeadOffset();
     OpenObligation obligation = stream.state.getOpenObligation(stream.keys, offset);
-    if (obligation.getHistory().getAttemptCount() != command.getExpectedAttemptCount()
+    if (obligation.getWithheld()
+        || obligation.getHistory().getAttemptCount() != command.getExpectedAttemptCount()
         || !obligation.getAccount().equals(command.getAccount())
         || ProviderVersions.haveSettingsChanged(
             stream.state, obligation, command.getProviderVersion())) {
@@ -83,6 +84,10 @@ public final class EffectApplier {
     if (obligation == null) {
       return OutcomeResolutions.applyEvidenceAfterOutcome(stream, offset, evidence);
     }
+    if (obligation.getWithheld()) {
+      WithheldApplier.applyEvidence(stream, offset, obligation, evidence);
+      return CommandResult.APPLIED;
+    }
     if (pinsReplacedSettings(stream.state, obligation, evidence)) {
       return CommandResult.STALE;
     }
@@ -91,7 +96,8 @@ public final class EffectApplier {
     if (evidence.getKind() == EvidenceKind.EVIDENCE_KIND_ABORTED
         && evidence.getCallKind() == CallKind.CALL_KIND_ABORT
         && stream.state.isApplying(Rule.ABORT_AS_PROOF)
-        && EffectRules.needsAbortForProof(obligation, contract)) {
+        && EffectRules.needsAbortForProof(obligation, contract)
+        && ForgottenAttempts.allowsAbortAsProof(obligation, contract)) {
       String message =
           EffectRules.hasInconclusiveSend(obligation)
               ? "The request was aborted, because its reply was inconclusive"
@@ -145,7 +151,9 @@ public final class EffectApplier {
     ProviderDefinition provider = stream.state.getProvider(obligation);
     obligation =
         advanceTime(stream, obligation, provider.getContract(), command.getCloseKeyWindow());
-    if (shouldGiveUp(stream, command, obligation, provider)) {
+    if (obligation.getWithheld()) {
+      WithheldApplier.applyReview(stream, offset, obligation);
+    } else if (shouldGiveUp(stream, command, obligation, provider)) {
       String message = "The provider gave no proof of whether the request took effect";
       ObligationWriter.settleObligation(
           stream,
@@ -235,7 +243,8 @@ public final class EffectApplier {
     List<Integer> lapsed = command.getLapsedAttemptNumbersList();
     return EffectRules.decideStep(obligation, provider, stream.now, lapsed, true) == Step.GIVE_UP
         || (stream.state.isApplying(Rule.FINAL_DOUBTS)
-            && (EffectRules.isDoubtFinal(obligation, provider.getContract(), lapsed)
+            && ((EffectRules.isDoubtFinal(obligation, provider.getContract(), lapsed)
+                    && !ForgottenAttempts.hasOpenAttempt(obligation))
                 || ForgottenAttempts.isWithheldForGood(
                     obligation, provider.getContract(), stream.now, lapsed)));
   }

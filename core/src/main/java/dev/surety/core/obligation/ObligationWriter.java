@@ -1,9 +1,11 @@
 package dev.surety.core.obligation;
 
 import dev.surety.core.effect.EffectRules;
-import dev.surety.core.effect.ForgottenAttempts;
 import dev.surety.core.effect.Reservations;
-import dev.surety.core.restore.ForgottenRecords;
+import dev.surety.core.replay.ForgottenAttempts;
+import dev.surety.core.replay.ForgottenRecords;
+import dev.surety.core.replay.RestoredDoubts;
+import dev.surety.core.restore.RestorePolicy;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.core.state.Table;
 import dev.surety.core.store.Key;
@@ -66,7 +68,7 @@ public final class ObligationWriter {
             .setSourceTimeMs(sourceTimeMs)
             .setPayloadFieldsChecked(stream.state.isApplying(Rule.CHECKED_PAYLOADS))
             .setRecoveryCount(recoveryCount);
-    if (stream.state.mayRepeatForgottenWork(recoveryCount)) {
+    if (RestoredDoubts.mayRepeatWork(stream.state, recoveryCount)) {
       open.setRecordedAgain(true)
           .setSourceTimeMs(
               Math.min(open.getSourceTimeMs(), ForgottenAttempts.getEarliestTimeMs(source)));
@@ -77,27 +79,48 @@ public final class ObligationWriter {
       recorded.setExpiresAtMs(expiresAtMs);
       open.setExpiresAtMs(expiresAtMs);
     }
-    long offset =
-        stream.appendRecord(
-            ForgottenRecords.createRecordedRecord(stream, source)
-                .setObligationRecorded(recorded)
-                .build());
+    boolean followsPolicy = stream.state.isApplying(Rule.WITHHELD_WORK);
+    StreamRecord record =
+        (followsPolicy
+                ? stream.createDescendant(source)
+                : ForgottenRecords.createRecordedRecord(stream, source))
+            .setObligationRecorded(recorded)
+            .build();
+    long offset = stream.appendRecord(record);
+    RestorePolicy policy = stream.state.getRestorePolicy();
+    if (followsPolicy && policy.lossyCount() > 0) {
+      open.setRecordedAgain(policy.predatesLoss(recoveryCount));
+      ProviderDefinition provider = stream.state.getCurrentProvider(request.getProvider());
+      open = policy.checkObligation(open.build(), record, provider).toBuilder();
+    }
     if (!request.getSupersedeKey().isEmpty()) {
       Key key = createSupersedeKey(stream, recorded.getProcessorId(), request.getSupersedeKey());
       withdrawByKey(stream, key, Cause.CAUSE_SUPERSEDED);
+      WithheldIndex.withdrawByKey(
+          stream,
+          recorded.getProcessorId(),
+          request.getSupersedeKey(),
+          recorded.getSourceOffset(),
+          Cause.CAUSE_SUPERSEDED);
       stream.store.put(key, OffsetValue.newBuilder().setOffset(offset).build());
     }
     linkObligation(stream, offset, open);
     stream.addOpenObligationCount(1);
     ProviderCounts.Builder counts = stream.state.editCounts(request.getProvider());
     counts.setOpenCount(counts.getOpenCount() + 1);
-    ForgottenRecords.withholdIfAmbiguous(stream, offset, source);
+    if (!followsPolicy) {
+      ForgottenRecords.withholdIfAmbiguous(stream, offset, source);
+    } else if (open.getWithheld() && !open.getInWithheldLoop()) {
+      settleObligation(stream, offset, open.build(), WithheldApplier.WITHHELD_OUTCOME);
+    }
     return offset;
   }
 
   public static void cancelByKey(StreamWriter stream, String processorId, String supersedeKey) {
     Key key = createSupersedeKey(stream, processorId, supersedeKey);
     withdrawByKey(stream, key, Cause.CAUSE_CANCELLED);
+    WithheldIndex.withdrawByKey(
+        stream, processorId, supersedeKey, Long.MAX_VALUE, Cause.CAUSE_CANCELLED);
   }
 
   /** Stores a changed obligation, or records its outcome if it is withdrawn without doubt (R1). */
@@ -127,14 +150,22 @@ public final class ObligationWriter {
             .setObligationOffset(offset)
             .setOutcome(outcome)
             .setIdempotencyKey(recorded.getIdempotencyKey())
+            .setKeyReuseCount(recorded.getKeyReuseCount())
             .setProcessorId(recorded.getProcessorId())
             .setProvider(obligation.getProvider())
             .setTarget(obligation.getTarget())
             .setTag(recorded.getRequest().getTag())
             .setHistory(obligation.getHistory());
+    StreamRecord.Builder settledRecord =
+        stream.state.isApplying(Rule.WITHHELD_WORK)
+            ? stream.createDescendant(record)
+            : ForgottenRecords.createSettledRecord(stream, record, obligation, outcome);
+    if (obligation.getWithheld()) {
+      settledRecord.setWithheldDepth(record.getWithheldDepth() + 1);
+    }
     long settledOffset =
         stream.appendRecord(
-            ForgottenRecords.createSettledRecord(stream, record, obligation, outcome)
+            settledRecord
                 .setTimeMs(getOutcomeTimeMs(stream, obligation))
                 .setObligationSettled(settled)
                 .build());
@@ -143,6 +174,9 @@ public final class ObligationWriter {
         record.toBuilder()
             .setObligationRecorded(recorded.toBuilder().setSettledOffset(settledOffset)));
     releaseSupersedeKey(stream, offset, recorded);
+    if (obligation.getWithheld()) {
+      WithheldIndex.recordOutcome(stream, offset, obligation, outcome);
+    }
     countOutcome(stream, offset, obligation.getProvider(), outcome);
     if (outcome.getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED
         && !stream.state.isApplyingUnversionedEntry()) {
@@ -249,7 +283,7 @@ public final class ObligationWriter {
       } else {
         next.clearPreviousOffset();
         ends.setHeadOffset(removed.getNextOffset());
-        if (removed.getDoubtWatchedMs() > 0) {
+        if (removed.getDoubtWatchedMs() > 0 && !stream.state.isApplying(Rule.WITHHELD_WORK)) {
           ForgottenAttempts.continueDoubtWatch(
               removed,
               next,

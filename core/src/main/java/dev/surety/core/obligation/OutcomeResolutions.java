@@ -2,7 +2,7 @@ package dev.surety.core.obligation;
 
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.EvidenceRules;
-import dev.surety.core.effect.ForgottenAttempts;
+import dev.surety.core.replay.ForgottenAttempts;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StateObserver;
@@ -39,9 +39,22 @@ public final class OutcomeResolutions {
   public static boolean acceptsFinding(PartitionState state, StreamKeys keys, long offset) {
     var stream = new StreamWriter(state, keys.getStream(), StateObserver.NONE, 0);
     return requiresManualResolution(stream.state, stream.keys, offset)
+        || requiresDenial(state, keys, offset)
         || (!state.isApplyingUnversionedEntry()
             && listFindings(stream, state.getRecord(keys, offset).getObligationRecorded()).stream()
                 .allMatch(finding -> finding.getCause() == Cause.CAUSE_OUTCOME_UNKNOWN));
+  }
+
+  /** Whether a settled obligation without a known effect lacks a denial since a lossy recovery. */
+  public static boolean requiresDenial(PartitionState state, StreamKeys keys, long offset) {
+    if (state.getRestorePolicy().lossyCount() == 0 || !state.isApplying(Rule.WITHHELD_WORK)) {
+      return false;
+    }
+    StreamRecord record = state.getStoredRecord(keys, offset);
+    return state.getRestorePolicy().requiresDenial(record)
+        && !isKnownToBeFulfilled(
+            new StreamWriter(state, keys.getStream(), StateObserver.NONE, 0),
+            record.getObligationRecorded());
   }
 
   /** Appends proof that the stream does not show yet as a note. */
@@ -159,6 +172,7 @@ public final class OutcomeResolutions {
             : stream.appendRecord(stream.createRecord().setObligationNote(note).build());
     record.getObligationRecordedBuilder().addNoteOffsets(noteOffset);
     stream.replaceRecord(offset, record);
+    WithheldIndex.recordFinding(stream, offset, finding);
     if (stream.state.isApplying(Rule.RESUBMIT_CHAINS)
         && isKnownToBeFulfilled(stream, record.getObligationRecorded())) {
       withdrawOpenCopy(stream, offset);
@@ -240,7 +254,9 @@ public final class OutcomeResolutions {
           ? null
           : EvidenceRules.createFulfilment(evidence, true);
     }
-    if (stream.state.isApplyingUnversionedEntry() || findProof(stream, recorded) != null) {
+    if (stream.state.isApplyingUnversionedEntry()
+        || recorded.getRestoreMark().getWithheld()
+        || findProof(stream, recorded) != null) {
       return null;
     }
     OpenObligation last =

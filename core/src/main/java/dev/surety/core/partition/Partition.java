@@ -8,7 +8,6 @@ import dev.surety.core.leader.CommandBatcher;
 import dev.surety.core.leader.CommandCosts;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.leader.PartitionSettings;
-import dev.surety.core.leader.ReplacedSecrets;
 import dev.surety.core.leader.WakeQueue;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.core.port.PartitionPorts;
@@ -167,7 +166,6 @@ public final class Partition {
             batcher,
             new ArchiveBarrier(getState(), batcher, wakes, ports.clock(), log.getArchivedLog()),
             wakes,
-            new ReplacedSecrets(),
             ports,
             settings);
     var started = new PartitionLeader(context, log, outbox);

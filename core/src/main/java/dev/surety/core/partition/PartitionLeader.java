@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.surety.core.dispatch.Dispatcher;
 import dev.surety.core.leader.BackfillRunner;
-import dev.surety.core.leader.CredentialRecorder;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.leader.TimerRunner;
+import dev.surety.core.leader.UnconfirmedTimers;
 import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.core.query.RequestHandler;
@@ -31,7 +31,7 @@ final class PartitionLeader implements StateObserver {
   private final TimerRunner timers;
   private final CleanupRunner cleanups;
   private final BackfillRunner backfill;
-  private final CredentialRecorder credentials;
+  private final UnconfirmedTimers unconfirmedTimers;
 
   /** The lowest difference between wall and monotonic time since the last step forward. */
   private long wallOffsetMs = Long.MAX_VALUE;
@@ -41,10 +41,11 @@ final class PartitionLeader implements StateObserver {
     reconciler = new Reconciler(context, outbox);
     dispatcher = new Dispatcher(context, reconciler::startAttemptsWithCommit);
     cleanups = new CleanupRunner(context);
-    requests = new RequestHandler(context, log, dispatcher, reconciler, cleanups);
+    unconfirmedTimers = new UnconfirmedTimers(context);
+    requests =
+        new RequestHandler(context, log, dispatcher, reconciler, cleanups, unconfirmedTimers);
     timers = new TimerRunner(context);
     backfill = new BackfillRunner(context);
-    credentials = new CredentialRecorder(context);
   }
 
   /** Returns the monotonic time at which there is more to do. */
@@ -65,7 +66,7 @@ final class PartitionLeader implements StateObserver {
     long nextMs =
         Math.min(reconciler.withdrawOverdueObligations(nowMs), timers.fireDueTimers(nowMs));
     backfill.advanceBackfill();
-    credentials.recordCredentials(nowNs);
+    unconfirmedTimers.followRecoveries();
     boolean unfinished = reconciler.reconcileLanes();
     context.batcher().proposeBatches();
     PartitionMemory memory = context.settings().memory();

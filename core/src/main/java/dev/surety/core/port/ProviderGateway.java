@@ -3,7 +3,6 @@ package dev.surety.core.port;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.ProviderDefinition;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
 /** Makes requests to providers. */
 public interface ProviderGateway {
@@ -29,28 +28,5 @@ public interface ProviderGateway {
   /** Identifies the current values of the secrets that select {@code account}. 0 if none does. */
   default long getCredentialFingerprint(ProviderDefinition provider, String account) {
     return 0;
-  }
-
-  /**
-   * Like {@link #getCredentialFingerprint}, for an account that may get no call. It displaces no
-   * secret that is retained for a pinned obligation.
-   */
-  default long readCredentialFingerprint(ProviderDefinition provider, String account) {
-    return 0;
-  }
-
-  /**
-   * Like {@link #readCredentialFingerprint}, but waits for no file. Calls {@code onFingerprint}
-   * once, on the partition's thread, possibly before it returns.
-   */
-  default void startFingerprintRead(
-      ProviderDefinition provider, String account, LongConsumer onFingerprint) {
-    onFingerprint.accept(readCredentialFingerprint(provider, account));
-  }
-
-  /** Like {@link #startFingerprintRead}, but is not queued behind the reads of that method. */
-  default void startConfirmationRead(
-      ProviderDefinition provider, String account, LongConsumer onFingerprint) {
-    startFingerprintRead(provider, account, onFingerprint);
   }
 }

@@ -4,13 +4,13 @@ import dev.surety.core.obligation.ObligationWriter;
 import dev.surety.core.record.RecordEvents;
 import dev.surety.core.replay.Builds;
 import dev.surety.core.replay.CodeRevision;
+import dev.surety.core.replay.ForgottenOrder;
+import dev.surety.core.replay.ForgottenRecords;
 import dev.surety.core.replay.StateWriters;
 import dev.surety.core.rerun.IndirectOutputs;
 import dev.surety.core.rerun.ReplacedOutcomes;
 import dev.surety.core.rerun.RerunApplier;
 import dev.surety.core.rerun.SupersedeKeyScan;
-import dev.surety.core.restore.ForgottenOrder;
-import dev.surety.core.restore.ForgottenRecords;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.DerivedIds;
 import dev.surety.core.state.StreamWriter;
@@ -133,7 +133,11 @@ public final class CheckpointApplier {
   }
 
   private static void applyOutput(StreamWriter stream, Commit commit, EventOutput output) {
-    StreamRecord source = ForgottenOrder.readSource(stream, commit, output);
+    boolean followsPolicy = stream.state.isApplying(Rule.WITHHELD_WORK);
+    StreamRecord source =
+        followsPolicy
+            ? stream.state.getRecord(stream.keys, output.getSourceOffset())
+            : ForgottenOrder.readSource(stream, commit, output);
     if (source.getImported() || ReplacedOutcomes.isReplaced(stream.state, stream.keys, source)) {
       return;
     }
@@ -164,8 +168,10 @@ public final class CheckpointApplier {
         }
       }
       StreamRecord.Builder emitted =
-          ForgottenRecords.createEmittedRecord(
-              stream, processorId, output.getSourceOffset(), source);
+          followsPolicy
+              ? stream.createDescendant(source)
+              : ForgottenRecords.createEmittedRecord(
+                  stream, processorId, output.getSourceOffset(), source);
       EmitChains.setRoot(stream, emitted, output.getSourceOffset(), source);
       stream.appendRecord(emitted.setOriginTimeMs(sourceTimeMs).setEvent(event).build());
     }

@@ -1,18 +1,19 @@
 package dev.surety.core.processor;
 
-import dev.surety.core.effect.ForgottenAttempts;
+import dev.surety.core.replay.ForgottenAttempts;
+import dev.surety.core.replay.RestoredDoubts;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.core.state.Table;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.FireTimer;
-import dev.surety.protocol.ForgottenTime;
 import dev.surety.protocol.PendingTimer;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.TimerChange;
 import dev.surety.protocol.TimerFired;
 import dev.surety.protocol.TimerOrigin;
+import dev.surety.protocol.TimerReference;
 
 /** Sets, cancels and fires the durable timers of processors. */
 public final class TimerApplier {
@@ -37,8 +38,9 @@ public final class TimerApplier {
               .setDueAtRoundingNs(change.getDueAtRoundingNs())
               .setDataJson(change.getDataJson())
               .setEventId(eventId)
-              .setRecoveryCount(source.getRecoveryCount());
-      if (stream.state.mayRepeatForgottenWork(source.getRecoveryCount())) {
+              .setRecoveryCount(source.getRecoveryCount())
+              .setWithheldDepth(source.getWithheldDepth());
+      if (RestoredDoubts.mayRepeatWork(stream.state, source.getRecoveryCount())) {
         builder.setForgottenTime(
             ForgottenAttempts.boundTimer(source, change.getDueAtMs() - stream.nowMs));
       }
@@ -73,26 +75,35 @@ public final class TimerApplier {
     if (timer.hasOrigin()) {
       fired.setOrigin(timer.getOrigin());
     }
-    stream.appendRecord(createFiredRecord(stream, timer).setTimerFired(fired).build());
+    StreamRecord.Builder record =
+        stream.state.isApplying(Rule.WITHHELD_WORK)
+            ? stream
+                .createRecord(timer.getRecoveryCount())
+                .setWithheldDepth(timer.getWithheldDepth())
+            : RestoredDoubts.createFiredRecord(stream, timer);
+    stream.appendRecord(record.setTimerFired(fired).build());
     return CommandResult.APPLIED;
   }
 
-  /** A timer that no forgotten history can have fired passes no doubt on to its descendants. */
-  private static StreamRecord.Builder createFiredRecord(StreamWriter stream, PendingTimer timer) {
-    if (!stream.state.mayRepeatForgottenWork(timer.getRecoveryCount())) {
-      return stream.createRecord(timer.getRecoveryCount());
+  /**
+   * Makes the timer count as set after every recovery. Returns false if it has fired, or was
+   * replaced or confirmed.
+   */
+  public static boolean confirmTimer(StreamWriter stream, TimerReference reference) {
+    Key key = stream.keys.createKey(Table.TIMERS, reference.getProcessorId(), reference.getName());
+    PendingTimer timer = stream.store.get(key, PendingTimer.parser());
+    if (timer == null
+        || !timer.getEventId().equals(reference.getEventId())
+        || !stream.state.getRestorePolicy().predatesLoss(timer.getRecoveryCount())) {
+      return false;
     }
-    ForgottenTime time =
-        timer.hasForgottenTime()
-            ? timer.getForgottenTime()
-            : ForgottenTime.newBuilder()
-                .setEarliestMs(timer.getDueAtMs())
-                .setIsStoredTimer(true)
-                .build();
-    return ForgottenAttempts.mayHaveReached(
-            time.getEarliestMs(), stream.state.getHeader().getRecoveredAtMs())
-        ? stream.createRecord(timer.getRecoveryCount()).setForgottenTime(time)
-        : stream.createRecord();
+    stream.store.put(
+        key,
+        timer.toBuilder()
+            .setRecoveryCount(stream.state.getConfiguration().getRecoveryCount())
+            .clearWithheldDepth()
+            .build());
+    return true;
   }
 
   private static void deleteTimer(StreamWriter stream, Key key, PendingTimer timer) {

@@ -24,7 +24,6 @@ import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.ParkedEvent;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ProcessorFailure;
-import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.RequestRerun;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.StreamRecord;
@@ -48,7 +47,7 @@ final class BulkOperation {
   private final BulkPage.Builder page = BulkPage.newBuilder();
   private final int limit;
 
-  /** The commands without a result, the unfinished reads of secrets, and the scan itself. */
+  /** The commands without a result, and the scan itself. */
   private int pendingCount = 1;
 
   private boolean answered;
@@ -85,30 +84,19 @@ final class BulkOperation {
       case BULK_ACTION_RETRY, BULK_ACTION_SKIP, BULK_ACTION_DELIVER_TIMERS ->
           releaseParkedEvents(keys);
       case BULK_ACTION_RERUN -> rerunEvents(keys);
-      case BULK_ACTION_CONFIRM_CREDENTIALS -> confirmCredentials();
-      case BULK_ACTION_NONE, UNRECOGNIZED -> {}
+      case BULK_ACTION_RESOLVE, BULK_ACTION_RESUBMIT, BULK_ACTION_CONFIRM_TIMERS ->
+          decideWithheldWork(keys);
+      case BULK_ACTION_NONE, BULK_ACTION_CONFIRM_CREDENTIALS, UNRECOGNIZED -> {}
     }
     finishStep();
   }
 
-  private void confirmCredentials() {
-    ProviderDefinition provider = state.findProvider(request.getSelector().getProvider());
-    if (state.getConfiguration().getRecoveryCount() == 0
-        || provider == null
-        || request.getSecretOwnersCount() == 0) {
-      return;
+  private void decideWithheldWork(StreamKeys scope) {
+    if (state.hasCommitted(Rule.WITHHELD_WORK)) {
+      new WithheldScanner(context, request, limit, page, this::submitDecision).scanPage(scope);
+    } else {
+      sendResponse(WithheldScanner.UPGRADE_REQUIRED);
     }
-    pendingCount++;
-    new CredentialConfirmation(
-            context,
-            provider,
-            request.getSecretOwnersList(),
-            page,
-            command -> {
-              submitCommand(command, result -> {});
-              finishStep();
-            })
-        .startReads();
   }
 
   private void rerunEvents(StreamKeys scope) {
@@ -148,7 +136,7 @@ final class BulkOperation {
       }
       BulkItem.Builder item =
           page.addItemsBuilder().setStream(stream).setOffset(offset).setObligationOffset(offset);
-      OpenObligation open = state.accountForRecovery(entry.value());
+      OpenObligation open = state.accountForRecovery(new StreamKeys(stream), offset, entry.value());
       if (!state.canCancel(open)) {
         item.setRefusal("too_late");
       } else if (EffectRules.isWithdrawn(open)) {

@@ -124,9 +124,15 @@ final class ObligationQueries {
                 || request.getSelector().getSerializedSize() > 0
             ? FILTERED_SCAN_COUNT
             : limit + 1;
-    if (request.getFilter() == ObligationFilter.OBLIGATION_FILTER_OUTCOME_UNKNOWN) {
-      Key prefix = createPrefix(keys, Table.UNKNOWN_OUTCOMES);
-      var page = state.scan(prefix, from, scanCount, OffsetValue.parser());
+    boolean listsWithheld =
+        request.getFilter() == ObligationFilter.OBLIGATION_FILTER_WITHHELD
+            || request.getFilter() == ObligationFilter.OBLIGATION_FILTER_DENIED;
+    if (listsWithheld
+        || request.getFilter() == ObligationFilter.OBLIGATION_FILTER_OUTCOME_UNKNOWN) {
+      Key prefix = createPrefix(keys, listsWithheld ? Table.WITHHELD : Table.UNKNOWN_OUTCOMES);
+      var page =
+          state.scan(
+              prefix, from, listsWithheld ? FILTERED_SCAN_COUNT : scanCount, OffsetValue.parser());
       return new Candidates(
           page.entries().stream().map(BufferedStore.Entry::key).toList(), page.nextKey());
     }
@@ -134,7 +140,9 @@ final class ObligationQueries {
     var page = state.scan(prefix, from, scanCount, OpenObligation.parser());
     Map<Key, OpenObligation> matches = new LinkedHashMap<>();
     for (var entry : page.entries()) {
-      OpenObligation open = state.accountForRecovery(entry.value());
+      var streamKeys = new StreamKeys(StreamKeys.parseStream(entry.key()));
+      OpenObligation open =
+          state.accountForRecovery(streamKeys, StreamKeys.parseOffset(entry.key()), entry.value());
       if (matchesProvider(request, open.getProvider())
           && (!doubtsOnly || EffectRules.mayHaveEffect(open))) {
         matches.put(entry.key(), open);
@@ -187,10 +195,14 @@ final class ObligationQueries {
       if (finding != null) {
         view.setFinding(finding);
       }
-      return view.setSettled(settled.getObligationSettled())
+      boolean requiresDenial = OutcomeResolutions.requiresDenial(state, keys, offset);
+      return view.setRequiresDenial(requiresDenial)
+          .setSettled(settled.getObligationSettled())
           .setNeedsAttention(
               !isFinal && OutcomeResolutions.requiresManualResolution(state, keys, offset))
-          .setAcceptsFinding(!isFinal && OutcomeResolutions.acceptsFinding(state, keys, offset))
+          .setAcceptsFinding(
+              requiresDenial
+                  || (!isFinal && OutcomeResolutions.acceptsFinding(state, keys, offset)))
           .setReplacedByRerun(
               settled.getObligationSettled().getOutcome().getKind()
                       != OutcomeKind.OUTCOME_KIND_FULFILLED
@@ -236,10 +248,14 @@ final class ObligationQueries {
     return request.getProvider().isEmpty() || request.getProvider().equals(provider);
   }
 
-  private static boolean matchesFilter(ObligationFilter filter, ObligationView view) {
-    return filter == ObligationFilter.OBLIGATION_FILTER_IN_DOUBT
-        ? view.getInDoubt()
-        : filter != ObligationFilter.OBLIGATION_FILTER_SETTLED || view.hasSettled();
+  private boolean matchesFilter(ObligationFilter filter, ObligationView view) {
+    return switch (filter) {
+      case OBLIGATION_FILTER_IN_DOUBT -> view.getInDoubt();
+      case OBLIGATION_FILTER_SETTLED -> view.hasSettled();
+      case OBLIGATION_FILTER_WITHHELD -> !state.getRestorePolicy().isDenied(view.getRecorded());
+      case OBLIGATION_FILTER_DENIED -> state.getRestorePolicy().isDenied(view.getRecorded());
+      default -> true;
+    };
   }
 
   static Key createPrefix(StreamKeys keys, Table table) {

@@ -2,6 +2,7 @@ package dev.surety.core.query;
 
 import dev.surety.core.dispatch.Dispatcher;
 import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.leader.UnconfirmedTimers;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.core.reconcile.CleanupRunner;
 import dev.surety.core.reconcile.Reconciler;
@@ -11,6 +12,7 @@ import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
 import dev.surety.core.time.CommandDeadlines;
 import dev.surety.protocol.AppendResponse;
+import dev.surety.protocol.BulkAction;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.ErrorCode;
@@ -25,6 +27,8 @@ import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.PartitionStatistics;
 import dev.surety.protocol.ProviderStatistics;
+import dev.surety.protocol.Rule;
+import dev.surety.protocol.StreamRecord;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -49,6 +53,7 @@ public final class RequestHandler {
   private final ObligationQueries obligations;
   private final OutcomeReader outcomes;
   private final CleanupRunner cleanups;
+  private final UnconfirmedTimers unconfirmedTimers;
   private final BulkAppendQueue bulkAppends;
   private boolean closed;
 
@@ -57,7 +62,9 @@ public final class RequestHandler {
       LeaderLog log,
       Dispatcher dispatcher,
       Reconciler reconciler,
-      CleanupRunner cleanups) {
+      CleanupRunner cleanups,
+      UnconfirmedTimers unconfirmedTimers) {
+    this.unconfirmedTimers = unconfirmedTimers;
     this.context = context;
     this.state = context.state();
     this.log = log;
@@ -92,6 +99,8 @@ public final class RequestHandler {
       case OPERATOR -> {
         if (isExpired(request)) {
           onResponse.accept(EXPIRED);
+        } else if (resubmitsBeforeUpgrade(request)) {
+          onResponse.accept(WithheldScanner.UPGRADE_REQUIRED);
         } else {
           submitCommand(
               command.setOperator(request.getOperator()),
@@ -136,6 +145,17 @@ public final class RequestHandler {
     records.close();
     streams.close();
     bulkAppends.close();
+  }
+
+  /** The rules of earlier feature versions would send the copy without a denial. */
+  private boolean resubmitsBeforeUpgrade(PartitionRequest request) {
+    if (!request.getOperator().hasResubmitOffset() || state.hasCommitted(Rule.WITHHELD_WORK)) {
+      return false;
+    }
+    StreamRecord record =
+        state.findStoredRecord(
+            new StreamKeys(request.getStream()), request.getOperator().getResubmitOffset());
+    return record != null && state.getRestorePolicy().predatesLoss(record.getRecoveryCount());
   }
 
   private boolean isExpired(PartitionRequest request) {
@@ -203,6 +223,9 @@ public final class RequestHandler {
     } else if (request.hasGetStream()) {
       streams.readStream(keys, request.getGetStream(), onResponse);
     } else if (request.hasBulk()) {
+      if (request.getBulk().getAction() == BulkAction.BULK_ACTION_CONFIRM_TIMERS) {
+        unconfirmedTimers.requestRecount();
+      }
       new BulkOperation(context, dispatcher, request.getBulk(), onResponse).runPage(keys);
     } else if (request.hasListStreams()) {
       onResponse.accept(StreamLister.listStreams(state, request.getListStreams()));
@@ -259,7 +282,11 @@ public final class RequestHandler {
             .setParkedHostCount(dispatcher.getParkedHostCount())
             .setUndeclaredEventCount(state.getUndeclaredEventCount())
             .setConfigurationVersion(state.getConfiguration().getVersion())
-            .setRecovered(behindScanner.isFirstPassComplete() && openScanner.isFirstPassComplete())
+            .setUnconfirmedTimerCount(unconfirmedTimers.getCount())
+            .setRecovered(
+                behindScanner.isFirstPassComplete()
+                    && openScanner.isFirstPassComplete()
+                    && unconfirmedTimers.isCounted())
             .setRecoveryReadCount(
                 behindScanner.getFirstPassReadCount() + openScanner.getFirstPassReadCount());
     dispatcher.addStatistics(statistics);

@@ -10,6 +10,7 @@ import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ProcessorFailure;
 import dev.surety.protocol.Selector;
 import dev.surety.protocol.StreamRecord;
+import dev.surety.protocol.TimerReference;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates a {@link Selector}. */
@@ -46,6 +47,13 @@ final class Selectors {
     return record != null
         && record.hasTimerFired()
         && Declarations.matchesPattern(selector.getTimerName(), record.getTimerFired().getName());
+  }
+
+  static boolean matchesTimer(Selector selector, String stream, TimerReference timer) {
+    return matchesHost(selector, stream, timer.getProcessorId())
+        && matchesTime(selector, timer.getDueAtMs())
+        && (selector.getTimerName().isEmpty()
+            || Declarations.matchesPattern(selector.getTimerName(), timer.getName()));
   }
 
   static boolean matchesTime(Selector selector, long timeMs) {

@@ -7,7 +7,6 @@ import dev.surety.core.effect.Attempts;
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.EvidenceRules;
-import dev.surety.core.effect.ForgottenAttempts;
 import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.Permit;
@@ -16,7 +15,7 @@ import dev.surety.core.port.ProviderCall;
 import dev.surety.core.port.ProviderGateway;
 import dev.surety.core.port.RefusalLog;
 import dev.surety.core.record.AbridgedResults;
-import dev.surety.core.restore.CredentialHistory;
+import dev.surety.core.restore.RestorePolicy;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
@@ -33,14 +32,12 @@ import dev.surety.protocol.ObligationId;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.ProviderDefinition;
-import dev.surety.protocol.RecordCredentials;
 import dev.surety.protocol.RecordEvidence;
 import dev.surety.protocol.RecordProgress;
 import dev.surety.protocol.RefusalScope;
 import dev.surety.protocol.Sender;
 import dev.surety.protocol.StartAttempt;
 import dev.surety.protocol.StreamRecord;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -136,13 +133,6 @@ final class CallRunner {
       lanes.markLane(lane);
       return;
     }
-    if (command.hasOffset()) {
-      OpenObligation head =
-          state.getOpenObligation(new StreamKeys(lane.id.stream()), command.getOffset());
-      if (recordMissingFingerprint(lane, head, fingerprint, permit)) {
-        return;
-      }
-    }
     command
         .setCredentialFingerprint(fingerprint)
         .setProviderVersion(context.getFingerprintVersion(lane.id.provider()));
@@ -183,12 +173,9 @@ final class CallRunner {
     long fingerprint =
         EffectRules.isPinned(obligation)
                 && !decision.verifiesSettings()
-                && !CredentialHistory.lacksFingerprint(state, obligation)
+                && !obligation.getWithheld()
             ? EffectRules.getPinnedFingerprint(obligation)
             : context.getCurrentFingerprint(obligation);
-    if (recordMissingFingerprint(lane, obligation, fingerprint, permit)) {
-      return;
-    }
     if (kind == CallKind.CALL_KIND_SEND) {
       fingerprint = ProviderGateway.UNREADABLE_CREDENTIALS;
     }
@@ -227,40 +214,6 @@ final class CallRunner {
       permit.cancel(); // The record is unreadable. The provider's budget outlives this replica.
       throw e;
     }
-  }
-
-  /**
-   * Replaces a call that would use a secret that no leader has recorded, for a forgotten attempt.
-   * Returns whether it did, in which case {@code permit} is cancelled.
-   */
-  private boolean recordMissingFingerprint(
-      Lane lane, OpenObligation obligation, long currentFingerprint, Permit permit) {
-    if (!CredentialHistory.lacksFingerprint(state, obligation)) {
-      return false;
-    }
-    ProviderDefinition pinned = state.getProvider(obligation);
-    ProviderDefinition current = state.getCurrentProvider(obligation.getProvider());
-    long fingerprint =
-        ProviderSettings.haveSameSettings(pinned, current, obligation.getAccount())
-            ? currentFingerprint
-            : context.ports().providers().getCredentialFingerprint(pinned, obligation.getAccount());
-    if (fingerprint == 0 || fingerprint == ProviderGateway.UNREADABLE_CREDENTIALS) {
-      return false;
-    }
-    permit.cancel();
-    String owner = CredentialHistory.selectSecretOwner(pinned, obligation.getAccount());
-    RecordCredentials.Builder command =
-        RecordCredentials.newBuilder()
-            .setProvider(obligation.getProvider())
-            .setAccount(owner)
-            .setFingerprint(fingerprint);
-    lane.pendingCount++;
-    context
-        .batcher()
-        .submit(
-            Command.newBuilder().setRecordCredentials(command),
-            result -> lanes.finishOperation(lane));
-    return true;
   }
 
   /** Returns false if a later command of the same entry has closed the attempt. */
@@ -317,10 +270,7 @@ final class CallRunner {
             call.credentialFingerprint(),
             new ObligationId(call.keys().getStream(), call.offset()),
             record.getObligationRecorded(),
-            // After a forced recovery, a forgotten request can be older than the record.
-            record.getRecoveryCount() == state.getConfiguration().getRecoveryCount()
-                ? recordedAtMs
-                : Math.min(recordedAtMs, call.obligation().getSourceTimeMs()),
+            recordedAtMs,
             call.obligation().getHandle(),
             pageCursor,
             attempt != null && attempt.hasNotAfterMs()
@@ -339,10 +289,22 @@ final class CallRunner {
     call.lane().pendingCount++;
     call.lane().group.inFlightCount++;
     String key = record.getObligationRecorded().getIdempotencyKey();
+    boolean looksUpReusedKey =
+        call.kind() == CallKind.CALL_KIND_LOOKUP
+            && record.getObligationRecorded().getKeyReuseCount() > 0;
     context
         .ports()
         .providers()
-        .startCall(request, reply -> handleReply(call, key, leaseStartNs, reply));
+        .startCall(
+            request,
+            reply ->
+                handleReply(
+                    call,
+                    key,
+                    leaseStartNs,
+                    looksUpReusedKey
+                        ? RestorePolicy.discountLookupOfCopy(call.obligation(), reply)
+                        : reply));
   }
 
   private void handleReply(Call call, String idempotencyKey, long startNs, Evidence reply) {
@@ -379,22 +341,23 @@ final class CallRunner {
     OpenObligation obligation = state.findOpenObligation(call.keys(), call.offset());
     if (obligation == null) {
       submitEvidence(lane, command, idempotencyKey); // It may be worth a note.
+    } else if (obligation.getWithheld()) {
+      recordTimes(call, startNs, evidence);
+      recordReply(call, evidence, obligation, obligation);
+      if (RestorePolicy.requiresCommit(obligation, evidence)) {
+        submitEvidence(lane, command, idempotencyKey);
+      }
     } else {
       Contract contract = call.provider().getContract();
       EvidenceRules.Transition transition =
           EvidenceRules.applyEvidence(obligation, contract, evidence);
-      transition =
-          ForgottenAttempts.limitToRetention(
-              obligation, contract, evidence, transition, context.getTimeRange());
       if (transition.outcome() != null) {
         submitEvidence(lane, command, idempotencyKey);
         startNextAttempt(lane, call.keys(), obligation);
       } else {
         recordTimes(call, startNs, evidence);
         recordReply(call, evidence, obligation, transition.obligation());
-        if (!transition.obligation().equals(obligation)
-            || isNews(obligation, evidence)
-            || endsWithheldDoubt(obligation, contract, evidence)) {
+        if (!transition.obligation().equals(obligation) || isNews(obligation, evidence)) {
           submitEvidence(lane, command, idempotencyKey);
         }
       }
@@ -450,7 +413,9 @@ final class CallRunner {
   private Evidence watchRetention(Call call, Evidence evidence, long startNs) {
     OpenObligation obligation = call.obligation();
     EvidenceKind kind = evidence.getKind();
-    if (kind == EvidenceKind.EVIDENCE_KIND_APPLIED || !EffectRules.mayHaveEffect(obligation)) {
+    if (kind == EvidenceKind.EVIDENCE_KIND_APPLIED
+        || !EffectRules.mayHaveEffect(obligation)
+        || obligation.getWithheld()) {
       return evidence;
     }
     HeadProgress progress = call.getProgress();
@@ -610,21 +575,6 @@ final class CallRunner {
     return history.getEvidenceCount() == 0
         || history.getEvidenceList().getLast().getKind() != evidence.getKind()
         || history.getEvidenceList().getLast().getInconclusive() != evidence.getInconclusive();
-  }
-
-  /** The rule for a restored doubt reads the time of a committed lookup, also of a repeated one. */
-  private boolean endsWithheldDoubt(
-      OpenObligation obligation, Contract contract, Evidence evidence) {
-    if (evidence.getKind() != EvidenceKind.EVIDENCE_KIND_ABSENT) {
-      return false;
-    }
-    AttemptHistory history =
-        EvidenceRules.listEvidence(obligation.getHistory(), evidence, context.getWallMs());
-    return ForgottenAttempts.isWithheldForGood(
-        obligation.toBuilder().setHistory(history).build(),
-        contract,
-        context.getTimeRange(),
-        List.of());
   }
 
   private void submitEvidence(Lane lane, RecordEvidence command, String idempotencyKey) {

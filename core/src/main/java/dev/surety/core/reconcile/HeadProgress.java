@@ -127,6 +127,11 @@ final class HeadProgress {
     this.offset = offset;
   }
 
+  /** Returns until when a Retry-After or an operator's resolution delays every call. */
+  long getHoldEndNs() {
+    return Math.max(retryAfterEndNs, resolutionCount > 0 ? Long.MAX_VALUE : resolutionHoldEndNs);
+  }
+
   /** Returns the cursor for a prepare call or an abort that starts now. */
   String takeCursor(CallKind kind) {
     String cursor = kind == CallKind.CALL_KIND_ABORT ? abortCursor : "";

@@ -67,10 +67,10 @@ final class LaneTable {
     if (lane != null && (lane.share == null || lane.progress != null || !lane.isEvictable())) {
       return lane;
     }
-    OpenObligation current = context.state().accountForRecovery(head);
-    if (current.getAccepted()
-        || current.getKeyWindowClosed()
-        || !EffectRules.mayHaveEffect(current)) {
+    if (head.getAccepted()
+        || head.getWithheld()
+        || head.getKeyWindowClosed()
+        || !EffectRules.mayHaveEffect(head)) {
       return lane;
     }
     ProviderLanes group = Objects.requireNonNull(groups.get(head.getProvider()));

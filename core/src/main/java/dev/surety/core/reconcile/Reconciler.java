@@ -197,6 +197,9 @@ public final class Reconciler {
     if (lane != null && admission.isWaiting(lane)) {
       return WaitReason.WAIT_REASON_CONCURRENCY_LIMIT;
     }
+    if (obligation.getWithheld()) {
+      return WaitReason.WAIT_REASON_WITHHELD;
+    }
     if (obligation.getAccepted()
         && obligation.getHistory().getEvidenceList().getLast().getKind()
             == EvidenceKind.EVIDENCE_KIND_MISCONFIGURED) {
@@ -241,7 +244,10 @@ public final class Reconciler {
   private void rescanObligation(BufferedStore.Entry<OpenObligation> entry) {
     String stream = StreamKeys.parseStream(entry.key());
     long offset = StreamKeys.parseOffset(entry.key());
-    OpenObligation obligation = entry.value();
+    OpenObligation obligation =
+        entry.value().hasPreviousOffset()
+            ? entry.value()
+            : state.accountForRecovery(new StreamKeys(stream), offset, entry.value());
     oldest.addObligation(obligation, context.getWallMs());
     Lane lane =
         obligation.hasPreviousOffset()

@@ -160,7 +160,7 @@ public final class ResolutionGate {
    * Before that, what an operator finds at the provider does not show that there is no effect.
    */
   private long getEarliestDenialNs(HeadProgress progress, OpenObligation obligation) {
-    if (!EffectRules.isInDoubt(obligation)) {
+    if (!EffectRules.isInDoubt(obligation) || obligation.getWithheld()) {
       return Long.MIN_VALUE; // The state machine decides whether the denial applies.
     }
     ProviderDefinition provider = context.state().getProvider(obligation);

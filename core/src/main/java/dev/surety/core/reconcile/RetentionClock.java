@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.EvidenceRetention;
-import dev.surety.core.effect.ForgottenAttempts;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.TimeRange;
 import dev.surety.protocol.CallKind;
@@ -112,8 +111,7 @@ final class RetentionClock {
   }
 
   /**
-   * Returns {@code reply} without the proof that it is too late for. {@link ForgottenAttempts} has
-   * a stricter limit for the attempts of a restore.
+   * Returns {@code reply} without the proof that it is too late for.
    *
    * @param obligation the state before the call
    */
@@ -126,7 +124,6 @@ final class RetentionClock {
     if ((reply.getKind() != EvidenceKind.EVIDENCE_KIND_ABORTED
             && reply.getKind() != EvidenceKind.EVIDENCE_KIND_ABSENT)
         || !EffectRules.mayHaveEffect(obligation)
-        || ForgottenAttempts.hasOpenAttempt(obligation)
         || isEffectRetained(context, provider, kind)) {
       return reply;
     }

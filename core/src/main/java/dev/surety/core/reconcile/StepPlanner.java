@@ -5,14 +5,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.surety.core.effect.Attempts;
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
-import dev.surety.core.effect.ForgottenAttempts;
 import dev.surety.core.effect.PendingReplies;
 import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.effect.Step;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.TimeRange;
 import dev.surety.core.state.PartitionState;
-import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.Evidence;
@@ -56,6 +54,9 @@ final class StepPlanner {
   }
 
   Decision decideStep(Lane lane, long offset, OpenObligation obligation) {
+    if (obligation.getWithheld()) {
+      return WithheldPlanner.decideStep(context, lane, offset, obligation);
+    }
     ProviderDefinition provider = context.getCallProvider(obligation);
     Contract contract = provider.getContract();
     TimeRange now = context.getTimeRange();
@@ -91,16 +92,6 @@ final class StepPlanner {
     if (progress != null) {
       step = selectProvingCall(step, progress, current, provider, lapsed);
     }
-    step = ForgottenAttempts.limitStep(current, contract, step);
-    if (step == Step.SEND
-        && Contracts.canProveAbsenceByLookup(contract)
-        && ForgottenAttempts.hasOpenAttempt(current)
-        && state.mayShareKey(new StreamKeys(lane.id.stream()), offset, current)) {
-      step = Step.LOOKUP; // The reply to a send can be a replay for another request.
-    }
-    if (step == Step.SEND && nowMs < obligation.getNotBeforeMs()) {
-      step = Step.WAIT; // R6, for the attempt that a restore assumes.
-    }
     // A pause must not cost the answer that the next call would get.
     boolean callDelayed = progress != null && progress.pausedSinceLastReply && step != Step.WAIT;
     boolean watched = context.getMonotonicNs() >= watchEndNs;
@@ -121,9 +112,7 @@ final class StepPlanner {
         && EffectRules.decideStep(current, provider, now, lapsed, lookedUp) == Step.GIVE_UP) {
       step = Step.GIVE_UP;
     }
-    if (!jobMayRun
-        && (EffectRules.isDoubtFinal(current, contract, lapsed)
-            || ForgottenAttempts.isWithheldForGood(current, contract, now, lapsed))) {
+    if (!jobMayRun && EffectRules.isDoubtFinal(current, contract, lapsed)) {
       step = Step.GIVE_UP;
     }
     if (step == Step.SETTLE_WITHDRAWN || step == Step.GIVE_UP || !current.equals(obligation)) {
@@ -158,8 +147,7 @@ final class StepPlanner {
       if (step == Step.SEND && progress.awaitsDenial) {
         dueNs = Math.max(dueNs, progress.denialHoldEndNs);
       }
-      long holdEndNs = progress.resolutionCount > 0 ? Long.MAX_VALUE : progress.resolutionHoldEndNs;
-      dueNs = Math.max(dueNs, Math.max(progress.retryAfterEndNs, holdEndNs));
+      dueNs = Math.max(dueNs, progress.getHoldEndNs());
     }
     long nextChangeNs = Math.min(lapses.nextReconcileNs(), watched ? Long.MAX_VALUE : watchEndNs);
     return new Decision(
@@ -177,9 +165,7 @@ final class StepPlanner {
   }
 
   boolean awaitsRepin(OpenObligation obligation) {
-    return (isPaused(obligation)
-            || ProviderSettings.hasLatestCallFailed(obligation)
-            || (!obligation.getAccepted() && ForgottenAttempts.hasOpenAttempt(obligation)))
+    return (isPaused(obligation) || ProviderSettings.hasLatestCallFailed(obligation))
         && context.areSettingsOutdated(
             obligation,
             state.getProvider(obligation),
@@ -235,11 +221,8 @@ final class StepPlanner {
     return prefersLookup && contract.hasLookupLagMs() ? Step.LOOKUP : Step.ABORT;
   }
 
-  /** Excludes the attempts of a restore, whose retention no lookup renews. */
   private static boolean canLookupProveAbsence(OpenObligation obligation, Contract contract) {
-    return Contracts.canProveAbsenceByLookup(contract)
-        && !obligation.getAccepted()
-        && !ForgottenAttempts.hasOpenAttempt(obligation);
+    return Contracts.canProveAbsenceByLookup(contract) && !obligation.getAccepted();
   }
 
   private boolean shouldVerifySettings(

@@ -105,8 +105,14 @@ public final class RecordEvents {
   public static String getId(String stream, long offset, StreamRecord record) {
     return switch (record.getBodyCase()) {
       case EVENT -> record.getEvent().getId();
-      case OBLIGATION_RECORDED -> "recorded-" + record.getObligationRecorded().getIdempotencyKey();
-      case OBLIGATION_SETTLED -> "settled-" + record.getObligationSettled().getIdempotencyKey();
+      case OBLIGATION_RECORDED ->
+          "recorded-"
+              + record.getObligationRecorded().getIdempotencyKey()
+              + formatKeyReuse(record.getObligationRecorded().getKeyReuseCount());
+      case OBLIGATION_SETTLED ->
+          "settled-"
+              + record.getObligationSettled().getIdempotencyKey()
+              + formatKeyReuse(record.getObligationSettled().getKeyReuseCount());
       case TIMER_FIRED -> "timer-" + record.getTimerFired().getEventId();
       case OBLIGATION_NOTE ->
           new ObligationId(stream, offset)
@@ -117,6 +123,10 @@ public final class RecordEvents {
       case PROCESSOR_PARKED, OPERATOR_ACTION, BODY_NOT_SET ->
           new ObligationId(stream, offset) + "." + record.getRecoveryCount();
     };
+  }
+
+  private static String formatKeyReuse(int keyReuseCount) {
+    return keyReuseCount == 0 ? "" : "." + keyReuseCount;
   }
 
   private static void writeData(JsonGenerator json, String stream, long offset, StreamRecord record)
@@ -256,6 +266,7 @@ public final class RecordEvents {
       writeId(json, "obligation_id", stream, action.getObligationOffset());
     }
     writeUnlessEmpty(json, "processor", action.getProcessorId());
+    writeUnlessEmpty(json, "timer", action.getTimerName());
     if (action.hasEventOffset()) {
       json.writeNumberField("event_offset", action.getEventOffset());
     }

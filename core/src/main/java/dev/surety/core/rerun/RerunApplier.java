@@ -277,6 +277,11 @@ public final class RerunApplier {
         ObligationWriter.cancelByKey(stream, processorId, key);
       }
     }
+    // The operator has denied the work of such an event, so its new obligations are not withheld.
+    StreamRecord origin =
+        new RerunRules(stream, processorId).predatesLoss(source)
+            ? stream.createRecord().build()
+            : source;
     List<Long> offsets = new ArrayList<>();
     for (int index = 0; index < output.getObligationsCount(); index++) {
       ObligationRecorded.Builder recorded =
@@ -288,7 +293,7 @@ public final class RerunApplier {
       }
       long offset =
           ObligationWriter.recordObligation(
-              stream, recorded, RecordEvents.getTimeMs(source), source);
+              stream, recorded, RecordEvents.getTimeMs(source), origin);
       if (superseded) {
         // The record names its key, although the later event's obligation continues to hold it.
         StreamRecord.Builder record = stream.state.getRecord(stream.keys, offset).toBuilder();

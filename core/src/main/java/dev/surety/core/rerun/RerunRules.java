@@ -3,6 +3,7 @@ package dev.surety.core.rerun;
 import dev.surety.core.obligation.OutcomeResolutions;
 import dev.surety.core.processor.TimerOwnership;
 import dev.surety.core.replay.CodeRevision;
+import dev.surety.core.replay.RestoredDoubts;
 import dev.surety.core.replay.TimerOrigins;
 import dev.surety.core.state.HeadUpdater;
 import dev.surety.core.state.PartitionState;
@@ -110,7 +111,8 @@ public final class RerunRules {
     }
     // A forgotten history may have rerun the event, or resubmitted one of its obligations.
     StreamRecord event = stream.state.getRecord(stream.keys, eventOffset);
-    if (stream.state.mayRepeatForgottenWork(event.getRecoveryCount())) {
+    if (RestoredDoubts.mayRepeatWork(stream.state, event.getRecoveryCount())
+        || (predatesLoss(event) && mark.getObligationOffsetsCount() == 0)) {
       return new Refusal("predates_restore", -1);
     }
     if (ReplacedOutcomes.isReplaced(stream.state, stream.keys, event)) {
@@ -167,7 +169,10 @@ public final class RerunRules {
       if (!recorded.hasSettledOffset()) {
         return new Refusal("open", offset);
       }
-      if (!OutcomeResolutions.isAbsenceProven(stream, recorded)) {
+      if (OutcomeResolutions.requiresDenial(stream.state, stream.keys, offset)) {
+        return new Refusal("predates_restore", offset);
+      }
+      if (!OutcomeResolutions.isAbsenceProven(stream, recorded) && !isDenied(recorded)) {
         return new Refusal(
             OutcomeResolutions.isKnownToBeFulfilled(stream, recorded) ? "fulfilled" : "unproven",
             offset);
@@ -180,6 +185,17 @@ public final class RerunRules {
       }
       offset = recorded.getResubmittedAsOffset();
     }
+  }
+
+  /** Only a denial of its obligations can show that no lost history has run such an event again. */
+  boolean predatesLoss(StreamRecord event) {
+    return stream.state.isApplying(Rule.WITHHELD_WORK)
+        && stream.state.getRestorePolicy().predatesLoss(event.getRecoveryCount());
+  }
+
+  private boolean isDenied(ObligationRecorded recorded) {
+    return stream.state.getRestorePolicy().isDenied(recorded)
+        && !OutcomeResolutions.isKnownToBeFulfilled(stream, recorded);
   }
 
   /** A rerun must not revive an intent that a later event has replaced or cancelled. */

@@ -3,14 +3,13 @@ package dev.surety.core.state;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import dev.surety.core.effect.Attempts;
 import dev.surety.core.effect.EffectRules;
-import dev.surety.core.effect.ForgottenAttempts;
 import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.obligation.BarrierApplier;
 import dev.surety.core.processor.StateChunks;
-import dev.surety.core.restore.CredentialHistory;
+import dev.surety.core.replay.RestoredDoubts;
+import dev.surety.core.restore.RestorePolicy;
 import dev.surety.core.store.BaseStore;
 import dev.surety.core.store.BufferedStore;
 import dev.surety.core.store.Key;
@@ -62,6 +61,7 @@ public final class PartitionState {
 
   private Deployments deployments = Deployments.getDefaultInstance();
   private ArchiveState archive = ArchiveState.getDefaultInstance();
+  private RestorePolicy restorePolicy = new RestorePolicy(0, 0);
   private long appliedIndex;
   private long entryIndex;
   private int entryFeatureVersion = FeatureVersions.LATEST;
@@ -171,7 +171,10 @@ public final class PartitionState {
     String name = obligation.getProvider();
     ProviderDefinition current = getCurrentProvider(name);
     long version = obligation.getPinnedProviderVersion();
-    if (version == current.getVersion() || !EffectRules.isPinned(obligation)) {
+    // An effect that a lookup finds counts under any settings, so a withheld obligation has no pin.
+    if (version == current.getVersion()
+        || !EffectRules.isPinned(obligation)
+        || obligation.getWithheld()) {
       return current;
     }
     ProviderDefinition pinned = getProviderVersion(obligation, version);
@@ -198,10 +201,10 @@ public final class PartitionState {
     return store.get(keys.createKey(Table.CLEANUPS, offset), PendingCleanup.parser());
   }
 
-  /** Returns the size of the timer with {@code key} in {@link Table#TIMERS}, or 0. */
-  public int getTimerBytes(Key key) {
+  /** Returns the timer with {@code key} in {@link Table#TIMERS}, or an empty one. */
+  public PendingTimer getTimer(Key key) {
     PendingTimer timer = store.get(key, PendingTimer.parser());
-    return timer == null ? 0 : timer.getSerializedSize();
+    return timer == null ? PendingTimer.getDefaultInstance() : timer;
   }
 
   public OutcomeLog getOutcomeLog() {
@@ -320,12 +323,24 @@ public final class PartitionState {
   public @Nullable OpenObligation findOpenObligation(StreamKeys keys, long offset) {
     OpenObligation stored =
         store.get(keys.createKey(Table.OPEN_OBLIGATIONS, offset), OpenObligation.parser());
-    return stored == null
-        ? null
-        : ProviderVersions.closeWindowOfUnknownEndpoint(
-            this,
-            CredentialHistory.pinIfAmbiguous(this, accountForRecovery(stored)),
-            stored.getRecoveryCount());
+    return stored == null ? null : accountForRecovery(keys, offset, stored);
+  }
+
+  /** Returns the entry {@code stored} of the open-obligation index as of the last recovery. */
+  public OpenObligation accountForRecovery(StreamKeys keys, long offset, OpenObligation stored) {
+    if (!isApplying(Rule.WITHHELD_WORK)) {
+      return RestoredDoubts.accountForRecovery(this, stored);
+    }
+    OpenObligation checked =
+        restorePolicy.isChecked(stored)
+            ? stored
+            : restorePolicy.checkObligation(
+                stored, getStoredRecord(keys, offset), getCurrentProvider(stored.getProvider()));
+    return checked.getWithheld() ? checked : BarrierApplier.addLostAttempt(this, checked);
+  }
+
+  public RestorePolicy getRestorePolicy() {
+    return restorePolicy;
   }
 
   public OpenObligation getOpenObligation(StreamKeys keys, long offset) {
@@ -334,40 +349,9 @@ public final class PartitionState {
 
   /** An operator may also stop an obligation that only a recovery has put in doubt. */
   public boolean canCancel(OpenObligation obligation) {
-    return EffectRules.canCancel(obligation, getProvider(obligation).getContract())
-        || (isApplying(Rule.RECOVERY_BOUNDS)
-            && ForgottenAttempts.isUnsentSinceRecovery(obligation));
-  }
-
-  /** Whether a forgotten history may have applied another request under this obligation's key. */
-  public boolean mayShareKey(StreamKeys keys, long offset, OpenObligation obligation) {
-    return ForgottenAttempts.hasOpenAttempt(obligation)
-        && getStoredRecord(keys, offset).getForgottenTime().getMayShareKey();
-  }
-
-  /** Whether a forgotten history may also have done the work that has {@code recoveryCount}. */
-  public boolean mayRepeatForgottenWork(int recoveryCount) {
-    return recoveryCount < getConfiguration().getRecoveryCount() && !isApplyingUnversionedEntry();
-  }
-
-  /**
-   * Work that predates a restore or a forced recovery may have had attempts that the log has
-   * forgotten.
-   */
-  public OpenObligation accountForRecovery(OpenObligation obligation) {
-    OpenObligation stored = BarrierApplier.addLostAttempt(this, obligation);
-    int recoveryCount = getConfiguration().getRecoveryCount();
-    if (stored.getRecoveryCount() >= recoveryCount) {
-      return stored;
-    }
-    ProviderDefinition provider = getProvider(stored);
-    OpenObligation accounted =
-        isApplyingUnversionedEntry()
-            ? Attempts.assumeForgottenAttempt(stored, provider, header.getRecoveredAtMs())
-            : ForgottenAttempts.addDoubt(stored, provider, header.getRecoveredAtMs());
-    OpenObligation.Builder result = accounted.toBuilder().setRecoveryCount(recoveryCount);
-    long fingerprint = CredentialHistory.getForgottenFingerprint(this, stored);
-    return (fingerprint == 0 ? result : result.setCredentialFingerprint(fingerprint)).build();
+    return obligation.getWithheld()
+        || EffectRules.canCancel(obligation, getProvider(obligation).getContract())
+        || RestoredDoubts.canCancel(this, obligation);
   }
 
   /** Scans the keys with {@code prefix}, starting at {@code from} unless that is null. */
@@ -482,6 +466,9 @@ public final class PartitionState {
       processorIndexes.put(getConfiguration().getProcessors(index).getId(), index);
     }
     deployments = DeploymentRules.loadDeployments(header);
+    restorePolicy =
+        new RestorePolicy(
+            RestorePolicy.getLossyCount(getConfiguration()), header.getRecoveredAtMs());
   }
 
   private ProviderCounts.Builder loadCounts(String provider) {

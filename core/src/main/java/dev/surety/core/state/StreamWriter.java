@@ -75,6 +75,11 @@ public final class StreamWriter {
     return StreamRecord.newBuilder().setTimeMs(nowMs).setRecoveryCount(recoveryCount);
   }
 
+  /** Returns a record that {@code cause} leads to, so that a lost history may have had it too. */
+  public StreamRecord.Builder createDescendant(StreamRecord cause) {
+    return createRecord(cause.getRecoveryCount()).setWithheldDepth(cause.getWithheldDepth());
+  }
+
   /**
    * Appends {@code record}, makes it pending for each processor that sees it, returns its offset.
    */

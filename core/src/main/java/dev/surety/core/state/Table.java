@@ -36,6 +36,8 @@ public enum Table {
   LANES('L'),
   /** Stream, processor and supersede key to the OffsetValue of an open obligation. */
   SUPERSEDE_KEYS('K'),
+  /** Stream, processor and supersede key to the OffsetValue of an obligation in WITHHELD. */
+  WITHHELD_KEYS('H'),
   /** Stream, processor and name to PendingTimer. */
   TIMERS('T'),
   /** Stream, processor and event offset in decimal to RerunMark. */
@@ -62,6 +64,8 @@ public enum Table {
   FAILURES('f'),
   /** Provider, account and recovery count to the Int64Value with its last secrets' fingerprint. */
   CREDENTIALS('h'),
+  /** The streams and offsets of the withheld obligations that await a finding or a resubmit. */
+  WITHHELD('i'),
   /** Stream and offset to OpenObligation. */
   OPEN_OBLIGATIONS('o'),
   /** Stream, processor and key to StateEntry, for state that does not fit in the checkpoint. */

@@ -44,7 +44,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** Every partition of the cluster as this node runs it, with or without a replica. Thread-safe. */
@@ -232,29 +231,6 @@ public final class LocalPartitions implements LocalLeaders {
       @Override
       public long getCredentialFingerprint(ProviderDefinition provider, String account) {
         return providers.getCredentialFingerprint(provider, account);
-      }
-
-      @Override
-      public long readCredentialFingerprint(ProviderDefinition provider, String account) {
-        return providers.readCredentialFingerprint(provider, account);
-      }
-
-      @Override
-      public void startFingerprintRead(
-          ProviderDefinition provider, String account, LongConsumer onFingerprint) {
-        providers.startFingerprintRead(
-            provider,
-            account,
-            fingerprint -> thread.execute(() -> onFingerprint.accept(fingerprint)));
-      }
-
-      @Override
-      public void startConfirmationRead(
-          ProviderDefinition provider, String account, LongConsumer onFingerprint) {
-        providers.startConfirmationRead(
-            provider,
-            account,
-            fingerprint -> thread.execute(() -> onFingerprint.accept(fingerprint)));
       }
 
       @Override

@@ -69,6 +69,7 @@ public record ForcedRecovery(
     }
     int recoveryCount = 0;
     Map<String, SurvivorDisk> disks = new HashMap<>();
+    Map<String, Integer> featureVersions = new HashMap<>();
     for (String id : options.survivorIds()) {
       NodeStatus survivor = view.getStatus(id);
       if (survivor == null || !survivor.hasRecoveringFromCount()) {
@@ -85,6 +86,7 @@ public record ForcedRecovery(
         return "The forced recovery waits for node '" + id + "' to read its replicas";
       }
       disks.put(id, survivor.getSurvivorDisk());
+      featureVersions.put(id, survivor.getMember().getFeatureVersion());
       recoveryCount = Math.max(recoveryCount, survivor.getRecoveringFromCount() + 1);
     }
     for (NodeStatus node : view.listReachable()) {
@@ -99,7 +101,7 @@ public record ForcedRecovery(
     if (current.getVersion() == 0) {
       throw new IOException("No survivor has any data of a cluster, so there is none to recover");
     }
-    MetadataCommand command = createCommand(current, recoveryCount, disks);
+    MetadataCommand command = createCommand(current, recoveryCount, disks, featureVersions);
     marker.recordStart(recoveryCount - 1);
     ClusterMetadata planned = MetadataRules.applyCommand(current, command).getMetadata();
     replicas.forceReplicas(planned, List.of(Groups.METADATA));
@@ -191,13 +193,17 @@ public record ForcedRecovery(
   }
 
   private MetadataCommand createCommand(
-      ClusterMetadata current, int recoveryCount, Map<String, SurvivorDisk> disks) {
+      ClusterMetadata current,
+      int recoveryCount,
+      Map<String, SurvivorDisk> disks,
+      Map<String, Integer> featureVersions) {
     return MetadataCommand.newBuilder()
         .setRecordRecovery(
             RecordRecovery.newBuilder()
                 .setRecoveryCount(recoveryCount)
                 .addAllSurvivorIds(options.survivorIds())
                 .putAllSurvivorDisks(disks)
+                .putAllFeatureVersions(featureVersions)
                 .setNewestMetadata(current))
         .build();
   }

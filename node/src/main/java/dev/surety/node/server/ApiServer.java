@@ -18,6 +18,7 @@ import dev.surety.node.http.cluster.ProcessorRoutes;
 import dev.surety.node.http.cluster.TokenReloader;
 import dev.surety.node.http.cluster.TokenRoutes;
 import dev.surety.node.http.obligation.ObligationRoutes;
+import dev.surety.node.http.obligation.RecoveryRoutes;
 import dev.surety.node.http.provider.ConfigurationRoutes;
 import dev.surety.node.http.provider.ProviderRoutes;
 import dev.surety.node.http.stream.EventRoutes;
@@ -58,6 +59,7 @@ public final class ApiServer implements AutoCloseable {
     routes.addAll(new StreamRoutes(api).listRoutes());
     routes.addAll(new ProcessorRoutes(api).listRoutes());
     routes.addAll(new ConfigurationRoutes(api).listRoutes());
+    routes.addAll(new RecoveryRoutes(api).listRoutes());
     routes.addAll(new ProviderRoutes(api).listRoutes());
     routes.addAll(new ClusterRoutes(api).listRoutes());
     routes.addAll(new TokenRoutes(api).listRoutes());

@@ -38,17 +38,37 @@ components:
                     stream: {type: string}
                     offset: {type: integer}
                     obligation_id: {type: [string, "null"]}
-                    refusal: {enum: [too_late, already_withdrawn, changed, needs_reason, not_allowed, open, fulfilled, unproven, superseded, followed_up, replaced, already_rerun, undeclared_timer, newer_timer, predates_upgrade, predates_restore, may_precede_registration, null]}
+                    refusal: {enum: [too_late, already_withdrawn, changed, needs_reason, not_allowed, open, fulfilled, unproven, superseded, followed_up, replaced, already_rerun, undeclared_timer, newer_timer, predates_upgrade, predates_restore, may_precede_registration, too_early, overdue, withdrawn, unknown_provider, null]}
+              next_page_token: {type: [string, "null"]}
+    TimerPage:
+      description: The timers of one page. Repeat the request with next_page_token until that is null
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [items, next_page_token]
+            properties:
+              items:
+                type: array
+                items:
+                  type: object
+                  required: [stream, processor, name, due_at, refusal]
+                  properties:
+                    stream: {type: string}
+                    processor: {type: string}
+                    name: {type: string}
+                    due_at: {type: [string, "null"], format: date-time}
+                    refusal: {enum: [changed, null]}
               next_page_token: {type: [string, "null"]}
     ConfirmationPage:
-      description: One page of accounts is confirmed. Repeat the request with next_page_token until that is null
+      description: Always an empty last page
       content:
         application/json:
           schema:
             type: object
             required: [unreadable_accounts, next_page_token]
             properties:
-              unreadable_accounts: {type: array, items: {type: string}, description: Not confirmed because a leader cannot read their secrets. The empty name stands for the provider's own}
+              unreadable_accounts: {type: array, items: {type: string}}
               next_page_token: {type: [string, "null"]}
     Obligation: {description: The obligation, content: {application/json: {schema: {$ref: "#/components/schemas/Obligation"}}}}
     ObligationPage:
@@ -88,7 +108,7 @@ components:
     account: {name: account, in: path, required: true, schema: {type: string}}
     member: {name: member, in: path, required: true, schema: {type: string}}
     name: {name: name, in: path, required: true, schema: {type: string}}
-    state: {name: state, in: query, description: settled and all need a stream, schema: {enum: [open, in_doubt, outcome_unknown, settled, all], default: open}}
+    state: {name: state, in: query, description: settled and all need a stream, schema: {enum: [open, in_doubt, outcome_unknown, withheld, denied, settled, all], default: open}}
     provider_filter: {name: provider, in: query, schema: {type: string}}
     processor_filter: {name: processor, in: query, schema: {type: string}}
     stream_filter: {name: stream, in: query, description: Only this stream, schema: {type: string}}
@@ -226,7 +246,7 @@ components:
         withdrawn: {type: [string, "null"], description: The cause for which an open obligation was withdrawn}
         waiting_reason:
           enum: [behind_earlier_obligation, not_before, rate_limit, concurrency_limit, paused, circuit_open, misconfigured,
-                 throttled, call_in_flight, retry_backoff, accepted, in_doubt, refused, outdated_settings, archive, ready, none, null]
+                 throttled, call_in_flight, retry_backoff, accepted, in_doubt, refused, outdated_settings, archive, withheld, ready, none, null]
         waiting_detail: {type: [string, "null"], description: The reason as a sentence}
         blocked_by: {type: [string, "null"], description: The head of its lane}
         attempt_count: {type: integer}
@@ -269,6 +289,8 @@ components:
         needs_attention: {type: boolean, description: It is listed under outcome_unknown}
         entry: {enum: [outcome, finding], description: Only in the outcome feed. A finding repeats the obligation}
         accepts_finding: {type: boolean, description: It is settled and resolving it adds a note}
+        withheld: {type: boolean, description: "It predates a recovery that lost history, so it was not sent since, and its copy keeps its key"}
+        requires_denial: {type: boolean, description: It can be resubmitted or rerun only after a resolve that denies its effect}
         replaced_by_rerun: {type: boolean, description: A rerun of its event has replaced it and it cannot be resubmitted}
         decisions:
           type: array
@@ -328,6 +350,8 @@ components:
         retry_after_ms: {type: [integer, "null"], description: What remains of the longest Retry-After of the provider or one of its accounts or targets}
         in_flight_count: {type: [integer, "null"]}
         waiting_lane_count: {type: [integer, "null"]}
+        withheld_count: {type: [integer, "null"], description: "Withheld by a recovery and settled, without a finding since"}
+        denied_count: {type: [integer, "null"], description: "Withheld and denied, but not resubmitted"}
         outcome_unknown_count: {type: [integer, "null"], description: "Not resolved, dismissed or resubmitted"}
         fulfilled_count: {type: [integer, "null"]}
         expired_count: {type: [integer, "null"]}
@@ -424,6 +448,10 @@ components:
               lag_ms: {type: [integer, "null"], description: The age of an unprocessed event in the streams that have waited longest}
         behind_host_count: {type: [integer, "null"]}
         parked_host_count: {type: [integer, "null"]}
+        lossy_recovery_count: {type: integer, description: "The recovery_count of the last recovery that lost history, or 0"}
+        withheld_count: {type: [integer, "null"], description: Of all providers}
+        denied_count: {type: [integer, "null"], description: Of all providers}
+        unconfirmed_timer_count: {type: [integer, "null"], description: "Timers whose obligations would be withheld, as of a scan every 30 s"}
         complete: {type: boolean, description: "The host counts and lags include every partition. Otherwise each is a lower bound, or null if nothing is known"}
         workers_complete: {type: boolean, description: "Every node has reported its workers. Otherwise workers and worker_count are lower bounds"}
     Scopes: {type: array, minItems: 1, items: {enum: [append, read, worker, admin]}}
@@ -758,7 +786,7 @@ paths:
       operationId: resolveDoubt
       summary: Settle an obligation in doubt, or record a finding for an unknown outcome
       x-scope: admin
-      requestBody:
+      requestBody: &finding
         required: true
         content:
           application/json:
@@ -772,6 +800,48 @@ paths:
                 reason: {enum: [declined, invalid, outcome_unknown], description: "Required for failed. outcome_unknown only while the obligation is open"}
                 comment: {type: string, maxLength: 4096}
       responses: *obligationResponses
+  /v1/recovery/resolve:
+    post:
+      operationId: resolveWithheld
+      summary: Record one finding for the selected withheld obligations that have none since the recovery
+      x-scope: admin
+      parameters: &withheldSelection
+        - {$ref: "#/components/parameters/provider_filter"}
+        - {$ref: "#/components/parameters/processor_filter"}
+        - {$ref: "#/components/parameters/since"}
+        - {$ref: "#/components/parameters/until"}
+        - {$ref: "#/components/parameters/prefix"}
+        - {$ref: "#/components/parameters/stream_filter"}
+        - {$ref: "#/components/parameters/dry_run"}
+        - {$ref: "#/components/parameters/limit"}
+        - {$ref: "#/components/parameters/page_token"}
+      requestBody: *finding
+      responses: {"200": {$ref: "#/components/responses/BulkPage"}, default: *problem}
+  /v1/recovery/resubmit:
+    post:
+      operationId: resubmitWithheld
+      summary: Resubmit the selected withheld obligations that are denied, each under its own key
+      x-scope: admin
+      parameters: *withheldSelection
+      requestBody: {$ref: "#/components/requestBodies/Comment"}
+      responses: {"200": {$ref: "#/components/responses/BulkPage"}, default: *problem}
+  /v1/recovery/confirm-timers:
+    post:
+      operationId: confirmTimers
+      summary: Let the selected timers from before a recovery cause effects again
+      x-scope: admin
+      parameters:
+        - {name: timer_name, in: query, description: "The timer's name, or a prefix that ends in *", schema: {type: string}}
+        - {$ref: "#/components/parameters/processor_filter"}
+        - {name: since, in: query, description: The earliest due time, schema: {type: string}}
+        - {$ref: "#/components/parameters/until"}
+        - {$ref: "#/components/parameters/prefix"}
+        - {$ref: "#/components/parameters/stream_filter"}
+        - {$ref: "#/components/parameters/dry_run"}
+        - {$ref: "#/components/parameters/limit"}
+        - {$ref: "#/components/parameters/page_token"}
+      requestBody: {$ref: "#/components/requestBodies/Comment"}
+      responses: {"200": {$ref: "#/components/responses/TimerPage"}, default: *problem}
   /v1/providers:
     get:
       operationId: listProviders
@@ -829,13 +899,14 @@ paths:
     parameters: [*provider]
     post:
       operationId: confirmProviderSecrets
-      summary: Let the backlog of a restore use the current secrets
+      summary: Does nothing, for clients of release 0.3.0
+      deprecated: true
       x-scope: admin
       parameters: [{$ref: "#/components/parameters/page_token"}]
       responses: &confirmationResponses {"200": {$ref: "#/components/responses/ConfirmationPage"}, default: *problem}
   /v1/providers/{provider}/accounts/{account}/confirm-secrets:
     parameters: *account
-    post: {operationId: confirmAccountSecrets, summary: Let the backlog of a restore use the current secrets of one account, x-scope: admin, responses: *confirmationResponses}
+    post: {operationId: confirmAccountSecrets, summary: "Does nothing, for clients of release 0.3.0", deprecated: true, x-scope: admin, responses: *confirmationResponses}
   /v1/providers/{provider}/accounts/{account}/resume:
     parameters: *account
     post: {operationId: resumeAccount, summary: End an account's pause, x-scope: admin, responses: *providerResponses}

@@ -2,35 +2,17 @@ package dev.surety.simulation.cluster;
 
 import static dev.surety.simulation.cluster.PromiseChecker.require;
 
-import dev.surety.core.record.WireNames;
 import dev.surety.protocol.ObligationRecorded;
-import dev.surety.protocol.ObligationSettled;
-import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.simulation.cluster.SimulatedBilling.Plan;
 import dev.surety.simulation.cluster.SimulatedBilling.Work;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
-/** Compares the work of {@link SimulatedBilling} across the histories that restores separate. */
+/** Checks that {@link SimulatedBilling} has taken every step, whatever a restore has withheld. */
 final class BillingChecker {
-  private final Map<String, String> effectTagsByKey = new HashMap<>();
-  private final Set<String> effectTags = new HashSet<>();
-
-  /** A resubmitted copy repeats its original by an operator's decision, so it is left out. */
-  void checkEffect(ObligationRecorded recorded) {
-    if (recorded.getProcessorId().equals(SimulatedBilling.ID)) {
-      String tag = recorded.getRequest().getTag();
-      effectTagsByKey.put(recorded.getIdempotencyKey(), tag);
-      require(
-          recorded.hasResubmittedFromOffset() || effectTags.add(tag),
-          "work is repeated under another key",
-          Work.parseTag(tag));
-    }
-  }
+  private BillingChecker() {}
 
   /** Each order in the settled {@code records} has the timer and the obligations of its plan. */
   static void checkSteps(List<StreamRecord> records) {
@@ -41,7 +23,8 @@ final class BillingChecker {
       if (record.getTimerFired().getProcessorId().equals(SimulatedBilling.ID)) {
         timerCounts.merge(
             Work.parseTag(record.getTimerFired().getName()).orderId(), 1, Integer::sum);
-      } else if (recorded.getProcessorId().equals(SimulatedBilling.ID)) {
+      } else if (recorded.getProcessorId().equals(SimulatedBilling.ID)
+          && !recorded.hasResubmittedFromOffset()) {
         obligationCounts.merge(
             Work.parseTag(recorded.getRequest().getTag()).orderId(), 1, Integer::sum);
       }
@@ -65,23 +48,6 @@ final class BillingChecker {
             "billing obligation count",
             orderId);
       }
-    }
-  }
-
-  /** Returns the name under which a run counts {@code settled}, by its step and its outcome. */
-  static String getCountName(ObligationSettled settled) {
-    boolean isFirst = Work.parseTag(settled.getTag()).detail().equals(SimulatedBilling.FIRST_STEP);
-    return "restore/billing_%s_step/%s"
-        .formatted(isFirst ? "first" : "later", WireNames.getName(settled.getOutcome().getKind()));
-  }
-
-  void checkOutcome(ObligationSettled settled) {
-    if (settled.getProcessorId().equals(SimulatedBilling.ID)
-        && settled.getOutcome().getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED) {
-      require(
-          settled.getTag().equals(effectTagsByKey.get(settled.getIdempotencyKey())),
-          "fulfilled by the effect of other work",
-          settled);
     }
   }
 }

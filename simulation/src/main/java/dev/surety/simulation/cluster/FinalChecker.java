@@ -68,7 +68,8 @@ final class FinalChecker {
             record);
         missingTimerCount += order.timerMs() >= 0 ? 1 : 0;
         missingEchoCount += order.emitsEcho() ? 1 : 0;
-      } else if (record.hasObligationRecorded()) {
+      } else if (record.hasObligationRecorded()
+          && !record.getObligationRecorded().hasResubmittedFromOffset()) {
         nonceSum +=
             Long.parseLong(
                 record.getObligationRecorded().getRequest().getPayloadJson().toStringUtf8());

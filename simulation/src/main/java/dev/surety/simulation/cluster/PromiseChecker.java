@@ -80,13 +80,14 @@ final class PromiseChecker {
   final RerunChecker reruns = new RerunChecker();
   final RestoreChecker restores = new RestoreChecker();
 
-  private final BillingChecker billing = new BillingChecker();
   private final Scenario scenario;
+
+  /** False if an operator may repeat work by resubmitting an unknown outcome without a check. */
+  private final boolean comparesWork;
 
   private final Map<String, List<StreamRecord>> streams = new HashMap<>();
   private final Map<ObligationId, Tracked> obligations = new HashMap<>();
   private final Map<String, Deque<Long>> recentCalls = new HashMap<>();
-  private final Set<ObligationId> withdrawnIds = new HashSet<>();
   private final Set<String> idempotencyKeys = new HashSet<>();
 
   /** Also has the obligations that a restore has forgotten. */
@@ -95,7 +96,8 @@ final class PromiseChecker {
   private final Map<List<String>, Long> lastEffectOffsets = new HashMap<>();
   private final Map<String, Long> acknowledgedEndOffsets = new HashMap<>();
 
-  PromiseChecker(Scenario scenario, TimeChecker time) {
+  PromiseChecker(Scenario scenario, TimeChecker time, boolean comparesWork) {
+    this.comparesWork = comparesWork;
     this.time = time;
     this.scenario = scenario;
     for (int index = 0; index < Scenario.PARTITION_COUNT; index++) {
@@ -125,10 +127,6 @@ final class PromiseChecker {
   void checkCommit(int partition, CommandBatch batch) {
     StateMachine machine = machines.get(partition);
     for (var command : batch.getCommandsList()) {
-      restores.recordConfiguration(partition, command.getConfigure());
-      if (command.hasCommit()) {
-        restores.races.recordBacklogs(command.getStream(), machine.getState());
-      }
       var evidence = command.getRecordEvidence();
       if (evidence.getEvidence().getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED) {
         getTracked(new ObligationId(command.getStream(), evidence.getOffset()))
@@ -141,12 +139,9 @@ final class PromiseChecker {
     for (String stream : applyBatch(partition, batch)) {
       var keys = new StreamKeys(stream);
       List<StreamRecord> records = getRecords(stream);
-      int firstOffset = records.size();
       while (records.size() < machine.getState().getHead(keys).getNextOffset()) {
         StreamRecord record = machine.getState().getRecord(keys, records.size());
-        restores.recordRecord(records, record);
-        restores.checkWithholding(
-            stream, machine.getState(), records, firstOffset, record.getObligationSettled());
+        restores.checkRecord(stream, records, record);
         checkRecord(new ObligationId(stream, records.size()), record);
         deploys.checkRecord(stream, records.size(), record);
         reruns.checkRecord(records, record);
@@ -165,15 +160,6 @@ final class PromiseChecker {
             machine.getState().getAppliedIndex() + 1,
             batch,
             new StateObserver() {
-              @Override
-              public void onObligationSettled(
-                  String stream, long offset, OpenObligation obligation) {
-                if (EffectRules.isWithdrawn(obligation)
-                    || obligation.getDeferredWithdrawalCause() != Cause.CAUSE_NONE) {
-                  withdrawnIds.add(new ObligationId(stream, offset));
-                }
-              }
-
               @Override
               public void onStreamChanged(String stream, boolean behind) {
                 changedStreams.add(stream);
@@ -215,30 +201,28 @@ final class PromiseChecker {
 
   /**
    * Continues from a prefix of each partition's log. Only the providers' effects are remembered.
-   *
-   * @param isLate key windows may have ended meanwhile
    */
-  void restoreLogs(List<List<CommandBatch>> logs, boolean isLate) {
-    restores.recordRestore(isLate);
+  void restoreLogs(List<List<CommandBatch>> logs) {
     deploys.clearHistory();
     for (int partition = 0; partition < logs.size(); partition++) {
       replayLog(partition, logs.get(partition));
-      restores.recordBackup(partition, machines.get(partition).getState().getConfiguration());
     }
     obligations.clear();
-    withdrawnIds.clear();
     idempotencyKeys.clear();
-    lastEffectOffsets.clear();
     acknowledgedEndOffsets.clear();
     streams.forEach(this::restoreStream);
   }
 
+  /** Requires that no request of a lost history can take effect, since offsets are used again. */
+  void clearEffectOrder() {
+    lastEffectOffsets.clear();
+  }
+
   private void restoreStream(String stream, List<StreamRecord> records) {
     long endOffset = getState(stream).getHead(new StreamKeys(stream)).getNextOffset();
-    reruns.forgetRecords(records.subList((int) endOffset, records.size()));
-    restores.forgetRecords(records.subList((int) endOffset, records.size()));
-    records.subList((int) endOffset, records.size()).clear();
-    restores.keepRecords(stream, records);
+    List<StreamRecord> lostRecords = records.subList((int) endOffset, records.size());
+    restores.recordRestore(stream, (int) endOffset, lostRecords);
+    lostRecords.clear();
     for (int offset = 0; offset < endOffset; offset++) {
       StreamRecord record = records.get(offset);
       if (record.hasObligationRecorded()) {
@@ -268,10 +252,10 @@ final class PromiseChecker {
   /** Each send needs an attempt of its own that is already committed. */
   void checkRequest(ProviderCall call) {
     Tracked tracked = getTracked(call.id());
+    restores.checkRequest(call, tracked.settled == null);
     tracked.abortWritten |= call.kind() == CallKind.CALL_KIND_ABORT;
     if (call.kind() == CallKind.CALL_KIND_SEND) {
       time.checkSend(call);
-      restores.checkSend(call, time);
       OpenObligation open =
           getState(call.id().stream())
               .findOpenObligation(new StreamKeys(call.id().stream()), call.id().offset());
@@ -357,15 +341,16 @@ final class PromiseChecker {
     Tracked tracked = getTrackedByKey(call);
     require(++tracked.effectCount == 1, "duplicate effect", id);
     reruns.checkEffect(call.obligation());
-    billing.checkEffect(call.obligation());
-    if (tracked.settled != null) {
+    if (comparesWork) {
+      restores.checkEffect(call.obligation());
+    }
+    // A restore can lose a copy, whose key then belongs to its denied original again.
+    if (tracked.settled != null
+        && tracked.recorded.getKeyReuseCount() >= call.obligation().getKeyReuseCount()) {
       Outcome outcome = tracked.settled.getOutcome();
       require(Promises.isTrueOutcome(outcome, 1), "effect after " + outcome.getCause(), id);
     }
-    if (tracked.sendCount == 0 || !tracked.equals(obligations.get(id))) {
-      return; // The effect of a request from before the restore.
-    }
-    var request = tracked.recorded.getRequest();
+    var request = call.obligation().getRequest();
     Long previousOffset =
         lastEffectOffsets.put(
             List.of(id.stream(), request.getProvider(), request.getTarget()), id.offset());
@@ -404,12 +389,21 @@ final class PromiseChecker {
   private void checkRecord(ObligationId id, StreamRecord record) {
     if (record.hasObligationRecorded()) {
       ObligationRecorded recorded = record.getObligationRecorded();
-      require(idempotencyKeys.add(recorded.getIdempotencyKey()), "idempotency key is reused", id);
+      require(
+          idempotencyKeys.add(recorded.getIdempotencyKey()) || keepsOldKey(id.stream(), recorded),
+          "idempotency key is reused",
+          id);
       trackObligation(id, recorded);
     } else if (record.hasObligationNote()) {
       var note = record.getObligationNote();
       Tracked tracked = getTracked(new ObligationId(id.stream(), note.getObligationOffset()));
-      require(Promises.isTrueOutcome(note.getFinding(), tracked.effectCount), "untrue note", id);
+      // The operator who reports an effect after a restore has found its work under any key.
+      int effectCount =
+          !note.getFinding().getOperator().isEmpty()
+                  && restores.hasApplied(tracked.recorded.getRequest().getTag())
+              ? 1
+              : tracked.effectCount;
+      require(Promises.isTrueOutcome(note.getFinding(), effectCount), "untrue note", id);
     } else if (record.hasTimerFired()) {
       time.checkTimer(record);
     } else if (record.hasObligationSettled()) {
@@ -427,7 +421,9 @@ final class PromiseChecker {
     tracked.settled = settled;
     Outcome outcome = settled.getOutcome();
     require(Promises.isTrueOutcome(outcome, tracked.effectCount), "untrue outcome", settled);
-    billing.checkOutcome(settled);
+    if (comparesWork) {
+      restores.checkOutcome(settled);
+    }
     boolean justified =
         switch (outcome.getCause()) {
           case CAUSE_NONE, CAUSE_CANCELLED -> true;
@@ -437,13 +433,9 @@ final class PromiseChecker {
           case CAUSE_INVALID -> tracked.rejected;
           case CAUSE_DECLINED -> tracked.rejected || tracked.mayBeDeclined;
           case CAUSE_OUTCOME_UNKNOWN ->
-              restores.explainsSharedEffect(settled, getContract(settled), tracked.sendCount)
-                  || ((!tracked.pendingForLong || isAbortedAfterRestore(settled))
-                      && (!scenario.resolvable()
-                          || (hasAssumedAttempt(settled)
-                              && restores.explainsUnknown(
-                                  tracked.recorded, withdrawnIds.contains(id)))
-                          || !canResolveDoubt(settled)));
+              restores.isOld(id.stream(), id.offset())
+                  || (!tracked.pendingForLong
+                      && (!scenario.resolvable() || !canResolveDoubt(settled)));
           case UNRECOGNIZED -> false;
         };
     require(justified, "unjustified outcome", settled);
@@ -452,16 +444,11 @@ final class PromiseChecker {
     }
   }
 
-  /** Such an abort ends the pending work, but may come too late to disprove a forgotten effect. */
-  private boolean isAbortedAfterRestore(ObligationSettled settled) {
-    return hasAssumedAttempt(settled)
-        && settled.getHistory().getEvidenceList().stream()
-            .anyMatch(evidence -> evidence.getKind() == EvidenceKind.EVIDENCE_KIND_ABORTED);
-  }
-
-  static boolean hasAssumedAttempt(ObligationSettled settled) {
-    return settled.getHistory().getAttemptsList().stream()
-        .anyMatch(attempt -> attempt.getOpen() && attempt.hasRetentionEndMs());
+  private boolean keepsOldKey(String stream, ObligationRecorded copy) {
+    var original = new ObligationId(stream, copy.getResubmittedFromOffset());
+    return copy.hasResubmittedFromOffset()
+        && restores.isOld(stream, original.offset())
+        && getTracked(original).recorded.getIdempotencyKey().equals(copy.getIdempotencyKey());
   }
 
   private Contract getContract(ObligationSettled settled) {
@@ -474,9 +461,9 @@ final class PromiseChecker {
 
   private boolean canResolveDoubt(ObligationSettled settled) {
     Contract contract = getContract(settled);
-    boolean mayLackHandle = hasAssumedAttempt(settled) && contract.getPrepare();
     return contract.hasKeyRetentionMs()
-        || ((contract.getAbort() || Contracts.canProveAbsenceByLookup(contract)) && !mayLackHandle);
+        || contract.getAbort()
+        || Contracts.canProveAbsenceByLookup(contract);
   }
 
   boolean hasEffect(ObligationId id) {

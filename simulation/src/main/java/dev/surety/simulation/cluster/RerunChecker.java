@@ -22,9 +22,6 @@ final class RerunChecker {
   /** By event id. A restore does not make the provider forget them. */
   private final Map<String, Run> effectiveRuns = new HashMap<>();
 
-  /** By event id, its last rerun that a restore has forgotten. The operator knows of it. */
-  private final Map<String, Run> forgottenReruns = new HashMap<>();
-
   /** Must precede the addition of {@code record} to its stream's {@code records}. */
   void checkRecord(List<StreamRecord> records, StreamRecord record) {
     if (!record.hasObligationRecorded()) {
@@ -43,29 +40,6 @@ final class RerunChecker {
       require(!effectiveRuns.containsKey(run.eventId()), "rerun after an effect", run);
     }
     runs.put(recorded.getIdempotencyKey(), run);
-  }
-
-  void forgetRecords(List<StreamRecord> records) {
-    for (StreamRecord record : records) {
-      if (record.getObligationRecorded().getRerun()) {
-        Run run = getRun(record.getObligationRecorded());
-        forgottenReruns.put(run.eventId(), run);
-      }
-    }
-  }
-
-  boolean hasForgottenReruns() {
-    return !forgottenReruns.isEmpty();
-  }
-
-  boolean hasForgottenRerun(String eventId) {
-    return forgottenReruns.containsKey(eventId);
-  }
-
-  /** Whether a rerun that a restore has forgotten had replaced the obligation. */
-  boolean isReplaced(String idempotencyKey) {
-    Run run = Objects.requireNonNull(runs.get(idempotencyKey));
-    return !forgottenReruns.getOrDefault(run.eventId(), run).equals(run);
   }
 
   void checkEffect(ObligationRecorded recorded) {

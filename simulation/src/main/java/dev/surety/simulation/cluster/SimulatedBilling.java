@@ -12,7 +12,7 @@ import java.util.SplittableRandom;
 
 /**
  * A processor whose output depends on what a restore forgets. Each tag names the work of its
- * obligation, so that {@link BillingChecker} can compare histories.
+ * obligation, so that {@link RestoreChecker} can compare histories.
  */
 final class SimulatedBilling {
   /** What follows the first obligation of an order. */
@@ -21,9 +21,9 @@ final class SimulatedBilling {
     JOIN,
     /** Charges at a timer, with the number of orders so far. */
     COUNT,
-    /** Reports the kind of the outcome, and reads no state. */
+    /** Reports the kind of the outcome. */
     REPORT,
-    /** Charges for the outcome and for a timer under one supersede key, and reads no state. */
+    /** Charges for the outcome and for a timer under one supersede key. */
     SUPERSEDE
   }
 
@@ -45,6 +45,10 @@ final class SimulatedBilling {
   static final String FIRST_STEP = "first";
 
   private static final long MAX_TIMER_DELAY_MS = 4_000;
+
+  /** Such a timer can outlast a restore, so that an operator confirms it. */
+  private static final long MAX_LONG_TIMER_DELAY_MS = 60_000;
+
   private static final String PROVIDER = "provider-0";
   private static final StateKey<Long> ORDER_COUNT = StateKey.of("order_count", Long.class);
 
@@ -79,7 +83,10 @@ final class SimulatedBilling {
     } else {
       Outcome outcome = event.outcome().orElseThrow();
       String tag = outcome.obligation().tag();
-      if (tag.endsWith(":" + FIRST_STEP)) {
+      // A resubmitted copy has a second outcome.
+      StateKey<Boolean> hasOutcome = StateKey.of(tag, Boolean.class);
+      if (tag.endsWith(":" + FIRST_STEP) && context.get(hasOutcome).isEmpty()) {
+        context.set(hasOutcome, true);
         continueWork(Work.parseTag(tag), outcome.getClass().getSimpleName(), context);
       }
     }
@@ -94,7 +101,12 @@ final class SimulatedBilling {
     }
     if (work.plan() != Plan.REPORT) {
       context.setTimer(
-          work.formatTag(), event.time().plusMillis(random.nextLong(MAX_TIMER_DELAY_MS)));
+          work.formatTag(),
+          event
+              .time()
+              .plusMillis(
+                  random.nextLong(
+                      random.nextInt(4) == 0 ? MAX_LONG_TIMER_DELAY_MS : MAX_TIMER_DELAY_MS)));
     }
   }
 

@@ -13,6 +13,7 @@ import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.MetadataResponse;
 import dev.surety.protocol.ObligationId;
+import dev.surety.protocol.ObligationSettled;
 import dev.surety.protocol.Outcome;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.worker.host.LoadedProcessor;
@@ -80,7 +81,6 @@ public final class SimulatedCluster {
   private SimulatedCluster(long seed) {
     timeline = new Timeline(seed);
     scenario = Scenario.draw(timeline);
-    checker = new PromiseChecker(scenario, new TimeChecker(timeline));
     clockFaults = new ClockFaults(this);
     rebuilds = timeline.drawChance(0.3);
     // Not drawn, so that the other seeds, which include the regression seeds, keep their runs.
@@ -91,6 +91,7 @@ public final class SimulatedCluster {
 
     runsBilling = seed >= FIRST_BILLING_SEED && seed < FIRST_RERUN_SEED;
     restoresCopies = runsBilling || seed % 5 == 2;
+    checker = new PromiseChecker(scenario, new TimeChecker(timeline), restoresCopies);
     restoreCount = restoresCopies ? 1 + (int) (seed % 2) : 0;
     configuration =
         ClusterConfiguration.newBuilder()
@@ -163,9 +164,12 @@ public final class SimulatedCluster {
     publishConfiguration(configuration.toBuilder().addRemovedProcessorIds(id));
   }
 
-  void recordRecovery(boolean pausesProviders) {
+  void recordRecovery() {
+    int recoveryCount = configuration.getRecoveryCount() + 1;
     publishConfiguration(
-        setProvidersPaused(pausesProviders).setRecoveryCount(configuration.getRecoveryCount() + 1));
+        setProvidersPaused(true)
+            .setRecoveryCount(recoveryCount)
+            .setLossyRecoveryCount(recoveryCount));
   }
 
   void resumeProviders() {
@@ -289,6 +293,7 @@ public final class SimulatedCluster {
       }
     }
     return !clients.hasUnacknowledgedAppend()
+        && restore.hasFinished()
         && checker.listUnrecordedEffects().isEmpty()
         && finalChecker.listNonEmptyIndexes().isEmpty();
   }
@@ -332,7 +337,6 @@ public final class SimulatedCluster {
     ClusterConfiguration.Builder changed = configuration.toBuilder();
     ProviderDefinition.Builder provider =
         changed.getProvidersBuilder(timeline.random.nextInt(changed.getProvidersCount()));
-    checker.restores.recordSettingsChange(provider.getName());
     endpoints.changeSettings(provider.setVersion(provider.getVersion() + 1));
     publishConfiguration(changed);
   }
@@ -373,24 +377,19 @@ public final class SimulatedCluster {
         if (record.getObligationRecorded().getRerun()) {
           counts.merge("rerun/obligation", 1L, Long::sum);
         }
-        if (record.hasForgottenTime() && record.hasTimerFired()) {
-          counts.merge("restore/timer_in_doubt", 1L, Long::sum);
+        if (record.getRecoveryCount() < configuration.getRecoveryCount()
+            && record.getObligationSettled().getHistory().getAttemptsList().stream()
+                .anyMatch(attempt -> !attempt.hasSender())) {
+          ObligationSettled settled = record.getObligationSettled();
+          String kind = WireNames.getName(settled.getOutcome().getKind());
+          counts.merge("restore/withheld/" + settled.getProcessorId() + "/" + kind, 1L, Long::sum);
         }
-        if (record.hasForgottenTime()
-            && record
-                .getObligationRecorded()
-                .getProcessorId()
-                .equals(SimulatedProcessors.CHAIN_ID)) {
-          counts.merge("restore/chained_effect_in_doubt", 1L, Long::sum);
+        if (record.getObligationSettled().getKeyReuseCount() > 0) {
+          String kind = WireNames.getName(record.getObligationSettled().getOutcome().getKind());
+          counts.merge("restore/copy/" + kind, 1L, Long::sum);
         }
-        if (record.hasForgottenTime()
-            && record.getObligationSettled().getProcessorId().equals(SimulatedBilling.ID)) {
-          counts.merge("restore/billing_outcome", 1L, Long::sum);
-          counts.merge(BillingChecker.getCountName(record.getObligationSettled()), 1L, Long::sum);
-        }
-        if (record.hasEmitOrigin()
-            && record.getEvent().getType().equals(LedgerBuild.RECEIPT_TYPE)) {
-          counts.merge("restore/receipt", 1L, Long::sum);
+        if (restoresCopies && record.hasOperatorAction()) {
+          counts.merge("restore/" + record.getOperatorAction().getAction(), 1L, Long::sum);
         }
         if (record.getRecoveryCount() > 1) {
           counts.merge("restore/second", 1L, Long::sum);

@@ -106,7 +106,9 @@ final class SimulatedProcessors {
         (event, context) -> {
           if (event.outcome().orElseThrow() instanceof Outcome.Fulfilled fulfilled
               && !fulfilled.obligation().target().equals(CHAIN_ID)) {
-            context.recordObligation(Obligation.of(fulfilled.obligation().provider(), CHAIN_ID, 0));
+            context.recordObligation(
+                Obligation.of(fulfilled.obligation().provider(), CHAIN_ID, 0)
+                    .withTag(CHAIN_ID + "/" + fulfilled.obligation().tag()));
           }
         });
   }
@@ -125,10 +127,12 @@ final class SimulatedProcessors {
     if (!order.cancelledKey().isEmpty()) {
       context.cancelObligation(order.cancelledKey());
     }
-    for (Effect effect : order.effects()) {
+    for (int index = 0; index < order.effects().size(); index++) {
       long nonce = timeline.random.nextInt(1_000_000);
       context.set(NONCE_SUM, context.get(NONCE_SUM).orElse(0L) + nonce);
-      context.recordObligation(createObligation(event, effect, nonce));
+      context.recordObligation(
+          createObligation(event, order.effects().get(index), nonce)
+              .withTag(event.id() + "/" + index));
     }
     // Large values move the state, the hashes included, between the checkpoint and its own keys.
     StateKey<String> padding = StateKey.of("padding-" + event.offset() % 3, String.class);

@@ -69,9 +69,12 @@ final class SimulatedProvider {
             && contract.hasLookupLagMs()
             && !contract.hasKeyRetentionMs();
     long maxDelayMs = unbounded ? 10_000 : Scenario.REQUEST_LIFETIME_MS;
+    int sendCount = call.kind() == CallKind.CALL_KIND_SEND ? 1 : 0;
+    cluster.checker.restores.addRunningSends(sendCount);
     timeline.schedule(
         timeline.drawNs(cluster.drawFault(ambiguity / 3) ? maxDelayMs : 20),
         () -> {
+          cluster.checker.restores.addRunningSends(-sendCount);
           Evidence.Builder reply = Evidence.newBuilder();
           reply.setKind(handleRequest(call, reply));
           if (!outage && !cluster.drawFault(ambiguity / 3)) {
@@ -202,9 +205,11 @@ final class SimulatedProvider {
     operation.errorCached = contract.getCachesErrors() && cluster.drawFault(0.1);
     if (contract.hasLookupLagMs() ? timeline.drawChance(0.2) : runsKeylessJob(call)) {
       operation.state = EvidenceKind.EVIDENCE_KIND_PENDING;
+      cluster.checker.restores.addRunningSends(1);
       timeline.schedule(
           drawPendingNs(call),
           () -> {
+            cluster.checker.restores.addRunningSends(-1);
             if (operation.state != EvidenceKind.EVIDENCE_KIND_ABORTED) {
               finishOperation(call, operation);
             }

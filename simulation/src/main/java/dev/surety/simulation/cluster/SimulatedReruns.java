@@ -68,17 +68,32 @@ record SimulatedReruns(SimulatedCluster cluster, SimulatedClients clients) {
         });
   }
 
-  /** Only an unknown outcome makes the operator look for the effect of a forgotten rerun. */
-  private boolean isFoundAtProvider(ObligationSettled settled) {
-    return settled.getOutcome().getCause() == Cause.CAUSE_OUTCOME_UNKNOWN
-        && cluster.checker.reruns.isReplaced(settled.getIdempotencyKey());
+  /** Where effects are compared by their work, no unknown outcome is resubmitted unchecked. */
+  private boolean mayRepeatWork(String stream, ObligationSettled settled) {
+    return cluster.restoresCopies
+        && settled.getOutcome().getCause() == Cause.CAUSE_OUTCOME_UNKNOWN
+        && !cluster.checker.restores.isOld(stream, settled.getObligationOffset());
+  }
+
+  private void denyOldObligations(String stream) {
+    SimulatedRestoreOperator operator = cluster.restore.getOperator();
+    List<StreamRecord> records = cluster.checker.getRecords(stream);
+    for (int index = 0; operator != null && index < records.size(); index++) {
+      long offset = records.get(index).getObligationSettled().getObligationOffset();
+      if (records.get(index).hasObligationSettled()
+          && cluster.checker.restores.isOld(stream, offset)
+          && cluster.timeline.drawChance(0.5)) {
+        operator.denyIfAbsent(stream, offset);
+      }
+    }
   }
 
   private void resubmitObligations(String stream) {
+    denyOldObligations(stream);
     for (StreamRecord record : cluster.checker.getRecords(stream)) {
       if (record.hasObligationSettled()
           && cluster.timeline.drawChance(0.3)
-          && !isFoundAtProvider(record.getObligationSettled())) {
+          && !mayRepeatWork(stream, record.getObligationSettled())) {
         clients.sendRequest(
             PartitionRequest.newBuilder()
                 .setStream(stream)

@@ -47,13 +47,7 @@ class LookupMutantTest extends MutantTest {
             "core.reconcile.RetentionClock",
             "< retentionMs - marginMs",
             "< Long.MAX_VALUE",
-            Detector.runTest("core.EvidenceRetentionTest#aClockStepBackDoesNotExtendTheRetention")),
-        new Mutant(
-            "EACH_RESTORED_LOOKUP_HAS_A_FULL_WATCH",
-            "core.effect.ForgottenAttempts",
-            "step == Step.LOOKUP",
-            "false",
             Detector.runTest(
-                "core.ForgottenAttemptTest#laneWhoseLookupsProveNothingWaitsForOneFullWatchInTotal")));
+                "core.EvidenceRetentionTest#aClockStepBackDoesNotExtendTheRetention")));
   }
 }

@@ -10,8 +10,8 @@ class RerunMutantTest extends MutantTest {
     return List.of(
         new Mutant(
             "RESUBMIT_IGNORES_A_RESTORE",
-            "core.apply.OperatorApplier",
-            "stream.state.mayRepeatForgottenWork(record.getRecoveryCount())",
+            "core.rerun.ResubmitRules",
+            "OutcomeResolutions.requiresDenial(stream.state, stream.keys, offset)",
             "false",
             simulation),
         new Mutant(
@@ -29,7 +29,7 @@ class RerunMutantTest extends MutantTest {
         new Mutant(
             "RERUN_IGNORES_A_RESTORE",
             "core.rerun.RerunRules",
-            "stream.state.mayRepeatForgottenWork(event.getRecoveryCount())",
+            "OutcomeResolutions.requiresDenial(stream.state, stream.keys, offset)",
             "false",
             simulation),
         new Mutant(

@@ -3,77 +3,97 @@ package dev.surety.simulation.mutant;
 import java.util.List;
 
 class RestoreMutantTest extends MutantTest {
-  private static final String RULES = "core.effect.ForgottenAttempts";
+  private static final String POLICY = "core.restore.RestorePolicy";
 
   @Override
   List<Mutant> listMutants() {
     return List.of(
         new Mutant(
-            "ABSENT_COUNTS_AFTER_THE_RETENTION",
-            RULES,
-            "now.latestMs() < endMs",
+            "BACKUP_IS_SENT",
+            POLICY,
+            "!predatesLoss(record.getRecoveryCount())",
             "true",
-            Detector.runTest(
-                "core.ForgottenAttemptTest#absentAllowsAResendOnlyWithinTheRetention")),
+            Detector.simulate("old work is sent")),
         new Mutant(
-            "ABSENT_COUNTS_WITHOUT_THE_HANDLE",
-            RULES,
-            "&& !lacksHandle",
-            "",
-            Detector.runTest(
-                "core.ForgottenAttemptTest#absentProvesNothingWithoutAForgottenHandle")),
+            "ONLY_THE_FIRST_LOSS_IS_CHECKED",
+            POLICY,
+            "obligation.getCheckedRecoveryCount() >= lossyCount",
+            "obligation.getCheckedRecoveryCount() >= Math.min(1, lossyCount)",
+            Detector.simulate("old work is sent")),
         new Mutant(
-            "TIMER_GETS_A_NEW_KEY_WINDOW",
-            RULES,
-            "source.hasForgottenTime()",
-            "false",
-            Detector.runTest(
-                "core.ForgottenAttemptTest#recurringTimerRepeatsNoForgottenTickAndThenLosesItsDoubt")),
+            "DESCENDANT_IS_NEW",
+            "core.state.StreamWriter",
+            "createRecord(cause.getRecoveryCount())",
+            "createRecord()",
+            Detector.simulate("old work is sent")),
         new Mutant(
-            "CHAINED_EFFECT_GETS_A_NEW_KEY_WINDOW",
-            "core.restore.ForgottenRecords",
-            ".setForgottenTime(time)",
-            "",
-            Detector.runTest(
-                "core.ForgottenHistoryTest#chainedEffectIsSentOnlyWithinTheKeyWindowOfItsOrigin")),
-        new Mutant(
-            "EXPIRED_OBLIGATION_IS_SENT_AFTER_A_RESTORE",
-            RULES,
-            "step != Step.SEND || !isWithheld(obligation)",
-            "true",
-            Detector.runTest(
-                "core.ForgottenHistoryTest#expiredOrSupersededObligationIsNotSentAfterItsSuccessorMayHaveBeen")),
-        new Mutant(
-            "BACKLOG_OF_THE_SAME_VERSION_IS_WITHHELD",
-            "core.restore.ForgottenVersions",
-            "recovered.getSinceCount() > source.getRecoveryCount()",
-            "true",
-            Detector.simulate("needless withholding")),
-        new Mutant(
-            "STEP_WITHOUT_A_RACE_IS_WITHHELD",
-            "core.restore.ForgottenOrder",
-            "return hasPendingWork(processor, offset, source)",
-            "return true",
-            Detector.simulateBilling("needless withholding")),
-        new Mutant(
-            "TIMER_THAT_IS_SET_AGAIN_LEAVES_NO_RECORD",
+            "FIRED_TIMER_IS_NEW",
             "core.processor.TimerApplier",
-            "stream.appendRecord(createFiredRecord(",
-            "if (!timer.hasForgottenTime()) stream.appendRecord(createFiredRecord(",
-            Detector.simulateBilling("billing timer count")),
+            ".createRecord(timer.getRecoveryCount())",
+            ".createRecord()",
+            Detector.simulateBilling("old work is sent")),
         new Mutant(
-            "RESUBMIT_IGNORES_A_FORGOTTEN_RERUN",
-            "core.restore.ForgottenRecords",
-            "OutcomeResolutions.hasDenial(stream, recorded)",
+            "NEW_WORK_IS_WITHHELD",
+            POLICY,
+            "recoveryCount < lossyCount",
+            "recoveryCount <= lossyCount && lossyCount > 0",
+            Detector.simulate("unjustified outcome")),
+        new Mutant(
+            "WITHDRAWAL_DENIES_A_LOST_EFFECT",
+            POLICY,
+            "Attempts.assumeForgottenAttempt(result.build(), provider, recoveredAtMs)",
+            "result.build()",
+            Detector.simulate("untrue outcome|effect after")),
+        new Mutant(
+            "ANY_LOOKUP_FULFILS",
+            POLICY,
+            "evidence.getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED && hasOwnKey(obligation)",
+            "true",
+            Detector.simulate("untrue outcome")),
+        new Mutant(
+            "DENIAL_OUTLIVES_A_RESTORE",
+            POLICY,
+            "getDenialRecoveryCount() >= lossyCount",
+            "getDenialRecoveryCount() > 0",
+            Detector.runTest("core.RestoreDecisionTest#secondRestoreVoidsADenial")),
+        new Mutant(
+            "COPY_GETS_A_NEW_KEY",
+            "core.apply.OperatorApplier",
+            "original.getRestoreMark().getWithheld()",
             "false",
             Detector.runTest(
-                "core.ForgottenRerunTest#resubmitDoesNotRepeatTheEffectOfAForgottenRerun")),
+                "core.RestoreDecisionTest#withheldObligationIsResubmittedOnlyAfterADenialAndKeepsItsKey")),
         new Mutant(
-            "EACH_RESTORED_DOUBT_IS_WATCHED_IN_TURN",
-            RULES,
-            "next.setDoubtWatchedMs(settled.getDoubtWatchedMs());",
-            "",
+            "LOST_DECLINE_SETTLES_THE_COPY",
+            POLICY,
+            "&& !copy.getAccepted()",
+            "&& false",
+            Detector.runTest("core.RestoreDecisionTest#declineOfALostRequestDoesNotSettleTheCopy")),
+        new Mutant(
+            "LOST_REQUEST_NEEDS_NO_LAPSE",
+            POLICY,
+            "contract.getRequestLifetimeMs() + contract.getLookupLagMs()",
+            "0",
+            Detector.runTest("core.RestorePolicyTest#laneWaitsOnceUntilALostRequestHasLapsed")),
+        new Mutant(
+            "BULK_RESUBMIT_REVIVES_WITHDRAWN_WORK",
+            "core.obligation.WithheldIndex",
+            "mark -> mark.setWithdrawalCause(cause)",
+            "mark -> mark",
             Detector.runTest(
-                "core.ForgottenAttemptTest#laneWithoutEvidenceWaitsForOneDoubtTimeoutInTotal")));
+                "core.RestoreDecisionTest#bulkResubmitRevivesNothingThatALaterEventWithdrew")),
+        new Mutant(
+            "OLD_RULES_FIRE_A_RESTORED_TIMER",
+            "core.leader.TimerRunner",
+            "policy.lossyCount() == 0",
+            "true",
+            Detector.runTest("core.RestorePolicyTest#noOldRuleSendsWorkFromBeforeARecovery")),
+        new Mutant(
+            "LOSSLESS_RECOVERY_WITHHOLDS",
+            POLICY,
+            "configuration.hasLossyRecoveryCount()",
+            "false",
+            Detector.runTest(
+                "core.RestorePolicyTest#recoveryThatLosesNoHistoryWithholdsOnlyWhatPredatesAnEarlierLoss")));
   }
 }

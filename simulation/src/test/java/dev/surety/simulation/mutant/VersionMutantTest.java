@@ -25,13 +25,6 @@ class VersionMutantTest extends MutantTest {
             "command\", command.getFeatureVersion()",
             "command\", 0",
             Detector.runTest(
-                "core.metadata.MetadataFeatureVersionTest#stopsAtAKnownCommandOfANewerVersion")),
-        new Mutant(
-            "RESTORE_TRUSTS_NEW_SETTINGS",
-            "core.state.ProviderVersions",
-            "latest == null || isCurrent.test(latest)",
-            "true",
-            Detector.runTest(
-                "core.ForgottenAttemptTest#sendsNothingToAnEndpointThatChangedSinceTheCopy")));
+                "core.metadata.MetadataFeatureVersionTest#stopsAtAKnownCommandOfANewerVersion")));
   }
 }

@@ -2,6 +2,7 @@ package dev.surety.node.http.cluster;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.surety.core.record.WireNames;
+import dev.surety.core.restore.RestorePolicy;
 import dev.surety.node.RequestRouter;
 import dev.surety.node.http.ClusterStatistics;
 import dev.surety.node.http.Json;
@@ -12,6 +13,8 @@ import dev.surety.protocol.NodeStatus;
 import dev.surety.protocol.PartitionStatistics;
 import dev.surety.protocol.Placement;
 import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.ProviderCounts;
+import dev.surety.protocol.ProviderStatistics;
 import dev.surety.protocol.ReplicaStatus;
 import dev.surety.protocol.WorkerStatus;
 import java.io.IOException;
@@ -20,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /** Renders the cluster as one node sees it. */
@@ -60,8 +64,33 @@ record ClusterJson(
         "parked_host_count",
         statistics.isComplete(),
         statistics.sumPartitions(PartitionStatistics::getParkedHostCount));
+    writeRecovery(json);
     json.writeBooleanField("complete", statistics.isComplete());
     json.writeBooleanField("workers_complete", isEveryNodeReachable());
+  }
+
+  private void writeRecovery(JsonGenerator json) throws IOException {
+    boolean isComplete = statistics.isComplete();
+    json.writeNumberField(
+        "lossy_recovery_count", RestorePolicy.getLossyCount(metadata.getConfiguration()));
+    Json.writeLowerBound(
+        json, "withheld_count", isComplete, sumProviders(ProviderCounts::getWithheldCount));
+    Json.writeLowerBound(
+        json, "denied_count", isComplete, sumProviders(ProviderCounts::getDeniedCount));
+    Json.writeLowerBound(
+        json,
+        "unconfirmed_timer_count",
+        isComplete,
+        statistics.sumPartitions(PartitionStatistics::getUnconfirmedTimerCount));
+  }
+
+  private long sumProviders(ToLongFunction<ProviderCounts> figure) {
+    return statistics.sumPartitions(
+        partition ->
+            partition.getProvidersMap().values().stream()
+                .map(ProviderStatistics::getCounts)
+                .mapToLong(figure)
+                .sum());
   }
 
   static void writeMember(JsonGenerator json, Member member) throws IOException {

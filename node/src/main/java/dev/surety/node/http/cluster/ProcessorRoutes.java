@@ -1,12 +1,11 @@
 package dev.surety.node.http.cluster;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
 import dev.surety.node.http.ApiContext;
 import dev.surety.node.http.ApiException;
+import dev.surety.node.http.BulkSource;
 import dev.surety.node.http.EnumNames;
 import dev.surety.node.http.Exchange;
-import dev.surety.node.http.Json;
 import dev.surety.node.http.Listing;
 import dev.surety.node.http.QueryParameters;
 import dev.surety.node.http.RequestFields;
@@ -14,20 +13,16 @@ import dev.surety.node.http.Route;
 import dev.surety.node.http.Route.Access;
 import dev.surety.node.http.event.Refusals;
 import dev.surety.protocol.BulkAction;
-import dev.surety.protocol.BulkItem;
 import dev.surety.protocol.BulkRequest;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.FailureReason;
 import dev.surety.protocol.MetadataCommand;
-import dev.surety.protocol.ObligationId;
 import dev.surety.protocol.PartitionRequest;
-import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.RerunPosition;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.Selector;
-import java.io.IOException;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,70 +36,6 @@ public final class ProcessorRoutes {
       List.copyOf(
           EnumSet.complementOf(
               EnumSet.of(FailureReason.FAILURE_REASON_UNSPECIFIED, FailureReason.UNRECOGNIZED)));
-
-  /**
-   * @param query the fields of {@code request} that are the same on every page
-   */
-  private record BulkSource(
-      BulkRequest request, String query, long deadlineMs, int processorVersion)
-      implements Listing.Source<BulkItem> {
-    @Override
-    public String getField() {
-      return "items";
-    }
-
-    @Override
-    public PartitionRequest.Builder createRequest(ByteString pageToken, int limit) {
-      return PartitionRequest.newBuilder()
-          .setDeadlineMs(deadlineMs)
-          .setBulk(request.toBuilder().setPageToken(pageToken).setLimit(limit));
-    }
-
-    @Override
-    public ByteString getStartToken() {
-      return request.getAction() == BulkAction.BULK_ACTION_RERUN
-          ? RerunPosition.newBuilder().setProcessorVersion(processorVersion).build().toByteString()
-          : ByteString.EMPTY;
-    }
-
-    @Override
-    public boolean isMutating() {
-      return !request.getDryRun();
-    }
-
-    @Override
-    public String describeQuery() {
-      return query;
-    }
-
-    @Override
-    public List<BulkItem> getItems(PartitionResponse response) {
-      return response.getBulk().getItemsList();
-    }
-
-    @Override
-    public ByteString getNextPageToken(PartitionResponse response) {
-      return response.getBulk().getNextPageToken();
-    }
-
-    @Override
-    public String getStream(BulkItem item) {
-      return item.getStream();
-    }
-
-    @Override
-    public void writeFields(JsonGenerator json, BulkItem item) throws IOException {
-      json.writeStringField("stream", item.getStream());
-      json.writeNumberField("offset", item.getOffset());
-      Json.writeText(
-          json,
-          "obligation_id",
-          item.hasObligationOffset()
-              ? new ObligationId(item.getStream(), item.getObligationOffset()).toString()
-              : "");
-      Json.writeText(json, "refusal", item.getRefusal());
-    }
-  }
 
   private final ApiContext api;
 
@@ -206,12 +137,15 @@ public final class ProcessorRoutes {
         .setOperator(exchange.getPrincipal().name())
         .setComment(fields.getText("comment"))
         .setConfigurationVersion(configuration.getVersion());
-    new Listing<>(
-            api,
-            exchange,
-            new BulkSource(
-                request.build(), query, exchange.getDeadlineMs(), processor.getVersion()))
-        .fillPage();
+    ByteString startToken =
+        action == BulkAction.BULK_ACTION_RERUN
+            ? RerunPosition.newBuilder()
+                .setProcessorVersion(processor.getVersion())
+                .build()
+                .toByteString()
+            : ByteString.EMPTY;
+    var source = new BulkSource(request.build(), query, exchange.getDeadlineMs(), startToken);
+    new Listing<>(api, exchange, source).fillPage();
   }
 
   private static void selectFailures(

@@ -33,7 +33,10 @@ final class ObligationJson {
     OpenObligation open = view.getOpen();
     json.writeBooleanField("accepted", open.getAccepted());
     json.writeBooleanField("outdated_settings", view.getOutdatedSettings());
-    Cause withdrawal = open.getWithdrawalCause();
+    Cause withdrawal =
+        view.hasOpen()
+            ? open.getWithdrawalCause()
+            : view.getRecorded().getRestoreMark().getWithdrawalCause();
     Json.writeText(
         json, "withdrawn", withdrawal == Cause.CAUSE_NONE ? "" : WireNames.getName(withdrawal));
     Json.writeText(
@@ -54,6 +57,9 @@ final class ObligationJson {
         json, "finding", view.hasFinding(), view.getFinding(), ObligationJson::writeNote);
     json.writeBooleanField("needs_attention", view.getNeedsAttention());
     json.writeBooleanField("accepts_finding", view.getAcceptsFinding());
+    json.writeBooleanField(
+        "withheld", open.getWithheld() || view.getRecorded().getRestoreMark().getWithheld());
+    json.writeBooleanField("requires_denial", view.getRequiresDenial());
     json.writeBooleanField("replaced_by_rerun", view.getReplacedByRerun());
     Json.writeObjects(json, "decisions", view.getDecisionsList(), ObligationJson::writeDecision);
     Json.writeObjects(json, "notes", view.getNotesList(), ObligationJson::writeNote);

@@ -29,12 +29,17 @@ import java.util.List;
 
 /** Lists and explains obligations, and takes an operator's decisions about them. */
 public final class ObligationRoutes {
+  static final List<String> FINDING_FIELDS =
+      List.of("outcome", "result", "cause", "reason", "comment");
+
   private static final String PATH = "/v1/obligations/{obligation}";
   private static final List<ObligationFilter> FILTERS =
       List.of(
           ObligationFilter.OBLIGATION_FILTER_OPEN,
           ObligationFilter.OBLIGATION_FILTER_IN_DOUBT,
           ObligationFilter.OBLIGATION_FILTER_OUTCOME_UNKNOWN,
+          ObligationFilter.OBLIGATION_FILTER_WITHHELD,
+          ObligationFilter.OBLIGATION_FILTER_DENIED,
           ObligationFilter.OBLIGATION_FILTER_SETTLED,
           ObligationFilter.OBLIGATION_FILTER_ALL);
 
@@ -168,7 +173,7 @@ public final class ObligationRoutes {
   private void resolveDoubt(Exchange exchange) {
     RequestFields.readFields(
         exchange,
-        List.of("outcome", "result", "cause", "reason", "comment"),
+        FINDING_FIELDS,
         fields -> {
           var resolve =
               ResolveDoubt.newBuilder()
@@ -178,7 +183,7 @@ public final class ObligationRoutes {
         });
   }
 
-  private static Outcome parseOutcome(RequestFields fields) {
+  static Outcome parseOutcome(RequestFields fields) {
     OutcomeKind kind =
         EnumNames.parseName(
             "outcome",

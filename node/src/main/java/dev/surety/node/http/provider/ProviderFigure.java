@@ -28,6 +28,14 @@ public enum ProviderFigure {
       false,
       "Unknown outcomes that no operator has resolved",
       s -> s.getCounts().getOutcomeUnknownCount()),
+  WITHHELD(
+      false,
+      "Obligations that a recovery has withheld, without a finding since",
+      s -> s.getCounts().getWithheldCount()),
+  DENIED(
+      false,
+      "Withheld obligations that are denied, and not resubmitted",
+      s -> s.getCounts().getDeniedCount()),
   FULFILLED(true, "Fulfilled obligations", s -> s.getCounts().getFulfilledCount()),
   EXPIRED(true, "Expired obligations", s -> s.getCounts().getExpiredCount()),
   MISSED_DEADLINE(

@@ -143,12 +143,14 @@ public final class ProviderRoutes {
     sendProvider(exchange, paused ? awaitPartitions(change) : change);
   }
 
+  /** Clients of release 0.3.0 call this before each repin. There is nothing left to confirm. */
   private void confirmSecrets(Exchange exchange) {
-    exchange.whenComplete(
-        api.readCurrentMetadata(),
-        metadata ->
-            new SecretConfirmation(api, exchange, metadata, getProvider(exchange, metadata))
-                .confirmPage());
+    getProvider(exchange, api.getMetadata());
+    exchange.sendJson(
+        json -> {
+          Json.writeStrings(json, "unreadable_accounts", List.of());
+          json.writeNullField("next_page_token");
+        });
   }
 
   private void setLimits(Exchange exchange) {

@@ -1,6 +1,11 @@
-package dev.surety.core.effect;
+package dev.surety.core.replay;
 
+import dev.surety.core.effect.Attempts;
+import dev.surety.core.effect.Contracts;
+import dev.surety.core.effect.EffectRules;
+import dev.surety.core.effect.EvidenceRetention;
 import dev.surety.core.effect.EvidenceRules.Transition;
+import dev.surety.core.effect.Step;
 import dev.surety.core.port.TimeRange;
 import dev.surety.protocol.Attempt;
 import dev.surety.protocol.Cause;
@@ -143,7 +148,7 @@ public final class ForgottenAttempts {
    * Replaces the first send of a withdrawn obligation after a recovery. The forgotten history may
    * have dropped it, and gone on with its lane.
    */
-  public static Step limitStep(OpenObligation obligation, Contract contract, Step step) {
+  private static Step limitStep(OpenObligation obligation, Contract contract, Step step) {
     if (step != Step.SEND || !isWithheld(obligation)) {
       return step;
     }
@@ -187,11 +192,18 @@ public final class ForgottenAttempts {
         : now.earliestMs() >= lapsedAtMs;
   }
 
+  /** Whether an abort of a doubt that {@link EffectRules#needsAbortForProof} accepts is a proof. */
+  public static boolean allowsAbortAsProof(OpenObligation obligation, Contract contract) {
+    return !hasOpenAttempt(obligation)
+        || EffectRules.hasInconclusiveSend(obligation)
+        || isResolvableOnlyByAbort(obligation, contract);
+  }
+
   /**
    * Whether a restored doubt has no key for a resend, while an abort can still reach what the
    * forgotten history sent: its endpoint and key are certain, and it has any handle that it needs.
    */
-  static boolean isResolvableOnlyByAbort(OpenObligation obligation, Contract contract) {
+  private static boolean isResolvableOnlyByAbort(OpenObligation obligation, Contract contract) {
     return !contract.hasKeyRetentionMs()
         && !obligation.getKeyWindowClosed()
         && !(contract.getPrepare() && obligation.getHandle().isEmpty())

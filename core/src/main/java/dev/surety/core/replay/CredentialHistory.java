@@ -1,8 +1,7 @@
-package dev.surety.core.restore;
+package dev.surety.core.replay;
 
 import com.google.protobuf.Int64Value;
 import dev.surety.core.effect.EffectRules;
-import dev.surety.core.effect.ForgottenAttempts;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
@@ -17,8 +16,6 @@ import dev.surety.protocol.Rule;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The fingerprint of each account's secrets, by recovery count. Those of earlier counts identify
@@ -30,16 +27,11 @@ public final class CredentialHistory {
 
   private CredentialHistory() {}
 
-  /** Returns the fingerprint that is stored for the current recovery count, or 0. */
-  public static long getFingerprint(PartitionState state, String provider, String account) {
-    return getFingerprint(state, provider, account, state.getConfiguration().getRecoveryCount());
-  }
-
   /**
    * Whether {@code obligation} has a forgotten attempt that is pinned to no secret. Storing a
    * fingerprint for its {@link #selectSecretOwner owner} pins it.
    */
-  public static boolean lacksFingerprint(PartitionState state, OpenObligation obligation) {
+  private static boolean lacksFingerprint(PartitionState state, OpenObligation obligation) {
     return state.getConfiguration().getRecoveryCount() > 0
         && state.hasCommitted(Rule.CREDENTIAL_HISTORY)
         && obligation.getSettingsVersion() == 0
@@ -64,18 +56,6 @@ public final class CredentialHistory {
             (account, fingerprint) ->
                 storeFingerprint(state, provider, account, fingerprint, fingerprint));
     return CommandResult.APPLIED;
-  }
-
-  /**
-   * Returns the names under which the secrets of {@code account}, or of all if null, are stored.
-   */
-  public static List<String> listSecretOwners(
-      ProviderDefinition provider, @Nullable String account) {
-    Stream<String> accounts =
-        account == null
-            ? Stream.concat(Stream.of(""), provider.getAccountsMap().keySet().stream())
-            : Stream.of(account);
-    return accounts.map(name -> selectSecretOwner(provider, name)).distinct().toList();
   }
 
   /**
@@ -144,7 +124,7 @@ public final class CredentialHistory {
   }
 
   /** An account without settings uses the provider's secrets, which have the empty name. */
-  public static String selectSecretOwner(ProviderDefinition provider, String account) {
+  private static String selectSecretOwner(ProviderDefinition provider, String account) {
     AccountDefinition definition = provider.getAccountsMap().get(account);
     return definition != null && definition.getSettingsCount() > 0 ? account : "";
   }

@@ -1,7 +1,6 @@
-package dev.surety.core.restore;
+package dev.surety.core.replay;
 
 import dev.surety.core.effect.EffectRules;
-import dev.surety.core.effect.ForgottenAttempts;
 import dev.surety.core.obligation.ObligationWriter;
 import dev.surety.core.obligation.OutcomeResolutions;
 import dev.surety.core.state.StreamWriter;
@@ -73,10 +72,31 @@ public final class ForgottenRecords {
   }
 
   /**
+   * Returns the source of the resubmitted copy of {@code original}. A forgotten history may have
+   * resubmitted it too, under the same key, so the copy is in doubt.
+   */
+  public static StreamRecord selectCopySource(StreamWriter stream, StreamRecord original) {
+    if (requiresWithheldCopy(stream, original)) {
+      return markAmbiguous(original);
+    }
+    return OutcomeResolutions.isUnknownAfterRestore(stream, original.getObligationRecorded())
+        ? stream.createRecord().build()
+        : original;
+  }
+
+  /** Once such a doubt has ended as outcome_unknown, the operator's decision gets an unused key. */
+  public static String selectCopyKeyScope(StreamWriter stream, StreamRecord original) {
+    return !requiresWithheldCopy(stream, original)
+            && OutcomeResolutions.isUnknownAfterRestore(stream, original.getObligationRecorded())
+        ? "\0" + stream.state.getConfiguration().getRecoveryCount()
+        : "";
+  }
+
+  /**
    * Whether a forgotten rerun or resubmit may have done the work of the settled {@code original}
    * under another key, and no withheld obligation has reported that since the last recovery.
    */
-  public static boolean requiresWithheldCopy(StreamWriter stream, StreamRecord original) {
+  private static boolean requiresWithheldCopy(StreamWriter stream, StreamRecord original) {
     if (!mayBeRepeated(stream, original)) {
       return false;
     }
@@ -90,7 +110,7 @@ public final class ForgottenRecords {
               Math.max(
                   settled.getRecoveryCount(),
                   settled.getForgottenTime().getSettledRecoveryCount()));
-      if (stream.state.mayRepeatForgottenWork(settledRecoveryCount)) {
+      if (RestoredDoubts.mayRepeatWork(stream.state, settledRecoveryCount)) {
         return true; // The key of a forgotten copy has an earlier recovery count.
       }
       if (original.getForgottenTime().getAmbiguityDepth() > 0) {
@@ -102,7 +122,7 @@ public final class ForgottenRecords {
   }
 
   /** Returns {@code original} as a source whose obligations are withheld. */
-  public static StreamRecord markAmbiguous(StreamRecord original) {
+  private static StreamRecord markAmbiguous(StreamRecord original) {
     return original.toBuilder()
         .setForgottenTime(
             original.getForgottenTime().toBuilder()
@@ -138,7 +158,7 @@ public final class ForgottenRecords {
   public static Outcome limitFulfilment(
       StreamWriter stream, long offset, OpenObligation obligation, Outcome outcome) {
     return outcome.getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED
-            && stream.state.mayShareKey(stream.keys, offset, obligation)
+            && RestoredDoubts.mayShareKey(stream.state, stream.keys, offset, obligation)
         ? EffectRules.createFailure(
             Cause.CAUSE_OUTCOME_UNKNOWN,
             "The provider has an effect under this key, but a restore may have forgotten another request with it")
@@ -147,7 +167,7 @@ public final class ForgottenRecords {
 
   static boolean mayBeRepeated(StreamWriter stream, StreamRecord record) {
     return stream.state.isApplying(Rule.RECOVERY_BOUNDS)
-        && stream.state.mayRepeatForgottenWork(record.getRecoveryCount());
+        && RestoredDoubts.mayRepeatWork(stream.state, record.getRecoveryCount());
   }
 
   /** Only a withdrawal can settle an obligation before its not-before time. */

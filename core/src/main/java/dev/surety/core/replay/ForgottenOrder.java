@@ -1,8 +1,7 @@
-package dev.surety.core.restore;
+package dev.surety.core.replay;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import dev.surety.core.effect.ForgottenAttempts;
 import dev.surety.core.record.EventFilter;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
@@ -130,7 +129,7 @@ public final class ForgottenOrder {
     return listEntries(stream.keys.createKey(Table.OPEN_OBLIGATIONS), OpenObligation.parser())
         .stream()
         .map(entry -> state.getRecord(stream.keys, StreamKeys.parseOffset(entry.key())))
-        .anyMatch(record -> state.mayRepeatForgottenWork(record.getRecoveryCount()));
+        .anyMatch(record -> RestoredDoubts.mayRepeatWork(state, record.getRecoveryCount()));
   }
 
   private boolean hasForgottenTimer(String processorId, StreamRecord source) {
@@ -139,7 +138,7 @@ public final class ForgottenOrder {
     return timers.size() == MAX_ENTRY_COUNT
         || timers.stream()
             .map(entry -> entry.value())
-            .filter(timer -> state.mayRepeatForgottenWork(timer.getRecoveryCount()))
+            .filter(timer -> RestoredDoubts.mayRepeatWork(state, timer.getRecoveryCount()))
             .filter(timer -> timer.hasForgottenTime() || !ForgottenLineage.isStoredTimer(source))
             .map(
                 timer ->

@@ -1,4 +1,4 @@
-package dev.surety.core.restore;
+package dev.surety.core.replay;
 
 import dev.surety.core.state.PartitionState;
 import dev.surety.protocol.Commit;

@@ -1,0 +1,159 @@
+package dev.surety.core.query;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.leader.UnconfirmedTimers;
+import dev.surety.core.obligation.OutcomeResolutions;
+import dev.surety.core.rerun.ResubmitRules;
+import dev.surety.core.restore.RestorePolicy;
+import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.StreamKeys;
+import dev.surety.core.state.Table;
+import dev.surety.core.store.BufferedStore;
+import dev.surety.core.store.Key;
+import dev.surety.protocol.BulkAction;
+import dev.surety.protocol.BulkItem;
+import dev.surety.protocol.BulkPage;
+import dev.surety.protocol.BulkRequest;
+import dev.surety.protocol.Cause;
+import dev.surety.protocol.Contract;
+import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.ObligationRecorded;
+import dev.surety.protocol.OffsetValue;
+import dev.surety.protocol.OperatorRequest;
+import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.PendingTimer;
+import dev.surety.protocol.ResolveDoubt;
+import dev.surety.protocol.StreamRecord;
+import dev.surety.protocol.TimerReference;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Selects one page of the obligations or timers that {@link RestorePolicy} withholds. */
+final class WithheldScanner {
+  static final PartitionResponse UPGRADE_REQUIRED =
+      Responses.createError(
+          ErrorCode.ERROR_CODE_CONFLICT,
+          "Work from before a recovery needs feature version 3. Finish upgrading the nodes");
+
+  private static final int MAX_SCAN_COUNT = 2048;
+
+  private final LeaderContext context;
+  private final PartitionState state;
+  private final BulkRequest request;
+  private final int limit;
+  private final BulkPage.Builder page;
+  private final BiConsumer<BulkItem.Builder, OperatorRequest.Builder> onDecision;
+  private long readBytes;
+
+  /**
+   * @param onDecision gets each item of {@code page} that is not refused
+   */
+  WithheldScanner(
+      LeaderContext context,
+      BulkRequest request,
+      int limit,
+      BulkPage.Builder page,
+      BiConsumer<BulkItem.Builder, OperatorRequest.Builder> onDecision) {
+    this.context = context;
+    this.state = context.state();
+    this.request = request;
+    this.limit = limit;
+    this.page = page;
+    this.onDecision = onDecision;
+  }
+
+  void scanPage(StreamKeys scope) {
+    if (request.getAction() == BulkAction.BULK_ACTION_CONFIRM_TIMERS) {
+      scanTable(scope, Table.TIMERS, PendingTimer.parser(), this::visitTimer);
+    } else {
+      scanTable(scope, Table.WITHHELD, OffsetValue.parser(), entry -> visitObligation(entry.key()));
+    }
+  }
+
+  private <T extends MessageLite> void scanTable(
+      StreamKeys scope, Table table, Parser<T> parser, Consumer<BufferedStore.Entry<T>> visitor) {
+    BufferedStore.Page<T> entries =
+        state.scan(
+            ObligationQueries.createPrefix(scope, table),
+            Responses.parsePageToken(request.getPageToken()),
+            MAX_SCAN_COUNT,
+            parser);
+    Key nextKey = entries.nextKey();
+    for (BufferedStore.Entry<T> entry : entries.entries()) {
+      if (page.getItemsCount() == limit || readBytes >= Responses.MAX_PAGE_BYTES) {
+        nextKey = entry.key();
+        break;
+      }
+      visitor.accept(entry);
+    }
+    page.setNextPageToken(Responses.createPageToken(nextKey));
+  }
+
+  private void visitTimer(BufferedStore.Entry<PendingTimer> entry) {
+    String stream = StreamKeys.parseStream(entry.key());
+    TimerReference timer =
+        TimerReference.newBuilder()
+            .setProcessorId(StreamKeys.parseScope(entry.key()))
+            .setName(StreamKeys.parseName(entry.key()))
+            .setEventId(entry.value().getEventId())
+            .setDueAtMs(entry.value().getDueAtMs())
+            .build();
+    readBytes += entry.value().getSerializedSize();
+    if (UnconfirmedTimers.isUnconfirmed(state, entry)
+        && Selectors.matchesTimer(request.getSelector(), stream, timer)) {
+      onDecision.accept(
+          page.addItemsBuilder().setStream(stream).setTimer(timer),
+          OperatorRequest.newBuilder().setConfirmTimer(timer));
+    }
+  }
+
+  private void visitObligation(Key key) {
+    String stream = StreamKeys.parseStream(key);
+    long offset = StreamKeys.parseOffset(key);
+    StreamRecord record = state.getRecord(new StreamKeys(stream), offset);
+    readBytes += record.getSerializedSize();
+    ObligationRecorded recorded = record.getObligationRecorded();
+    boolean resubmits = request.getAction() == BulkAction.BULK_ACTION_RESUBMIT;
+    if (!Selectors.matchesObligation(request.getSelector(), stream, record)
+        || (!resubmits && state.getRestorePolicy().isDenied(recorded))) {
+      return;
+    }
+    BulkItem.Builder item =
+        page.addItemsBuilder().setStream(stream).setOffset(offset).setObligationOffset(offset);
+    item.setRefusal(
+        resubmits ? findResubmitRefusal(stream, offset, recorded) : findResolveRefusal(recorded));
+    if (item.getRefusal().isEmpty()) {
+      OperatorRequest.Builder decision = OperatorRequest.newBuilder();
+      onDecision.accept(
+          item,
+          resubmits
+              ? decision.setResubmitOffset(offset)
+              : decision.setResolve(
+                  ResolveDoubt.newBuilder().setOffset(offset).setOutcome(request.getFinding())));
+    }
+  }
+
+  private String findResolveRefusal(ObligationRecorded recorded) {
+    Contract contract = state.getCurrentProvider(recorded.getRequest().getProvider()).getContract();
+    return OutcomeResolutions.deniesEffect(request.getFinding())
+            && state.getRestorePolicy().getRemainingLapseMs(contract, context.getTimeRange()) > 0
+        ? "too_early"
+        : "";
+  }
+
+  /** Without the recovery, a withdrawn or overdue obligation would not have been sent either. */
+  private String findResubmitRefusal(String stream, long offset, ObligationRecorded recorded) {
+    ResubmitRules.Refusal refusal = new ResubmitRules(state, stream).findRefusal(offset);
+    if (refusal != null) {
+      return refusal.reason();
+    }
+    Cause withdrawal = recorded.getRestoreMark().getWithdrawalCause();
+    if (withdrawal == Cause.CAUSE_DEADLINE
+        || (recorded.hasExpiresAtMs() && recorded.getExpiresAtMs() <= context.getWallMs())) {
+      return "overdue";
+    }
+    return withdrawal == Cause.CAUSE_NONE ? "" : "withdrawn";
+  }
+}

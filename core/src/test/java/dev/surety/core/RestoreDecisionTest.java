@@ -1,0 +1,435 @@
+package dev.surety.core;
+
+import static dev.surety.core.PartitionFixture.KEYS_ONLY;
+import static dev.surety.core.PartitionFixture.createObligation;
+import static dev.surety.protocol.BulkAction.BULK_ACTION_CANCEL;
+import static dev.surety.protocol.BulkAction.BULK_ACTION_CONFIRM_TIMERS;
+import static dev.surety.protocol.BulkAction.BULK_ACTION_RERUN;
+import static dev.surety.protocol.BulkAction.BULK_ACTION_RESOLVE;
+import static dev.surety.protocol.BulkAction.BULK_ACTION_RESUBMIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.surety.core.record.RecordEvents;
+import dev.surety.protocol.BulkRequest;
+import dev.surety.protocol.CallKind;
+import dev.surety.protocol.Cause;
+import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.FeatureVersions;
+import dev.surety.protocol.ListObligationsRequest;
+import dev.surety.protocol.ObligationFilter;
+import dev.surety.protocol.ObligationView;
+import dev.surety.protocol.OperatorAction;
+import dev.surety.protocol.OperatorRequest;
+import dev.surety.protocol.Outcome;
+import dev.surety.protocol.OutcomeKind;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.StreamRecord;
+import dev.surety.protocol.TimerChange;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * An operator's findings, resubmits, reruns and confirmations after a recovery that lost history.
+ */
+class RestoreDecisionTest extends RestoreTestBase {
+  @Test
+  void withheldObligationIsResubmittedOnlyAfterADenialAndKeepsItsKey() {
+    withholdEvents("order1");
+    assertResubmitRequiresDenial(FIRST);
+
+    denyObligation(FIRST);
+    resubmitObligation(FIRST);
+
+    assertThat(listSentKeys())
+        .containsExactly(getObligation(FIRST).getRecorded().getIdempotencyKey());
+    assertThat(listCauses()).containsExactly(Cause.CAUSE_OUTCOME_UNKNOWN, Cause.CAUSE_NONE);
+    List<StreamRecord> records = listRecords();
+    assertThat(
+            IntStream.range(0, records.size())
+                .mapToObj(offset -> RecordEvents.getId(STREAM, offset, records.get(offset))))
+        .doesNotHaveDuplicates();
+    assertThat(getCounts().getWithheldCount() + getCounts().getDeniedCount()).isZero();
+  }
+
+  @Test
+  void copyOfACopyGetsAnotherKeyAtAProviderThatReplaysARejection() {
+    withholdEvents("order1");
+    String key = getObligation(FIRST).getRecorded().getIdempotencyKey();
+    fixture.provider =
+        call ->
+            call.obligation().getIdempotencyKey().equals(key)
+                ? EvidenceKind.EVIDENCE_KIND_INVALID
+                : answerCall(call);
+    denyObligation(FIRST);
+
+    resubmitObligation(resubmitObligation(FIRST).getObligation().getOffset());
+
+    assertThat(listCauses())
+        .containsExactly(Cause.CAUSE_OUTCOME_UNKNOWN, Cause.CAUSE_INVALID, Cause.CAUSE_NONE);
+  }
+
+  /** The copy's first request gets no reply, and the lookup finds the decline of a lost one. */
+  @Test
+  void declineOfALostRequestDoesNotSettleTheCopy() {
+    startHistory(LOOKUP_ONLY);
+    withholdEvents("order1");
+    denyObligation(FIRST);
+    fixture.provider =
+        call ->
+            call.kind() == CallKind.CALL_KIND_LOOKUP
+                ? EvidenceKind.EVIDENCE_KIND_DECLINED
+                : fixture.calls.size() == 1 ? EvidenceKind.EVIDENCE_KIND_UNKNOWN : answerCall(call);
+
+    resubmitObligation(FIRST);
+    resumeProvider();
+
+    assertThat(listCauses()).containsExactly(Cause.CAUSE_OUTCOME_UNKNOWN, Cause.CAUSE_NONE);
+  }
+
+  @Test
+  void denialOfAnOpenObligationCounts() {
+    startHistory(KEYS_AND_LOOKUP);
+    processEvents("order1");
+    recordRestore();
+    fixture.advanceTime(Duration.ofSeconds(30));
+    denyObligation(FIRST);
+
+    assertThat(runAction(BULK_ACTION_RESUBMIT)).containsExactly("");
+    resumeProvider();
+
+    assertThat(listSentTargets()).containsExactly("order1");
+  }
+
+  @Test
+  void denialWaitsUntilALostRequestHasLapsed() {
+    startHistory(LOOKUP_ONLY.toBuilder().setRequestLifetimeMs(30_000).build());
+    withholdEvents("order1");
+
+    assertThat(resolveObligation(FIRST, DENIAL).getError().getMessage())
+        .contains("Try again in 14 s");
+    assertThat(resolveSelection(DENIAL)).containsExactly("too_early");
+    fixture.advanceTime(Duration.ofSeconds(14));
+
+    assertThat(resolveSelection(DENIAL)).containsExactly("");
+  }
+
+  @Test
+  void resubmitOfAnExpiredObligationDoesNotRepeatTheEffectOfALostRerun() {
+    recordCancelledObligation();
+    runAction(BULK_ACTION_RERUN);
+    resumeProvider();
+
+    startHistory(KEYS_ONLY);
+    recordCancelledObligation();
+    recordRestore();
+
+    assertResubmitRequiresDenial(FIRST);
+    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("predates_restore");
+    resumeProvider();
+    assertThat(appliedSends).hasSize(1);
+  }
+
+  @Test
+  void deniedObligationOfTheBackupGetsTheKeyOfItsLostCopy() {
+    recordCancelledObligation();
+    resubmitObligation(FIRST);
+    resumeProvider();
+
+    startHistory(KEYS_ONLY);
+    recordCancelledObligation();
+    recordRestore();
+    denyObligation(FIRST);
+    resubmitObligation(FIRST);
+    resumeProvider();
+
+    assertThat(listSentKeys()).hasSize(2).containsOnly(listSentKeys().getFirst());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rerunFollowsADenial(boolean isWithheld) {
+    if (isWithheld) {
+      withholdEvents("order1");
+    } else {
+      recordCancelledObligation();
+      recordRestore();
+    }
+    deployVersion(2);
+    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("predates_restore");
+
+    denyObligation(FIRST);
+    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("");
+    resumeProvider();
+
+    assertThat(listSentTargets()).containsExactly("order1");
+    assertThat(resubmitObligation(FIRST).hasError()).isTrue();
+  }
+
+  @Test
+  void eventWithoutAnObligationToDenyIsNotRerun() {
+    code = (event, output) -> {};
+    withholdEvents("order1");
+
+    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("predates_restore");
+  }
+
+  /** The second history denied and resubmitted it, and a second restore has lost that. */
+  @Test
+  void resubmitOfAnUnknownOutcomeDoesNotRepeatACopyThatASecondRestoreLost() {
+    recordUnknownOutcome();
+    recordRestore();
+    denyObligation(FIRST);
+    resubmitObligation(FIRST);
+    resumeProvider();
+
+    startHistory(KEYS_ONLY);
+    recordUnknownOutcome();
+    recordRestore();
+
+    assertResubmitRequiresDenial(FIRST);
+    resumeProvider();
+    assertThat(appliedSends).hasSize(1);
+  }
+
+  @Test
+  void secondRestoreVoidsADenial() {
+    withholdEvents("order1");
+    denyObligation(FIRST);
+    assertThat(listOffsets(ObligationFilter.OBLIGATION_FILTER_DENIED)).containsExactly(FIRST);
+
+    recordRestore();
+
+    assertResubmitRequiresDenial(FIRST);
+    assertThat(runAction(BULK_ACTION_RESUBMIT)).containsExactly("predates_restore");
+    assertThat(listOffsets(ObligationFilter.OBLIGATION_FILTER_WITHHELD)).containsExactly(FIRST);
+    assertThat(getCounts().getWithheldCount()).isOne();
+    assertThat(resolveSelection(DENIAL)).containsExactly("");
+    assertThat(runAction(BULK_ACTION_RESUBMIT)).containsExactly("");
+    assertThat(getCounts().getWithheldCount() + getCounts().getDeniedCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void unknownOutcomeFromBeforeTheUpgradeIsResubmittedOnlyAfterItAndADenial(int restoreCount) {
+    restartAtFeatureVersion(FeatureVersions.SECOND);
+    recordUnknownOutcome();
+    for (int count = 0; count < restoreCount; count++) {
+      recordRestore();
+    }
+    assertThat(resubmitObligation(FIRST).getError().getMessage()).contains("feature version 3");
+
+    fixture.configure(next -> next.setFeatureVersion(FeatureVersions.LATEST));
+    assertResubmitRequiresDenial(FIRST);
+    denyObligation(FIRST);
+    resubmitObligation(FIRST);
+    resumeProvider();
+
+    assertThat(appliedSends).hasSize(1);
+  }
+
+  @Test
+  void bulkStepsSendWhatHasNoOtherFindingOnceAndInOrder() {
+    code = (event, output) -> output.addObligations(createObligation("t").setTag(event.getId()));
+    withholdEvents("order1", "order2", "order3", "order4", "order5");
+    List<Long> offsets = listOffsets(ObligationFilter.OBLIGATION_FILTER_WITHHELD);
+    resolveObligation(offsets.get(1), FULFILMENT);
+    fixture.operate(STREAM, OperatorRequest.newBuilder().setDismissOffset(offsets.get(2)));
+    BulkRequest.Builder denial =
+        createBulkRequest(BULK_ACTION_RESOLVE).setFinding(DENIAL).setLimit(1);
+
+    assertThat(sendPages(denial.setDryRun(true))).containsExactly("", "", "");
+    assertThat(getCounts().getWithheldCount()).isEqualTo(3);
+    assertThat(sendPages(denial.setDryRun(false))).containsExactly("", "", "");
+    assertThat(sendPages(denial)).isEmpty();
+    assertThat(sendPages(createBulkRequest(BULK_ACTION_RESUBMIT).setDryRun(true))).hasSize(3);
+    assertThat(getCounts().getDeniedCount()).isEqualTo(3);
+    assertThat(sendPages(createBulkRequest(BULK_ACTION_RESUBMIT).setLimit(2))).hasSize(3);
+    assertThat(runAction(BULK_ACTION_RESUBMIT)).isEmpty();
+
+    assertThat(appliedSends)
+        .extracting(call -> call.obligation().getRequest().getTag())
+        .containsExactly("order1", "order4", "order5");
+    assertThat(getCounts().getOutcomeUnknownCount()).isZero();
+  }
+
+  @Test
+  void bulkStepsSelectByProviderStreamAndTime() {
+    processEvents("order1");
+    long secondTimeMs = fixture.getWallMs();
+    processEvents("order2");
+    withholdEvents();
+
+    selector.setProvider("other");
+    assertThat(resolveSelection(DENIAL)).isEmpty();
+    selector.setProvider(PartitionFixture.PROVIDER).setStreamPrefix("other");
+    assertThat(resolveSelection(DENIAL)).isEmpty();
+    selector.setStreamPrefix(STREAM).setUntilMs(secondTimeMs);
+    assertThat(resolveSelection(FULFILMENT)).hasSize(1);
+    selector.clearUntilMs();
+    resolveSelection(DENIAL);
+    runAction(BULK_ACTION_RESUBMIT);
+
+    assertThat(listSentTargets()).containsExactly("order2");
+  }
+
+  @Test
+  void bulkDenialLeavesOutAnUnknownOutcomeThatWasSent() {
+    recordUnknownOutcome();
+    recordRestore();
+
+    assertThat(resolveSelection(DENIAL)).isEmpty();
+  }
+
+  /** Reminders share a supersede key, which a payment cancels. */
+  @ParameterizedTest
+  @CsvSource({
+    "remind2, false, 'withdrawn,'",
+    "remind2, true, withdrawn",
+    "pay1, false, withdrawn",
+    "pay1, true, withdrawn"
+  })
+  void bulkResubmitRevivesNothingThatALaterEventWithdrew(
+      String laterId, boolean isNew, String expectedRefusals) {
+    code =
+        (event, output) -> {
+          if (event.getType().equals("pay")) {
+            output.addCancelledSupersedeKeys("reminder");
+          } else {
+            output.addObligations(createObligation(event.getId()).setSupersedeKey("reminder"));
+          }
+        };
+    if (isNew) {
+      withholdEvents("remind1");
+      processEvents(laterId);
+    } else {
+      withholdEvents("remind1", laterId);
+    }
+    resolveSelection(DENIAL);
+
+    assertThat(String.join(",", runAction(BULK_ACTION_RESUBMIT))).isEqualTo(expectedRefusals);
+    assertThat(listSentTargets()).doesNotContain("remind1");
+  }
+
+  @Test
+  void onlyASingleResubmitSendsAnOverdueObligation() {
+    code = (event, output) -> output.addObligations(createObligation("t").setTtlMs(5_000));
+    withholdEvents("order1");
+    resolveSelection(DENIAL);
+
+    assertThat(runAction(BULK_ACTION_RESUBMIT)).containsExactly("overdue");
+    assertThat(appliedSends).isEmpty();
+    resubmitObligation(FIRST);
+
+    assertThat(appliedSends).hasSize(1);
+  }
+
+  @Test
+  void resubmitRestartsAChainOfOutcomes() {
+    deployVersion(1, "order", OUTCOME_TYPE);
+    code =
+        (event, output) -> {
+          boolean isFulfilled = event.getData().toStringUtf8().contains("fulfilled");
+          if (event.getType().equals("order") || (isFulfilled && appliedSends.size() < 3)) {
+            output.addObligations(createObligation("step"));
+          }
+        };
+    withholdEvents("order1");
+
+    resolveSelection(DENIAL);
+    runAction(BULK_ACTION_RESUBMIT);
+    runWorker();
+
+    assertThat(listSentKeys()).hasSize(3).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void recurringTimerIsWithheldUntilItIsConfirmedAndAgainAfterTheNextRestore() {
+    code =
+        (event, output) -> {
+          output.addObligations(createObligation("t"));
+          output.addTimerChanges(
+              TimerChange.newBuilder().setName("bill").setDueAtMs(fixture.getWallMs() + 60_000));
+        };
+    withholdEvents("order1");
+    runMinutes(2);
+    assertThat(appliedSends).isEmpty();
+    assertThat(fixture.getStatistics().getUnconfirmedTimerCount()).isOne();
+
+    assertThat(runAction(BULK_ACTION_CONFIRM_TIMERS)).containsExactly("");
+    runWorker();
+    assertThat(fixture.getStatistics().getUnconfirmedTimerCount()).isZero();
+    runMinutes(2);
+    assertThat(appliedSends).hasSize(2);
+    assertThat(listActions("confirm_timer"))
+        .extracting(OperatorAction::getTimerName)
+        .containsExactly("bill");
+
+    withholdEvents();
+    runMinutes(2);
+    assertThat(appliedSends).hasSize(2);
+  }
+
+  @Test
+  void confirmationSelectsTimersByNameAndDueTime() {
+    setBillingTimer(3_600_000);
+    recordRestore();
+
+    selector.setTimerName("b");
+    assertThat(runAction(BULK_ACTION_CONFIRM_TIMERS)).isEmpty();
+    selector.setTimerName("b*").setUntilMs(fixture.getWallMs() + 60_000);
+    assertThat(runAction(BULK_ACTION_CONFIRM_TIMERS)).isEmpty();
+    selector.setSinceMs(selector.getUntilMs()).clearUntilMs();
+    assertThat(sendPages(createBulkRequest(BULK_ACTION_CONFIRM_TIMERS).setDryRun(true))).hasSize(1);
+    assertThat(runAction(BULK_ACTION_CONFIRM_TIMERS)).containsExactly("");
+    assertThat(runAction(BULK_ACTION_CONFIRM_TIMERS)).isEmpty();
+  }
+
+  private void runMinutes(int count) {
+    for (int index = 0; index < count; index++) {
+      fixture.advanceTime(Duration.ofSeconds(60));
+      runWorker();
+    }
+  }
+
+  /** The events are the backlog of the backup. */
+  private void withholdEvents(String... ids) {
+    appendEvents(ids);
+    recordRestore();
+    resumeProvider();
+  }
+
+  private void recordCancelledObligation() {
+    processEvents("order1");
+    runAction(BULK_ACTION_CANCEL);
+  }
+
+  private void recordUnknownOutcome() {
+    fixture.provider = call -> EvidenceKind.EVIDENCE_KIND_UNKNOWN;
+    processEvents("order1");
+    fixture.grantPermits();
+    fixture.permitsAvailable = false;
+    resolveObligation(
+        FIRST,
+        Outcome.newBuilder()
+            .setKind(OutcomeKind.OUTCOME_KIND_FAILED)
+            .setCause(Cause.CAUSE_OUTCOME_UNKNOWN)
+            .build());
+    fixture.provider = this::answerCall;
+  }
+
+  private List<Long> listOffsets(ObligationFilter filter) {
+    var request = ListObligationsRequest.newBuilder().setFilter(filter).setLimit(100);
+    return fixture
+        .send(PartitionRequest.newBuilder().setListObligations(request))
+        .getObligations()
+        .getObligationsList()
+        .stream()
+        .map(ObligationView::getOffset)
+        .toList();
+  }
+}

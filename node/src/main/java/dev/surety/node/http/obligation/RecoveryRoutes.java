@@ -1,0 +1,118 @@
+package dev.surety.node.http.obligation;
+
+import com.google.protobuf.ByteString;
+import dev.surety.node.http.ApiContext;
+import dev.surety.node.http.ApiException;
+import dev.surety.node.http.BulkSource;
+import dev.surety.node.http.Exchange;
+import dev.surety.node.http.Listing;
+import dev.surety.node.http.QueryParameters;
+import dev.surety.node.http.RequestFields;
+import dev.surety.node.http.Route;
+import dev.surety.node.http.Route.Access;
+import dev.surety.node.http.event.Refusals;
+import dev.surety.protocol.BulkAction;
+import dev.surety.protocol.BulkRequest;
+import dev.surety.protocol.Cause;
+import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.Rule;
+import dev.surety.protocol.Selector;
+import java.util.List;
+
+/** Resolves, resubmits and confirms in bulk what a recovery has withheld. */
+public final class RecoveryRoutes {
+  private final ApiContext api;
+
+  public RecoveryRoutes(ApiContext api) {
+    this.api = api;
+  }
+
+  public List<Route> listRoutes() {
+    List<String> comment = List.of("comment");
+    return List.of(
+        createRoute(
+            "resolve", BulkAction.BULK_ACTION_RESOLVE, "provider", ObligationRoutes.FINDING_FIELDS),
+        createRoute("resubmit", BulkAction.BULK_ACTION_RESUBMIT, "provider", comment),
+        createRoute(
+            "confirm-timers", BulkAction.BULK_ACTION_CONFIRM_TIMERS, "timer_name", comment));
+  }
+
+  private Route createRoute(
+      String name, BulkAction action, String filter, List<String> bodyFields) {
+    List<String> query =
+        List.of(
+            filter,
+            "processor",
+            "since",
+            "until",
+            "prefix",
+            "stream",
+            "dry_run",
+            "limit",
+            "page_token");
+    return Route.post(
+        "/v1/recovery/" + name,
+        Access.ADMIN,
+        exchange -> {
+          query.forEach(parameter -> QueryParameters.getNonEmpty(exchange, parameter));
+          RequestFields.readFields(
+              exchange,
+              bodyFields,
+              fields ->
+                  exchange.whenComplete(
+                      api.readCurrentMetadata(),
+                      metadata ->
+                          runAction(exchange, action, fields, metadata.getConfiguration())));
+        },
+        query.toArray(String[]::new));
+  }
+
+  private void runAction(
+      Exchange exchange,
+      BulkAction action,
+      RequestFields fields,
+      ClusterConfiguration configuration) {
+    if (!Rule.WITHHELD_WORK.holdsAt(configuration.getFeatureVersion())) {
+      throw new ApiException(
+          409, "This action needs feature version 3. Finish upgrading the nodes");
+    }
+    Selector selector =
+        QueryParameters.parseSelector(exchange)
+            .setTimerName(exchange.getParameter("timer_name"))
+            .build();
+    requireKnownNames(selector, configuration);
+    BulkRequest.Builder request =
+        BulkRequest.newBuilder()
+            .setAction(action)
+            .setSelector(selector)
+            .setDryRun(QueryParameters.parseFlag(exchange, "dry_run"));
+    if (action == BulkAction.BULK_ACTION_RESOLVE) {
+      request.setFinding(ObligationRoutes.parseOutcome(fields));
+      if (request.getFinding().getCause() == Cause.CAUSE_OUTCOME_UNKNOWN) {
+        throw Refusals.createUnexpected("reason", "declined or invalid", "outcome_unknown");
+      }
+    }
+    String query = request.toString();
+    request
+        .setOperator(exchange.getPrincipal().name())
+        .setComment(fields.getText("comment"))
+        .setConfigurationVersion(configuration.getVersion());
+    var source = new BulkSource(request.build(), query, exchange.getDeadlineMs(), ByteString.EMPTY);
+    new Listing<>(api, exchange, source).fillPage();
+  }
+
+  /** A mistyped name would select nothing, which looks as if nothing were left. */
+  private static void requireKnownNames(Selector selector, ClusterConfiguration configuration) {
+    String provider = selector.getProvider();
+    if (!provider.isEmpty()
+        && configuration.getProvidersList().stream()
+            .noneMatch(each -> each.getName().equals(provider))) {
+      throw new ApiException(404, "provider: " + Refusals.quoteValue(provider) + " is not defined");
+    }
+    String id = selector.getProcessorId();
+    if (!id.isEmpty()
+        && configuration.getProcessorsList().stream().noneMatch(each -> each.getId().equals(id))) {
+      throw new ApiException(404, "processor: " + Refusals.quoteValue(id) + " is not registered");
+    }
+  }
+}
