@@ -22,7 +22,7 @@ One run on 12 cores, three phases at a time, on a machine with a load average of
 | Phase | Seconds |
 |---|---|
 | build | 31 |
-| `processes`, one class at a time | over 1,500 |
+| `processes`, one class at a time | 1,609 |
 | `mutants` | 697 |
 | `node` | 607 |
 | `simulation` | 537 |
