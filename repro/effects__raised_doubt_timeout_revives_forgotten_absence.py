@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Raising doubt_timeout makes `absent` count for an effect that the provider has already forgotten, so it is repeated.
 
-1. The provider has no keys. Its lookups report an effect for 10 s, and doubt_timeout is 10 s, as the contract requires.
+1. The provider has no keys. Its lookups report an effect for 10 s, which lookup_retention and doubt_timeout state.
 2. A request takes effect, its reply is lost, and an operator pauses the provider for 12 s.
-3. The provider's retention is raised to one hour, and then doubt_timeout. The contract is true at all times.
+3. The provider's retention is raised to one hour, and then both keys. The contract is true at all times.
 4. The operator resumes the provider.
 
 Expected: one effect; the obligation stays in doubt or ends as outcome_unknown. Without the trigger, doubt_timeout stays.
@@ -33,7 +33,8 @@ def handle_call(call: effects_support.Call) -> effects_support.Response:
 
 
 def create_configuration(doubt_timeout: str) -> dict:
-    return {"messages": provider.get_configuration(scenario.KEYLESS_CONTRACT, doubt_timeout=doubt_timeout)}
+    contract = {**scenario.KEYLESS_CONTRACT, "lookup_retention": doubt_timeout}
+    return {"messages": provider.get_configuration(contract, doubt_timeout=doubt_timeout)}
 
 
 scenario.prepare_check()
