@@ -38,7 +38,7 @@ The simulation ended any process that threw `SupersededRunException`, and its wa
 | Run the clocks | 8 of 8,000 |
 | Record the starts in the marker | 0 of 100,000, and no stall |
 
-Without clocks the two processes are symmetric: each sees a run that it has not heard of. So the stopped clocks moved to seeds from 100,000,000, which check safety and recovery as before and allow either exit.
+Without clocks the two processes are symmetric: each sees a run that it has not heard of. So the stopped clocks moved to seeds from 100,000,000, which check safety and recovery as before and allow either exit. 20,000 of them had no violation.
 
 The 8 were a bug. A replica that a move had added took any run with its own disk id for a predecessor, and passed it. A block-level image has the same disk id, so a
 hung process ended its replacement. Dropping that rule would have brought back the exit after a corrected clock, so the marker now lists its last 64 starts, and each run names its own.

@@ -25,6 +25,8 @@ The programs are in [experiments/divergent-replica](../experiments/divergent-rep
 | Apply depends on flushes or caches | Two logs of 31,000 entries were replayed with four flush intervals, and compared with 36 databases | Equal bytes |
 | RocksDB's column families part at a flush or an install | Related keys in all three families, under hung syncs and 119 simulated power losses | 540 opens, all consistent. **This missed the bug, because an old snapshot is consistent too** |
 | Apply reads something that differs between replicas | `HeadCache`, the write buffers and the undo log were read, and the appliers searched for inserts, scans, hash maps, formats and memory limits | Nothing. A page's length depends on the buffers, but the appliers read on, or scan a table without deletions. `%d` reaches records, and `Main` fixes the format locale |
-| A leader's changes differ from a replay | `ReplayChecker` now compares every change set in the simulation with a replica that parses each entry, restarts and flushes | No difference in 600 seeds |
-| The same on processes | `stress.py`: a scrub every 100 ms, one follower that only applies entries, one with a small heap and a Turkish locale, hung syncs, full disks and SIGKILL. 420 s each on c278b74 and on this release before the fix | 696 and 600 comparisons of three replicas, 90 and 74 snapshot copies, no difference |
+| A leader's changes differ from a replay | `ReplayChecker` now compares every change set in the simulation with a replica that parses each entry, restarts and flushes | No difference in 1,200 seeds |
+| The same on processes | `stress.py`: a scrub every 100 ms, one follower that only applies entries, one with a small heap and a Turkish locale, hung syncs, full disks and SIGKILL. 420 s each on c278b74 and on this release before the fix | 696 and 600 comparisons of three replicas, 90 and 74 snapshot copies, no difference. Nor in 339 comparisons of 0.3.0 with slow syncs, so **the bug was never reproduced in a cluster** |
 | A flush that fails with `ENOSPC` parts the families | `StoreStress`: tiny memtables, slow syncs and random errors. It also compared each snapshot with its index, almost as an afterthought | The families never parted. In its third short run, a snapshot named 36 and held 35. Its manifest showed no error before the checkpoint, which led to RocksDB's source |
+
+With the fix, `StoreStress` ran for 400 s: 7,132 opens, 5,701 stopped stores and 999 installed snapshots, each at its index. `stress.py` with slow syncs made 78 comparisons without a difference.
