@@ -6,7 +6,6 @@ import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_REFUSED;
 import static dev.surety.protocol.RefusalScope.REFUSAL_SCOPE_ACCOUNT;
 import static dev.surety.protocol.RefusalScope.REFUSAL_SCOPE_TARGET;
 
-import dev.surety.connectors.vendor.VendorConnector;
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.ReplyDeclarations;
 import dev.surety.core.port.Clock;
@@ -201,8 +200,8 @@ public final class HttpProviderGateway implements ProviderGateway {
     // This comes last, because a wrong payload_pointer makes every field unknown.
     if (createsRequest
         && providerCall.checksPayloadFields()
-        && connector instanceof VendorConnector vendor) {
-      vendor.rejectUnknownFields(call);
+        && connector instanceof PayloadSchema schema) {
+      schema.rejectUnknownFields(call);
     }
     return exchange;
   }
