@@ -19,14 +19,10 @@ final class EndpointCache {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(1);
   private static final TimedFileReader CALL_READER = new TimedFileReader(READ_TIMEOUT);
 
-  /** Separate, so that the hung files of idle accounts do not count against those of calls. */
-  private static final TimedFileReader FINGERPRINT_READER = new TimedFileReader(READ_TIMEOUT);
-
   /** A retained secret is used only for the URL and the references that it was read for. */
   private record SecretsKey(long fingerprint, String url, Map<String, String> references) {}
 
   private final ConnectorRegistry registry;
-  private final TimedFileReader fingerprintReader;
   private final IdentityHashMap<ProviderDefinition, Map<String, Endpoint>> endpointsByAccount =
       new IdentityHashMap<>();
 
@@ -35,12 +31,7 @@ final class EndpointCache {
       new LinkedHashMap<>();
 
   EndpointCache(ConnectorRegistry registry) {
-    this(registry, FINGERPRINT_READER);
-  }
-
-  EndpointCache(ConnectorRegistry registry, TimedFileReader fingerprintReader) {
     this.registry = registry;
-    this.fingerprintReader = fingerprintReader;
   }
 
   /**
