@@ -70,7 +70,7 @@ public final class Archive implements AutoCloseable {
    * Probes the store and creates a history without a parent, after fencing an earlier one of this
    * cluster. Refuses another cluster's archive.
    *
-   * @param requestId if the newest history has this id, the call only returns it
+   * @param requestId if a history has this id, the call only returns it
    */
   public History startHistory(String clusterId, List<Integer> groups, String requestId)
       throws IOException {
@@ -196,7 +196,7 @@ public final class Archive implements AutoCloseable {
    * {@link #planRestore} succeeds. Of concurrent calls with different ids, only one may succeed.
    *
    * @param requestId the same on all nodes of the new cluster, and different for every restore. If
-   *     the newest history has this id, the call only returns it
+   *     a history has this id, the call only returns it, even if it is fenced
    * @param until null for the archive's end, and otherwise the latest start of an included upload
    * @param attributes stored in the history, if this call is the one that creates it
    */
@@ -218,7 +218,7 @@ public final class Archive implements AutoCloseable {
   /** Reads and checks every object that a restore to {@code until} needs. Writes nothing. */
   public Verification verifyRestore(@Nullable Instant until) throws IOException {
     StoredHistory newest = histories.readNewest();
-    return newest.runWithStableRetention(_ -> verifyPlan(histories.planRestore(newest, until)));
+    return newest.retryAfterDeletion(_ -> verifyPlan(histories.planRestore(newest, until)));
   }
 
   private Verification verifyPlan(History plan) throws IOException {

@@ -21,7 +21,7 @@ public final class ArchiveException extends IOException {
 
   private final Reason reason;
 
-  ArchiveException(Reason reason, String message) {
+  private ArchiveException(Reason reason, String message) {
     super(message);
     this.reason = reason;
   }
@@ -36,6 +36,14 @@ public final class ArchiveException extends IOException {
         "the archive is damaged: "
             + detail
             + ". Put the object back from a copy, or restore to an earlier time");
+  }
+
+  static ArchiveException createFenced(String key) {
+    return new ArchiveException(
+        Reason.FENCED,
+        "the archive is fenced at "
+            + key
+            + ": a restored cluster or a later process of this node continues it");
   }
 
   static ArchiveException createRefused(String message) {

@@ -21,6 +21,7 @@ public final class ArchiveWriter implements AutoCloseable {
 
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration STOP_CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
 
   /** Is called on the writer's thread, without a lock, and must not block or throw. */
@@ -43,6 +44,9 @@ public final class ArchiveWriter implements AutoCloseable {
   private final UploadQueue queue;
 
   private volatile boolean isStopped;
+  private volatile boolean isStopRequested;
+  private long nextStopCheckNanos = System.nanoTime();
+  private @Nullable Thread stopCheck;
 
   ArchiveWriter(ArchiveContext context, History history, Run run, Listener listener) {
     this.context = context;
@@ -138,6 +142,7 @@ public final class ArchiveWriter implements AutoCloseable {
     long delayMs = MIN_RETRY_DELAY.toMillis();
     while (!isStopped) {
       try {
+        checkStopRequest();
         return pending.sendObject();
       } catch (IOException | RuntimeException e) {
         if (isStopped) {
@@ -155,6 +160,26 @@ public final class ArchiveWriter implements AutoCloseable {
       delayMs = Math.min(2 * delayMs, MAX_RETRY_DELAY.toMillis());
     }
     return null;
+  }
+
+  /** Lets a fence catch up. It looks once a second on another thread, so that no upload waits. */
+  private void checkStopRequest() throws ArchiveException {
+    String key = Keys.getStopRequestKey(run.getHistoryNumber(), run.getNumber());
+    if (isStopRequested) {
+      throw ArchiveException.createFenced(key);
+    }
+    if (System.nanoTime() - nextStopCheckNanos >= 0 && (stopCheck == null || !stopCheck.isAlive())) {
+      nextStopCheckNanos = System.nanoTime() + STOP_CHECK_INTERVAL.toNanos();
+      stopCheck = Thread.startVirtualThread(() -> readStopRequest(key));
+    }
+  }
+
+  private void readStopRequest(String key) {
+    try {
+      isStopRequested = context.findObject(key) != null;
+    } catch (IOException _) {
+      // The next check repeats it, and the uploads report a failing store.
+    }
   }
 
   /** Discards what is queued. An upload in flight may still be stored. */

@@ -20,11 +20,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Uploads and downloads base snapshots, as chunks of their files and a manifest. */
 record BaseSnapshots(ArchiveContext context) {
   static final int CHUNK_BYTES = 4 << 20;
+
+  private static final Pattern CHUNK_KEY = Pattern.compile("[0-9]+/chunks(/[\\w-]+){3}");
 
   private record FileChunk(Path file, long offset, Chunk chunk) {}
 
@@ -182,7 +185,7 @@ record BaseSnapshots(ArchiveContext context) {
   }
 
   private byte[] readChunk(Chunk chunk) throws IOException {
-    if (!chunk.getKey().matches("[0-9]+/chunks(/[\\w-]+){3}")) {
+    if (!CHUNK_KEY.matcher(chunk.getKey()).matches()) {
       throw ArchiveException.createDamaged("a base names the invalid key " + chunk.getKey());
     }
     byte[] content = context.store().getObject(chunk.getKey());

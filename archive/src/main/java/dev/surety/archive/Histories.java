@@ -41,8 +41,9 @@ record Histories(ArchiveContext context) {
           "%s has the archive of cluster %s, and this is cluster %s. Use an empty directory or prefix"
               .formatted(context.store(), newest.history().getClusterId(), clusterId));
     }
-    if (newest != null && newest.history().getRequestId().equals(requestId)) {
-      return newest.history();
+    History existing = newest == null ? null : findByRequestId(newest, requestId);
+    if (existing != null) {
+      return existing;
     }
     probeStore();
     if (newest != null) {
@@ -56,8 +57,9 @@ record Histories(ArchiveContext context) {
   History restoreHistory(String requestId, @Nullable Instant until, ByteString attributes)
       throws IOException {
     StoredHistory newest = readNewest();
-    if (newest.history().getRequestId().equals(requestId)) {
-      return newest.history();
+    History existing = findByRequestId(newest, requestId);
+    if (existing != null) {
+      return existing;
     }
     probeStore();
     // A restore that cannot succeed must not stop a running cluster.
@@ -66,6 +68,18 @@ record Histories(ArchiveContext context) {
     History plan = planRestore(newest, until);
     return createHistory(
         newest, plan.toBuilder().setRequestId(requestId).setAttributes(attributes));
+  }
+
+  /** Searches the older histories too, so that a late node does not fence a later cluster. */
+  private @Nullable History findByRequestId(StoredHistory newest, String requestId)
+      throws IOException {
+    for (long number = newest.getNumber(); number >= 1; number--) {
+      History history = StoredHistory.readHistory(context, number).history();
+      if (history.getRequestId().equals(requestId)) {
+        return history;
+      }
+    }
+    return null;
   }
 
   private History createHistory(@Nullable StoredHistory previous, History.Builder history)

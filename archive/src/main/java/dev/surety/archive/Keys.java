@@ -1,11 +1,13 @@
 package dev.surety.archive;
 
-import java.util.Locale;
+import java.util.regex.Pattern;
 
 /** The layout of an archive, which docs/storage-format.md describes. */
 final class Keys {
   static final String HISTORIES = "histories/";
   static final String REUSED_CHUNKS_NAME = "reused";
+
+  private static final Pattern BASE_NAME = Pattern.compile("[0-9]{1,18}-[\\w-]+/?");
 
   private Keys() {}
 
@@ -21,6 +23,10 @@ final class Keys {
     return formatNumber(history) + "/log/" + formatNumber(run) + "/";
   }
 
+  static String getStopRequestKey(long history, long run) {
+    return formatNumber(history) + "/stop/" + formatNumber(run);
+  }
+
   static String getBasesPrefix(long history, int group) {
     return formatNumber(history) + "/bases/" + group + "/";
   }
@@ -30,7 +36,12 @@ final class Keys {
   }
 
   static String formatNumber(long number) {
-    return String.format(Locale.ROOT, "%06d", number);
+    return padNumber(number, 6);
+  }
+
+  static String padNumber(long number, int digitCount) {
+    String digits = Long.toString(number);
+    return "0".repeat(Math.max(0, digitCount - digits.length())) + digits;
   }
 
   /** Returns the name of a base's manifest, and of the prefix of its chunks. */
@@ -40,7 +51,7 @@ final class Keys {
 
   /** Returns the index in the name of a base, or -1 if {@code name} is none. */
   static long parseBaseIndex(String name) {
-    return name.matches("[0-9]{1,18}-[\\w-]+/?")
+    return BASE_NAME.matcher(name).matches()
         ? Long.parseLong(name.substring(0, name.indexOf('-')))
         : -1;
   }

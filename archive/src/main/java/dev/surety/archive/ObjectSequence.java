@@ -4,7 +4,8 @@ import dev.surety.archive.proto.ArchiveObject;
 import dev.surety.archive.proto.Terminal;
 import java.io.IOException;
 import java.util.List;
-import java.util.Locale;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Objects that are numbered from 1. Each is created conditionally, after its predecessor and never
@@ -13,6 +14,7 @@ import java.util.Locale;
  */
 record ObjectSequence(ArchiveContext context, String prefix) {
   private static final int BLOCK_SIZE = 1000;
+  private static final Pattern NUMBER = Pattern.compile("[0-9]{1,15}/?");
 
   /**
    * @param lastSequence of the last object that is not terminal. It may have been deleted, or be 0
@@ -20,8 +22,11 @@ record ObjectSequence(ArchiveContext context, String prefix) {
   record End(long lastSequence, boolean isTerminated) {}
 
   String getKey(long sequence) {
-    return String.format(
-        Locale.ROOT, "%s%06d/%03d", prefix, sequence / BLOCK_SIZE, sequence % BLOCK_SIZE);
+    return getBlockPrefix(sequence / BLOCK_SIZE) + Keys.padNumber(sequence % BLOCK_SIZE, 3);
+  }
+
+  private String getBlockPrefix(long block) {
+    return prefix + Keys.formatNumber(block) + "/";
   }
 
   /**
@@ -42,8 +47,11 @@ record ObjectSequence(ArchiveContext context, String prefix) {
   /**
    * Writes the terminal object, unless it exists. The caller checks that the retention has not
    * passed {@code firstSequence} meanwhile, which would have freed the key of an older object.
+   *
+   * @param stopRequestKey where to ask a writer that wins the race to stop, or null. Otherwise a
+   *     writer that is closer to the store than the caller would stay ahead forever
    */
-  void terminate(long firstSequence) throws IOException {
+  void terminate(long firstSequence, @Nullable String stopRequestKey) throws IOException {
     ArchiveObject terminal =
         context.createObjectBuilder().setTerminal(Terminal.getDefaultInstance()).build();
     End end = findEnd(firstSequence);
@@ -53,6 +61,9 @@ record ObjectSequence(ArchiveContext context, String prefix) {
     long sequence = end.lastSequence() + 1;
     while (!context.createObject(getKey(sequence), terminal).hasTerminal()) {
       sequence++;
+      if (stopRequestKey != null && sequence == end.lastSequence() + 2) {
+        context.createObject(stopRequestKey, terminal);
+      }
     }
   }
 
@@ -83,14 +94,14 @@ record ObjectSequence(ArchiveContext context, String prefix) {
   }
 
   private List<Long> listBlock(long block) throws IOException {
-    return listNumbers(prefix + Keys.formatNumber(block) + "/").stream()
+    return listNumbers(getBlockPrefix(block)).stream()
         .map(offset -> block * BLOCK_SIZE + offset)
         .toList();
   }
 
   private List<Long> listNumbers(String listedPrefix) throws IOException {
     return context.store().listNames(listedPrefix).stream()
-        .filter(name -> name.matches("[0-9]{1,15}/?"))
+        .filter(NUMBER.asMatchPredicate())
         .map(name -> Long.parseLong(name.replace("/", "")))
         .sorted()
         .toList();

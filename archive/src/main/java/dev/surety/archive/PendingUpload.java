@@ -17,11 +17,7 @@ record PendingUpload(ArchiveContext context, String key, ArchiveObject object, l
 
   Upload sendObject() throws IOException {
     if (!context.tryCreateObject(key, object)) {
-      throw new ArchiveException(
-          ArchiveException.Reason.FENCED,
-          "the archive is fenced at "
-              + key
-              + ": a restored cluster or a later process of this node continues it");
+      throw ArchiveException.createFenced(key);
     }
     return Upload.describeObject(startNanos, object.getLog());
   }

@@ -68,13 +68,22 @@ record StoredHistory(ArchiveContext context, History history) {
    * expected was deleted, so that an absent one is damage or the end.
    */
   <T> T runWithStableRetention(IoFunction<RetentionState, T> operation) throws IOException {
+    return retryAfterDeletion(
+        state -> {
+          T result = operation.apply(state);
+          if (readRetention().sequence() != state.sequence()) {
+            throw ArchiveException.createRefused("the retention has changed");
+          }
+          return result;
+        });
+  }
+
+  /** Repeats {@code operation} if it fails and the retention has changed during it. */
+  <T> T retryAfterDeletion(IoFunction<RetentionState, T> operation) throws IOException {
     while (true) {
       RetentionState state = readRetention();
       try {
-        T result = operation.apply(state);
-        if (readRetention().sequence() == state.sequence()) {
-          return result;
-        }
+        return operation.apply(state);
       } catch (ArchiveException e) {
         if (readRetention().sequence() == state.sequence()) {
           throw e;
@@ -94,9 +103,7 @@ record StoredHistory(ArchiveContext context, History history) {
       object.setRun(run.setNumber(number));
       ArchiveObject winner = context.createObject(getRunList().getKey(number), object.build());
       if (winner.hasTerminal()) {
-        throw new ArchiveException(
-            ArchiveException.Reason.FENCED,
-            "history " + getNumber() + " of the archive is fenced: another cluster continues it");
+        throw ArchiveException.createFenced(getRunList().getKey(number));
       }
       if (winner.getWriterId().equals(object.getWriterId())) {
         return winner.getRun();
@@ -123,8 +130,8 @@ record StoredHistory(ArchiveContext context, History history) {
 
   /** Afterwards no upload, join or further deletion can succeed in this history. */
   void fenceHistory() throws IOException {
-    getRetentionList().terminate(1);
-    getRunList().terminate(1);
+    getRetentionList().terminate(1, null);
+    getRunList().terminate(1, null);
     fenceRuns(listRunNumbers());
   }
 
@@ -133,7 +140,7 @@ record StoredHistory(ArchiveContext context, History history) {
   }
 
   private long fenceRun(long run, RetentionState state) throws IOException {
-    getLog(run).terminate(state.getFirstSequence(run));
+    getLog(run).terminate(state.getFirstSequence(run), Keys.getStopRequestKey(getNumber(), run));
     return run;
   }
 

@@ -13,6 +13,9 @@ public final class ObjectStores {
    * @throws IllegalArgumentException if {@code url} is neither
    */
   public static ObjectStore openStore(String url) {
+    if (url.startsWith("s3://")) {
+      return S3Store.openStore(S3Location.parseUrl(url));
+    }
     if (!url.startsWith("/")) {
       throw new IllegalArgumentException(
           "the archive's URL must be an absolute directory or s3://BUCKET/PREFIX");
