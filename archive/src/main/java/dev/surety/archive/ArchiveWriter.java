@@ -168,7 +168,8 @@ public final class ArchiveWriter implements AutoCloseable {
     if (isStopRequested) {
       throw ArchiveException.createFenced(key);
     }
-    if (System.nanoTime() - nextStopCheckNanos >= 0 && (stopCheck == null || !stopCheck.isAlive())) {
+    if (System.nanoTime() - nextStopCheckNanos >= 0
+        && (stopCheck == null || !stopCheck.isAlive())) {
       nextStopCheckNanos = System.nanoTime() + STOP_CHECK_INTERVAL.toNanos();
       stopCheck = Thread.startVirtualThread(() -> readStopRequest(key));
     }

@@ -46,7 +46,7 @@ public final class RestoreReader {
     for (History child = history; !groups.isEmpty(); ) {
       if (child.getParentNumber() == 0) {
         throw ArchiveException.createDamaged(
-            "no base snapshot of group " + groups.getFirst() + " precedes its cut");
+            "the base snapshot of group " + groups.getFirst() + " is missing");
       }
       StoredHistory parent = StoredHistory.readHistory(context, child.getParentNumber());
       RetentionState state = parent.readRetention();

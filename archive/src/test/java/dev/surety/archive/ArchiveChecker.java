@@ -92,7 +92,8 @@ final class ArchiveChecker {
       checkPlan(archive.planRestore(null));
     }
     for (int group : history.getGroupsList()) {
-      for (String key : stored.listBaseKeys(group, state.getOldestBaseIndex(group), Long.MAX_VALUE)) {
+      for (String key :
+          stored.listBaseKeys(group, state.getOldestBaseIndex(group), Long.MAX_VALUE)) {
         new BaseSnapshots(context).verifyBase(context.readObject(key, ContentCase.BASE).getBase());
       }
     }
@@ -116,7 +117,14 @@ final class ArchiveChecker {
           reportedIndex,
           history.getNumber(),
           cutIndex);
-      check(history.getCutsOrThrow(group).getTimeMs() <= untilMs, "a cut is later than %d", untilMs);
+      long cutTimeMs = history.getCutsOrThrow(group).getTimeMs();
+      long commitTimeMs = getCluster(history.getParentNumber()).getCommitTimeMs(group, cutIndex);
+      check(
+          commitTimeMs <= cutTimeMs && cutTimeMs <= untilMs,
+          "time of a cut: expected %d to %d, actual %d",
+          commitTimeMs,
+          untilMs,
+          cutTimeMs);
     }
   }
 

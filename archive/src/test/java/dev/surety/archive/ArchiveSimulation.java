@@ -21,7 +21,8 @@ import java.util.stream.Stream;
 
 /**
  * Nodes upload, lead groups and take bases, while others delete, verify and restore. Old processes
- * and old clusters run until they are fenced. Everything but the writer's thread is production code.
+ * and old clusters run until they are fenced. Everything but the writer's thread is production
+ * code.
  */
 public final class ArchiveSimulation {
   private static final List<Integer> GROUPS = List.of(-1, 0);
@@ -171,7 +172,8 @@ public final class ArchiveSimulation {
         continue;
       }
       String requestId = createId();
-      Instant until = random.nextInt(3) == 0 ? clock.instant().minusMillis(random.nextInt(1500)) : null;
+      Instant until =
+          random.nextInt(3) == 0 ? clock.instant().minusMillis(random.nextInt(1500)) : null;
       while (until != null
           && number > 1
           && checker.getCluster(number).history.getCreationTimeMs() > until.toEpochMilli()) {
@@ -221,7 +223,7 @@ public final class ArchiveSimulation {
         switch (random.nextInt(12)) {
           case 0, 1 -> startLeading(archive, group);
           case 2 -> nextIndexes.remove(group);
-          case 3, 4 -> startBase(group);
+          case 3, 4 -> startBase(group, random.nextInt(15));
           default -> {}
         }
         nextIndexes.replaceAll(this::offerEntries);
@@ -250,16 +252,17 @@ public final class ArchiveSimulation {
       queue.markArchived(group, index);
       if (index == 0 || random.nextInt(5) == 0) {
         countEvent("leader without the log");
-        cluster.commitEntries(group, 3);
+        cluster.commitEntries(group, 3, scheduler.getTimeMs());
         nextIndexes.put(group, cluster.getCommittedIndex(group) + 1);
-        startBase(group);
+        startBase(group, 0);
       } else {
-        nextIndexes.put(group, Math.max(cluster.getStartIndex(group), index - random.nextInt(4)) + 1);
+        nextIndexes.put(
+            group, Math.max(cluster.getStartIndex(group), index - random.nextInt(4)) + 1);
       }
     }
 
     private long offerEntries(int group, long nextIndex) {
-      cluster.commitEntries(group, random.nextInt(3));
+      cluster.commitEntries(group, random.nextInt(3), scheduler.getTimeMs());
       long lastIndex = cluster.getCommittedIndex(group);
       return nextIndex <= lastIndex
               && queue.offerBatch(group, cluster.createBatch(group, nextIndex, lastIndex))
@@ -267,15 +270,19 @@ public final class ArchiveSimulation {
           : nextIndex;
     }
 
-    private void startBase(int group) {
-      long index = cluster.getCommittedIndex(group);
+    private void startBase(int group, int lag) {
+      long index =
+          Math.max(cluster.getStartIndex(group) + 1, cluster.getCommittedIndex(group) - lag);
       startTask(
           id.historyNumber(),
           () -> {
-            Path snapshot = cluster.writeSnapshot(group, index, directory);
+            Path snapshot = cluster.writeSnapshot(group, index, 30 + random.nextInt(2), directory);
             try {
               retryOperation(
-                  () -> openArchive().uploadBase(cluster.history, group, index, snapshot, ByteString.EMPTY, true));
+                  () ->
+                      openArchive()
+                          .uploadBase(
+                              cluster.history, group, index, snapshot, ByteString.EMPTY, true));
               queue.markArchived(group, index);
             } finally {
               deleteSnapshot(snapshot);
@@ -291,8 +298,7 @@ public final class ArchiveSimulation {
       try {
         cluster.uploads.add(retryOperation(pending::sendObject));
       } catch (ArchiveException e) {
-        check(
-            hasFence(run), "%s is fenced without cause", pending.key());
+        check(hasFence(run), "%s is fenced without cause", pending.key());
         throw e;
       }
       check(!isFenced, "%s started after the fence, and has completed", pending.key());
@@ -300,7 +306,8 @@ public final class ArchiveSimulation {
 
     /** Returns whether a restore or a later run of this node has begun. */
     private boolean hasFence(Run run) throws IOException {
-      var stored = new StoredHistory(new ArchiveContext(store, clock, () -> "", 1), cluster.history);
+      var stored =
+          new StoredHistory(new ArchiveContext(store, clock, () -> "", 1), cluster.history);
       for (long later = run.getNumber() + 1; later <= stored.countRuns(); later++) {
         if (stored.readRun(later).getNodeId().equals(id.name())) {
           return true;

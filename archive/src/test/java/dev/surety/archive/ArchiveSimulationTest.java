@@ -24,7 +24,7 @@ class ArchiveSimulationTest {
       }
       simulation.eventCounts.forEach((name, count) -> eventCounts.merge(name, count, Integer::sum));
     }
-    
+
     assertThat(eventCounts)
         .containsKeys(
             "FENCED",

@@ -8,7 +8,15 @@ import java.util.concurrent.ConcurrentSkipListMap;
 
 /** A store without faults, whose lists are in descending order. */
 class MemoryStore implements ObjectStore {
-  final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
+  final NavigableMap<String, byte[]> objects;
+
+  MemoryStore() {
+    this(new ConcurrentSkipListMap<>());
+  }
+
+  MemoryStore(NavigableMap<String, byte[]> objects) {
+    this.objects = objects;
+  }
 
   @Override
   public boolean putIfAbsent(String key, byte[] content) throws IOException {

@@ -11,20 +11,25 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** The true logs of one history, and what its writers were told. A state is its list of entries. */
 final class ModelCluster {
-  private static final int ENTRIES_PER_FILE = 25;
 
   final History history;
   final List<Upload> uploads = new ArrayList<>();
   private final ModelCluster parent;
-  private final Map<Integer, Long> committedIndexes = new HashMap<>();
+
+  /** For each group, the time at which each last index of a batch was committed. */
+  private final Map<Integer, NavigableMap<Long, Long>> commitTimesMs = new HashMap<>();
 
   ModelCluster(History history, ModelCluster parent) {
     this.history = history;
     this.parent = parent;
-    history.getGroupsList().forEach(group -> committedIndexes.put(group, getStartIndex(group) + 1));
+    for (int group : history.getGroupsList()) {
+      commitTimesMs.put(group, new TreeMap<>(Map.of(getStartIndex(group) + 1, 0L)));
+    }
   }
 
   long getStartIndex(int group) {
@@ -32,11 +37,15 @@ final class ModelCluster {
   }
 
   long getCommittedIndex(int group) {
-    return committedIndexes.get(group);
+    return commitTimesMs.get(group).lastKey();
   }
 
-  void commitEntries(int group, long count) {
-    committedIndexes.merge(group, count, Long::sum);
+  void commitEntries(int group, long count, long nowMs) {
+    commitTimesMs.get(group).putIfAbsent(getCommittedIndex(group) + count, nowMs);
+  }
+
+  long getCommitTimeMs(int group, long index) {
+    return commitTimesMs.get(group).ceilingEntry(index).getValue();
   }
 
   /** Returns the highest index that an upload which started by {@code timeMs} has reported. */
@@ -76,13 +85,14 @@ final class ModelCluster {
     return state.toString();
   }
 
-  /** Writes the state as files, all but the last of which a later snapshot has too. */
-  Path writeSnapshot(int group, long index, Path parentDirectory) throws IOException {
+  /** Writes the state as files, which later snapshots with the same file size share. */
+  Path writeSnapshot(int group, long index, int fileEntryCount, Path parentDirectory)
+      throws IOException {
     Path directory = Files.createTempDirectory(parentDirectory, "snapshot");
-    for (long first = 1; first <= index; first += ENTRIES_PER_FILE) {
+    for (long first = 1; first <= index; first += fileEntryCount) {
       Files.writeString(
           directory.resolve("%06d".formatted(first)),
-          getState(group, first, Math.min(index, first + ENTRIES_PER_FILE - 1)));
+          getState(group, first, Math.min(index, first + fileEntryCount - 1)));
     }
     return directory;
   }

@@ -29,7 +29,8 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class S3Store implements ObjectStore {
   /**
    * @param idleTimeout for a connection, and for a read from it
-   * @param transferTimeout for an attempt to read. A PUT gets idleTimeout and its body's time at 64 KB/s
+   * @param transferTimeout for an attempt to read. A PUT gets idleTimeout and its body's time at 64
+   *     KB/s
    */
   record Timeouts(Duration idleTimeout, Duration transferTimeout) {
     static final Timeouts DEFAULT = new Timeouts(Duration.ofSeconds(5), Duration.ofMinutes(2));
