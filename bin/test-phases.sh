@@ -34,6 +34,22 @@ install_tools() {
   for tool in python3 black flake8 openssl gcc; do install_tool "$tool"; done
 }
 
+# Sets SURETY_SEAWEEDFS to the S3 server that tests start. Without one they are skipped, except in CI.
+install_s3_server() {
+  local prefix=$repository_root/target/seaweedfs
+  export SURETY_SEAWEEDFS=${SURETY_SEAWEEDFS:-$(command -v weed || true)}
+  if [[ -n $SURETY_SEAWEEDFS ]]; then return; fi
+  if [[ ! -x $prefix/bin/weed ]] && command -v micromamba >/dev/null; then
+    micromamba create --yes --quiet --prefix "$prefix" --override-channels --channel conda-forge seaweedfs=4.18
+  fi
+  if [[ -x $prefix/bin/weed ]]; then
+    SURETY_SEAWEEDFS=$prefix/bin/weed
+  else
+    echo "surety: skipping the tests with a real S3 server; install micromamba or SeaweedFS" >&2
+    [[ -z ${CI:-} ]]
+  fi
+}
+
 # Concurrent downloads corrupt Maven's cache, so this fetches what the test phases use offline.
 # Surefire resolves its JUnit provider only when it has a test to run.
 resolve_test_plugins() {
@@ -140,7 +156,12 @@ execute_phase() {
     console-firefox) npm run test:console:firefox ;;
     vendor-sdks | audit) npm run "test:$1" ;;
     package) test_package ;;
-    mutants) lower_priority; run_unit_tests simulation -name '*MutantTest.java' ;;
+    mutants)
+      lower_priority
+      run_unit_tests simulation -name '*MutantTest.java'
+      run_unit_tests archive -name '*MutantTest.java'
+      ;;
+    archive) install_s3_server; run_unit_tests archive ! -name '*MutantTest.java' ;;
     simulation) lower_priority; run_unit_tests simulation ! -name '*MutantTest.java' ;;
     core) lower_priority; run_unit_tests core ;;
     *) run_unit_tests "$1" ;;
