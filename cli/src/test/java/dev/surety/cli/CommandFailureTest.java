@@ -25,7 +25,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The exit code says what a command did, also if its output or its input is bad. */
@@ -134,7 +133,6 @@ class CommandFailureTest {
         "{\"obligation_id\":\"%s\",\"waiting_reason\":\"paused\",\"outdated_settings\":true}";
     List<String> responses =
         List.of(
-            "{\"name\":\"payments\"}",
             "{\"obligations\":[%s,%s]}"
                 .formatted(open.formatted("settled"), open.formatted("open")),
             "{\"obligation_id\":\"settled\",\"state\":\"settled\"}",
@@ -149,32 +147,7 @@ class CommandFailureTest {
         });
 
     assertThat(runOnNode(createOutput(), "providers repin payments")).isZero();
-    assertThat(requestCount).hasValue(4);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"403, 0, 0", "403, 1, 1", "404, 0, 0", "404, 1, 1"})
-  void repinsWithATokenThatMayNotConfirmSecrets(
-      int status, int recoveryCount, int expectedExitCode) {
-    createResponse = index -> "{\"obligations\":[]}";
-    node.createContext(
-        "/v1/cluster/leaders",
-        exchange -> {
-          exchange.sendResponseHeaders(200, 0);
-          exchange
-              .getResponseBody()
-              .write("{\"recovery_count\":%d}".formatted(recoveryCount).getBytes(UTF_8));
-          exchange.close();
-        });
-    node.createContext(
-        "/v1/providers/payments/confirm-secrets",
-        exchange -> {
-          exchange.sendResponseHeaders(status, -1);
-          exchange.close();
-        });
-
-    assertThat(runOnNode(createOutput(), "providers repin payments")).isEqualTo(expectedExitCode);
-    assertThat(requestCount).hasValue(1);
+    assertThat(requestCount).hasValue(3);
   }
 
   @Test
@@ -182,7 +155,6 @@ class CommandFailureTest {
     String open = "{\"obligation_id\":\"%s\",\"account\":\"acme\",\"outdated_settings\":true}";
     List<String> responses =
         List.of(
-            "{\"unreadable_accounts\":[]}",
             "{\"obligations\":[%s,%s]}"
                 .formatted(open.formatted("refused"), open.formatted("open")),
             open.formatted("refused"),
@@ -197,23 +169,23 @@ class CommandFailureTest {
         });
 
     assertThat(runOnNode(createOutput(), "providers repin payments")).isOne();
-    assertThat(requestCount).hasValue(4);
+    assertThat(requestCount).hasValue(3);
     assertThat(errors.toString()).contains("not repinned: 1, such as refused of account \"acme\"");
   }
 
-  @Test
-  void repinFinishesAndThenFailsIfASecretIsUnreadable() {
-    List<String> responses =
-        List.of(
-            "{\"unreadable_accounts\":[\"acme\"],\"next_page_token\":\"a\"}",
-            "{\"unreadable_accounts\":[\"\"],\"next_page_token\":null}",
-            "{\"obligations\":[{\"obligation_id\":\"open\",\"outdated_settings\":true}]}",
-            "{\"obligation_id\":\"open\"}");
-    createResponse = responses::get;
-
-    assertThat(runOnNode(createOutput(), "providers repin payments")).isOne();
-    assertThat(errors.toString()).contains("the secrets of the provider, account \"acme\"");
-    assertThat(requestCount).hasValue(4);
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "obligations resolve --expired",
+        "obligations resubmit",
+        "obligations resubmit --dry-run",
+        "obligations resubmit ID --dry-run",
+        "obligations resubmit ID --provider payments",
+        "recovery confirm-timers"
+      })
+  void actsOnWithheldWorkOnlyWithAnExplicitSelection(String command) {
+    assertThat(runOnNode(createOutput(), command)).isEqualTo(2);
+    assertThat(requestCount).hasValue(0);
   }
 
   @Test

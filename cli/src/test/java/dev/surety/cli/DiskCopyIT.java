@@ -16,6 +16,7 @@ import dev.surety.harness.provider.ProviderLogEntry;
 import dev.surety.harness.provider.StandardMocks;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -105,6 +106,47 @@ class DiskCopyIT {
     assertThat(waitForOutcome("new")).isEqualTo("fulfilled");
   }
 
+  /** The lost history sent one of two reviews, whose provider has no lookup. */
+  @Test
+  void operatorSettlesWithheldWorkWithTheBulkCommands() throws Exception {
+    String provider = StandardMocks.REVIEWS;
+    postJson("/v1/providers/" + provider + "/pause", "");
+    requestEffect("sent", provider);
+    requestEffect("unsent", provider);
+    stopNodes();
+    for (int index = 0; index < 3; index++) {
+      copyFiles(cluster.getDataDirectory(index), directory.resolve("copy-" + index));
+    }
+    startNodes();
+    assertThat(Waits.waitUntil(TIMEOUT, () -> listIds("open").size() == 2)).isTrue();
+    runCommand("processors", "cancel-obligations", "relay", "--stream", "unsent");
+    runCommand("providers", "resume", provider);
+    assertThat(waitForOutcome("sent")).isEqualTo("fulfilled");
+    stopNodes();
+    for (int index = 0; index < 3; index++) {
+      Directories.deleteRecursively(cluster.getDataDirectory(index));
+      Files.move(directory.resolve("copy-" + index), cluster.getDataDirectory(index));
+    }
+    startNodes();
+    runCommand("providers", "resume", provider);
+    assertThat(Waits.waitUntil(TIMEOUT, () -> listIds("withheld").size() == 2)).isTrue();
+    assertThat(runCommand("cluster", "status")).containsPattern("without a finding: +2");
+    assertThat(runCommand("obligations", "resubmit", "--all")).contains("Applied: 0. Refused: 2");
+
+    runCommand("obligations", "resolve", "--stream", "sent", "--fulfilled");
+    assertThat(runCommand("obligations", "resolve", "--all", "--expired", "--dry-run"))
+        .contains("unsent", "Would apply: 1");
+    assertThat(listIds("denied")).isEmpty();
+    runCommand("obligations", "resolve", "--provider", provider, "--expired");
+    assertThat(runCommand("obligations", "resubmit", "--all")).contains("Applied: 1. Refused: 0");
+
+    assertThat(Waits.waitUntil(TIMEOUT, () -> readOutcomes("unsent").contains("fulfilled")))
+        .isTrue();
+    assertThat(readProviderLog(0)).filteredOn(ProviderLogEntry::isEffect).hasSize(2);
+    assertThat(listIds("outcome_unknown")).isEmpty();
+    assertThat(runCommand("recovery", "confirm-timers", "--all")).contains("Applied: 0");
+  }
+
   @Test
   void nodeRestartsWhileAnotherIsDead() {
     cluster.getNodes().get(2).kill();
@@ -126,6 +168,17 @@ class DiskCopyIT {
     cluster.getNodes().get(2).start();
     cluster.waitUntilReady();
     assertThat(getRecoveryCount()).isZero();
+  }
+
+  private List<String> listIds(String state) {
+    return cluster
+        .getClient()
+        .getJson("/v1/obligations?state=" + state)
+        .findValuesAsText("obligation_id");
+  }
+
+  private String runCommand(String... arguments) throws Exception {
+    return LocalCommands.runCommand(cluster, arguments);
   }
 
   private List<ProviderLogEntry> readProviderLog(long position) throws IOException {

@@ -11,7 +11,6 @@ import dev.surety.harness.cluster.ClusterOptions;
 import dev.surety.harness.cluster.LocalCluster;
 import dev.surety.harness.cluster.ManagedProcess;
 import dev.surety.harness.cluster.PortRange;
-import dev.surety.harness.cluster.ProcessSpec;
 import dev.surety.harness.cluster.Waits;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -141,7 +140,7 @@ class EffectRecoveryIT {
     statusByProvider.put("refusing", _ -> 400);
     requestEffect("refused", "refusing");
     waitUntil(() -> getObligation("refused").path("waiting_reason").asText().equals("refused"));
-    assertThat(runCommand("providers", "list")).contains("refused: 1");
+    assertThat(LocalCommands.runCommand(cluster, "providers", "list")).contains("refused: 1");
 
     statusByProvider.put("refusing", _ -> 200);
 
@@ -163,7 +162,7 @@ class EffectRecoveryIT {
                 > 0);
     statusByProvider.put("throttling", _ -> 200);
 
-    runCommand("providers", "resume", "throttling");
+    LocalCommands.runCommand(cluster, "providers", "resume", "throttling");
 
     assertThat(waitForOutcome("throttled")).isEqualTo("fulfilled");
   }
@@ -179,11 +178,13 @@ class EffectRecoveryIT {
             exchange.getRequestHeaders().getFirst("Authorization").endsWith("new-secret")
                 ? 200
                 : 401);
-    runCommand("providers", "apply", writeConfiguration("new-secret").toString());
+    LocalCommands.runCommand(
+        cluster, "providers", "apply", writeConfiguration("new-secret").toString());
     waitUntil(
         () -> getObligation("rotated").path("waiting_reason").asText().equals("outdated_settings"));
 
-    assertThat(runCommand("providers", "repin", "rotating")).contains("rotated");
+    assertThat(LocalCommands.runCommand(cluster, "providers", "repin", "rotating"))
+        .contains("rotated");
 
     assertThat(waitForOutcome("rotated")).isEqualTo("fulfilled");
   }
@@ -235,17 +236,5 @@ class EffectRecoveryIT {
 
   private static void waitUntil(BooleanSupplier condition) {
     assertThat(Waits.waitUntil(TIMEOUT, condition)).isTrue();
-  }
-
-  private String runCommand(String... arguments) throws Exception {
-    List<String> command = new ArrayList<>(List.of(arguments));
-    command.addFirst(ProcessSpec.getHome().resolve("bin/surety").toString());
-    var builder = new ProcessBuilder(command).redirectErrorStream(true);
-    builder.environment().put("SURETY_NODES", cluster.getNodeUrl(0).toString());
-    builder.environment().put("SURETY_TOKEN_FILE", cluster.getTokenFile().toString());
-    Process process = builder.start();
-    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-    assertThat(process.waitFor()).as(output).isZero();
-    return output;
   }
 }

@@ -25,7 +25,6 @@ class PackageCycleTest {
               "core.processor",
               "core.replay",
               "core.rerun",
-              "core.restore",
               "core.state",
               "core.stream"),
           Set.of("harness.check", "harness.load"),

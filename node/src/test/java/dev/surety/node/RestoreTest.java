@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which copies of data directories start as a restore, and which add no doubt. */
 class RestoreTest {
@@ -126,6 +127,29 @@ class RestoreTest {
     assertThat(cluster.failures).allMatch(failure -> failure.contains("restore without the data"));
     cluster.failures.clear();
     cluster.checkEvents("a");
+  }
+
+  /** Each node's groups report other disks, so the count used to depend on which one was first. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fiveNodesCountOneRestoreOnce(boolean isOneCopyLost) throws Exception {
+    String[] ids = {"a", "b", "c", "d", "e"};
+    cluster.startCluster(ids);
+    cluster.appendEvents("a", 12);
+    for (int count = 1; count <= 3; count++) {
+      cluster.stopAll();
+      for (String id : ids) {
+        replaceWithCopy(id);
+      }
+      if (isOneCopyLost) {
+        cluster.runScript("rm -r e");
+      }
+
+      cluster.startNodes(ids);
+      cluster.checkEvents("a");
+
+      assertThat(getRecoveryCount("a")).isEqualTo(count);
+    }
   }
 
   private List<Path> listSegments() throws IOException {

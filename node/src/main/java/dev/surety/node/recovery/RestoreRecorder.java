@@ -102,6 +102,11 @@ public final class RestoreRecorder {
     return !groupIds.isEmpty() && groupIds.stream().allMatch(raft::isUncheckedCopy);
   }
 
+  /** Whether the directory is an unchecked copy, or has no replica. */
+  public static boolean hasUncheckedDisk(RaftNode raft) {
+    return raft.getStoredGroupIds().stream().allMatch(raft::isUncheckedCopy);
+  }
+
   private static boolean holdsReplica(ClusterMetadata current, String nodeId) {
     return Groups.listGroups(current).stream()
         .anyMatch(group -> Groups.includes(Groups.getPlacement(current, group), nodeId));
@@ -120,6 +125,12 @@ public final class RestoreRecorder {
     RecordRestore.Builder command =
         RecordRestore.newBuilder().putAllDiskIds(diskIds).setNewestMetadata(metadata.getMetadata());
     for (NodeStatus node : view.listReachable()) {
+      // Otherwise each group with a further node would record the same restore again.
+      if (node.getHasUncheckedDisk()
+          && !diskIds.containsKey(node.getNodeId())
+          && holdsReplica(command.getNewestMetadata(), node.getNodeId())) {
+        command.putDiskIds(node.getNodeId(), node.getDiskId());
+      }
       command
           .setUsedRecoveryCount(
               Math.max(command.getUsedRecoveryCount(), node.getUsedRecoveryCount()))
@@ -132,7 +143,7 @@ public final class RestoreRecorder {
                 response -> {
                   if (response.hasMetadata()) {
                     LOG.atWarn()
-                        .addKeyValue("nodes", String.join(",", diskIds.keySet()))
+                        .addKeyValue("nodes", String.join(",", command.getDiskIdsMap().keySet()))
                         .log(
                             "The cluster was restored from copies; every provider is paused until an operator resumes it");
                   }

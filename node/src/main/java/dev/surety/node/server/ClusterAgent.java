@@ -175,6 +175,7 @@ public final class ClusterAgent implements AutoCloseable {
     NodeStatus.Builder recoveryFields =
         NodeStatus.newBuilder()
             .setUsedRecoveryCount(usedCounts.getHighestCount())
+            .setHasUncheckedDisk(RestoreRecorder.hasUncheckedDisk(raft))
             .setDiskId(raft.getDiskIdentity().getMarker().getDiskId());
     if (options.isForcedRecovery()) {
       recoveryFields.setRecoveringFromCount(marker.getStartCount());
