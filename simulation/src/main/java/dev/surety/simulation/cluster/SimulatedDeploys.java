@@ -232,7 +232,7 @@ final class SimulatedDeploys {
       if (registered != null
           && finished
           && version < CONFIRMING_VERSION
-          && (version < highestVersion || needsOtherCode(registered))) {
+          && (version < highestVersion || needsOtherCode(version))) {
         confirmRollback(registered);
         finished = false;
       }
@@ -254,14 +254,18 @@ final class SimulatedDeploys {
   }
 
   /** Whether a stream is parked for a reason that no decision of the operator ends. */
-  private boolean needsOtherCode(ProcessorDefinition registered) {
+  private boolean needsOtherCode(int version) {
+    boolean canRebuild =
+        workers.stream()
+            .map(RunningWorker::definition)
+            .anyMatch(each -> each.getVersion() == version && Declarations.allowsRebuild(each));
     for (String stream : SimulatedClients.STREAMS) {
       PartitionState state = cluster.checker.getState(stream);
       Checkpoint checkpoint = state.findCheckpoint(new StreamKeys(stream), LedgerBuild.ID);
       if (checkpoint != null && checkpoint.getFailure().getParked()) {
         FailureReason reason = Failures.getReason(checkpoint.getFailure());
         if (reason == FailureReason.FAILURE_REASON_HIGHER_STATE_VERSION
-            ? !Declarations.allowsRebuild(registered)
+            ? !canRebuild
             : !Failures.decidesRebuild(reason)
                 && reason != FailureReason.FAILURE_REASON_UNDECLARED_TIMER) {
           return true;
