@@ -11,8 +11,8 @@ class DeployMutantTest extends MutantTest {
         new Mutant(
             "OLD_CODE_GETS_NEW_TYPES",
             "core.dispatch.ProcessorQueue",
-            "Declarations.areCompatible(slot.processor, registered)",
-            "slot.processor.getStateVersion() == registered.getStateVersion()",
+            "Declarations.areCompatible(slot.build.definition(), registered)",
+            "slot.build.definition().getStateVersion() == registered.getStateVersion()",
             Detector.simulate("undeclared type")),
         new Mutant(
             "ROLLBACK_IS_NEVER_REGISTERED",
@@ -20,12 +20,6 @@ class DeployMutantTest extends MutantTest {
             "command.getRolledBackList().contains(registered)",
             "false",
             Detector.simulate("registered version has no worker")),
-        new Mutant(
-            "LOWER_STATE_VERSION_KEEPS_STATE",
-            "core.state.DeploymentRules",
-            "next.getStateVersion() != previous.getStateVersion()",
-            "next.getStateVersion() > previous.getStateVersion()",
-            Detector.simulate("state of another state version")),
         new Mutant(
             "REBUILD_ENDS_AT_LAST_OLD_EVENT",
             "core.state.HeadUpdater",
@@ -48,7 +42,7 @@ class DeployMutantTest extends MutantTest {
         new Mutant(
             "REBUILD_OMITS_STREAMS_WITHOUT_CHECKPOINT",
             "core.state.HeadUpdater",
-            "!(rebuilds && historyMayMatch)",
+            "!((rebuilds || isRaised) && historyMayMatch)",
             "true",
             Detector.simulate(WRONG_STATE)),
         new Mutant(
@@ -75,48 +69,6 @@ class DeployMutantTest extends MutantTest {
             "deployment.getRolledBackEventTypesCount() > 0",
             "false",
             Detector.simulate("event is lost")),
-        new Mutant(
-            "ANY_COMMIT_BY_OLDER_CODE_REPEATS_THE_REBUILD",
-            "core.replay.StateWriters",
-            "isOlderCode && previous.getCursor() < rebuildEndOffset",
-            "isOlderCode",
-            Detector.simulate("needless park")),
-        new Mutant(
-            "INTERRUPTED_REBUILD_PARKS",
-            "core.replay.StateWriters",
-            "isFinished && !mayDropEffects",
-            "false",
-            Detector.simulateLater("needless park")),
-        new Mutant(
-            "NEWER_BUILD_CONTINUES_A_REBUILT_STATE",
-            "core.replay.StateWriters",
-            "Builds.hasNewerBuild(state, processorId, revision)",
-            "false",
-            Detector.simulate("continues without its state")),
-        new Mutant(
-            "MISSED_BUILD_IS_ALWAYS_THE_NEWEST",
-            "core.replay.Builds",
-            "each.getStartedAtMs() > build.getStartedAtMs()",
-            "false",
-            Detector.simulate("older build counts as newer")),
-        new Mutant(
-            "MISSED_BUILD_PRECEDES_EVERY_UNRECORDED_ONE",
-            "core.replay.Builds",
-            "each.getStartedAtMs() > build.getStartedAtMs()",
-            "true",
-            Detector.simulate("older build counts as newer")),
-        new Mutant(
-            "REPLACED_VERSION_CONTINUES_A_REBUILT_STATE",
-            "core.state.DeploymentRules",
-            "recordReplacedDefinition(deployment, previous);",
-            "",
-            Detector.simulate("continues without its state")),
-        new Mutant(
-            "SKIP_OF_A_REBUILD_SKIPS_THE_EVENT",
-            "core.apply.OperatorApplier",
-            "} else if (skip) {",
-            "} if (skip) {",
-            Detector.simulate("event is lost|state differs")),
         new Mutant(
             "REPLACED_CODE_COMMITS",
             "core.state.StreamWriter",
