@@ -25,10 +25,7 @@ record Detector(String searchMethod, String argument, List<Path> additionalClass
     return new Detector("simulateSeeds", violationPattern, List.of());
   }
 
-  /** As {@link #simulate}, from seed 10,000, for a violation that few seeds have. */
-  static Detector simulateLater(String violationPattern) {
-    return new Detector("simulateLaterSeeds", violationPattern, List.of());
-  }
+
 
   /** As {@link #simulate}, with the seeds that run the billing processor. */
   static Detector simulateBilling(String violationPattern) {

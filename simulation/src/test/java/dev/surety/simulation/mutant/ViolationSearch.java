@@ -34,9 +34,7 @@ public final class ViolationSearch {
     return searchSeeds(SimulatedCluster::runSeed, violationPattern);
   }
 
-  public static boolean simulateLaterSeeds(String violationPattern) {
-    return searchSeeds(index -> SimulatedCluster.runSeed(10_000 + index), violationPattern);
-  }
+
 
   public static boolean simulateBillingSeeds(String violationPattern) {
     return searchSeeds(
