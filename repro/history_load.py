@@ -73,7 +73,7 @@ import dev.surety.sdk.*;
 import java.time.*;
 import java.util.*;
 @ProcessorSpec(id = "ledger", start = StartPosition.EARLIEST, version = @VERSION@, stateVersion = @STATE_VERSION@,
-    eventTypes = {"work.*", Outcome.EVENT_TYPE@EXTRA_TYPE@})
+    eventTypes = {"work.*", Outcome.EVENT_TYPE@EXTRA_TYPE@}, timerNames = "*", onStateVersionChange = StateChange.REBUILD)
 public class Ledger implements Processor {
   public record Head(long count, long hash, long offset, String epoch, String nonce, int stateVersion) {}
   static final StateKey<Head> HEAD = StateKey.of("head", Head.class);
@@ -134,7 +134,8 @@ public class Ledger implements Processor {
 OBSERVER_SOURCE = """
 import dev.surety.sdk.*;
 @ProcessorSpec(id = "@ID@", start = StartPosition.@START@, version = @VERSION@, stateVersion = @STATE_VERSION@,
-    eventTypes = {"*", "surety.obligation.*", "surety.operator.*", "surety.processor.*"})
+    eventTypes = {"*", "surety.obligation.*", "surety.operator.*", "surety.processor.*"},
+    onStateVersionChange = StateChange.REBUILD)
 public class @CLASS@ implements Processor {
   public record Head(long count, long hash, long offset, long first) {}
   static final StateKey<Head> HEAD = StateKey.of("head", Head.class);
@@ -1184,10 +1185,12 @@ class Run:
         for failure in reply.get("failures", []):
             if failure["parked"]:
                 action, comment = self.random.choice(["retry", "skip"]), secrets.token_hex(6)
+                if failure["reason"] == "higher_state_version":
+                    action = "retry"  # A skip is refused.
                 entry, _ = await self.send_request(
                     "POST",
                     f"/v1/streams/{quote(failure['stream'])}/processors/{failure['processor']}/{action}",
-                    {"event_offset": failure["event_offset"], "comment": comment},
+                    {"event_offset": failure["event_offset"], "failure_id": failure["failure_id"], "comment": comment},
                     timeout_s=25,
                 )
                 self.write_entry("release", **entry, action=action, comment=comment, failure=failure)

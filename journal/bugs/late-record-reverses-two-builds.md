@@ -1,4 +1,4 @@
-# A late record reversed the order of two builds (partly open)
+# A late record reversed the order of two builds
 
 - **Found by:** the simulation, once `BuildOrderChecker` compared each partition's order with the true order of deploys. `RebuildChecker` had copied the product's rule. No script, and no release had it.
 - **How it showed:** In 17 of the 1,333 seeds below 6,000 that have builds, a partition numbered an older build above a newer one of its version. A rollback between them would drop the newer one's fields.
@@ -12,3 +12,4 @@
 - **Tests:** `MixedCodeTest.ordersAMissedBuildAndAnUnrecordedOneByTheStartOfTheirWorkers` and `SimulationTest.ordersBuildsAsTheyWereDeployed`, which failed before the fix, and two mutants.
   `MixedCodeTest.missedBuildStaysNewerThanAnEarlierOneWhoseRecordFollowsIt` is expected to fail.
 - **Cost:** 7 bytes for each build in the configuration and in a partition, from feature version 2. Speed not measured.
+- **Closed in 0.4.0:** [Builds no longer have an order](../deploys-without-an-order-of-builds.md). `TimerOwnershipTest.protectsTimersAndFieldsOfABuildWhoseOrderThePartitionCannotKnow` passes.

@@ -1,4 +1,4 @@
-# A missed rolling deploy reverses two recorded builds (open)
+# A missed rolling deploy reverses two recorded builds
 
 - **Script:** `undo__missed_rolling_deploy_reverses_two_recorded_builds`
 - **Found by:** a tester of the fixes for the order of builds (a model). Release 0.2.0 has no order of builds, so it drops the fields after every such rollback.
@@ -24,3 +24,4 @@
 - **Not tried:** A wait only in a leader's first seconds, until its node's metadata has caught up. It would use the one difference, the partition's own outage, but would delay workers after leader changes.
 - **Workaround:** Raise `version` with each release.
 - **Tests:** `MixedCodeTest.recordedOrderOutweighsTheOrderOfConnections` is expected to fail. A fix must also pass `keepsTheOrderOfConnectedBuildsIfTheOlderOneIsRecordedLast`.
+- **Closed in 0.4.0:** [Builds no longer have an order](../deploys-without-an-order-of-builds.md). `TimerOwnershipTest.protectsTimersAndFieldsOfABuildWhoseOrderThePartitionCannotKnow` passes.

@@ -1,4 +1,4 @@
-# A restore forgets the builds that connected after its backup (open)
+# A restore forgets the builds that connected after its backup
 
 - **Found by:** a tester (a model), as a lead. No script.
 - **How it shows:** Builds A and B of one version connect after the backup. After the restore B runs, and a rollback to A counts as a new release, which drops B's fields.
@@ -21,3 +21,4 @@
   would cover only a rollback in those minutes. A new command would leave the parks above as the default until somebody runs it, and the bug afterwards.
 - **What an operator can do:** give the order again, by [connecting the builds oldest first](../../docs/operations.md#backup-and-restore) while the processor is paused. That is no fix.
 - **Test:** `MixedCodeTest.recognizesARollbackToABuildThatARestoreHasForgotten`, expected to fail. `keepsTheOrderOfTheBuildsInABackup` and `ordersForgottenBuildsThatConnectWhileTheProcessorIsPaused` pass.
+- **Closed in 0.4.0:** [Builds no longer have an order](../deploys-without-an-order-of-builds.md). `TimerOwnershipTest.protectsTimersAndFieldsOfABuildWhoseOrderThePartitionCannotKnow` passes.

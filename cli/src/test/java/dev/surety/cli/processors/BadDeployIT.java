@@ -3,12 +3,9 @@ package dev.surety.cli.processors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.surety.harness.cluster.ProcessSpec;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,23 +70,6 @@ class BadDeployIT {
   }
 
   private void runCommand(String arguments, String... expectedTexts) throws Exception {
-    List<String> command = new ArrayList<>(List.of(arguments.split(" ")));
-    command.addFirst(ProcessSpec.getHome().resolve("bin/surety").toString());
-    command.add("--nodes=" + cluster.processes.getNodeUrl(0));
-    command.add("--token-file=" + cluster.processes.getTokenFile());
-    Path output = directory.resolve("output");
-    Process process =
-        new ProcessBuilder(command)
-            .directory(directory.toFile())
-            .redirectErrorStream(true)
-            .redirectOutput(output.toFile())
-            .start();
-    try {
-      assertThat(process.waitFor(120, TimeUnit.SECONDS)).as(arguments).isTrue();
-    } finally {
-      process.destroyForcibly();
-    }
-    assertThat(Files.readString(output)).as(arguments).contains(expectedTexts);
-    assertThat(process.exitValue()).as(arguments).isZero();
+    cluster.runCommand(arguments, /* succeeds= */ true, expectedTexts);
   }
 }

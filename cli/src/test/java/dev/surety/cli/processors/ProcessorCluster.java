@@ -8,6 +8,7 @@ import dev.surety.harness.cluster.ClusterOptions;
 import dev.surety.harness.cluster.LocalCluster;
 import dev.surety.harness.cluster.ManagedProcess;
 import dev.surety.harness.cluster.PortRange;
+import dev.surety.harness.cluster.ProcessSpec;
 import dev.surety.harness.cluster.Waits;
 import dev.surety.harness.provider.MockProviderServer;
 import dev.surety.harness.provider.MockProviders;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -151,6 +153,28 @@ final class ProcessorCluster implements AutoCloseable {
               return condition.getAsBoolean();
             });
     assertThat(reached).as("waiting for %s", description).isTrue();
+  }
+
+  /** Runs the CLI in the cluster's directory, and requires its output to have these texts. */
+  void runCommand(String arguments, boolean succeeds, String... expectedTexts) throws Exception {
+    List<String> command = new ArrayList<>(List.of(arguments.split(" ")));
+    command.addFirst(ProcessSpec.getHome().resolve("bin/surety").toString());
+    command.add("--nodes=" + processes.getNodeUrl(0));
+    command.add("--token-file=" + processes.getTokenFile());
+    Path output = directory.resolve("output");
+    Process process =
+        new ProcessBuilder(command)
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(output.toFile())
+            .start();
+    try {
+      assertThat(process.waitFor(120, TimeUnit.SECONDS)).as(arguments).isTrue();
+    } finally {
+      process.destroyForcibly();
+    }
+    assertThat(Files.readString(output)).as(arguments).contains(expectedTexts);
+    assertThat(process.exitValue() == 0).as(arguments).isEqualTo(succeeds);
   }
 
   @Override

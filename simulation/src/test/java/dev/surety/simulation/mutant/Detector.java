@@ -25,8 +25,6 @@ record Detector(String searchMethod, String argument, List<Path> additionalClass
     return new Detector("simulateSeeds", violationPattern, List.of());
   }
 
-
-
   /** As {@link #simulate}, with the seeds that run the billing processor. */
   static Detector simulateBilling(String violationPattern) {
     return new Detector("simulateBillingSeeds", violationPattern, List.of());

@@ -34,8 +34,6 @@ public final class ViolationSearch {
     return searchSeeds(SimulatedCluster::runSeed, violationPattern);
   }
 
-
-
   public static boolean simulateBillingSeeds(String violationPattern) {
     return searchSeeds(
         index -> SimulatedCluster.runSeed(SimulatedCluster.FIRST_BILLING_SEED + index),
