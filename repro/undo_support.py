@@ -30,7 +30,8 @@ def compile_processor(
     return deployment.compile_class(
         f"""
         @ProcessorSpec(id = "{processor_id}", start = StartPosition.LATEST, version = {version},
-                       stateVersion = {state_version}, eventTypes = {{{types}}})
+                       stateVersion = {state_version}, eventTypes = {{{types}}},
+                       timerNames = "*", onStateVersionChange = StateChange.REBUILD)
         public class TestProcessor implements Processor {{
           @Override
           public void process(Event event, ProcessorContext context) {{

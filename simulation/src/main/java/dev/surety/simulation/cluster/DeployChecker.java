@@ -12,6 +12,7 @@ import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.Commit;
 import dev.surety.protocol.Event;
+import dev.surety.protocol.FailureReason;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.RecordFailure;
@@ -23,10 +24,12 @@ import dev.surety.protocol.StreamHash;
 import dev.surety.protocol.StreamRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +76,9 @@ final class DeployChecker {
 
     /** The earlier registrations whose version no later one has reached. */
     final List<ProcessorDefinition> rolledBack = new ArrayList<>();
+
+    /** Also those that were reached since, because a registration can overtake a park. */
+    final Set<ProcessorDefinition> everRolledBack = new HashSet<>();
 
     /** The size of {@code registrations} before each command of the latest batch. */
     final List<Integer> registrationCounts = new ArrayList<>();
@@ -196,6 +202,11 @@ final class DeployChecker {
       stream.resetIndex = history.registrationCounts.get(index) - 1;
     } else if (isLedger(failure.getCondition().getProcessorId())) {
       stream.checkFailure(failure, getBuild(failure.getBuildId()));
+      require(
+          failure.getReason() != FailureReason.FAILURE_REASON_UNDECLARED_TYPE
+              || isTypeRolledBack(history, command),
+          "needless park",
+          command);
     } else if (isLedger(decision.getRetry().getProcessorId())
         || isLedger(decision.getSkip().getProcessorId())) {
       stream.recordDecision(decision, history.predatesUpgrade);
@@ -206,6 +217,24 @@ final class DeployChecker {
     } else if (isLedger(command.getRecordUpgradeBuilds().getProcessorId())) {
       history.upgradeBuildIds = command.getRecordUpgradeBuilds().getBuildIdsList();
     }
+  }
+
+  /** Whether only a version above that of the failure declares the type of its event. */
+  private boolean isTypeRolledBack(PartitionHistory history, Command command) {
+    RecordFailure failure = command.getRecordFailure();
+    LedgerBuild build = getBuild(failure.getBuildId());
+    return listEvents(command.getStream()).stream()
+        .filter(
+            event ->
+                event.offset == failure.getEventOffset()
+                    && !declaresType(build.definition(), event.type))
+        .anyMatch(
+            event ->
+                history.everRolledBack.stream()
+                    .anyMatch(
+                        code ->
+                            code.getVersion() > build.getVersion()
+                                && declaresType(code, event.type)));
   }
 
   /** A processor that is behind has not passed the stream's newest events. */
@@ -311,6 +340,7 @@ final class DeployChecker {
         .filter(code -> isLedger(code.getId()))
         .forEach(history.rolledBack::add);
     history.rolledBack.removeIf(code -> code.getVersion() <= next.getVersion());
+    history.everRolledBack.addAll(history.rolledBack);
     history.registrations.add(next);
     history.events.values().forEach(event -> event.mayBePassed |= isPassing(history, event));
   }
