@@ -34,7 +34,9 @@ final class HostPlanner {
     /** Precedes PARK, or two builds would replace each other's failure without end. */
     STAY_PARKED,
     PARK,
-    /** Only a standby version is active, which would void the registered one's tries or rebuild. */
+    /**
+     * Waits for another registration or worker, since the active version is not the registered one.
+     */
     DEFER;
 
     boolean needsCredit() {
@@ -96,6 +98,9 @@ final class HostPlanner {
     return DeliveryReader.readEvents(state, keys, checkpoint, build, 1, delivery);
   }
 
+  /**
+   * A standby would void the tries or the rebuild of the registered version while that restarts.
+   */
   private Plan deferOnStandby(Plan plan) {
     int version = plan.build().getVersion();
     ProcessorFailure failure = checkpoint.getFailure();
@@ -114,6 +119,9 @@ final class HostPlanner {
       return planRestart(build);
     }
     if (state.needsRebuild(checkpoint)) {
+      if (build.definition().getOnStateVersionChange() == StateChange.STATE_CHANGE_MIGRATE) {
+        return new Plan(Step.DEFER, build); // Its worker has arrived before its registration.
+      }
       return Declarations.allowsRebuild(build.definition())
               || !state.hasCommitted(Rule.DECLARED_STATE_CHANGES)
           ? new Plan(Step.REBUILD, build)

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -96,12 +97,13 @@ final class ProcessorQueue {
 
   /** Returns whether {@link #readyHosts} has a host, after it got one whose build has credit. */
   boolean findReadyHost() {
-    for (var entry : waitingHosts.entrySet()) {
+    for (var entries = waitingHosts.entrySet().iterator(); entries.hasNext(); ) {
+      var entry = entries.next();
       Deque<Host> hosts = entry.getValue();
       if (chooseSlot(hosts.getFirst().id.stream(), entry.getKey()) != null) {
         readyHosts.addFirst(hosts.removeFirst());
         if (hosts.isEmpty()) {
-          waitingHosts.remove(entry.getKey());
+          entries.remove();
         }
         return true;
       }
@@ -164,7 +166,7 @@ final class ProcessorQueue {
     successor = null;
     lastRegistered = registered;
     return !getActiveBuilds().equals(previousBuilds)
-        || !registered.equals(previous)
+        || !Objects.equals(registered, previous)
         || supportsRerun != supportedRerun;
   }
 
