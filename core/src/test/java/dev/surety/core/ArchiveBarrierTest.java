@@ -1,6 +1,7 @@
 package dev.surety.core;
 
 import static dev.surety.protocol.CallKind.CALL_KIND_CLEANUP;
+import static dev.surety.protocol.CallKind.CALL_KIND_LOOKUP;
 import static dev.surety.protocol.CallKind.CALL_KIND_PREPARE;
 import static dev.surety.protocol.CallKind.CALL_KIND_SEND;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_ABSENT;
@@ -115,6 +116,72 @@ class ArchiveBarrierTest extends EffectTestBase {
     assertThat(fixture.calls).isEmpty();
     fixture.uploadLog();
     assertThat(fixture.calls).extracting(call -> call.credentialFingerprint()).containsExactly(2L);
+  }
+
+  @Test
+  void otherSettingsNeedAnotherReservation() {
+    startWithStalledArchive(KEYS, EVIDENCE_KIND_APPLIED);
+    recordObligation("s");
+    fixture.changeProvider(provider -> provider.putSettings("url", "other"));
+
+    fixture.uploadLog();
+    assertThat(fixture.calls).isEmpty();
+    fixture.uploadLog();
+    assertThat(countCalls(CALL_KIND_SEND)).isOne();
+  }
+
+  @Test
+  void restoreLooksUpALostEffectInsteadOfRepeatingIt() {
+    startWithStalledArchive(LOOKUP, EVIDENCE_KIND_APPLIED);
+    recordObligation("s");
+    fixture.uploadLog();
+    setReplies(EVIDENCE_KIND_APPLIED, EVIDENCE_KIND_APPLIED);
+
+    fixture.restoreArchive(next -> next);
+
+    assertThat(getState("s")).isEqualTo(FULFILLED);
+    assertThat(fixture.calls)
+        .extracting(call -> call.kind())
+        .containsExactly(CALL_KIND_SEND, CALL_KIND_LOOKUP);
+  }
+
+  @Test
+  void restoreDoesNotDoubtAnExpiredReservation() {
+    startWithStalledArchive(LOOKUP, EVIDENCE_KIND_APPLIED);
+    fixture.uploadsStalled = false;
+    fixture.permitsAvailable = false;
+    recordObligation("s");
+    for (int count = 0; count < 5; count++) {
+      advanceSeconds(5);
+      fixture.uploadLog();
+    }
+    fixture.permitsAvailable = true;
+
+    fixture.restoreArchive(next -> next);
+
+    assertThat(fixture.calls).extracting(call -> call.kind()).containsExactly(CALL_KIND_SEND);
+  }
+
+  @Test
+  void restoredClusterSettlesNothingBeforeTheConfirmation() {
+    startWithStalledArchive(KEYS, EVIDENCE_KIND_APPLIED);
+    fixture.permitsAvailable = false;
+    fixture.processor =
+        event -> List.of(PartitionFixture.createObligation("t").setTtlMs(30_000).build());
+    recordObligation("first");
+    fixture.uploadLog();
+    recordObligation("s");
+    fixture.uploadLog();
+
+    fixture.restoreArchive(
+        next -> next.setArchive(BARRIER.toBuilder().setAwaitsConfirmation(true)));
+    advanceSeconds(100);
+    assertThat(getState("s")).isEqualTo("archive");
+    var cancel = OperatorRequest.newBuilder().setCancelOffset(1);
+    assertThat(fixture.operate("s", cancel).getError().getMessage()).contains("recovery confirm");
+
+    fixture.configure(next -> next.setArchive(BARRIER));
+    assertThat(getState("s")).isEqualTo("expired/deadline");
   }
 
   @Test

@@ -22,7 +22,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a recovery that lost history, no work from before it is sent by itself. */
 class RestorePolicyTest extends RestoreTestBase {
@@ -406,20 +405,6 @@ class RestorePolicyTest extends RestoreTestBase {
   }
 
   /** The provider has the effect, which the history after the images caused. */
-  @Test
-  @ExpectedToFail(
-      value = "After a reboot, images are identical to disks that lost power",
-      withExceptions = AssertionError.class)
-  void imagesThatStartWithoutTheRestoreOptionRepeatNoKeylessEffect() {
-    startHistory(LOOKUP_ONLY);
-    processEvents("order1");
-
-    fixture.restart();
-    resumeProvider();
-
-    assertThat(appliedSends).isEmpty();
-  }
-
   private void parkEvent() {
     failsEvent = event -> true;
     processEvents("order1");

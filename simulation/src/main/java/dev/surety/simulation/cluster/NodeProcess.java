@@ -10,6 +10,7 @@ import dev.surety.core.port.ProviderCall;
 import dev.surety.core.query.Responses;
 import dev.surety.core.schedule.PermitNode;
 import dev.surety.core.time.ClusterClock;
+import dev.surety.protocol.CallKind;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
@@ -37,6 +38,7 @@ final class NodeProcess implements Clock {
 
   final ClusterClock clock;
   final PermitNode permits;
+  final SimulatedUploader uploader;
 
   private final SimulatedCluster cluster;
   private final Timeline timeline;
@@ -44,6 +46,7 @@ final class NodeProcess implements Clock {
   private final Deque<Runnable> deferredTasks = new ArrayDeque<>();
   private final long monotonicOriginNs;
   private final int recoveryCount;
+  private final int historyNumber;
   private boolean alive = true;
   private boolean paused;
   private long nextRunNs = Long.MAX_VALUE;
@@ -53,6 +56,9 @@ final class NodeProcess implements Clock {
     this.node = node;
     timeline = cluster.timeline;
     recoveryCount = cluster.getConfiguration().getRecoveryCount();
+    historyNumber = cluster.archive.getHistoryNumber();
+    cluster.processes.add(this);
+    uploader = new SimulatedUploader(cluster, this);
     monotonicOriginNs = timeline.random.nextLong(-(1L << 50), 1L << 50);
     bootId = timeline.random.nextLong();
     clock = new ClusterClock(this);
@@ -76,7 +82,7 @@ final class NodeProcess implements Clock {
               new Peers(index));
       partitions.add(new Partition(index, node.disks.get(index), ports, settings));
     }
-    if (recoveryCount > 0) {
+    if (recoveryCount > 0 || historyNumber > 0) {
       // The disk check lets no replica vote before its node knows of the restore.
       offerConfiguration(cluster.getConfiguration());
     }
@@ -137,6 +143,7 @@ final class NodeProcess implements Clock {
   /** Like {@link #post}, for a message from another node, which the network can lose. */
   void receiveFrom(NodeProcess sender, Runnable task) {
     if (sender.recoveryCount == recoveryCount
+        && sender.historyNumber == historyNumber
         && !sender.isIsolated()
         && !isIsolated()
         && !cluster.drawFault(0.05)) {
@@ -209,7 +216,9 @@ final class NodeProcess implements Clock {
   private void startCall(ProviderCall call, Consumer<Evidence> onEvidence) {
     Runnable write =
         () -> {
-          cluster.checker.checkRequest(call);
+          if (historyNumber == cluster.archive.getHistoryNumber()) {
+            cluster.checker.checkRequest(call);
+          }
           Consumer<Evidence> finish =
               addTimeout(
                   reply -> receiveReply(call, reply, onEvidence),
@@ -231,7 +240,13 @@ final class NodeProcess implements Clock {
           if (!permitted || getMonotonicNs() >= call.leaseEndNs() || cluster.drawFault(0.02)) {
             onEvidence.accept(
                 Evidence.newBuilder().setKind(EvidenceKind.EVIDENCE_KIND_NOT_SENT).build());
-          } else if (cluster.drawMachineReplacement()) {
+            return;
+          }
+          if (call.kind() == CallKind.CALL_KIND_SEND || call.kind() == CallKind.CALL_KIND_PREPARE) {
+            cluster.archive.checkLease(this);
+            cluster.checker.archive.recordRequest(call.obligation().getIdempotencyKey());
+          }
+          if (cluster.drawMachineReplacement()) {
             // The suspended machine wakes only to finish this write, and is then powered off.
             timeline.schedule(timeline.drawNs(Scenario.MAX_PAUSE_MS - 10), write);
             node.replaceMachine();

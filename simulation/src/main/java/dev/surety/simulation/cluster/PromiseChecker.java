@@ -70,6 +70,10 @@ final class PromiseChecker {
     }
   }
 
+  private interface LossListener {
+    void handleLoss(String stream, int keptCount, List<StreamRecord> lostRecords);
+  }
+
   /** By idempotency key, the earliest date of the entry with the first attempt. */
   private final Map<String, Long> firstAttemptTimesMs = new HashMap<>();
 
@@ -79,6 +83,7 @@ final class PromiseChecker {
   final DeployChecker deploys = new DeployChecker();
   final RerunChecker reruns = new RerunChecker();
   final RestoreChecker restores = new RestoreChecker();
+  final ArchiveChecker archive = new ArchiveChecker();
 
   private final Scenario scenario;
 
@@ -203,6 +208,26 @@ final class PromiseChecker {
    * Continues from a prefix of each partition's log. Only the providers' effects are remembered.
    */
   void restoreLogs(List<List<CommandBatch>> logs) {
+    restoreLogs(logs, restores::recordRestore);
+  }
+
+  /** Like {@link #restoreLogs}, but no work counts as old, and every promise holds as before. */
+  void restoreArchive(List<List<CommandBatch>> logs) {
+    restoreLogs(logs, archive::checkLoss);
+    for (ObligationId id : obligations.keySet()) {
+      var keys = new StreamKeys(id.stream());
+      OpenObligation open = getState(id.stream()).findOpenObligation(keys, id.offset());
+      if (open != null && open.hasReservation()) {
+        // For rule R4, a lost attempt is as old as its reservation.
+        firstAttemptTimesMs.merge(
+            getTracked(id).recorded.getIdempotencyKey(),
+            open.getReservation().getStartMs(),
+            Math::min);
+      }
+    }
+  }
+
+  private void restoreLogs(List<List<CommandBatch>> logs, LossListener onLoss) {
     deploys.clearHistory();
     for (int partition = 0; partition < logs.size(); partition++) {
       replayLog(partition, logs.get(partition));
@@ -210,7 +235,7 @@ final class PromiseChecker {
     obligations.clear();
     idempotencyKeys.clear();
     acknowledgedEndOffsets.clear();
-    streams.forEach(this::restoreStream);
+    streams.forEach((stream, records) -> restoreStream(stream, records, onLoss));
   }
 
   /** Requires that no request of a lost history can take effect, since offsets are used again. */
@@ -218,10 +243,10 @@ final class PromiseChecker {
     lastEffectOffsets.clear();
   }
 
-  private void restoreStream(String stream, List<StreamRecord> records) {
+  private void restoreStream(String stream, List<StreamRecord> records, LossListener onLoss) {
     long endOffset = getState(stream).getHead(new StreamKeys(stream)).getNextOffset();
     List<StreamRecord> lostRecords = records.subList((int) endOffset, records.size());
-    restores.recordRestore(stream, (int) endOffset, lostRecords);
+    onLoss.handleLoss(stream, (int) endOffset, lostRecords);
     lostRecords.clear();
     for (int offset = 0; offset < endOffset; offset++) {
       StreamRecord record = records.get(offset);
@@ -378,6 +403,7 @@ final class PromiseChecker {
     for (int index = 0; index < response.getRecordsCount(); index++) {
       StreamRecord expected = getRecords(stream).get((int) response.getFirstOffset() + index);
       StreamRecord actual = response.getRecords(index);
+      archive.recordRead(stream, response.getFirstOffset() + index, actual);
       require(
           expected.getBodyCase() == actual.getBodyCase()
               && expected.getEvent().equals(actual.getEvent()),

@@ -18,7 +18,9 @@ import dev.surety.simulation.cluster.SimulatedProcessors.Effect;
 import dev.surety.simulation.cluster.SimulatedProcessors.Order;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -30,6 +32,7 @@ final class SimulatedClients {
   private final SimulatedCluster cluster;
   private final Timeline timeline;
   private final Set<AppendRequest> unacknowledged = new HashSet<>();
+  private final Map<AppendRequest, String> streamsByAppend = new LinkedHashMap<>();
   private int eventCount;
 
   SimulatedClients(SimulatedCluster cluster) {
@@ -52,6 +55,19 @@ final class SimulatedClients {
 
   void abandonAppends(Predicate<AppendRequest> filter) {
     unacknowledged.removeIf(filter);
+  }
+
+  void repeatLostAppends() {
+    streamsByAppend.forEach(
+        (append, stream) -> {
+          String id = append.getEvents(0).getId();
+          boolean isKept =
+              cluster.checker.getRecords(stream).stream()
+                  .anyMatch(record -> record.getEvent().getId().equals(id));
+          if (!isKept && unacknowledged.add(append)) {
+            timeline.schedule(0, () -> sendUntilAcknowledged(stream, append));
+          }
+        });
   }
 
   boolean hasUnacknowledgedAppend() {
@@ -128,7 +144,9 @@ final class SimulatedClients {
 
   void appendToAnyStream(AppendRequest request) {
     unacknowledged.add(request);
-    sendUntilAcknowledged(timeline.drawItem(STREAMS), request);
+    String stream = timeline.drawItem(STREAMS);
+    streamsByAppend.put(request, stream);
+    sendUntilAcknowledged(stream, request);
   }
 
   private void sendUntilAcknowledged(String stream, AppendRequest append) {
@@ -170,7 +188,12 @@ final class SimulatedClients {
         PartitionRequest.newBuilder()
             .setStream(stream)
             .setOperator(OperatorRequest.newBuilder().setOperator("root").setCancelOffset(offset)),
-        response -> {});
+        response -> {
+          if (response.getObligation().hasSettled()) {
+            cluster.checker.archive.recordReport(
+                stream, response.getObligation().getRecorded().getSettledOffset());
+          }
+        });
   }
 
   /** Asks every node, so that a deposed leader is asked too. */

@@ -7,6 +7,8 @@ import dev.surety.core.record.RecordEvents;
 import dev.surety.core.record.WireNames;
 import dev.surety.core.schedule.IssuerLease;
 import dev.surety.core.state.Table;
+import dev.surety.protocol.Attempt;
+import dev.surety.protocol.Cause;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.FeatureVersions;
@@ -31,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * obligation has settled.
  */
 public final class SimulatedCluster {
+  /** From here to {@link #FIRST_BILLING_SEED}, each seed has an archive, and loses every disk. */
+  public static final long FIRST_ARCHIVE_SEED = 800_000_000;
+
   /** From here to {@link #FIRST_RERUN_SEED}, each seed restores copies and has racing records. */
   public static final long FIRST_BILLING_SEED = 900_000_000;
 
@@ -60,6 +65,8 @@ public final class SimulatedCluster {
   final SimulatedEndpoints endpoints = new SimulatedEndpoints(this);
   final List<SimulatedLog> logs = new ArrayList<>();
   final SimulatedRestore restore = new SimulatedRestore(this);
+  final SimulatedArchive archive;
+  final List<NodeProcess> processes = new ArrayList<>();
   final boolean restoresCopies;
   final boolean rerunsEvents;
   int permitLeaseMs = IssuerLease.MIN_DURATION_MS;
@@ -89,14 +96,19 @@ public final class SimulatedCluster {
     removesProcessor = seed >= FIRST_REMOVAL_SEED;
     changesDeclarations = seed % 3 == 0;
 
-    runsBilling = seed >= FIRST_BILLING_SEED && seed < FIRST_RERUN_SEED;
-    restoresCopies = runsBilling || seed % 5 == 2;
-    checker = new PromiseChecker(scenario, new TimeChecker(timeline), restoresCopies);
-    restoreCount = restoresCopies ? 1 + (int) (seed % 2) : 0;
+    archive = new SimulatedArchive(this, seed >= FIRST_ARCHIVE_SEED && seed < FIRST_BILLING_SEED);
+    runsBilling =
+        archive.isUsed ? seed % 5 == 2 : seed >= FIRST_BILLING_SEED && seed < FIRST_RERUN_SEED;
+    restoresCopies = !archive.isUsed && (runsBilling || seed % 5 == 2);
+    checker =
+        new PromiseChecker(scenario, new TimeChecker(timeline), restoresCopies || archive.isUsed);
+    restoreCount = restoresCopies || archive.isUsed ? 1 + (int) (seed % 2) : 0;
     configuration =
         ClusterConfiguration.newBuilder()
             .setFeatureVersion(
-                seed % 7 == 3 ? FeatureVersions.OLDEST_SERVED : FeatureVersions.LATEST)
+                seed % 7 == 3 && !archive.isUsed
+                    ? FeatureVersions.OLDEST_SERVED
+                    : FeatureVersions.LATEST)
             .setClusterId("cluster-" + seed)
             .addAllProviders(scenario.providers())
             .build();
@@ -213,9 +225,16 @@ public final class SimulatedCluster {
       timeline.schedule(
           timeline.drawNs(scenario.faultDurationMs() * 9 / 10), this::raiseFeatureVersion);
     }
+    if (archive.isUsed) {
+      archive.enableBarrier();
+    }
     runWithFaults();
     for (int count = 0; count < restoreCount; count++) {
-      restore.restoreCopies(clients);
+      if (archive.isUsed) {
+        archive.runDisaster(clients);
+      } else {
+        restore.restoreCopies(clients);
+      }
       reconnectNodes();
       faults = true;
       clients.startRequests();
@@ -224,6 +243,7 @@ public final class SimulatedCluster {
       }
       runWithFaults();
     }
+    stopFaults();
     if (rerunsEvents) {
       setProcessorPaused(false);
     }
@@ -265,6 +285,10 @@ public final class SimulatedCluster {
     timeline.repeatWhile(
         this::hasFaults, timeline.drawItem(List.of(300L, 1_000L, 3_000L)), this::injectFault);
     timeline.runFor(scenario.faultDurationMs());
+    faults = archive.isUsed; // A disaster comes in the middle of the faults.
+  }
+
+  void stopFaults() {
     faults = false;
   }
 
@@ -299,6 +323,9 @@ public final class SimulatedCluster {
   }
 
   private void injectFault() {
+    if (archive.isUsed && timeline.drawChance(0.1)) {
+      archive.startOutage();
+    }
     SimulatedNode node = timeline.drawItem(nodes);
     SimulatedWorker worker = timeline.drawItem(workers);
     List<Runnable> injectors =
@@ -345,7 +372,7 @@ public final class SimulatedCluster {
     List<LoadedProcessor> processors =
         new ArrayList<>(
             SimulatedProcessors.loadRelease(newRelease, rebuilds, isUpgraded(), timeline));
-    if (restoresCopies) {
+    if (restoresCopies || archive.isUsed) {
       processors.add(
           runsBilling ? SimulatedBilling.loadProcessor() : SimulatedProcessors.loadChain());
     }
@@ -361,7 +388,7 @@ public final class SimulatedCluster {
     }
   }
 
-  private void publishConfiguration(ClusterConfiguration.Builder changed) {
+  void publishConfiguration(ClusterConfiguration.Builder changed) {
     configuration = changed.setVersion(configuration.getVersion() + 1).build();
     for (SimulatedNode node : nodes) {
       NodeProcess process = node.getProcess();
@@ -371,6 +398,7 @@ public final class SimulatedCluster {
 
   private Map<String, Long> countRecords() {
     Map<String, Long> counts = new TreeMap<>(checker.deploys.counts);
+    counts.putAll(checker.archive.counts);
     for (String stream : SimulatedClients.STREAMS) {
       for (var record : checker.getRecords(stream)) {
         counts.merge(RecordEvents.getType(record), 1L, Long::sum);
@@ -393,6 +421,11 @@ public final class SimulatedCluster {
         }
         if (record.getRecoveryCount() > 1) {
           counts.merge("restore/second", 1L, Long::sum);
+        }
+        if (record.getObligationSettled().getHistory().getAttemptsList().stream()
+            .anyMatch(Attempt::hasLostEpoch)) {
+          Cause cause = record.getObligationSettled().getOutcome().getCause();
+          counts.merge("archive/doubt/" + WireNames.getName(cause), 1L, Long::sum);
         }
         if (record.hasObligationSettled()) {
           Outcome outcome = record.getObligationSettled().getOutcome();

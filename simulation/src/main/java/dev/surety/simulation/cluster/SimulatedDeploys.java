@@ -225,7 +225,7 @@ final class SimulatedDeploys {
     }
     ProcessorDefinition registered = DeployChecker.findDefinition(cluster.getConfiguration());
     killWorkers(each -> registered != null && isRefused(registered, each));
-    if (!cluster.hasFaults() && !cluster.restore.isInProgress()) {
+    if (!cluster.hasFaults() && !cluster.restore.isInProgress() && !cluster.archive.isRestoring()) {
       int version =
           workers.stream().mapToInt(worker -> worker.definition().getVersion()).max().orElse(0);
       finished = registered != null && registered.getVersion() == version;

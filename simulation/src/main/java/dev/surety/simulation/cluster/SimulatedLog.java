@@ -1,6 +1,7 @@
 package dev.surety.simulation.cluster;
 
 import dev.surety.core.partition.Partition;
+import dev.surety.core.port.ArchivedLog;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.FlushedChanges;
@@ -73,10 +74,22 @@ final class SimulatedLog {
     scheduleReplication();
   }
 
-  /** Keeps a random prefix of the committed entries, and returns it. No node may be running. */
+  /** Whether the first {@code count} entries turn the archive's barrier on. */
+  boolean hasBarrier(long count) {
+    return committed.stream()
+        .limit(count)
+        .flatMap(entry -> entry.batch().getCommandsList().stream())
+        .anyMatch(command -> command.getConfigure().getArchive().getBarrier());
+  }
+
   List<CommandBatch> truncateRandomly() {
+    return truncate(timeline.random.nextInt(committed.size() + 1));
+  }
+
+  /** Keeps the first {@code count} committed entries, and returns them. No node may be running. */
+  List<CommandBatch> truncate(long count) {
     uncommitted.clear();
-    committed.subList(timeline.random.nextInt(committed.size() + 1), committed.size()).clear();
+    committed.subList((int) count, committed.size()).clear();
     replay = new ReplayChecker();
     committed.forEach(entry -> replay.addEntry(entry.batch()));
     return committed.stream().map(Entry::batch).toList();
@@ -177,6 +190,11 @@ final class SimulatedLog {
         uncommitted.addLast(new Entry(term, batch, attachment));
         timeline.schedule(timeline.drawLatencyNs(), () -> commitProposals(leaderTerm));
       }
+    }
+
+    @Override
+    public ArchivedLog getArchivedLog() {
+      return process.uploader.getLog(partitionIndex);
     }
 
     /** Loses, repeats and reorders the changes. */

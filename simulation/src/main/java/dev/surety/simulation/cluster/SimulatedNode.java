@@ -33,7 +33,7 @@ final class SimulatedNode {
   }
 
   void restartIfDead() {
-    if (!process.isAlive() && !cluster.restore.isInProgress()) {
+    if (!process.isAlive() && !cluster.restore.isInProgress() && !cluster.archive.isRestoring()) {
       exitedBootIds.add(process.bootId);
       startProcess();
     }

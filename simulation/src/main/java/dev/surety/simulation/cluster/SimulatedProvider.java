@@ -121,7 +121,8 @@ final class SimulatedProvider {
       operation.state = EvidenceKind.EVIDENCE_KIND_ABSENT;
     }
     if (operation.state == EvidenceKind.EVIDENCE_KIND_ABORTED
-        && cluster.getConfiguration().getRecoveryCount() > 0) {
+        && (cluster.getConfiguration().getRecoveryCount() > 0
+            || cluster.archive.getHistoryNumber() > 0)) {
       cluster.checker.recordBarredKey(call); // The restore may have forgotten who barred the key.
     }
     EvidenceKind kind = handleOperation(call, operation, reply);

@@ -25,6 +25,16 @@ record Detector(String searchMethod, String argument, List<Path> additionalClass
     return new Detector("simulateSeeds", violationPattern, List.of());
   }
 
+  /** As {@link #explore}, with a restore from the archive. */
+  static Detector exploreRestores(String violationPattern) {
+    return new Detector("exploreRestores", violationPattern, List.of());
+  }
+
+  /** As {@link #simulate}, with the seeds that have an archive. */
+  static Detector simulateArchive(String violationPattern) {
+    return new Detector("simulateArchiveSeeds", violationPattern, List.of());
+  }
+
   /** As {@link #simulate}, with the seeds that run the billing processor. */
   static Detector simulateBilling(String violationPattern) {
     return new Detector("simulateBillingSeeds", violationPattern, List.of());

@@ -40,6 +40,20 @@ public final class ViolationSearch {
         violationPattern);
   }
 
+  public static boolean exploreRestores(String violationPattern) {
+    Pattern expected = Pattern.compile(violationPattern);
+    return Explorer.listContracts().stream()
+        .filter(contract -> !contract.hasLookupLagMs() && !contract.getAbort())
+        .map(contract -> new Explorer(contract, new Explorer.Bounds(1, 1, 1)).explore().violation())
+        .anyMatch(violation -> violation != null && expected.matcher(violation).find());
+  }
+
+  public static boolean simulateArchiveSeeds(String violationPattern) {
+    return searchSeeds(
+        index -> SimulatedCluster.runSeed(SimulatedCluster.FIRST_ARCHIVE_SEED + index),
+        violationPattern);
+  }
+
   public static boolean simulateConsensus(String violationPattern) {
     return searchSeeds(ConsensusSimulation::runSeed, violationPattern);
   }

@@ -1,0 +1,41 @@
+package dev.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.surety.simulation.cluster.SimulatedCluster;
+import dev.surety.simulation.explore.Explorer;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ArchiveSimulationTest {
+  @Test
+  void keepsEveryPromiseThroughTheLossOfAllDisks() {
+    Map<String, Long> totals = new ConcurrentHashMap<>();
+    LongStream.range(0, 80)
+        .parallel()
+        .mapToObj(index -> SimulatedCluster.runSeed(SimulatedCluster.FIRST_ARCHIVE_SEED + index))
+        .forEach(
+            result ->
+                result.counts().forEach((name, count) -> totals.merge(name, count, Long::sum)));
+
+    assertThat(totals.get("archive/lost_outcome")).isGreaterThan(100);
+    assertThat(totals.get("archive/doubt/none")).isGreaterThan(100);
+    assertThat(totals.get("archive/doubt/deadline")).isPositive();
+  }
+
+  /** Lookups multiply the states, so bin/simulate explores most contracts that have one. */
+  @Test
+  void explorationFindsNoViolationAcrossARestore() {
+    Explorer.listContracts().parallelStream()
+        .filter(contract -> !contract.hasLookupLagMs() || contract.getAllFields().size() == 2)
+        .forEach(
+            contract -> {
+              Explorer.Result result =
+                  new Explorer(contract, new Explorer.Bounds(1, 1, 1)).explore();
+              assertThat(result.violation()).as(contract.toString()).isNull();
+              assertThat(result.stateCount()).isGreaterThan(10_000);
+            });
+  }
+}
