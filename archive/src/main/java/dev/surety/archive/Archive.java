@@ -3,6 +3,7 @@ package dev.surety.archive;
 import com.google.protobuf.ByteString;
 import dev.surety.archive.proto.ArchiveObject.ContentCase;
 import dev.surety.archive.proto.Base;
+import dev.surety.archive.proto.Batch;
 import dev.surety.archive.proto.Cut;
 import dev.surety.archive.proto.History;
 import dev.surety.archive.proto.Run;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -152,6 +154,26 @@ public final class Archive implements AutoCloseable {
   }
 
   /**
+   * Returns a batch of {@code history} itself that covers {@code index}. Returns null if only a
+   * base or the parent covers it, or the retention has deleted it.
+   */
+  public @Nullable Batch findBatch(History history, int group, long index) throws IOException {
+    StoredHistory stored = wrapHistory(history);
+    return stored
+        .<Optional<Batch>>runWithStableRetention(
+            state -> {
+              for (RunLog log : stored.openRunLogs(stored.listRunNumbers().reversed(), state)) {
+                Optional<Batch> batch = log.findBatch(group, index);
+                if (batch.isPresent()) {
+                  return batch;
+                }
+              }
+              return Optional.empty();
+            })
+        .orElse(null);
+  }
+
+  /**
    * Uploads the files of the flat {@code directory}, which must not change meanwhile, as the state
    * of {@code group} at {@code index}. Pass the index to {@link ArchiveWriter#markArchived} then.
    *
@@ -229,6 +251,7 @@ public final class Archive implements AutoCloseable {
       bases.put(group, reader.getBase(group));
       baseBytes += new BaseSnapshots(context).verifyBase(reader.getBase(group));
     }
+    listRuns(readHistory(plan.getParentNumber()));
     var sizes = new LongSummaryStatistics();
     reader.readEntries(plan.getGroupsList(), (_, entry) -> sizes.accept(entry.getData().size()));
     return new Verification(plan, bases, baseBytes, sizes.getCount(), sizes.getSum());

@@ -30,6 +30,12 @@ public final class ArchiveException extends IOException {
     return reason;
   }
 
+  void rethrowUnlessDamaged() throws ArchiveException {
+    if (reason != Reason.DAMAGED) {
+      throw this;
+    }
+  }
+
   static ArchiveException createDamaged(String detail) {
     return new ArchiveException(
         Reason.DAMAGED,

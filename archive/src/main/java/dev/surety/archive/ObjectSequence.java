@@ -39,9 +39,15 @@ record ObjectSequence(ArchiveContext context, String prefix) {
     if (sequence < firstSequence) {
       return new End(firstSequence - 1, false);
     }
-    ArchiveObject object = context.findObject(getKey(sequence));
-    boolean isTerminated = object != null && object.hasTerminal();
-    return new End(isTerminated ? sequence - 1 : sequence, isTerminated);
+    try {
+      ArchiveObject object = context.findObject(getKey(sequence));
+      if (object != null && object.hasTerminal()) {
+        return new End(sequence - 1, true);
+      }
+    } catch (ArchiveException e) {
+      e.rethrowUnlessDamaged(); // Whoever needs the object's content reports it.
+    }
+    return new End(sequence, false);
   }
 
   /**

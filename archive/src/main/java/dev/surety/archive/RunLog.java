@@ -2,6 +2,7 @@ package dev.surety.archive;
 
 import dev.surety.archive.ObjectSequence.End;
 import dev.surety.archive.proto.ArchiveObject.ContentCase;
+import dev.surety.archive.proto.Batch;
 import dev.surety.archive.proto.Cut;
 import dev.surety.archive.proto.GroupSummary;
 import dev.surety.archive.proto.LogObject;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -86,23 +88,51 @@ final class RunLog {
       throws IOException {
     while (low < high) {
       long middle = (low + high) >>> 1;
-      if (condition.test(readHeader(middle))) {
-        high = middle;
+      long before = findIntactSequence(middle, low - 1, -1);
+      if (before >= low && condition.test(readHeader(before))) {
+        high = before;
+        continue;
+      }
+      long after = findIntactSequence(middle, high, 1);
+      if (after < high && !condition.test(readHeader(after))) {
+        low = after + 1;
       } else {
-        low = middle + 1;
+        // The result depends on the object in the middle, and reading it reports its damage.
+        low = condition.test(readHeader(middle)) ? low : middle + 1;
       }
     }
     return low;
   }
 
   /**
+   * Steps over damaged objects, which a restore to an earlier time does not need. Returns {@code
+   * limit} if no object from {@code sequence} to there is intact.
+   */
+  private long findIntactSequence(long sequence, long limit, int step) throws IOException {
+    for (long candidate = sequence; candidate != limit; candidate += step) {
+      try {
+        readHeader(candidate);
+        return candidate;
+      } catch (ArchiveException e) {
+        e.rethrowUnlessDamaged();
+      }
+    }
+    return limit;
+  }
+
+  /**
    * Returns the spans of {@code group}, reduced to the indexes from {@code firstIndex} to {@code
-   * lastIndex}. A span's {@code last_sequence} remains an upper bound.
+   * lastIndex}. A span's {@code last_sequence} remains an upper bound. What only damaged objects
+   * describe is left out.
    */
   List<Span> findSpans(int group, long firstIndex, long lastIndex) throws IOException {
     List<Span> spans = new ArrayList<>();
     long sequence = end.lastSequence();
     while (sequence >= firstSequence) {
+      sequence = findIntactSequence(sequence, firstSequence - 1, -1);
+      if (sequence < firstSequence) {
+        break;
+      }
       GroupSummary summary = getSummary(readHeader(sequence), group);
       if (summary.getMaxIndex() < firstIndex) {
         break;
@@ -129,6 +159,18 @@ final class RunLog {
       sequence = span.getPreviousSequence();
     }
     return spans;
+  }
+
+  Optional<Batch> findBatch(int group, long index) throws IOException {
+    // The search for spans would step over a damaged last object.
+    readCuts(Long.MAX_VALUE);
+    for (Span span : findSpans(group, index, index)) {
+      Batch batch = readObject(span.getFirstSequence()).getBatchesMap().get(group);
+      if (batch != null && batch.getFirstIndex() <= index && index <= batch.getLastIndex()) {
+        return Optional.of(batch);
+      }
+    }
+    return Optional.empty();
   }
 
   private static GroupSummary getSummary(LogObject header, int group) {

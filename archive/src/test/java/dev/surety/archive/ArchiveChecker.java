@@ -26,6 +26,7 @@ final class ArchiveChecker {
     this.archive = new Archive(context);
   }
 
+  @SuppressWarnings("AnnotateFormatMethod")
   static void check(boolean condition, String format, Object... arguments) {
     if (!condition) {
       throw new AssertionError(format.formatted(arguments));

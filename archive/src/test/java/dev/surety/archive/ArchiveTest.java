@@ -76,6 +76,18 @@ class ArchiveTest {
   }
 
   @Test
+  void findsBatchUnlessOnlyABaseCoversIt() throws IOException {
+    fixture.joinHistory().markArchived(5).uploadBatch(createBatch(6, 8, "a"));
+    assertThat(archive.findBatch(fixture.history, 0, 1)).isNull();
+    assertThat(archive.findBatch(fixture.history, 0, 2)).isEqualTo(createBatch(2, 2, "a"));
+    assertThat(archive.findBatch(fixture.history, 0, 7)).isEqualTo(createBatch(6, 8, "a"));
+    assertThat(archive.findBatch(fixture.history, 0, 9)).isNull();
+    expireFirstBase();
+    assertThat(archive.findBatch(fixture.history, 0, 3)).isNull();
+    assertThat(archive.findBatch(fixture.history, 0, 4)).isEqualTo(createBatch(4, 4, "a"));
+  }
+
+  @Test
   void writesNothingForTestCopy() throws IOException {
     Set<String> keys = Set.copyOf(objects.keySet());
     assertThat(fixture.readEntries(archive.planRestore(null))).hasSize(4);
@@ -167,6 +179,21 @@ class ArchiveTest {
     assertThat(objects.keySet()).containsAll(keys).doesNotContain(key);
     objects.put(key, content);
     assertThat(archive.verifyRestore(null).entryCount()).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5, 6, 7, 8, 9})
+  void restoresToTimeBeforeCorruptObject(int sequence) throws IOException {
+    writer.uploadEntries(6, 10, "a");
+    String key = fixture.findKey(".*/log/.*" + sequence);
+    objects.put(key, new byte[0]);
+    expectFailure(Reason.DAMAGED, key, () -> archive.verifyRestore(null));
+    long previousTimeMs = 1000 + 10L * (sequence - 1);
+    expectFailure(
+        Reason.DAMAGED, key, () -> archive.verifyRestore(Instant.ofEpochMilli(previousTimeMs)));
+    fixture.restoreHistory(Instant.ofEpochMilli(previousTimeMs - 1));
+    assertThat(fixture.readEntries(fixture.history)).hasSize(sequence - 2);
+    expectFailure(Reason.FENCED, "fenced", () -> writer.uploadEntries(11, 11, "a"));
   }
 
   @Test

@@ -11,6 +11,7 @@ import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.SdkSystemSetting;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -98,7 +99,10 @@ final class S3Store implements ObjectStore {
                                 .retryOnException(failure -> hasStatus(failure, CONFLICT))
                                 .build()));
     if (location.endpoint() != null) {
-      builder.endpointOverride(location.endpoint()).forcePathStyle(true).region(Region.US_EAST_1);
+      // Most other servers accept any region, so the SDK must not search for one.
+      Region region =
+          SdkSystemSetting.AWS_REGION.getStringValue().map(Region::of).orElse(Region.US_EAST_1);
+      builder.endpointOverride(location.endpoint()).forcePathStyle(true).region(region);
     }
     if (location.region() != null) {
       builder.region(Region.of(location.region()));
