@@ -40,7 +40,7 @@ sealed interface SuccessRule {
       return values.stream()
           .anyMatch(
               value ->
-                  value.isNumber() && actual.isNumber()
+                  (value.isNumber() && actual.isNumber())
                       ? value.decimalValue().compareTo(actual.decimalValue()) == 0
                       : value.equals(actual));
     }
