@@ -63,9 +63,14 @@ final class Leader {
     appendVoters(state.getVoters(), nowNs);
   }
 
-  /** Returns the index of the new entry, or 0 if the term is about to end. */
+  /**
+   * Returns the index of the new entry, or 0 if the term is about to end. A removed leader cannot
+   * campaign, so a voter whose disk check saw an entry that only it has would wait for ever.
+   */
   long appendProposal(ByteBuffer data) {
-    return successorId == null ? appendEntry(/* hasVoters= */ false, data) : 0;
+    return successorId == null && Quorums.isMember(log.getVoters(), state.nodeId)
+        ? appendEntry(/* hasVoters= */ false, data)
+        : 0;
   }
 
   void startRead(String requesterId, long readId) {
