@@ -125,7 +125,9 @@ function createProviderPanel(provider) {
       failed: provider.failed_count,
       'unknown outcomes': provider.outcome_unknown_count,
       withheld: provider.withheld_count,
-    }).map(([label, count]) => `${label}: ${formatPartialCount(count, provider.complete)}`),
+    }).map(([label, count]) =>
+      count || provider.complete ? `${formatPartialCount(count, provider.complete)} ${label}` : `${label}: unknown`,
+    ),
     ...((provider.oldest_open_age_ms ?? 0) < 1000
       ? []
       : [`oldest open: ${formatPartialCount(provider.oldest_open_age_ms, provider.complete, formatDurationMs)}`]),

@@ -327,7 +327,8 @@ public final class MetricsRoute {
   }
 
   /** Returns NaN for a zero that lacks a partition, which has never answered this node. */
-  private double omitUnknownZero(double value) {
+  private double omitUnknownZero(Number figure) {
+    double value = figure.doubleValue();
     return value == 0 && !statistics.listMissingPartitions().isEmpty() ? Double.NaN : value;
   }
 
