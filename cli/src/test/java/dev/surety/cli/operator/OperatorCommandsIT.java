@@ -40,6 +40,7 @@ class OperatorCommandsIT {
   private final List<Process> processes = new ArrayList<>();
   private final List<String> urls =
       IntStream.range(0, 3).mapToObj(i -> "https://127.0.0.1:" + ports.getHttpPort(i)).toList();
+  private final List<Process> nodeProcesses = new ArrayList<>();
   private final List<String> nodeCommands = new ArrayList<>();
   private Path directory;
   private HttpServer provider;
@@ -85,6 +86,7 @@ class OperatorCommandsIT {
     }
     for (String command : nodeCommands) {
       startProcess(command);
+      nodeProcesses.add(processes.getLast());
     }
     waitForOutput("cluster status", "3 of 3 available");
     writeFile("worker-token", runCommand("tokens create worker --scopes worker"));
@@ -169,7 +171,7 @@ class OperatorCommandsIT {
 
   @Test
   void exportsAndPreviewsTheConfiguration() throws Exception {
-    runCommand("providers set-account chat exported {token:\t'env:EXPORTED'}");
+    runCommand("providers set-account chat exported {\"token\":\"env:EXPORTED\"}");
     String exported = runCommand("providers export");
     writeFile("exported.yaml", exported);
     writeFile("changed.yaml", exported.replace("env:EXPORTED", "env:CHANGED"));
@@ -246,7 +248,7 @@ class OperatorCommandsIT {
     writeFile("token", newToken);
 
     // Only peers that have read the new token can let this node catch up.
-    processes.getFirst().destroyForcibly().waitFor();
+    nodeProcesses.getFirst().destroyForcibly().waitFor();
     assertThat(waitForOutput("cluster status --nodes " + urls.getLast(), "unreachable"))
         .containsPattern("node-0 .* unknown +3 +unknown +unknown +unreachable");
     startProcess(nodeCommands.getFirst());
