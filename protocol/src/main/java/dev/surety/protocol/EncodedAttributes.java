@@ -47,13 +47,6 @@ public final class EncodedAttributes {
     }
   }
 
-  /** Returns {@code append} as it has to be stored before {@link FeatureVersions#SECOND}. */
-  public static AppendRequest decodeAppend(AppendRequest append) {
-    AppendRequest.Builder decoded = append.toBuilder().clearEvents();
-    append.getEventsList().forEach(event -> decoded.addEvents(decodeEvent(event)));
-    return decoded.build();
-  }
-
   public static StreamRecord decodeRecord(StreamRecord record) {
     return record.getEvent().getEncodedAttributes().isEmpty()
         ? record
