@@ -61,7 +61,13 @@ export function createObligationActions(obligation) {
   if (open && obligation.withdrawn === null) {
     buttons.push(createDecision('Cancel obligation', 'cancel', 'It expires unless it has already taken effect.'));
   }
-  if (!open && !tookEffect && !obligation.resubmitted_as && !obligation.replaced_by_rerun && !obligation.requires_denial) {
+  if (
+    !open &&
+    !tookEffect &&
+    !obligation.resubmitted_as &&
+    !obligation.replaced_by_rerun &&
+    !obligation.requires_denial
+  ) {
     const risk = unknown ? ' The first request may have taken effect, so this can duplicate it.' : '';
     const key = obligation.withheld ? 'the same key' : 'a new key';
     buttons.push(createDecision('Resubmit', 'resubmit', `It is recorded again under ${key}.${risk}`));
