@@ -1,9 +1,11 @@
 package dev.surety.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.File;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -17,8 +19,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /**
  * Removes one condition from the source, recompiles it, and expects the simulation to find a
@@ -56,22 +60,22 @@ class ArchiveMutantTest {
               "true"),
           new Mutant(
               "join-passes-terminal",
-              1,
+              2,
               "StoredHistory",
               "if (winner.hasTerminal())",
               "if (false)"),
           new Mutant(
-              "run-list-not-fenced", 1, "StoredHistory", "getRunList().terminate(1, null);", ""),
+              "run-list-not-fenced", 13, "StoredHistory", "getRunList().terminate(1, null);", ""),
           new Mutant("runs-not-fenced", 1, "StoredHistory", "fenceRuns(listRunNumbers());", ""),
           new Mutant(
               "runs-listed-before-fence",
-              1,
+              15,
               "StoredHistory",
               "getRunList().terminate(1, null); fenceRuns(listRunNumbers());",
               "fenceRuns(listRunNumbers()); getRunList().terminate(1, null);"),
           new Mutant(
               "deletion-not-fenced",
-              1,
+              14,
               "StoredHistory",
               "getRetentionList().terminate(1, null);",
               ""),
@@ -83,13 +87,13 @@ class ArchiveMutantTest {
               "if (sequence > 0) return;"),
           new Mutant(
               "fence-ignores-deletion",
-              1,
+              4,
               "StoredHistory",
               "runWithStableRetention(state -> context.mapConcurrently(runs,",
               "retryAfterDeletion(state -> context.mapConcurrently(runs,"),
           new Mutant(
               "node-fences-later-runs",
-              1,
+              28,
               "Archive",
               "number < run.getNumber()",
               "number != run.getNumber()"),
@@ -107,26 +111,26 @@ class ArchiveMutantTest {
               "return history.build();"),
           new Mutant(
               "loser-adopts-other-request",
-              1,
+              12,
               "Histories",
               "!winner.getRequestId().equals(history.getRequestId())",
               "false"),
           new Mutant(
               "late-node-restores-again",
-              1,
+              25,
               "Histories",
               "number >= 1;",
               "number == newest.getNumber();"),
           new Mutant(
               "restore-to-deleted-history",
-              1,
+              488,
               "Histories",
               "checkRetained(source.readRetention(), time);",
               ""),
-          new Mutant("restore-to-deleted-time", 1, "Histories", "checkRetained(state, until);", ""),
+          new Mutant("restore-to-deleted-time", 3, "Histories", "checkRetained(state, until);", ""),
           new Mutant(
               "archived-index-skips-gap",
-              1,
+              3,
               "UploadQueue",
               "&& span.getFirstIndex() <= summary.getArchived().getIndex() + 1",
               ""),
@@ -162,7 +166,7 @@ class ArchiveMutantTest {
               "if (true)"),
           new Mutant(
               "deleted-cuts-forgotten",
-              1,
+              2,
               "StoredHistory",
               "mergeCuts(cuts, state.retention().getOldestBasesMap());",
               ""),
@@ -198,26 +202,20 @@ class ArchiveMutantTest {
               "0"),
           new Mutant(
               "needed-cut-deleted",
-              1,
+              113,
               "RetentionCleaner",
               "entry.getValue().getArchived().getIndex()",
               "0"),
           new Mutant(
               "terminal-deleted",
-              1,
+              54,
               "RetentionCleaner",
               "log.findHighestListed()",
               "log.findHighestListed() + 1"),
-          new Mutant("reservation-ignored", 1, "RetentionCleaner", "reservation != null", "false"),
-          new Mutant(
-              "reservation-read-too-late",
-              1,
-              "RetentionCleaner",
-              "oldestIndex); if (stored.readRetention().sequence() != state.sequence())",
-              "oldestIndex); if (false)"),
+          new Mutant("reservation-ignored", 68, "RetentionCleaner", "reservation != null", "false"),
           new Mutant(
               "reuse-of-deleted-base",
-              1,
+              369,
               "BaseSnapshots",
               "isRetained ? reused : Map.of()",
               "reused"));
@@ -231,7 +229,28 @@ class ArchiveMutantTest {
                 DynamicTest.dynamicTest(mutant.name(), () -> expectDetection(mutant, directory)));
   }
 
-  private static void expectDetection(Mutant mutant, Path directory) throws Exception {
+  /** The simulation does not reach this interleaving of two deletions and an upload. */
+  @Test
+  void detectsDeletionThatMissesAReservation(@TempDir Path directory) throws Exception {
+    var mutant =
+        new Mutant(
+            "reservation-read-too-late",
+            0,
+            "RetentionCleaner",
+            "oldestIndex); if (stored.readRetention().sequence() != state.sequence())",
+            "oldestIndex); if (false)");
+    try (URLClassLoader loader = loadMutant(mutant, directory)) {
+      Class<?> type = loader.loadClass(ArchiveTest.class.getName());
+      Object test = ReflectionSupport.newInstance(type);
+      ReflectionSupport.invokeMethod(
+          type.getDeclaredMethod("writeArchive", Path.class), test, directory);
+      Method method = type.getDeclaredMethod("stopsDeletionThatALaterOneHasOvertaken");
+      assertThatThrownBy(() -> ReflectionSupport.invokeMethod(method, test))
+          .hasMessageContaining("is missing");
+    }
+  }
+
+  private static URLClassLoader loadMutant(Mutant mutant, Path directory) throws IOException {
     Path outputDirectory = Files.createDirectory(directory.resolve(mutant.name()));
     String classPath = System.getProperty("java.class.path");
     compileMutant(mutant, classPath, outputDirectory);
@@ -239,8 +258,11 @@ class ArchiveMutantTest {
     for (String entry : classPath.split(File.pathSeparator, -1)) {
       urls.add(Path.of(entry).toUri().toURL());
     }
-    try (var loader =
-        new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
+    return new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
+  }
+
+  private static void expectDetection(Mutant mutant, Path directory) throws Exception {
+    try (URLClassLoader loader = loadMutant(mutant, directory)) {
       Object violation =
           loader
               .loadClass(ArchiveSimulation.class.getName())

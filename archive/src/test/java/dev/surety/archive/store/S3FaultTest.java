@@ -12,6 +12,7 @@ import dev.surety.archive.RecordingListener;
 import dev.surety.archive.proto.History;
 import dev.surety.archive.proto.Run;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -54,7 +55,7 @@ class S3FaultTest {
 
   @BeforeEach
   void startServer() throws IOException {
-    server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.setExecutor(executor);
     server.createContext("/", this::handleRequest);
     server.start();

@@ -26,7 +26,7 @@ final class S3Server implements AutoCloseable {
       StaticCredentialsProvider.create(AwsBasicCredentials.create("test-key", "test-secret"));
 
   private static final String BUCKET = "archive";
-  private static final Duration START_TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final String IDENTITIES =
       """
       {"identities": [{"name": "test", "actions": ["Admin"],
