@@ -18,7 +18,7 @@ primitive, a conditional PUT. [storage-format.md](../docs/storage-format.md#the-
 - The first fence only retried at the next sequence. A writer that is closer to the store than the fence stays ahead forever. The fence now leaves a stop request, which a busy writer looks for once a second. Safety does not depend on it.
 - The first restore compared its request id only with the newest history, so a late node of an earlier restore fenced a later cluster.
 - The error for damage advised restoring to an earlier time, but the search for that time failed on the same object. It now steps over damaged objects that it does not need.
-- SeaweedFS answered the first PUTs after its start with 500 in one run. The test's server now waits until a PUT succeeds.
+- A test's first PUTs to SeaweedFS failed in two runs. Waiting for one plain PUT did not help: the first 16 concurrent conditional PUTs after a start took up to 15 s, and later ones under 1.5 s. The test's server now sends such a burst before it counts as started.
 
 The first three were found by reading, and each has a test.
 

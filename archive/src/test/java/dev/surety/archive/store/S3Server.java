@@ -12,6 +12,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -114,10 +117,7 @@ final class S3Server implements AutoCloseable {
           if (client.listBuckets().buckets().isEmpty()) {
             client.createBucket(request -> request.bucket(BUCKET));
           }
-          // The volume server registers after the gateway has started.
-          client.putObject(
-              request -> request.bucket(BUCKET).key("ready"),
-              RequestBody.fromBytes(new byte[4096]));
+          sendConcurrentPuts(client);
           return;
         } catch (SdkException e) {
           if (!process.isAlive() || Instant.now().isAfter(deadline)) {
@@ -127,6 +127,22 @@ final class S3Server implements AutoCloseable {
         }
       }
     }
+  }
+
+  /** The first concurrent conditional PUTs after a start take about 15 seconds. */
+  private static void sendConcurrentPuts(S3Client client) {
+    String prefix = "ready/" + UUID.randomUUID() + "/";
+    var _ =
+        IntStream.range(0, 16)
+            .boxed()
+            .gather(
+                Gatherers.mapConcurrent(
+                    16,
+                    number ->
+                        client.putObject(
+                            request -> request.bucket(BUCKET).key(prefix + number).ifNoneMatch("*"),
+                            RequestBody.fromBytes(new byte[1]))))
+            .toList();
   }
 
   ObjectStore openStore(String bucketAndPrefix, AwsCredentialsProvider credentials) {
