@@ -56,7 +56,7 @@ record CoreLayout(@Nullable String clusterCores, @Nullable String loadCores) {
     cluster.getMocks().getProcess().getSpec().setCores(loadCores);
   }
 
-  private static List<Integer> parseCores(String coreList) {
+  static List<Integer> parseCores(String coreList) {
     if (!coreList.matches("\\d{1,4}(-\\d{1,4})?(,\\d{1,4}(-\\d{1,4})?)*")) {
       throw new IllegalArgumentException("Expected a core list such as 0-3,8, actual " + coreList);
     }

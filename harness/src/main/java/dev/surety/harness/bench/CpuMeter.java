@@ -9,7 +9,7 @@ import java.util.Map;
 
 /** The CPU time that each process has used since this object was created. */
 final class CpuMeter {
-  private static final String LOAD_NAME = "load";
+  static final String LOAD_NAME = "load";
 
   private final Testbed testbed;
   private final Map<String, Duration> startTimes;

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.surety.harness.bench.EffectTracker.TrackedRun;
+import dev.surety.harness.bench.StormPhases.Probe;
 import dev.surety.harness.cluster.ClusterException;
 import dev.surety.harness.cluster.LocalCluster;
 import dev.surety.harness.cluster.ManagedProcess;
@@ -13,8 +14,12 @@ import dev.surety.harness.load.StreamSet;
 import dev.surety.harness.load.Workload;
 import dev.surety.harness.provider.WallClock;
 import dev.surety.protocol.StreamHash;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Puts a cluster under the Balsa workload, and measures how its streams resume after kills. */
@@ -71,7 +76,7 @@ final class ResumeMeter {
     testbed.getProgress().printLine("Sending the same burst without a kill, for comparison");
     TrackedRun control = testbed.runBurst(projects.createProbes(), streamCount);
     refillBacklog(report);
-    runStorm(new Deploy(testbed, options, includesNodes), RESUME_TIMEOUT, report);
+    runStorm(new Deploy(testbed, options, includesNodes), RESUME_TIMEOUT, _ -> false, report);
     Latencies.measureFromSend(control.getRun(), control::getEffectMicros)
         .writeTo(report, "burst_without_kill");
   }
@@ -88,7 +93,8 @@ final class ResumeMeter {
     testbed.waitForSetup("the appends of the held events", held.getRun()::isComplete);
     Waits.sleep(DELIVERY_DELAY);
 
-    long killMicros = runStorm(deploy, REDELIVERY_TIMEOUT, report);
+    long killMicros =
+        runStorm(deploy, REDELIVERY_TIMEOUT, index -> index % HELD_STREAM_STRIDE == 0, report);
     Latencies heldEffects = Latencies.measureFrom(killMicros, held.getRun(), held::getEffectMicros);
     if (heldEffects.countWithin(0) > 0) {
       throw new ClusterException(
@@ -111,20 +117,24 @@ final class ResumeMeter {
     report.put("waiting_obligation_count", openCount);
   }
 
-  /** Returns the time of the kill. */
-  private long runStorm(Deploy deploy, Duration timeout, ObjectNode report) {
+  /** Returns the time of the kill. {@code isHeld} takes the index of a stream. */
+  private long runStorm(Deploy deploy, Duration timeout, IntPredicate isHeld, ObjectNode report) {
     int streamCount = projects.getResidentStreams().getCount();
     Workload probes = projects.createProbes();
     long earlierRefusedCount = background.getRun().getRefusedCount();
     ObjectNode timeline = Reports.createObject();
-    var cpu = new CpuMeter(testbed);
+    var usage = new UsageSampler(testbed);
+    long killMicros;
+    TrackedRun storm;
+    try (usage) {
+      var cpu = new CpuMeter(testbed);
+      killMicros = deploy.sendKill();
+      storm = testbed.startBurst(probes, streamCount);
+      deploy.startProcesses(timeline);
+      testbed.waitForEffects(storm, timeout);
+      cpu.writeTo(timeline);
+    }
 
-    long killMicros = deploy.sendKill();
-    TrackedRun storm = testbed.startBurst(probes, streamCount);
-    deploy.startProcesses(timeline);
-    testbed.waitForEffects(storm, timeout);
-
-    cpu.writeTo(timeline);
     writeResumeTimes(report, timeline, killMicros, storm);
     report.put(
         "refused_append_count",
@@ -132,7 +142,46 @@ final class ResumeMeter {
             + background.getRun().getRefusedCount()
             - earlierRefusedCount);
     report.put("stream_count", streamCount);
+    new StormPhases(killMicros, listProbes(storm, isHeld)).writeTo(timeline, readWorkerLogs());
+    if (report.path("resume_max_ms").isNumber()) {
+      usage.writeTo(
+          timeline,
+          killMicros,
+          killMicros + Math.round(1000 * report.path("resume_p90_ms").asDouble()),
+          killMicros + Math.round(1000 * report.path("resume_max_ms").asDouble()));
+    }
     return killMicros;
+  }
+
+  private List<Probe> listProbes(TrackedRun storm, IntPredicate isHeld) {
+    List<String> leaderIds = testbed.listLeaderIds();
+    StreamSet streams = projects.getResidentStreams();
+    return IntStream.range(0, storm.getRun().getSentCount())
+        .mapToObj(
+            index -> {
+              int partition = StreamHash.getPartition(streams.getName(index), leaderIds.size());
+              return new Probe(
+                  partition,
+                  leaderIds.get(partition),
+                  isHeld.test(index),
+                  storm.getRun().getAcknowledgedMicros(index),
+                  storm.getEffectMicros(index));
+            })
+        .toList();
+  }
+
+  private List<String> readWorkerLogs() {
+    return options.usesExistingCluster()
+        ? List.of()
+        : testbed.getCluster().getWorkers().stream().map(ResumeMeter::readLog).toList();
+  }
+
+  private static String readLog(ManagedProcess process) {
+    try {
+      return Files.readString(process.getLogFile(), StandardCharsets.ISO_8859_1);
+    } catch (IOException e) {
+      throw new ClusterException("Cannot read " + process.getLogFile() + ": " + e, e);
+    }
   }
 
   /** Kills the leader of the busiest stream, sends events to its streams, and restarts it. */
