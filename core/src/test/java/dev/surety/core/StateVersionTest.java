@@ -55,6 +55,23 @@ class StateVersionTest extends BuildTestBase {
   }
 
   @Test
+  void migratingWorkerThatPrecedesItsRegistrationParksNothing() {
+    disconnectWorker(first);
+    registerDefinition(new Worker(2, 2, 2, List.of()).definition);
+    Worker third =
+        connectWorker(new Worker(3, 2, 3, List.of()).declareStateChange(STATE_CHANGE_MIGRATE));
+    appendEvents("usage4");
+    assertThat(getCheckpoint().hasFailure()).isFalse();
+
+    registerDefinition(third.definition);
+    runWorkers();
+
+    assertThat(third.answeredDeliveries)
+        .extracting(Delivery::getMigrateFromStateVersion)
+        .containsExactly(1);
+  }
+
+  @Test
   void doesNotMigrateAStreamThatNoCodeHasRun() {
     disconnectWorker(first);
     fixture.append("new", PartitionFixture.createEvent("usage1", "usage"));
@@ -134,6 +151,18 @@ class StateVersionTest extends BuildTestBase {
     assertThat(runAction(BULK_ACTION_SKIP)).containsExactly("not_allowed");
     assertThat(deployWorker(new Worker(4, 2, 4, List.of())).replayedOffsets)
         .containsExactly(0L, 1L, 2L);
+  }
+
+  @Test
+  void recordsNoFailureForAnIdleStreamThatAnUndeclaredBuildCannotRebuild() {
+    disconnectWorker(first);
+    registerDefinition(new Worker(2, 2, 2, List.of()).definition);
+
+    connectWorker(new Worker(2, 2, 3, List.of()).declareStateChange(STATE_CHANGE_UNDECLARED));
+
+    assertThat(getCheckpoint().hasFailure()).isFalse();
+    processEvents("usage4");
+    assertStreamIsParked(FAILURE_REASON_LOWER_STATE_VERSION);
   }
 
   @Test

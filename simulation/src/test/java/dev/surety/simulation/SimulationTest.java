@@ -85,6 +85,15 @@ class SimulationTest {
     assertThat(SimulatedCluster.runSeed(seed).counts()).isNotEmpty();
   }
 
+  /**
+   * Each had a needless park, a stale failure or a foreign timer around a deploy or the upgrade.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {3207, 7290, 8802, 9189, 17226})
+  void parksExactlyTheStreamsThatTheRunningCodeCannotContinue(long seed) {
+    assertThat(SimulatedCluster.runSeed(seed).counts()).isNotEmpty();
+  }
+
   @Test
   void repeatsASeedExactly() {
     for (long seed = 0; seed < 10; seed++) {

@@ -47,7 +47,7 @@ public abstract class SubscriptionProcessor implements Processor {
     if (event.type().equals("remind")) {
       // The timer fires at once, and waits behind the event that follows in the same append.
       context.setTimer("reminder", event.time());
-    } else if (event.type().equals("fail") && this instanceof First) {
+    } else if (event.type().equals("fail") && getClass().getName().endsWith("$First")) {
       throw new IllegalStateException("malformed event");
     }
   }

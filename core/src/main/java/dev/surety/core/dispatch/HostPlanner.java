@@ -34,9 +34,7 @@ final class HostPlanner {
     /** Precedes PARK, or two builds would replace each other's failure without end. */
     STAY_PARKED,
     PARK,
-    /**
-     * Waits for another registration or worker, since the active version is not the registered one.
-     */
+    /** Waits for the next selection of workers, which follows each change of the registration. */
     DEFER;
 
     boolean needsCredit() {
@@ -73,6 +71,9 @@ final class HostPlanner {
 
   /** Returns a plan for {@code preferred}, unless another active build has a better one. */
   Plan choosePlan(Build preferred) {
+    if (state.getDeployment(queue.processorId).getAwaitsUpgradeBuilds()) {
+      return new Plan(Step.DEFER, preferred); // The command that records them is in flight.
+    }
     Plan best = planBuild(preferred);
     if (queue.getActiveBuilds().size() > 1) {
       for (Build build : queue.getActiveBuilds()) {
@@ -119,13 +120,7 @@ final class HostPlanner {
       return planRestart(build);
     }
     if (state.needsRebuild(checkpoint)) {
-      if (build.definition().getOnStateVersionChange() == StateChange.STATE_CHANGE_MIGRATE) {
-        return new Plan(Step.DEFER, build); // Its worker has arrived before its registration.
-      }
-      return Declarations.allowsRebuild(build.definition())
-              || !state.hasCommitted(Rule.DECLARED_STATE_CHANGES)
-          ? new Plan(Step.REBUILD, build)
-          : planPark(build, FailureReason.FAILURE_REASON_LOWER_STATE_VERSION);
+      return planDueRebuild(build);
     }
     FailureReason blocker = findStateBlocker(build);
     if (blocker == null) {
@@ -138,6 +133,21 @@ final class HostPlanner {
             && delivery.getEventsCount() == 0
         ? new Plan(Step.PASS_RECORDS, build)
         : park;
+  }
+
+  /** Plans the rebuild for the registered state version, which not every build has to declare. */
+  private Plan planDueRebuild(Build build) {
+    if (Declarations.allowsRebuild(build.definition())
+        || !state.hasCommitted(Rule.DECLARED_STATE_CHANGES)) {
+      return new Plan(Step.REBUILD, build);
+    }
+    if (build.definition().getOnStateVersionChange() == StateChange.STATE_CHANGE_MIGRATE) {
+      return new Plan(Step.DEFER, build); // Its worker has arrived before its registration.
+    }
+    // No commit would clear the failure of an idle stream once the rebuild is no longer due.
+    return checkpoint.getCursor() < checkpoint.getPendingEnd()
+        ? planPark(build, FailureReason.FAILURE_REASON_LOWER_STATE_VERSION)
+        : new Plan(Step.STAY_PARKED, build);
   }
 
   /** A rebuild that feature version 2 began names no build. */
@@ -160,7 +170,7 @@ final class HostPlanner {
         checkpoint.getRebuildRequired()
             && checkpoint.hasRebuildingVersion()
             && checkpoint.getRebuildingVersion() == build.getVersion();
-    if (checkpoint.getStateVersion() > definition.getStateVersion() && !isRequested) {
+    if (hasHigherState(build) && !isRequested) {
       return planPark(build, FailureReason.FAILURE_REASON_HIGHER_STATE_VERSION);
     }
     return Declarations.allowsRebuild(definition) || checkpoint.getRebuildingBuildId() == build.id()
@@ -170,8 +180,7 @@ final class HostPlanner {
 
   /** Returns why {@code build} cannot run on the stored state, or null. */
   private @Nullable FailureReason findStateBlocker(Build build) {
-    if (checkpoint.getStateVersion() > build.definition().getStateVersion()
-        && hasState(checkpoint)) {
+    if (hasHigherState(build)) {
       return FailureReason.FAILURE_REASON_HIGHER_STATE_VERSION;
     }
     if (StateRebuilds.mayLackState(state, checkpoint, build)) {
@@ -181,6 +190,11 @@ final class HostPlanner {
             && build.definition().getOnStateVersionChange() != StateChange.STATE_CHANGE_MIGRATE
         ? FailureReason.FAILURE_REASON_LOWER_STATE_VERSION
         : null;
+  }
+
+  private boolean hasHigherState(Build build) {
+    return checkpoint.getStateVersion() > build.definition().getStateVersion()
+        && hasState(checkpoint);
   }
 
   private Plan planEvent(Build build) {

@@ -25,12 +25,15 @@ public final class RerunSelection {
     scanning = running && isInKeyScan();
   }
 
-  /** Returns the offset that the delivery must not pass. New events wait for a whole rerun. */
+  /**
+   * Returns the offset that the delivery must not pass. New events wait for a whole rerun, and for
+   * a rebuild whose result is compared with the previous state.
+   */
   public long getEndOffset() {
     if (isInKeyScan()) {
       return Math.min(checkpoint.getPendingEnd(), checkpoint.getKeyScanEndOffset());
     }
-    return checkpoint.hasRerunVersion()
+    return (checkpoint.hasRerunVersion() || checkpoint.hasRerunStateDifference())
             && checkpoint.getCursor() < checkpoint.getRebuildUntilOffset()
         ? Math.min(checkpoint.getPendingEnd(), checkpoint.getRebuildUntilOffset())
         : checkpoint.getPendingEnd();

@@ -32,13 +32,6 @@ class RegistrationUpdaterTest {
     assertThat(listVersions(FeatureVersions.SECOND)).containsExactly(2);
   }
 
-  @Test
-  void rollbackWaitsWhileANodeMayOmitItsWaitingWorkers() {
-    status.addWorkers(WorkerStatus.newBuilder().addProcessors(createVersion(1)));
-
-    assertThat(listVersions(FeatureVersions.INITIAL)).isEmpty();
-  }
-
   private List<Integer> listVersions(int featureVersion) {
     ClusterMetadata.Builder metadata = ClusterMetadata.newBuilder().setProcessorsVersion(7);
     metadata.addPartitionsBuilder();

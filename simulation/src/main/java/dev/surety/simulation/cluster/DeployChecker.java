@@ -306,7 +306,9 @@ final class DeployChecker {
               && (declaringCount == stateWriters.size()
                   || (declaringCount > 0 && ("," + actual).contains("," + event.offset + ",")));
       boolean processedSinceRebuild =
-          event.receiptRegistrationCount > Math.max(0, rebuildIndex) && declaringCount > 0;
+          event.receiptRegistrationCount > Math.max(0, rebuildIndex)
+              && event.offset >= getStream(history, stream).rebuildEndOffset
+              && declaringCount > 0;
       if (replayed || processedSinceRebuild) {
         expected.append(event.offset).append(',');
       }

@@ -44,6 +44,9 @@ final class RebuildChecker {
   /** The index of the registration at the last reset, or -1. */
   int resetIndex = -1;
 
+  /** The last rebuild has replayed the events below this offset. */
+  long rebuildEndOffset;
+
   private final FieldChecker fields;
   private final Predicate<LedgerBuild> isUpgradeBuild;
   private final Consumer<String> onCase;
@@ -70,7 +73,6 @@ final class RebuildChecker {
   /** The version for which a rerun or a retry has requested a rebuild, or 0. */
   private int requestedVersion;
 
-  private long rebuildEndOffset;
   private boolean isPartlyReset;
   private boolean isRerun;
 
@@ -132,6 +134,8 @@ final class RebuildChecker {
     long cursor = reset.getCondition().getCursor();
     if (predatesUpgrade) {
       hasEarlierLoss = true;
+      previousEntries =
+          cursor >= rebuildEndOffset && !isPartlyReset ? Map.copyOf(entries) : previousEntries;
     } else {
       checkCause(reset, build, hasEarlierChange && !hasDeclaredRebuild);
       boolean isComparable =
@@ -166,8 +170,7 @@ final class RebuildChecker {
         switch (command.getReason()) {
           case FAILURE_REASON_STATE_REBUILT ->
               hasEarlierLoss || (loss != null && loss.affectsBuild(build));
-          case FAILURE_REASON_HIGHER_STATE_VERSION ->
-              stateVersion > buildStateVersion || stateVersion == 0 && requestedVersion != 0;
+          case FAILURE_REASON_HIGHER_STATE_VERSION -> stateVersion > buildStateVersion;
           case FAILURE_REASON_LOWER_STATE_VERSION ->
               stateVersion < buildStateVersion
                   && build.definition().getOnStateVersionChange()

@@ -35,8 +35,8 @@ class BuildMutantTest extends MutantTest {
         new Mutant(
             "CODE_GETS_A_HIGHER_STATE",
             "core.dispatch.HostPlanner",
-            "build.definition().getStateVersion() && hasState(checkpoint)) {",
-            "Integer.MAX_VALUE) {",
+            "if (hasHigherState(build)) {",
+            "if (false) {",
             Detector.simulate("state of another state version")),
         new Mutant(
             "UNDECLARED_CODE_MIGRATES",
