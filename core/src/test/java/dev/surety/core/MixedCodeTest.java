@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.BulkAction;
+import dev.surety.protocol.FailureReason;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.ParkedEvent;
 import dev.surety.protocol.PartitionRequest;
@@ -218,6 +219,22 @@ class MixedCodeTest extends BuildTestBase {
 
     assertThat(getFailure().getParked()).isTrue();
     assertThat(getFailure().getProcessorVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void parksAtATypeOfAMissedRollbackThatWasAppendedWithoutAWorker() {
+    var first = new Worker(1, 0, 1, List.of());
+    first.definition = first.definition.toBuilder().addEventTypes("usage").build();
+    disconnectWorker(deployWorker(first));
+    appendEvents("refund1");
+
+    changeConfiguration(
+        next ->
+            next.addRolledBackProcessors(
+                first.definition.toBuilder().setVersion(2).addEventTypes("refund")));
+    deployWorker(first);
+
+    assertStreamIsParked(FailureReason.FAILURE_REASON_UNDECLARED_TYPE);
   }
 
   @Test

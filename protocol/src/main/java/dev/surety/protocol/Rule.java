@@ -24,7 +24,10 @@ public enum Rule {
   BUILD_ORDER(2),
   /** Timers, failures and checkpoints name builds by id, and no build is newer than another. */
   BUILD_IDS(3),
-  /** Code declares whether a state is migrated or rebuilt, which each stream decides by itself. */
+  /**
+   * Code declares whether a state is migrated or rebuilt, which each stream decides by itself. A
+   * missed rollback hands over the records of an absence.
+   */
   DECLARED_STATE_CHANGES(3),
   /** A failure has an id and a reason, and a decision about a rebuild must name the id. */
   FAILURE_IDS(3),

@@ -86,10 +86,11 @@ class SimulationTest {
   }
 
   /**
-   * Each had a needless park, a stale failure or a foreign timer around a deploy or the upgrade.
+   * Each had a needless park, a stale failure, a lost event or a foreign timer around a deploy or
+   * the upgrade.
    */
   @ParameterizedTest
-  @ValueSource(longs = {3207, 7290, 8802, 9189, 17226})
+  @ValueSource(longs = {3207, 7290, 8802, 9189, 17226, 18327})
   void parksExactlyTheStreamsThatTheRunningCodeCannotContinue(long seed) {
     assertThat(SimulatedCluster.runSeed(seed).counts()).isNotEmpty();
   }

@@ -64,6 +64,12 @@ public final class DeploymentRules {
       } else if (index < oldProcessors.size()) {
         recordVersion(result.getProcessorsBuilder(index), oldProcessors.get(index), processor);
       }
+      if (hasDeclaredChanges
+          && index < oldProcessors.size()
+          && hasMissedTypes(
+              old.getProcessors(index), result.getProcessors(index), processor, generation)) {
+        recordHandover(result.getProcessorsBuilder(index), processor, processor, generation);
+      }
     }
     return finishChange(old, result);
   }
@@ -124,6 +130,24 @@ public final class DeploymentRules {
       patterns.addAll(Declarations.getPatterns(previous));
       deployment.clearFormerEventTypes().addAllFormerEventTypes(patterns);
     }
+  }
+
+  /**
+   * Whether the partition has missed both a version with further types and its rollback, while no
+   * code ran. That version would have got the records of the absence, so they become pending.
+   */
+  private static boolean hasMissedTypes(
+      ProcessorDeployment before,
+      ProcessorDeployment after,
+      ProcessorDefinition processor,
+      long generation) {
+    return before.hasAbsenceGeneration()
+        && after.getHandoverGeneration() < generation
+        && !after.getRolledBackEventTypesList().stream()
+            .allMatch(
+                pattern ->
+                    before.getRolledBackEventTypesList().contains(pattern)
+                        || Declarations.getPatterns(processor).contains(pattern));
   }
 
   /** Without declarations, any change of the state version rebuilds every stream. */
